@@ -1,0 +1,42 @@
+# Adds each direct subdirectory of `parent` that has a CMakeLists.txt.
+function(neurocut_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the .cc and .proto files under the current directory, except main.cc, as the static
+# library neurocut_<name>. The remaining arguments are the libraries that it depends on.
+function(neurocut_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+  list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  foreach(schema IN LISTS schemas)
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${PROJECT_BINARY_DIR}/generated/${schema})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src
+              --cpp_out ${PROJECT_BINARY_DIR}/generated ${schema}
+      DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
+    list(APPEND sources ${stem}.cc)
+  endforeach()
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+  add_library(neurocut_${name} STATIC ${sources})
+  set_target_properties(neurocut_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(neurocut_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(neurocut_${name} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
+  target_link_libraries(neurocut_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the *_test.cc files of the current directory as the test program <name>_test.
+# The remaining arguments are the libraries that it depends on.
+function(neurocut_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+  add_test(NAME ${name} COMMAND ${name}_test)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 1800)
+endfunction()

@@ -1,0 +1,55 @@
+#include "base/thread_pool.h"
+
+#include <sched.h>
+
+namespace neurocut {
+
+ThreadPool::ThreadPool(size_t thread_count) {
+  for (size_t index = 1; index < thread_count; ++index) {
+    workers_.emplace_back([this, index] { RunWorker(index); });
+  }
+}
+
+ThreadPool::~ThreadPool() {
+  is_stopping_ = true;
+  ++generation_;
+  generation_.notify_all();
+}
+
+void ThreadPool::RunTasks(size_t task_count, Task task) {
+  if (workers_.empty() || task_count <= 1) {
+    for (size_t index = 0; index < task_count; ++index) task(index, 0);
+    return;
+  }
+  task_ = &task;
+  task_count_ = task_count;
+  next_task_index_ = 0;
+  running_worker_count_ = workers_.size();
+  ++generation_;
+  generation_.notify_all();
+  ClaimTasks(0);
+  while (const uint32_t count = running_worker_count_) running_worker_count_.wait(count);
+}
+
+void ThreadPool::RunWorker(size_t thread_index) {
+  for (uint32_t generation = 0;; ++generation) {
+    generation_.wait(generation);
+    if (is_stopping_) return;
+    ClaimTasks(thread_index);
+    if (--running_worker_count_ == 0) running_worker_count_.notify_one();
+  }
+}
+
+void ThreadPool::ClaimTasks(size_t thread_index) {
+  for (size_t index = next_task_index_++; index < task_count_; index = next_task_index_++) {
+    (*task_)(index, thread_index);
+  }
+}
+
+size_t CountAvailableCores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace neurocut

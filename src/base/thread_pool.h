@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <thread>
+#include <vector>
+
+namespace neurocut {
+
+// Fork-join parallelism. The calling thread is one of the `thread_count` threads, so a pool of one
+// starts no thread. One thread at a time may call RunTasks, and calls may not nest.
+class ThreadPool {
+ public:
+  using Task = absl::FunctionRef<void(size_t task_index, size_t thread_index)>;
+
+  explicit ThreadPool(size_t thread_count);
+  ~ThreadPool();
+
+  size_t thread_count() const { return workers_.size() + 1; }
+
+  // Calls `task` once for each task_index in [0, task_count), and returns when all have returned.
+  void RunTasks(size_t task_count, Task task);
+
+ private:
+  void RunWorker(size_t thread_index);
+  void ClaimTasks(size_t thread_index);
+
+  // Written only while no worker is running.
+  const Task* task_ = nullptr;
+  size_t task_count_ = 0;
+  bool is_stopping_ = false;
+
+  std::atomic<size_t> next_task_index_ = 0;
+  std::atomic<uint32_t> generation_ = 0;
+  std::atomic<uint32_t> running_worker_count_ = 0;
+  std::vector<std::jthread> workers_;
+};
+
+// The number of cores that this process may run on.
+size_t CountAvailableCores();
+
+}  // namespace neurocut

@@ -1,0 +1,5 @@
+# Each *_command.cc file defines Add<Name>Command, which main.cc calls.
+neurocut_add_library(cli neurocut_base CLI11::CLI11)
+
+add_executable(neurocut main.cc)
+target_link_libraries(neurocut PRIVATE neurocut_cli)

@@ -1,0 +1,15 @@
+// Registration of the subcommands of `neurocut`.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+
+#include "base/status.h"
+
+namespace neurocut {
+
+// Runs `action` if `command` is chosen. If it fails, the program prints the message and exits
+// with 1.
+void SetCommandAction(CLI::App& command, std::function<Status()> action);
+
+}  // namespace neurocut

@@ -1,0 +1,12 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
+int main(int argc, char** argv) {
+  CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
+               "neurocut");
+  app.require_subcommand(1);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

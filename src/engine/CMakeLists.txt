@@ -1,0 +1,1 @@
+neurocut_add_library(engine neurocut_model hwy::hwy)

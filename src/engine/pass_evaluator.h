@@ -1,0 +1,76 @@
+// One partition's part of a pass, as a sequence of stages with an exchange after each.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/thread_pool.h"
+#include "engine/gradients.h"
+#include "engine/partition.h"
+#include "model/global_parameters.h"
+#include "model/rows.h"
+
+namespace neurocut {
+
+// The threads and scratch memory that all passes of one server share.
+class Workspace {
+ public:
+  explicit Workspace(ThreadPool& threads);
+
+  // Connections visited since construction.
+  uint64_t visit_count() const;
+};
+
+// The sequence of kinds depends only on the model's settings and on whether the pass trains.
+enum class StageOutputKind {
+  kBroadcast,  // payloads[0] goes to every partition.
+  kScatter,    // payloads[p] goes to partition p.
+  kSum,        // Every partition gets the sum of all partitions' payloads[0].
+  kResult,     // The pass has ended; the client gets the sum of all partitions' payloads[0].
+};
+
+// For kSum and kResult a payload is an int64 array. Arrays are added element by element modulo
+// 2^64, and a shorter array counts as padded with zeros.
+struct StageOutput {
+  StageOutputKind kind = StageOutputKind::kResult;
+  std::vector<std::string> payloads;
+};
+
+struct StageInput {
+  PartitionId origin;  // Not meaningful for kSum.
+  std::string_view payload;
+};
+
+struct TrainingInput {
+  std::vector<uint8_t> labels;             // One for each row.
+  std::vector<uint32_t> batch_row_counts;  // The rows are these batches, one after another.
+};
+
+// Not thread-safe. `partition` and `gradients` must outlive it, and `version` must stay readable.
+// The partition may gain newer versions between calls.
+class PassEvaluator {
+ public:
+  // A scoring pass.
+  PassEvaluator(const Partition& partition, Version version, GlobalParameters parameters,
+                RowBatch rows);
+  // A training pass. A batch with a row over the work limit adds nothing to `gradients`.
+  PassEvaluator(const Partition& partition, Version version, GlobalParameters parameters,
+                RowBatch rows, TrainingInput training, GradientAccumulator& gradients);
+
+  // Computes about 0.3 ms of the present stage (bounded by counting work, not by a clock), and
+  // returns true once the stage is complete.
+  bool ComputeSlice(Workspace& workspace);
+  // Call once after each complete stage.
+  StageOutput TakeOutput();
+  // Starts the next stage with the result of the exchange: one element for kSum, and otherwise the
+  // non-empty payloads for this partition, its own included, in any order. The payloads need not
+  // outlive the call. Fails on a malformed payload.
+  Status AcceptInputs(std::span<const StageInput> inputs);
+};
+
+}  // namespace neurocut

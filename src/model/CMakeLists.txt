@@ -1,0 +1,1 @@
+neurocut_add_library(model neurocut_base tomlplusplus::tomlplusplus)

@@ -1,0 +1,44 @@
+// Encoding of a transaction's fields as input neurons.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/arithmetic.h"
+#include "model/settings.h"
+
+namespace neurocut {
+
+struct Field {
+  std::string name;
+  uint32_t index = 0;  // Position in FeatureEncoder::fields().
+  bool is_numeric = false;
+  uint64_t seed = 0;  // XXH3_64 of the name.
+};
+
+// Immutable, and so thread-safe.
+class FeatureEncoder {
+ public:
+  FeatureEncoder(const FeatureSettings& features, uint32_t input_count);
+
+  // The categorical fields, then the numeric fields, each in the order of the settings.
+  const std::vector<Field>& fields() const { return fields_; }
+  // Returns nullptr for an unknown name.
+  const Field* FindField(std::string_view name) const;
+
+  // `text` must not be empty: an empty value sets no input.
+  NeuronId EncodeCategorical(const Field& field, std::string_view text) const;
+  // `value` must be finite.
+  NeuronId EncodeNumeric(const Field& field, double value) const;
+
+ private:
+  std::vector<Field> fields_;
+  absl::flat_hash_map<std::string, uint32_t> field_indices_;
+  uint32_t input_count_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,33 @@
+// The parameters of a version that belong to no neuron.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/arithmetic.h"
+#include "model/settings.h"
+
+namespace neurocut {
+
+struct GlobalParameters {
+  std::vector<float> thresholds;  // One for each layer.
+  AdagradParameter output_bias;
+
+  bool operator==(const GlobalParameters&) const = default;
+};
+
+// Sums over the applied rows of one step.
+struct StepTotals {
+  uint64_t row_count = 0;
+  Fixed output_bias_gradient = 0;
+  std::vector<uint64_t> active_counts;  // One for each layer; the input layer's is not used.
+};
+
+GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings);
+
+GlobalParameters UpdateGlobalParameters(const ModelSettings& settings, GlobalParameters parameters,
+                                        const StepTotals& totals);
+
+Digest ComputeDigest(const GlobalParameters& parameters);
+
+}  // namespace neurocut

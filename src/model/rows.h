@@ -1,0 +1,62 @@
+// Sparse input rows, and their encoding in messages and in the training log.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "model/arithmetic.h"
+
+namespace neurocut {
+
+inline constexpr uint32_t kMaxRowsPerRequest = 10'000;
+inline constexpr uint32_t kMaxInputsPerRow = 65'536;
+
+struct Input {
+  NeuronId neuron = 0;
+  float value = 0;
+
+  bool operator==(const Input&) const = default;
+};
+
+// Invariant: within a row, neurons ascend strictly, values are finite and not 0, and the sum of
+// their magnitudes is at most kMaxInputMass.
+class RowBatch {
+ public:
+  uint32_t row_count() const { return offsets_.size() - 1; }
+  size_t input_count() const { return inputs_.size(); }
+  std::span<const Input> GetRow(uint32_t row_index) const {
+    return std::span(inputs_).subspan(offsets_[row_index],
+                                      offsets_[row_index + 1] - offsets_[row_index]);
+  }
+
+  // Sorts `inputs` in place, adds up the values of equal neurons and drops zeros. On an error the
+  // batch is unchanged: kInvalidArgument for a non-finite value or a neuron that is not below
+  // `input_neuron_count`, and kOutOfRange beyond kMaxInputsPerRow or kMaxInputMass.
+  Status AppendRow(std::span<Input> inputs, uint32_t input_neuron_count);
+
+  // Each row is self-delimiting, so the concatenation of two encodings encodes both batches:
+  //   row   = varint(input count) input*
+  //   input = varint((neuron - previous neuron) << 1 | (value != 1)) [float32 value, unless 1]
+  std::string Encode() const;
+
+  // Appends the rows of `bytes`. Fails with kDataLoss if they are malformed or break the invariant;
+  // the batch must then be discarded.
+  Status AppendEncoded(std::string_view bytes, uint32_t input_neuron_count);
+
+  bool operator==(const RowBatch&) const = default;
+
+ private:
+  std::vector<uint32_t> offsets_ = {0};
+  std::vector<Input> inputs_;
+};
+
+struct LabelledRows {
+  RowBatch rows;
+  std::vector<uint8_t> labels;  // 0 or 1 for each row.
+};
+
+}  // namespace neurocut

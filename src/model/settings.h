@@ -1,0 +1,51 @@
+// The settings of a model: everything about it that training does not change.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "model/arithmetic.h"
+
+namespace neurocut {
+
+struct FeatureSettings {
+  std::vector<std::string> categorical;
+  std::vector<std::string> numeric;
+};
+
+// Rates and clips apply to the layer's own neurons and their incoming connections.
+struct LayerSettings {
+  NeuronId begin = 0;  // The layer is the id range [begin, end).
+  NeuronId end = 0;
+  float initial_threshold = 0;
+  float target_active = 0;  // 0 means that the layer is not regulated.
+  float connection_rate = 0;
+  float bias_rate = 0;
+  float clip = 0;
+  float output_rate = 0;
+  // False only if no connection starts in this layer. Its activations are then not exchanged.
+  bool has_outgoing_connections = true;
+
+  uint32_t size() const { return end - begin; }
+  bool is_regulated() const { return target_active > 0; }
+};
+
+struct ModelSettings {
+  // Absent for a network that takes raw inputs only.
+  std::optional<FeatureSettings> features;
+  // Contiguous from id 0. Layer 0 is the input, and it may be the only layer.
+  std::vector<LayerSettings> layers;
+  float activation_cap = 1;
+  float output_bias_rate = 0.05F;
+  uint64_t max_visits_per_row = 10'000'000;
+  AdagradParameter initial_output_bias;
+  Version initial_version;
+
+  uint32_t input_count() const { return layers.front().end; }
+  uint32_t neuron_count() const { return layers.back().end; }
+};
+
+}  // namespace neurocut

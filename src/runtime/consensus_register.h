@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/status.h"
+
+namespace neurocut {
+
+struct RegisterValue {
+  // 0 while the register has never been written. Every write increases it.
+  int64_t revision = 0;
+  std::string bytes;
+};
+
+// One linearizable register that all controllers share. Calls and callbacks run on the node's
+// thread; a callback runs exactly once, and never before the call returns.
+class ConsensusRegister {
+ public:
+  using Handler = std::move_only_function<void(StatusOr<RegisterValue>)>;
+
+  // No value has this revision, so a CompareAndSwap with it is a linearizable read.
+  static constexpr int64_t kImpossibleRevision = -1;
+
+  virtual ~ConsensusRegister() = default;
+
+  // Writes `bytes` if the register is at `expected_revision`, and returns the register's value
+  // after the operation, whether or not it wrote. An error comes within a few hundred milliseconds
+  // and means that the outcome is unknown: the write may still take effect at any later time.
+  virtual void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) = 0;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,85 @@
+// The boundary between protocol state machines and the outside. A state machine performs no I/O and
+// reads no clock of its own: events come in through Node, and effects go out through Environment.
+// The event loop and the simulator both implement it.
+//
+// One thread, the node's thread, makes all calls in both directions. No Environment method calls
+// back into the Node before it returns.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/time.h"
+#include "runtime/topology.h"
+#include "wire/messages.pb.h"
+
+namespace neurocut {
+
+using Callback = std::move_only_function<void()>;
+
+// Each queue runs its jobs one at a time and in order, on a thread of its own.
+enum class JobQueue { kDiskWrite, kDiskRead, kCompute };
+
+enum class Severity { kInfo, kWarning };
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual NodeId self() const = 0;
+  virtual const Topology& topology() const = 0;
+  virtual TimePoint GetTime() const = 0;
+  // Differs between processes and between restarts.
+  virtual uint64_t DrawRandomBits() = 0;
+
+  // Delivers `message` to each of `peers` at most once. It may be lost, delayed or reordered. A
+  // peer may be this node. Never blocks.
+  virtual void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) = 0;
+  void Send(NodeId peer, const wire::Envelope& message) { Multicast({&peer, 1}, message); }
+
+  // Opens a link before its first use, and reopens it whenever it closes.
+  virtual void KeepConnected(NodeId peer) = 0;
+
+  // Runs `job` off the node's thread, and then `on_done` on the node's thread. If the node stops
+  // first, either may be destroyed without a call; a running job ends before the Node is destroyed.
+  virtual void RunJob(JobQueue queue, Callback job, Callback on_done) = 0;
+
+  virtual void Log(Severity severity, std::string_view message) = 0;
+
+  // Stops the process with `error` once the present call into the Node returns. Nothing that is
+  // sent after this call leaves the process.
+  virtual void Halt(Status error) = 0;
+};
+
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  // `sender` is authenticated. The node may move data out of `message`.
+  virtual void HandleMessage(NodeId sender, wire::Envelope& message) = 0;
+
+  // A hint that messages to or from `peer` may have been lost: a link closed or did not open.
+  virtual void HandleLinkFailure(NodeId peer) = 0;
+
+  // Does the work that is due, at most about a millisecond of it, and returns the time of the next
+  // call. It is also called at the start and after every group of other events. A time that is not
+  // in the future asks for a call as soon as waiting events are handled.
+  virtual TimePoint Advance() = 0;
+};
+
+// Runs `job` on `queue`, and passes its result to `on_done` on the node's thread.
+template <typename Job, typename Handler>
+void RunJobWithResult(Environment& environment, JobQueue queue, Job job, Handler on_done) {
+  auto result = std::make_shared<std::optional<std::invoke_result_t<Job>>>();
+  environment.RunJob(
+      queue, [result, job = std::move(job)]() mutable { result->emplace(job()); },
+      [result, on_done = std::move(on_done)]() mutable { on_done(std::move(**result)); });
+}
+
+}  // namespace neurocut

@@ -1,0 +1,91 @@
+// What a gateway offers to its public interfaces, with rows already validated and encoded.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/time.h"
+#include "wire/log.pb.h"
+#include "wire/status.pb.h"
+
+namespace neurocut {
+
+// A reply may be written only while its version is younger than this. The margin below 2 seconds
+// covers clocks that run at different rates.
+inline constexpr Duration kMaxVersionAge = 1990ms;
+inline constexpr Duration kDefaultScoreTimeout = 1900ms;
+inline constexpr Duration kMaxScoreTimeout = 60s;
+inline constexpr size_t kMaxProducerIdBytes = 128;
+inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 63) - 1;
+
+// A version that is at least as new as any that a client had seen when the request arrived.
+struct CurrentVersion {
+  Version version;
+  // The version was committed after this time on the gateway's clock; kDistantPast if unknown.
+  TimePoint committed_after = kDistantPast;
+};
+
+struct ScoreRequest {
+  std::string rows;        // RowBatch::Encode.
+  uint32_t row_count = 0;  // From 1 to kMaxRowsPerRequest.
+  Version min_version;
+  Duration timeout = kDefaultScoreTimeout;
+};
+
+struct ScoreReply {
+  CurrentVersion current;
+  std::vector<float> logits;
+};
+
+struct TrainRequest {
+  std::string producer_id;
+  uint64_t sequence = 0;
+  std::string rows;    // RowBatch::Encode.
+  std::string labels;  // One byte, 0 or 1, for each of 1 to kMaxRowsPerRequest rows.
+  bool return_logits = false;
+};
+
+struct TrainReply {
+  Version version;
+  // Absent only for a duplicate whose receipt has expired.
+  std::optional<Version> applied_version;
+  bool is_duplicate = false;
+  // At version applied_version - 1. Empty for a duplicate, or unless return_logits was set.
+  std::vector<float> logits;
+};
+
+struct StatusReply {
+  // Absent while no majority of controllers answers, and before the first commit.
+  std::optional<CurrentVersion> current;
+  uint64_t digest = 0;        // Of `current`.
+  uint64_t applied_rows = 0;  // At `current`.
+  // Absent while no coordinator answers.
+  std::optional<wire::ClusterReport> report;
+};
+
+struct ProducerReply {
+  Version version;  // The ranges include every batch that was acknowledged before the request.
+  std::vector<wire::SequenceRange> ranges;
+};
+
+template <typename Reply>
+using ReplyHandler = std::move_only_function<void(StatusOr<Reply>)>;
+
+// Each handler is called exactly once, possibly before the method returns. Errors use the status
+// codes of base/status.h. An implementation states which threads may call it and run the handlers.
+class GatewayService {
+ public:
+  virtual ~GatewayService() = default;
+
+  virtual void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) = 0;
+  virtual void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) = 0;
+  virtual void GetStatus(ReplyHandler<StatusReply> on_reply) = 0;
+  virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,1 @@
+neurocut_add_library(wire protobuf::libprotobuf)
