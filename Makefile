@@ -1,10 +1,13 @@
 BUILD_DIRECTORY ?= build
 JOBS ?= $(shell nproc)
 
-.PHONY: all configure dependencies demo test lint format clean
+.PHONY: all everything configure dependencies demo test lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target neurocut
+
+everything: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
 configure:
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja
@@ -17,11 +20,12 @@ demo: dependencies
 	scripts/demo $(BUILD_DIRECTORY)/bin/neurocut
 
 test: dependencies
-	$(MAKE) configure
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+	$(MAKE) everything
 	scripts/run-tests $(BUILD_DIRECTORY)
 
 lint:
+	scripts/install-dependencies --lint
+	$(MAKE) everything
 	scripts/lint $(BUILD_DIRECTORY)
 
 format:
