@@ -1,0 +1,2 @@
+neurocut_add_library(test_support neurocut_model)
+target_include_directories(neurocut_test_support PUBLIC ${PROJECT_SOURCE_DIR})
