@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace neurocut {
+
+struct Address {
+  std::string host;  // A host name, or an IPv4 or IPv6 address without brackets.
+  uint16_t port = 0;
+
+  // Accepts "host:port" and "[IPv6 address]:port". Port 0 is valid.
+  static StatusOr<Address> Parse(std::string_view text);
+  // The inverse of Parse.
+  std::string ToString() const;
+  // True for "localhost", 127.0.0.0/8 and ::1. Resolves no name.
+  bool IsLoopback() const;
+
+  friend bool operator==(const Address&, const Address&) = default;
+};
+
+bool IsIpAddress(const std::string& host);
+
+// Succeeds for an IP address, and for a name of letters, digits, '.', '-' and '_'.
+Status ValidateHost(const std::string& host);
+
+}  // namespace neurocut

@@ -1,0 +1,59 @@
+// Certificates, bearer tokens and TLS settings. All functions are thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+
+struct ssl_ctx_st;
+
+namespace neurocut {
+
+// An ECDSA P-256 key and its certificate. Certificates are valid from the year 2000 until 10 years
+// after their creation, so that a wall clock that is behind does not split the cluster.
+struct Credential {
+  std::string certificate_pem;
+  std::string key_pem;  // Secret and unencrypted.
+};
+
+// `name` becomes the subject's common name: 1 to 64 bytes.
+StatusOr<Credential> CreateCertificateAuthority(const std::string& name);
+
+// Returns a server and client certificate whose common name is `node_name`. It is valid for
+// `hosts` (names or IP addresses), "localhost" and 127.0.0.1.
+StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std::string& node_name,
+                                          std::span<const std::string> hosts);
+
+// Returns 256 bits from the system's secure generator as 64 hexadecimal digits.
+StatusOr<std::string> GenerateBearerToken();
+
+// Paths of PEM files.
+struct TlsFiles {
+  std::filesystem::path authority;
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+// Immutable TLS 1.3 settings: AES-128-GCM preferred, no session resumption. Copies share one
+// OpenSSL context. Errors name the file that could not be loaded.
+class TlsContext {
+ public:
+  // For either side. Presents the certificate, and requires one signed by `files.authority`.
+  static StatusOr<TlsContext> CreateMutual(const TlsFiles& files);
+  // Presents the certificate and asks for none. Ignores `files.authority`.
+  static StatusOr<TlsContext> CreateServer(const TlsFiles& files);
+  // Presents no certificate. An empty `authority` selects the system's authorities.
+  static StatusOr<TlsContext> CreateClient(const std::filesystem::path& authority);
+
+  ssl_ctx_st* native_handle() const { return context_.get(); }
+
+ private:
+  explicit TlsContext(std::shared_ptr<ssl_ctx_st> context) : context_(std::move(context)) {}
+
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "runtime/environment.h"
+#include "transport/address.h"
+#include "transport/credentials.h"
+#include "transport/stream.h"
+
+namespace neurocut {
+
+struct EventLoopOptions {
+  NodeId self;
+  Topology topology;
+  std::vector<Address> addresses;  // One for each node.
+  Address listen_address;          // Port 0 picks a free port.
+  std::optional<TlsFiles> tls;     // Required unless listen_address is loopback.
+  // Peers with other values are refused.
+  std::string cluster_id;
+  uint64_t model_fingerprint = 0;
+  bool stop_on_signals = true;  // SIGTERM and SIGINT, while Run runs.
+};
+
+// Totals over the links to other nodes.
+struct TransportCounters : StreamCounters {
+  uint64_t sent_frames = 0;
+  uint64_t received_frames = 0;
+  uint64_t link_failures = 0;
+};
+
+// The Environment of a real process: one thread that runs a Node, its links and an io_context.
+// Messages to one peer arrive in order unless HandleLinkFailure reports that peer. A message
+// without a body is not sent to other nodes.
+//
+// Environment methods may be called before Run, and afterwards only on the thread that calls Run.
+// The loop must outlive the Node and everything that uses io_context().
+class EventLoop : public Environment {
+ public:
+  // Loads the credentials, binds the listen address and raises the open file limit.
+  static StatusOr<std::unique_ptr<EventLoop>> Create(EventLoopOptions options);
+
+  // Runs `node` until Stop or a signal (OK) or Halt (its error). On return all links are closed and
+  // no job is running. Call it once.
+  virtual Status Run(Node& node) = 0;
+
+  // Thread-safe. If Run has not started yet, it returns at once.
+  virtual void Stop() = 0;
+
+  // Thread-safe. Runs `callback` on the node's thread, in order, followed by Node::Advance. Makes
+  // no system call while the loop is awake. Once Run ends, callbacks are destroyed without a call.
+  virtual void Post(Callback callback) = 0;
+
+  // Thread-safe. `addresses` has one entry for each node. A link whose address changed is reopened.
+  virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
+
+  // Its handlers run on the node's thread, and Node::Advance follows each group of them.
+  virtual boost::asio::io_context& io_context() = 0;
+
+  // Thread-safe. Has the port that was bound.
+  virtual const Address& listen_address() const = 0;
+
+  // Thread-safe. The values are from the end of the loop's last iteration.
+  virtual TransportCounters GetCounters() const = 0;
+};
+
+}  // namespace neurocut
