@@ -1,0 +1,240 @@
+#include "reference/reference.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+namespace neurocut {
+namespace {
+
+constexpr size_t kShardsPerThread = 8;
+
+Digest HashNeuron(NeuronId neuron, const NeuronParameters& parameters) {
+  const auto [value, square_sum] = parameters.output_weight;
+  return HashParameter(ParameterKind::kBias, neuron, parameters.bias) +
+         HashParameter(ParameterKind::kOutputWeight, neuron, value) +
+         HashParameter(ParameterKind::kOutputSquareSum, neuron, square_sum);
+}
+
+Digest HashNetwork(const Network& network, ThreadPool& thread_pool) {
+  std::atomic<Digest> digest = 0;
+  const auto hash_range = [&](NeuronId begin, NeuronId end) {
+    Digest sum = 0;
+    std::vector<Connection> connections;
+    for (NeuronId neuron = begin; neuron < end; ++neuron) {
+      sum += HashNeuron(neuron, network.GetNeuron(neuron));
+      network.GetConnections(neuron, connections);
+      for (const auto [target, weight] : connections) sum += HashConnection(neuron, target, weight);
+    }
+    digest += sum;
+  };
+  RunOverNeurons(thread_pool, 0, network.settings().neuron_count(), hash_range);
+  return digest;
+}
+
+// Whether `bias` alone activates a neuron at any threshold that the layer can reach.
+bool CanActivateAlone(const LayerSettings& layer, float bias) {
+  return bias >
+         (layer.is_regulated() ? std::min(layer.initial_threshold, 0.0F) : layer.initial_threshold);
+}
+
+}  // namespace
+
+Reference::Reference(const Network& network, ThreadPool& thread_pool, uint64_t cache_limit_bytes)
+    : network_(network),
+      thread_pool_(thread_pool),
+      state_{network.settings(), ParameterStore(network, thread_pool, cache_limit_bytes),
+             GetInitialGlobalParameters(network.settings()),
+             std::vector<BiasSummary>(network.settings().layers.size())},
+      version_(network.settings().initial_version) {
+  const size_t thread_count = thread_pool.thread_count();
+  for (size_t index = 0; index < thread_count; ++index) {
+    workers_.push_back(
+        {RowEvaluator(state_), std::vector<GradientShard>(thread_count * kShardsPerThread)});
+  }
+  const ModelSettings& settings = state_.settings;
+  for (NeuronId neuron = settings.input_count(); neuron < settings.neuron_count(); ++neuron) {
+    AddToBiasSummary(neuron);
+  }
+}
+
+std::vector<Connection> Reference::GetConnections(NeuronId source) {
+  const std::span<const Connection> cached = state_.store.GetConnections(source);
+  std::vector<Connection> connections(cached.begin(), cached.end());
+  state_.store.TrimCache();
+  return connections;
+}
+
+Digest Reference::GetDigest() {
+  if (!initial_digest_) initial_digest_ = HashNetwork(network_, thread_pool_);
+  return *initial_digest_ + digest_change_ + ComputeDigest(state_.global_parameters);
+}
+
+std::vector<ReferenceRowResult> Reference::Score(const RowBatch& rows) {
+  return Score(std::span(&rows, 1));
+}
+
+std::vector<ReferenceRowResult> Reference::Score(std::span<const RowBatch> batches) {
+  std::vector<std::span<const Input>> rows;
+  for (const RowBatch& batch : batches) {
+    for (uint32_t index = 0; index < batch.row_count(); ++index) {
+      rows.push_back(batch.GetRow(index));
+    }
+  }
+  std::vector<ReferenceRowResult> results(rows.size());
+  thread_pool_.RunTasks(rows.size(), [&](size_t index, size_t thread_index) {
+    results[index] = workers_[thread_index].evaluator.RunForward(rows[index]);
+  });
+  state_.store.TrimCache();
+  return results;
+}
+
+ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) {
+  version_ = version_.GetNext();
+  ReferenceStepResult result;
+  result.batches.resize(batches.size());
+  if (!ComputeGradients(batches, result)) NEUROCUT_CHECK(ComputeGradients(batches, result));
+
+  ReferenceTotals& totals = result.totals;
+  totals.active_counts.resize(state_.settings.layers.size());
+  for (const Worker& worker : workers_) {
+    totals.row_count += worker.totals.row_count;
+    totals.output_bias_gradient += worker.totals.output_bias_gradient;
+    totals.visit_count += worker.totals.visit_count;
+    totals.gradient_connection_count += worker.totals.gradient_connection_count;
+    for (size_t index = 0; index < totals.active_counts.size(); ++index) {
+      totals.active_counts[index] += worker.totals.active_counts[index];
+    }
+  }
+
+  std::vector<ShardUpdate> updates(totals.row_count > 0 ? workers_.front().shards.size() : 0);
+  thread_pool_.RunTasks(updates.size(), [&](size_t shard_index, size_t) {
+    ShardUpdate update;
+    UpdateNeurons(shard_index, update);
+    UpdateConnections(shard_index, update);
+    updates[shard_index] = std::move(update);
+  });
+  for (const ShardUpdate& update : updates) {
+    digest_change_ += update.digest_change;
+    for (const NeuronId neuron : update.raised_biases) AddToBiasSummary(neuron);
+  }
+  state_.global_parameters =
+      UpdateGlobalParameters(state_.settings, state_.global_parameters, totals);
+  state_.store.TrimCache();
+  return result;
+}
+
+bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
+                                 ReferenceStepResult& result) {
+  for (Worker& worker : workers_) {
+    worker.totals = {};
+    worker.totals.active_counts.resize(state_.settings.layers.size());
+    for (GradientShard& shard : worker.shards) {
+      shard.neurons.clear();
+      shard.connections.clear();
+    }
+  }
+  std::vector<std::pair<size_t, uint32_t>> rows;  // The batch's index and the row's.
+  for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
+    if (result.batches[batch_index].is_rejected) continue;
+    const uint32_t row_count = batches[batch_index].rows.row_count();
+    NEUROCUT_CHECK(batches[batch_index].labels.size() == row_count);
+    result.batches[batch_index].rows.resize(row_count);
+    for (uint32_t index = 0; index < row_count; ++index) rows.emplace_back(batch_index, index);
+  }
+  NEUROCUT_CHECK(rows.size() <= kMaxRowsPerStep);
+
+  thread_pool_.RunTasks(rows.size(), [&](size_t task_index, size_t thread_index) {
+    const auto [batch_index, row_index] = rows[task_index];
+    const LabelledRows& batch = batches[batch_index];
+    Worker& worker = workers_[thread_index];
+    const ReferenceRowResult row = worker.evaluator.RunForward(batch.rows.GetRow(row_index));
+    result.batches[batch_index].rows[row_index] = row;
+    if (row.is_over_work_limit) return;
+    worker.evaluator.RunBackward(batch.labels[row_index] != 0, worker.shards, worker.totals);
+  });
+
+  bool is_usable = true;
+  for (const auto& [batch_index, row_index] : rows) {
+    if (result.batches[batch_index].rows[row_index].is_over_work_limit) {
+      result.batches[batch_index].is_rejected = true;
+      is_usable = false;
+    }
+  }
+  return is_usable;
+}
+
+void Reference::UpdateNeurons(size_t shard_index, ShardUpdate& update) {
+  size_t term_count = 0;
+  for (const Worker& worker : workers_) term_count += worker.shards[shard_index].neurons.size();
+  absl::flat_hash_map<NeuronId, NeuronGradient> gradients(term_count);
+  for (const Worker& worker : workers_) {
+    for (const NeuronGradient& term : worker.shards[shard_index].neurons) {
+      state_.store.PrefetchNeuron(term.neuron);
+      NeuronGradient& gradient = gradients[term.neuron];
+      gradient.bias += term.bias;
+      gradient.output_weight += term.output_weight;
+    }
+  }
+  for (const auto& [neuron, gradient] : gradients) {
+    const size_t layer_index = FindLayerIndex(neuron);
+    const LayerSettings& layer = state_.settings.layers[layer_index];
+    NeuronParameters& parameters = state_.store.GetMutableNeuron(neuron);
+    update.digest_change -= HashNeuron(neuron, parameters);
+    parameters.bias = ApplyClippedSgd(parameters.bias, gradient.bias, layer.bias_rate, layer.clip,
+                                      layer.is_regulated() ? 0 : kMaxParameter);
+    parameters.output_weight =
+        ApplyAdagrad(parameters.output_weight, gradient.output_weight, layer.output_rate);
+    update.digest_change += HashNeuron(neuron, parameters);
+    if (gradient.bias != 0 && (parameters.bias > state_.bias_summaries[layer_index].upper_bound ||
+                               CanActivateAlone(layer, parameters.bias))) {
+      update.raised_biases.push_back(neuron);
+    }
+  }
+}
+
+void Reference::UpdateConnections(size_t shard_index, ShardUpdate& update) {
+  size_t term_count = 0;
+  for (const Worker& worker : workers_) term_count += worker.shards[shard_index].connections.size();
+  struct Sum {
+    NeuronId source = 0;
+    Fixed gradient = 0;
+  };
+  absl::flat_hash_map<Connection*, Sum> sums(term_count);
+  for (const Worker& worker : workers_) {
+    for (const ConnectionGradient& term : worker.shards[shard_index].connections) {
+      Connection* connection =
+          &state_.store.GetMutableConnections(term.source)[term.connection_index];
+      __builtin_prefetch(connection);
+      Sum& sum = sums[connection];
+      sum.source = term.source;
+      sum.gradient += term.weight;
+    }
+  }
+  for (const auto& [connection, sum] : sums) {
+    auto& [target, weight] = *connection;
+    const LayerSettings& layer = state_.settings.layers[FindLayerIndex(target)];
+    update.digest_change -= HashConnection(sum.source, target, weight);
+    weight = ApplyClippedSgd(weight, sum.gradient, layer.connection_rate, layer.clip);
+    update.digest_change += HashConnection(sum.source, target, weight);
+  }
+}
+
+void Reference::AddToBiasSummary(NeuronId neuron) {
+  const size_t layer_index = FindLayerIndex(neuron);
+  const float bias = state_.store.GetNeuron(neuron).bias;
+  BiasSummary& summary = state_.bias_summaries[layer_index];
+  summary.upper_bound = std::max(summary.upper_bound, bias);
+  if (CanActivateAlone(state_.settings.layers[layer_index], bias)) {
+    summary.spontaneous_neurons.insert(neuron);
+  }
+}
+
+size_t Reference::FindLayerIndex(NeuronId neuron) const {
+  const std::vector<LayerSettings>& layers = state_.settings.layers;
+  return std::ranges::upper_bound(layers, neuron, {}, &LayerSettings::end) - layers.begin();
+}
+
+}  // namespace neurocut

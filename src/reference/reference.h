@@ -1,0 +1,87 @@
+// The single-machine reference: the definition of every score and version, against which the
+// cluster is checked. It shares the arithmetic primitives with the engine, and nothing else.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/thread_pool.h"
+#include "model/global_parameters.h"
+#include "model/network.h"
+#include "model/rows.h"
+#include "reference/row_evaluator.h"
+
+namespace neurocut {
+
+struct ReferenceBatchResult {
+  std::vector<ReferenceRowResult> rows;  // Scored before the step.
+  bool is_rejected = false;              // A row is over the work limit, so none was applied.
+};
+
+struct ReferenceStepResult {
+  std::vector<ReferenceBatchResult> batches;
+  ReferenceTotals totals;  // Over the batches that are not rejected.
+};
+
+// Holds one version. Not thread-safe. Results do not depend on the thread count or the cache limit.
+// Every row's neurons must be below the network's input_count().
+class Reference {
+ public:
+  static constexpr uint64_t kDefaultCacheLimitBytes = uint64_t{16} << 30;
+
+  // `network` and `thread_pool` must outlive the reference. Between calls, cached connections take
+  // at most `cache_limit_bytes`; see ParameterStore for the other memory.
+  Reference(const Network& network, ThreadPool& thread_pool,
+            uint64_t cache_limit_bytes = kDefaultCacheLimitBytes);
+
+  Version version() const { return version_; }
+  const GlobalParameters& global_parameters() const { return state_.global_parameters; }
+  NeuronParameters GetNeuron(NeuronId neuron) const { return state_.store.GetNeuron(neuron); }
+  std::vector<Connection> GetConnections(NeuronId source);
+  uint64_t GetCachedBytes() const { return state_.store.GetCachedBytes(); }
+
+  // The first call reads the whole network.
+  Digest GetDigest();
+
+  std::vector<ReferenceRowResult> Score(const RowBatch& rows);
+  // Returns the results of all batches' rows, in order.
+  std::vector<ReferenceRowResult> Score(std::span<const RowBatch> batches);
+
+  // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
+  ReferenceStepResult ApplyStep(std::span<const LabelledRows> batches);
+
+ private:
+  struct alignas(64) Worker {
+    RowEvaluator evaluator;
+    std::vector<GradientShard> shards;
+    ReferenceTotals totals;
+  };
+
+  // What the update of one shard changed.
+  struct ShardUpdate {
+    Digest digest_change = 0;
+    std::vector<NeuronId> raised_biases;  // Neurons that their layer's BiasSummary may not cover.
+  };
+
+  // Evaluates the batches that `result` does not mark as rejected, and leaves their gradient terms
+  // in the workers. Returns false if it rejected another batch: the terms are then not usable.
+  bool ComputeGradients(std::span<const LabelledRows> batches, ReferenceStepResult& result);
+  void UpdateNeurons(size_t shard_index, ShardUpdate& update);
+  void UpdateConnections(size_t shard_index, ShardUpdate& update);
+  void AddToBiasSummary(NeuronId neuron);
+  size_t FindLayerIndex(NeuronId neuron) const;
+
+  const Network& network_;
+  ThreadPool& thread_pool_;
+  ReferenceState state_;
+  std::vector<Worker> workers_;  // One for each thread.
+  Version version_;
+  // Both leave out the global parameters.
+  std::optional<Digest> initial_digest_;
+  Digest digest_change_ = 0;
+};
+
+}  // namespace neurocut
