@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "client/endpoint.h"
+
+namespace neurocut {
+
+struct RetryPolicy {
+  // An attempt without a response for this long moves to the next endpoint.
+  Duration attempt_timeout = 15s;
+  // Retries end this long after the first failure. With 0, each endpoint is tried once.
+  Duration retry_timeout = 0s;
+};
+
+// Sends one request at a time, and resends it to the next endpoint after a lost connection, a
+// timeout, 429, 503 or 504. Every request of the HTTP interface is safe to resend. Not thread-safe.
+class BlockingClient {
+ public:
+  // `endpoints` must not be empty.
+  explicit BlockingClient(std::vector<Endpoint> endpoints, RetryPolicy policy = {});
+  ~BlockingClient();
+
+  // Return the body of a 200 response, or the last error.
+  StatusOr<std::string> Get(std::string_view path);
+  StatusOr<std::string> Post(std::string_view path, std::string_view json_body);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace neurocut

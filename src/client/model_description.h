@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "client/blocking_client.h"
+#include "model/settings.h"
+
+namespace neurocut {
+
+// The reply to GET /v1/model.
+struct ModelDescription {
+  std::string toml_text;
+  std::optional<FeatureSettings> features;  // Absent for a network that takes raw inputs only.
+  uint32_t input_count = 0;
+};
+
+StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client);
+
+}  // namespace neurocut

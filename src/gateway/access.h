@@ -1,0 +1,51 @@
+// Bearer tokens and the rights that they grant.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace neurocut {
+
+struct Rights {
+  bool can_score = false;
+  bool can_train = false;
+  bool is_admin = false;  // Includes the other rights.
+};
+
+struct BearerToken {
+  std::string secret;
+  Rights rights;
+};
+
+// kAny is met by every valid token.
+enum class Right { kAny, kScore, kTrain, kAdmin };
+
+// Immutable, and so thread-safe.
+class AccessPolicy {
+ public:
+  // Without tokens, every client has every right.
+  explicit AccessPolicy(std::span<const BearerToken> tokens);
+
+  // `authorization` is the value of the Authorization header, or empty. The time taken does not
+  // depend on the tokens' content. Fails with kUnauthenticated.
+  StatusOr<Rights> Authenticate(std::string_view authorization) const;
+
+ private:
+  struct Entry {
+    std::array<uint8_t, 32> secret_hash;
+    Rights rights;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+// Fails with kPermissionDenied.
+Status CheckRight(Rights granted, Right required);
+
+}  // namespace neurocut

@@ -1,0 +1,60 @@
+// The HTTP interface of a gateway (docs/http-api.md).
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "gateway/access.h"
+#include "gateway/limits.h"
+#include "model/settings.h"
+#include "runtime/gateway_service.h"
+#include "runtime/topology.h"
+#include "transport/address.h"
+#include "transport/credentials.h"
+
+namespace neurocut {
+
+struct MetricSample {
+  std::string name;  // The whole Prometheus name, such as "neurocut_sent_bytes_total".
+  std::string help;
+  double value = 0;
+  bool is_counter = false;  // Otherwise a gauge.
+};
+
+struct HttpServerOptions {
+  // Port 0 picks a free port. An address beyond loopback requires `tls` and `tokens`.
+  Address address = {"127.0.0.1", 8470};
+  size_t thread_count = 1;
+  std::optional<TlsFiles> tls;
+  // If empty, requests need no token.
+  std::vector<BearerToken> tokens;
+  ModelSettings settings;
+  Topology topology;
+  // The TOML text that GET /v1/model returns.
+  std::string model_text;
+  // Optional. Called for each GET /metrics, on any of the server's threads.
+  std::function<std::vector<MetricSample>()> collect_extra_metrics;
+  HttpLimits limits;
+};
+
+// Serves on threads of its own from Start until destruction. The destructor closes all
+// connections and joins the threads.
+class HttpServer {
+ public:
+  // `service` must be thread-safe and outlive the server. It may run or destroy reply handlers on
+  // any thread, also after the server is destroyed.
+  static StatusOr<std::unique_ptr<HttpServer>> Start(HttpServerOptions options,
+                                                     GatewayService& service);
+
+  virtual ~HttpServer() = default;
+
+  // Has the port that was bound.
+  virtual const Address& address() const = 0;
+};
+
+}  // namespace neurocut
