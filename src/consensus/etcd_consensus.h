@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "consensus/etcd_options.h"
+#include "runtime/consensus_register.h"
+#include "runtime/environment.h"
+#include "transport/event_loop.h"
+
+namespace neurocut {
+
+// The consensus register of one controller, on etcd. It runs this controller's etcd member as a
+// child process, behind the start gate of docs/consensus.md.
+//
+// The owner passes it every Envelope with `start_gate` set, and calls Advance as for any Node.
+// CompareAndSwap may be called at any time, and fails with kUnavailable while no member has passed
+// the gate. An error that needs an operator, such as a full disk, is logged with its cause.
+//
+// Not thread-safe. Create it on the thread that calls EventLoop::Run, and destroy it after Run
+// returns and before the loop. Destruction kills the member and calls no pending handler.
+class EtcdConsensus : public ConsensusRegister, public Node {
+ public:
+  // Fails on invalid options, a missing etcd binary, or an unusable data directory.
+  static StatusOr<std::unique_ptr<EtcdConsensus>> Create(EventLoop& loop, EtcdOptions options);
+
+  // `addresses` is as in EtcdOptions.
+  virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
+
+  // True while this controller's member has passed the gate and votes.
+  virtual bool IsMemberVoting() const = 0;
+
+  // One line for operators: what the gate does or waits for.
+  virtual std::string DescribeState() const = 0;
+};
+
+}  // namespace neurocut

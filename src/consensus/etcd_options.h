@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transport/address.h"
+#include "transport/credentials.h"
+
+namespace neurocut {
+
+// Each controller's etcd member listens on this many consecutive ports: client, then peer.
+inline constexpr uint16_t kEtcdPortCount = 2;
+
+struct EtcdOptions {
+  // Created if missing. Nothing else may use it; choose a subdirectory of the node's directory.
+  std::filesystem::path data_directory;
+  // If empty: ../libexec/etcd or ../bin/etcd relative to this executable's directory, else PATH.
+  std::filesystem::path etcd_binary;
+  // One for each controller: its host and the first of its kEtcdPortCount ports.
+  std::vector<Address> addresses;
+  // An IP address or "localhost". Must be loopback unless `tls` is set.
+  std::string listen_host = "127.0.0.1";
+  // If set, both ports require a certificate signed by tls->authority.
+  std::optional<TlsFiles> tls;
+  // Data of a cluster with another id is refused.
+  std::string cluster_id;
+  // Lets a cold start proceed with a bare majority of controllers. Off by default, because it loses
+  // acknowledged writes if one of their disks is old or empty. Turn it on for one start when the
+  // other controllers cannot be brought back; see journal/etcd-start-gate.md.
+  bool accept_bare_majority = false;
+};
+
+}  // namespace neurocut
