@@ -1,1 +1,6 @@
-neurocut_add_library(engine neurocut_model hwy::hwy)
+neurocut_add_library(engine neurocut_model)
+
+# Rank lookups need a population count. Without this flag each one is a call into libgcc.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  target_compile_options(neurocut_engine PRIVATE -mpopcnt)
+endif()

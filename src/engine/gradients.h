@@ -1,12 +1,16 @@
-// From the gradients of one attempt to the changes of a step.
+// From the gradients of one attempt to the changes of a step. A shard's gradients are encoded as:
+//
+//   shard    = gradient*
+//   gradient = uint32(cell index) [uint32(source id), for a connection] signed_varint(sum)
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/status.h"
+#include "engine/gradient_table.h"
 #include "engine/partition.h"
 
 namespace neurocut {
@@ -14,18 +18,28 @@ namespace neurocut {
 // Sums the gradients of the training passes that one server runs in one attempt. Not thread-safe.
 class GradientAccumulator {
  public:
-  explicit GradientAccumulator(const Partition& partition);
+  // `partition` must outlive it.
+  explicit GradientAccumulator(const Partition& partition) : partition_(&partition) {}
+
+  // Must not be called after EncodeShards.
+  void AddGradients(std::span<const Gradient> gradients);
 
   // Splits the sums by the shard of the neuron that each parameter belongs to (for a connection,
   // its target). Does one slice of the work, and returns true once `shards` is complete. The caller
   // sizes `shards` to the shard count and passes the same vector to every call.
   bool EncodeShards(std::vector<std::string>& shards);
+
+ private:
+  const Partition* partition_;
+  GradientTable table_;
+  size_t encoded_count_ = 0;
 };
 
 // Computes one shard's new values from the partition's newest version. Not thread-safe.
 class ShardUpdater {
  public:
-  explicit ShardUpdater(const Partition& partition);
+  // `partition` must outlive it, and must not change until the results are complete.
+  explicit ShardUpdater(const Partition& partition) : partition_(&partition) {}
 
   // Takes one server's element of GradientAccumulator::EncodeShards.
   void AddGradients(std::string encoded_shard);
@@ -33,9 +47,26 @@ class ShardUpdater {
   // results are complete. Fails on malformed gradients.
   StatusOr<bool> ComputeSlice();
 
-  const std::vector<Change>& changes() const;
+  // Omits the parameters whose value stays the same.
+  const std::vector<Change>& changes() const { return changes_; }
   // What the changes add to the digest.
-  Digest digest_change() const;
+  Digest digest_change() const { return digest_change_; }
+
+ private:
+  // Decodes at most `max_count` gradients of encoded_shards_.back(), and returns their number.
+  StatusOr<size_t> DecodeGradients(size_t max_count);
+  void UpdateParameter(const Gradient& gradient);
+  void SetConnection(const Gradient& gradient, float weight);
+  void SetNeuronCell(ParameterIndex index, float value);
+
+  const Partition* partition_;
+  std::vector<std::string> encoded_shards_;  // Those that are not yet wholly in table_.
+  size_t decoded_byte_count_ = 0;            // Of encoded_shards_.back().
+  std::vector<Gradient> decoded_gradients_;
+  GradientTable table_;
+  size_t updated_count_ = 0;
+  std::vector<Change> changes_;
+  Digest digest_change_ = 0;
 };
 
 }  // namespace neurocut

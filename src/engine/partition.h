@@ -4,36 +4,19 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
+#include "engine/bias_bounds.h"
+#include "engine/cell_store.h"
+#include "engine/change_set.h"
+#include "engine/snapshot.h"
 #include "model/network.h"
 
 namespace neurocut {
-
-// Position of a parameter in its partition. It is the same on every replica of the partition.
-using ParameterIndex = uint32_t;
-
-struct Change {
-  ParameterIndex index = 0;
-  float value = 0;
-};
-
-// Which parameters a snapshot holds.
-enum class SnapshotScope {
-  kSinceLoad,     // Every parameter that differs from the initial network.
-  kSinceLastCut,  // Every parameter that changed between the last two calls of CutIncrement.
-};
-
-struct SnapshotChunk {
-  std::string bytes;
-  uint64_t next_cursor = 0;
-  bool is_last = false;
-};
 
 // Const methods may run concurrently with each other, but not with any other method.
 class Partition {
@@ -43,8 +26,12 @@ class Partition {
   static StatusOr<std::unique_ptr<Partition>> Load(const Network& network, PartitionId partition,
                                                    uint32_t partition_count, ThreadPool& threads);
 
-  Version newest_version() const;
-  uint64_t connection_count() const;
+  const ModelSettings& settings() const { return settings_; }
+  PartitionId id() const { return id_; }
+  uint32_t partition_count() const { return partition_count_; }
+  Version newest_version() const { return newest_version_; }
+  uint64_t connection_count() const { return store_.connection_count; }
+  bool IsReadable(Version version) const;
   uint64_t GetMemoryBytes() const;
 
   // This partition's share of the newest version's digest, computed from every parameter.
@@ -62,13 +49,42 @@ class Partition {
   // Starts a new increment at the readable `version`; see SnapshotScope::kSinceLastCut.
   void CutIncrement(Version version);
   // Reads the next chunk, in about half a millisecond and at most about 256 KiB, of the values at
-  // the readable `version`. The first cursor is 0. The partition may change between calls. A
-  // snapshot may hold more parameters than `scope` asks for.
+  // the readable `version`. The first cursor is 0. The partition may change between calls, except
+  // by CutIncrement during a kSinceLastCut snapshot. A snapshot may hold more parameters than
+  // `scope` asks for.
   SnapshotChunk ReadSnapshotChunk(Version version, SnapshotScope scope, uint64_t cursor) const;
-  // Overwrites parameters; no version is readable until FinishRestore. Fails on a malformed chunk.
+  // Overwrites parameters; no version is readable until FinishRestore. Fails, changing nothing,
+  // on a malformed chunk.
   Status RestoreSnapshotChunk(std::string_view bytes);
   // Declares that the parameters now are those of `version`, the only readable version.
   void FinishRestore(Version version);
+
+  // For the other classes of the engine.
+  const CellStore& store() const { return store_; }
+  const BiasBounds& bias_bounds() const { return bias_bounds_; }
+  // `version` must be readable.
+  VersionReader OpenVersion(Version version) const;
+
+ private:
+  using Steps = std::vector<std::unique_ptr<const ChangeSet>>;
+
+  Partition(const ModelSettings& settings, PartitionId id, uint32_t partition_count,
+            CellStore store);
+
+  // The steps from the readable `version` to the newest.
+  std::span<const Steps::value_type> GetStepsAfter(Version version) const;
+  // Validates all of `changes`, writes them, and returns the values that they replaced.
+  StatusOr<std::vector<Change>> WriteCells(std::span<const Change> changes);
+
+  const ModelSettings& settings_;
+  PartitionId id_;
+  uint32_t partition_count_;
+  CellStore store_;  // Holds newest_version_, unless is_restoring_.
+  BiasBounds bias_bounds_;
+  DirtyCells dirty_cells_;
+  Version newest_version_;
+  Steps steps_;  // A chain from the oldest readable version to newest_version_.
+  bool is_restoring_ = false;
 };
 
 }  // namespace neurocut

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,13 +18,26 @@
 
 namespace neurocut {
 
-// The threads and scratch memory that all passes of one server share.
+namespace engine {
+struct ForwardScratch;
+struct PassState;
+}  // namespace engine
+
+// The threads and scratch memory that all passes of one server share. Not thread-safe.
 class Workspace {
  public:
+  // `threads` must outlive it.
   explicit Workspace(ThreadPool& threads);
+  ~Workspace();
 
   // Connections visited since construction.
   uint64_t visit_count() const;
+
+ private:
+  friend class PassEvaluator;
+
+  ThreadPool& threads_;
+  std::vector<engine::ForwardScratch> scratch_;  // One for each thread.
 };
 
 // The sequence of kinds depends only on the model's settings and on whether the pass trains.
@@ -52,7 +66,8 @@ struct TrainingInput {
 };
 
 // Not thread-safe. `partition` and `gradients` must outlive it, and `version` must stay readable.
-// The partition may gain newer versions between calls.
+// The partition may gain newer versions between calls. The caller validates the arguments: one
+// threshold for each layer, input ids of this model, and labels and batches that cover the rows.
 class PassEvaluator {
  public:
   // A scoring pass.
@@ -61,6 +76,9 @@ class PassEvaluator {
   // A training pass. A batch with a row over the work limit adds nothing to `gradients`.
   PassEvaluator(const Partition& partition, Version version, GlobalParameters parameters,
                 RowBatch rows, TrainingInput training, GradientAccumulator& gradients);
+  PassEvaluator(PassEvaluator&&) noexcept;
+  PassEvaluator& operator=(PassEvaluator&&) noexcept;
+  ~PassEvaluator();
 
   // Computes about 0.3 ms of the present stage (bounded by counting work, not by a clock), and
   // returns true once the stage is complete.
@@ -69,8 +87,11 @@ class PassEvaluator {
   StageOutput TakeOutput();
   // Starts the next stage with the result of the exchange: one element for kSum, and otherwise the
   // non-empty payloads for this partition, its own included, in any order. The payloads need not
-  // outlive the call. Fails on a malformed payload.
+  // outlive the call. Fails on a malformed payload; the pass must then be discarded.
   Status AcceptInputs(std::span<const StageInput> inputs);
+
+ private:
+  std::unique_ptr<engine::PassState> state_;
 };
 
 }  // namespace neurocut

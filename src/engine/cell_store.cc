@@ -1,0 +1,178 @@
+#include "engine/cell_store.h"
+
+#include <atomic>
+#include <cmath>
+#include <limits>
+#include <memory>
+
+namespace neurocut {
+namespace {
+
+constexpr uint64_t kMaxCellCount = std::numeric_limits<ParameterIndex>::max();
+
+Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
+  if (cell_count <= kMaxCellCount) return OkStatus();
+  return MakeError(StatusCode::kOutOfRange,
+                   "with {} partitions, one has at least {} parameters (1 for each connection and "
+                   "3 for each neuron); the limit is {}, so use more partitions",
+                   partition_count, cell_count, kMaxCellCount);
+}
+
+// Fills the cells from `first_cell`, which exist already.
+Status CopyConnections(const SourceRows& rows, ParameterIndex first_cell, uint32_t neuron_count,
+                       CellStore& store) {
+  Cell* cell = store.cells.data() + first_cell;
+  for (const Connection& connection : rows.connections) {
+    if (connection.target >= neuron_count || !store.neurons.Contains(connection.target)) {
+      return MakeError(StatusCode::kDataLoss,
+                       "the network slice has a connection to neuron {} of another partition",
+                       connection.target);
+    }
+    *cell++ = {store.neurons.GetRank(connection.target), connection.weight};
+  }
+  return OkStatus();
+}
+
+// Reads ranges of sources in parallel, a few at a time, so that temporary memory stays small.
+Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32_t partition_count,
+                       ThreadPool& threads, CellStore& store) {
+  constexpr double kConnectionsPerTask = 1 << 16;
+  constexpr size_t kTasksPerThread = 8;
+  struct Task {
+    SourceRows rows;
+    ParameterIndex first_cell = 0;
+    Status status;
+  };
+
+  const uint64_t neuron_count = network.settings().neuron_count();
+  const uint64_t source_end = network.settings().layers.back().begin;
+  const auto sources_per_task = static_cast<uint64_t>(
+      std::clamp(kConnectionsPerTask * source_end * partition_count /
+                     static_cast<double>(network.EstimateConnectionCount() + 1),
+                 1.0, 0x1p20));
+  const uint64_t neuron_cell_count = slice.GetNeuronIds().size() * kNeuronFieldCount;
+  std::vector<Task> task_buffer(threads.thread_count() * kTasksPerThread);
+
+  store.source_offsets.Append(0);
+  for (uint64_t begin = 0; begin < source_end; begin += task_buffer.size() * sources_per_task) {
+    const std::span tasks =
+        std::span(task_buffer)
+            .first(std::min(task_buffer.size(), (source_end - begin - 1) / sources_per_task + 1));
+    threads.RunTasks(tasks.size(), [&](size_t index, size_t) {
+      const uint64_t first = begin + index * sources_per_task;
+      tasks[index].status = slice.ReadConnections(
+          first, std::min(first + sources_per_task, source_end), tasks[index].rows);
+    });
+    for (Task& task : tasks) {
+      RETURN_IF_ERROR(task.status);
+      RETURN_IF_ERROR(ValidateCellCount(
+          store.cells.size() + task.rows.connections.size() + neuron_cell_count, partition_count));
+      task.first_cell = store.cells.size();
+      store.cells.Grow(task.rows.connections.size());
+      for (size_t index = 0; index < task.rows.sources.size(); ++index) {
+        store.connection_count += task.rows.connection_counts[index];
+        store.sources.Append(task.rows.sources[index]);
+        store.source_offsets.Append(store.connection_count);
+      }
+      NEUROCUT_CHECK(store.connection_count == store.cells.size());
+    }
+    threads.RunTasks(tasks.size(), [&](size_t index, size_t) {
+      tasks[index].status =
+          CopyConnections(tasks[index].rows, tasks[index].first_cell, neuron_count, store);
+    });
+    for (const Task& task : tasks) RETURN_IF_ERROR(task.status);
+  }
+  return OkStatus();
+}
+
+// Calls visit(begin, end) in parallel on ranges that cover [0, count).
+void VisitRanges(size_t count, ThreadPool& threads, absl::FunctionRef<void(size_t, size_t)> visit) {
+  constexpr size_t kRangeSize = 1 << 12;
+  threads.RunTasks((count + kRangeSize - 1) / kRangeSize, [&](size_t index, size_t) {
+    visit(index * kRangeSize, std::min(count, (index + 1) * kRangeSize));
+  });
+}
+
+void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& store) {
+  const std::span<const NeuronId> ids = slice.GetNeuronIds();
+  store.cells.Grow(ids.size() * kNeuronFieldCount);
+  VisitRanges(ids.size(), threads, [&](size_t begin, size_t end) {
+    for (LocalIndex neuron = begin; neuron < end; ++neuron) {
+      const NeuronParameters parameters = slice.GetNeuron(neuron);
+      Cell* cells = &store.cells[store.GetNeuronCell(neuron)];
+      cells[kBiasField] = {ids[neuron], parameters.bias};
+      cells[kOutputWeightField] = {ids[neuron], parameters.output_weight.value};
+      cells[kSquareSumField] = {ids[neuron], parameters.output_weight.square_sum};
+    }
+  });
+}
+
+}  // namespace
+
+StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partition,
+                                    uint32_t partition_count, ThreadPool& threads) {
+  // The largest partition has at least the mean, so this refuses before anything is read. The
+  // estimate may be 1% too high.
+  RETURN_IF_ERROR(ValidateCellCount(network.EstimateConnectionCount() / 100 * 99 / partition_count,
+                                    partition_count));
+  ASSIGN_OR_RETURN(const std::unique_ptr<NetworkSlice> slice,
+                   network.OpenSlice(partition, partition_count));
+  const std::span<const NeuronId> ids = slice->GetNeuronIds();
+  RETURN_IF_ERROR(ValidateCellCount(ids.size() * kNeuronFieldCount, partition_count));
+
+  CellStore store(network.settings().neuron_count());
+  for (const NeuronId id : ids) store.neurons.Append(id);
+  store.layer_offsets.push_back(0);
+  for (const LayerSettings& layer : network.settings().layers) {
+    store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
+  }
+  RETURN_IF_ERROR(LoadConnections(network, *slice, partition_count, threads, store));
+  LoadNeurons(*slice, threads, store);
+  return store;
+}
+
+Status CellStore::ValidateChange(Change change) const {
+  if (change.index >= cells.size()) {
+    return MakeError(StatusCode::kDataLoss,
+                     "parameter index {} is out of range; the partition has {} parameters",
+                     change.index, cells.size());
+  }
+  const bool is_square_sum =
+      !IsConnection(change.index) && GetField(change.index) == kSquareSumField;
+  const bool is_in_range = is_square_sum ? change.value >= 0 && change.value <= kMaxSquareSum
+                                         : std::abs(change.value) <= kMaxParameter;
+  if (is_in_range) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "value {} is out of range for parameter index {}",
+                   change.value, change.index);
+}
+
+Digest CellStore::ComputeDigest(ThreadPool& threads) const {
+  std::atomic<Digest> digest = 0;
+  VisitRanges(sources.word_count(), threads, [&](size_t begin, size_t end) {
+    Digest sum = 0;
+    for (size_t word_index = begin; word_index < end; ++word_index) {
+      sources.VisitWord(word_index, [&](NeuronId source, uint32_t rank) {
+        for (size_t index = source_offsets[rank]; index < source_offsets[rank + 1]; ++index) {
+          const NeuronId target = cells[GetNeuronCell(cells[index].key)].key;
+          sum += HashConnection(source, target, cells[index].value);
+        }
+      });
+    }
+    digest += sum;
+  });
+  VisitRanges(cells.size() - connection_count, threads, [&](size_t begin, size_t end) {
+    Digest sum = 0;
+    for (size_t index = connection_count + begin; index < connection_count + end; ++index) {
+      sum += HashNeuronCell(GetField(index), cells[index]);
+    }
+    digest += sum;
+  });
+  return digest;
+}
+
+uint64_t CellStore::GetMemoryBytes() const {
+  return cells.size_bytes() + sources.size_bytes() + source_offsets.size_bytes() +
+         neurons.size_bytes();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,88 @@
+// The memory layout of one partition's parameters; docs/engine.md describes it.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/thread_pool.h"
+#include "engine/huge_page_array.h"
+#include "engine/rank_bitmap.h"
+#include "model/network.h"
+
+namespace neurocut {
+
+// Position of a parameter in its partition. It is the same on every replica of the partition.
+using ParameterIndex = uint32_t;
+// Rank of a neuron's id among the neurons of its partition.
+using LocalIndex = uint32_t;
+
+struct Change {
+  ParameterIndex index = 0;
+  float value = 0;
+
+  bool operator==(const Change&) const = default;
+};
+
+// One parameter. `key` never changes: it is the target's LocalIndex in a connection cell, and the
+// NeuronId in a neuron cell.
+struct Cell {
+  uint32_t key;
+  float value;
+};
+
+// The offsets of one neuron's adjacent cells.
+enum NeuronField : uint32_t { kBiasField, kOutputWeightField, kSquareSumField, kNeuronFieldCount };
+
+// Only the values of `cells` change after loading.
+struct CellStore {
+  // Fails with kOutOfRange if ParameterIndex cannot number the partition's parameters.
+  static StatusOr<CellStore> Load(const Network& network, PartitionId partition,
+                                  uint32_t partition_count, ThreadPool& threads);
+
+  explicit CellStore(uint32_t network_neuron_count)
+      : sources(network_neuron_count), neurons(network_neuron_count) {}
+
+  ParameterIndex GetNeuronCell(LocalIndex neuron, NeuronField field = kBiasField) const {
+    return connection_count + neuron * kNeuronFieldCount + field;
+  }
+  bool IsConnection(ParameterIndex index) const { return index < connection_count; }
+  // These two require a neuron cell.
+  LocalIndex GetNeuron(ParameterIndex index) const {
+    return (index - connection_count) / kNeuronFieldCount;
+  }
+  NeuronField GetField(ParameterIndex index) const {
+    return static_cast<NeuronField>((index - connection_count) % kNeuronFieldCount);
+  }
+  uint32_t FindLayer(LocalIndex neuron) const {
+    return std::ranges::upper_bound(layer_offsets, neuron) - layer_offsets.begin() - 1;
+  }
+
+  // Fails with kDataLoss unless `change` names a cell and its value is within that cell's range.
+  Status ValidateChange(Change change) const;
+  Digest ComputeDigest(ThreadPool& threads) const;
+  uint64_t GetMemoryBytes() const;
+
+  // The connections by source and then by target, followed by the neurons.
+  HugePageArray<Cell> cells;
+  uint32_t connection_count = 0;
+  // The neurons with a connection into this partition. The connections of the source with rank r
+  // are the cells [source_offsets[r], source_offsets[r + 1]).
+  RankBitmap sources;
+  HugePageArray<ParameterIndex> source_offsets;
+  // The neurons of this partition. The rank is the LocalIndex.
+  RankBitmap neurons;
+  // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
+  std::vector<LocalIndex> layer_offsets;
+};
+
+// The digest term of a neuron cell.
+inline Digest HashNeuronCell(NeuronField field, Cell cell) {
+  constexpr ParameterKind kKinds[] = {ParameterKind::kBias, ParameterKind::kOutputWeight,
+                                      ParameterKind::kOutputSquareSum};
+  return HashParameter(kKinds[field], cell.key, cell.value);
+}
+
+}  // namespace neurocut

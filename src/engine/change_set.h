@@ -1,0 +1,110 @@
+// The changes of each retained version, and reads at an earlier version through them.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "engine/cell_store.h"
+
+namespace neurocut {
+
+// One step from `previous_version` to `version`. Const methods are thread-safe.
+class ChangeSet {
+ public:
+  // `changes` and `old_values` name the same indices, each once and below `cell_count`.
+  ChangeSet(Version previous_version, Version version, std::vector<Change> changes,
+            std::vector<Change> old_values, uint32_t cell_count);
+
+  Version previous_version() const { return previous_version_; }
+  Version version() const { return version_; }
+  const std::vector<Change>& changes() const { return changes_; }
+  uint64_t GetMemoryBytes() const;
+
+  // Must precede the two methods below. Only the first call does any work, so a version that is
+  // never read through costs no sort.
+  void BuildIndex() const;
+
+  void PrefetchOldValues(ParameterIndex begin) const {
+    __builtin_prefetch(&bucket_offsets_[begin >> bucket_shift_]);
+  }
+
+  // The values before this step of the changed cells in the non-empty range [begin, end).
+  std::span<const Change> FindOldValues(ParameterIndex begin, ParameterIndex end) const {
+    const Change* first = old_values_.data() + bucket_offsets_[begin >> bucket_shift_];
+    const Change* limit = old_values_.data() + bucket_offsets_[((end - 1) >> bucket_shift_) + 1];
+    first = std::ranges::lower_bound(first, limit, begin, {}, &Change::index);
+    const Change* last = first;
+    while (last != limit && last->index < end) ++last;
+    return {first, last};
+  }
+
+ private:
+  Version previous_version_;
+  Version version_;
+  std::vector<Change> changes_;
+  uint32_t bucket_shift_;
+  uint32_t bucket_count_;
+
+  // BuildIndex sorts old_values_ by index. Those with index >> bucket_shift_ == b then start at
+  // bucket_offsets_[b].
+  mutable std::once_flag index_flag_;
+  mutable std::vector<Change> old_values_;
+  mutable std::vector<uint32_t> bucket_offsets_;
+};
+
+// Reads the cells at one version. It is valid until the partition changes, and is thread-safe.
+class VersionReader {
+ public:
+  // `later_steps` lead from that version to the one in `store`, oldest first.
+  VersionReader(const CellStore& store,
+                std::span<const std::unique_ptr<const ChangeSet>> later_steps);
+
+  const CellStore& store() const { return store_; }
+  size_t later_step_count() const { return later_steps_.size(); }
+
+  void Prefetch(ParameterIndex index) const {
+    __builtin_prefetch(&store_.cells[index]);
+    for (const auto& step : later_steps_) step->PrefetchOldValues(index);
+  }
+
+  // Calls visit(change) for the old values in the non-empty range [begin, end). The last call for
+  // an index gives its value at this version.
+  template <typename Visitor>
+  void VisitOldValues(ParameterIndex begin, ParameterIndex end, Visitor visit) const {
+    for (size_t index = later_steps_.size(); index-- > 0;) {
+      for (const Change& change : later_steps_[index]->FindOldValues(begin, end)) visit(change);
+    }
+  }
+
+  // Returns the non-empty range [begin, end): in place if it has not changed since this version,
+  // and otherwise as a copy in `buffer`.
+  std::span<const Cell> ReadCells(ParameterIndex begin, ParameterIndex end,
+                                  std::vector<Cell>& buffer) const {
+    std::span<const Cell> cells(&store_.cells[begin], end - begin);
+    VisitOldValues(begin, end, [&](Change change) {
+      if (cells.data() != buffer.data()) {
+        buffer.assign(cells.begin(), cells.end());
+        cells = buffer;
+      }
+      buffer[change.index - begin].value = change.value;
+    });
+    return cells;
+  }
+
+  float ReadValue(ParameterIndex index) const {
+    float value = store_.cells[index].value;
+    VisitOldValues(index, index + 1, [&](Change change) { value = change.value; });
+    return value;
+  }
+
+ private:
+  const CellStore& store_;
+  std::span<const std::unique_ptr<const ChangeSet>> later_steps_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,89 @@
+// The payloads that the partitions of a pass exchange. Decoders fail with kDataLoss.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "engine/pass_result.h"
+#include "model/settings.h"
+
+namespace neurocut::engine {
+
+struct ActivationRecord {
+  uint32_t row;
+  NeuronId neuron;
+  float activation;
+  PartitionId origin;  // The neuron's owner. It is not encoded.
+};
+
+// A kBroadcast payload holds the active neurons of one layer by ascending position, where
+// position = row << bit_width(layer size) | (neuron - first neuron of the layer):
+//
+//   record = varint((position - previous position - 1) << 1 | (activation == cap))
+//            [float32(activation), unless it is the cap]
+class ActivationEncoder {
+ public:
+  ActivationEncoder(const LayerSettings& layer, float activation_cap);
+
+  void AppendActivation(uint32_t row, NeuronId neuron, float activation);
+  std::string TakePayload() { return std::move(payload_); }
+
+ private:
+  NeuronId layer_begin_;
+  int row_shift_;
+  float activation_cap_;
+  uint64_t next_position_ = 0;
+  std::string payload_;
+};
+
+// Appends to `records`.
+Status DecodeActivations(std::string_view payload, PartitionId origin, const LayerSettings& layer,
+                         float activation_cap, uint32_t row_count,
+                         std::vector<ActivationRecord>& records);
+
+// A part of the error sum of a hidden neuron.
+struct ErrorRecord {
+  uint32_t row;
+  NeuronId neuron;
+  Fixed sum;
+};
+
+// A kScatter payload holds records in any order:
+//
+//   record = varint(row) varint(neuron) signed_varint(sum)
+void AppendError(std::string& payload, const ErrorRecord& record);
+// Appends to `records`. Each neuron must be in [neuron_begin, neuron_end).
+Status DecodeErrors(std::string_view payload, uint32_t row_count, NeuronId neuron_begin,
+                    NeuronId neuron_end, std::vector<ErrorRecord>& records);
+
+// One partition's share of a row.
+struct RowTotals {
+  Fixed logit_sum = 0;
+  uint64_t visit_count = 0;
+  uint32_t active_hidden_count = 0;
+};
+
+// The kSum payload of a training pass, and the kResult payload of a scoring pass:
+//
+//   totals = (int64(logit sum) uint32(active hidden count) uint32(visit count))[row count]
+//            [uint64(further visits)[row count]]
+//
+// A partition writes at most (2^32 - 1) / partition_count in the 32-bit visit count, so that the
+// sum cannot overflow. The last array holds the remainders, and is omitted if all are 0.
+std::string EncodeRowTotals(std::span<const RowTotals> rows, uint32_t partition_count);
+// Decodes the sum of all partitions' payloads.
+StatusOr<std::vector<RowResult>> DecodeRowTotals(const ModelSettings& settings, float output_bias,
+                                                 uint32_t row_count, std::string_view sum);
+
+// The kResult payload of a training pass. Only partition 0 appends the summed totals.
+//
+//   result = uint64(visit count) uint64(active count)[layer count] [totals]
+std::string EncodeTrainingResult(uint64_t visit_count, std::span<const uint64_t> active_counts,
+                                 std::string_view summed_totals);
+
+}  // namespace neurocut::engine

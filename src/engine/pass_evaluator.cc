@@ -1,0 +1,310 @@
+#include "engine/pass_evaluator.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "engine/backward_kernel.h"
+#include "engine/forward_kernel.h"
+#include "engine/pass_codec.h"
+#include "engine/pass_state.h"
+#include "model/slices.h"
+
+namespace neurocut::engine {
+namespace {
+
+// Whether a stage ends with this layer because its activations are broadcast. Every partition has
+// the inputs already.
+bool IsBroadcastLayer(const ModelSettings& settings, uint32_t layer_index) {
+  return layer_index > 0 && layer_index + 1 < settings.layers.size() &&
+         settings.layers[layer_index].has_outgoing_connections;
+}
+
+void SelectNextForwardStage(PassState& pass) {
+  pass.layer_begin = pass.layer_end++;
+  while (pass.layer_end < pass.settings.layers.size() &&
+         !IsBroadcastLayer(pass.settings, pass.layer_end - 1)) {
+    ++pass.layer_end;
+  }
+}
+
+// The backward stages are the forward stages in reverse order.
+void SelectNextBackwardStage(PassState& pass) {
+  pass.layer_end = pass.layer_begin--;
+  while (pass.layer_begin > 0 && !IsBroadcastLayer(pass.settings, pass.layer_begin - 1)) {
+    --pass.layer_begin;
+  }
+}
+
+StageOutputKind GetOutputKind(const PassState& pass) {
+  if (pass.is_backward) {
+    return pass.layer_begin > 0 ? StageOutputKind::kScatter : StageOutputKind::kResult;
+  }
+  if (pass.layer_end < pass.settings.layers.size()) return StageOutputKind::kBroadcast;
+  return pass.is_training() ? StageOutputKind::kSum : StageOutputKind::kResult;
+}
+
+bool IsStageComplete(const PassState& pass) {
+  return pass.is_stage_started && std::ranges::all_of(pass.ranges, [&](const RowRange& range) {
+           return pass.IsStageComplete(range);
+         });
+}
+
+void SplitRows(PassState& pass, size_t thread_count) {
+  // Fewer rows take less time than waking a thread.
+  constexpr uint32_t kMinRowsPerRange = 4;
+  const uint64_t row_count = pass.rows.row_count();
+  const size_t layer_count = pass.settings.layers.size();
+  pass.ranges.resize(std::min(thread_count, (row_count + kMinRowsPerRange - 1) / kMinRowsPerRange));
+  for (size_t index = 0; index < pass.ranges.size(); ++index) {
+    RowRange& range = pass.ranges[index];
+    range.row_begin = row_count * index / pass.ranges.size();
+    range.row_end = row_count * (index + 1) / pass.ranges.size();
+    range.traces.resize(pass.GetTraceIndex(layer_count - 1) + 1);
+    if (pass.is_training()) range.active_counts.resize(layer_count);
+  }
+}
+
+void StartStage(PassState& pass, size_t thread_count) {
+  if (pass.ranges.empty()) SplitRows(pass, thread_count);
+  for (RowRange& range : pass.ranges) {
+    range.finished_layer_count = 0;
+    range.next_row = range.row_begin;
+  }
+  pass.is_stage_started = true;
+  if (pass.is_backward) return;
+  const VersionReader reader = pass.partition.OpenVersion(pass.version);
+  pass.bias_activated_neurons.resize(pass.layer_end - pass.layer_begin);
+  for (uint32_t index = std::max(pass.layer_begin, 1U); index < pass.layer_end; ++index) {
+    pass.bias_activated_neurons[index - pass.layer_begin] =
+        pass.partition.bias_bounds().FindBiasActivatedNeurons(reader, index,
+                                                              pass.parameters.thresholds[index]);
+  }
+}
+
+std::string EncodeActivations(const PassState& pass) {
+  const uint32_t layer_index = pass.layer_end - 1;
+  ActivationEncoder encoder(pass.settings.layers[layer_index], pass.settings.activation_cap);
+  for (const RowRange& range : pass.ranges) {
+    const LayerTrace& trace = range.traces[pass.GetTraceIndex(layer_index)];
+    for (uint32_t row = range.row_begin; row < range.row_end; ++row) {
+      if (pass.is_stopped[row] != 0) continue;
+      for (const ActiveNeuron& neuron : trace.neurons.GetRow(row - range.row_begin)) {
+        encoder.AppendActivation(row, neuron.id, neuron.activation);
+      }
+    }
+  }
+  return encoder.TakePayload();
+}
+
+std::vector<std::string> TakeErrors(PassState& pass) {
+  std::vector<std::string> payloads(pass.partition.partition_count());
+  for (RowRange& range : pass.ranges) {
+    for (const OutgoingError& error : range.errors) {
+      AppendError(payloads[error.destination.value()], error.record);
+    }
+    range.errors.clear();
+  }
+  return payloads;
+}
+
+std::string EncodeResult(const PassState& pass) {
+  if (!pass.is_backward) return EncodeRowTotals(pass.totals, pass.partition.partition_count());
+  uint64_t visit_count = 0;
+  for (uint32_t row = 0; row < pass.rows.row_count(); ++row) {
+    if (pass.is_stopped[row] == 0) visit_count += pass.totals[row].visit_count;
+  }
+  std::vector<uint64_t> active_counts(pass.settings.layers.size());
+  for (const RowRange& range : pass.ranges) {
+    std::ranges::transform(active_counts, range.active_counts, active_counts.begin(), std::plus());
+  }
+  return EncodeTrainingResult(visit_count, active_counts, pass.summed_totals);
+}
+
+Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs) {
+  // A record takes at least 1 byte, and most take 5 to 8.
+  size_t byte_count = 0;
+  for (const StageInput& input : inputs) byte_count += input.payload.size();
+  std::vector<ActivationRecord> records;
+  records.reserve(byte_count / 4);
+  for (const StageInput& input : inputs) {
+    if (input.origin.value() >= pass.partition.partition_count()) {
+      return MakeError(StatusCode::kDataLoss, "activations came from partition {} of {}",
+                       input.origin.value(), pass.partition.partition_count());
+    }
+    RETURN_IF_ERROR(
+        DecodeActivations(input.payload, input.origin, pass.settings.layers[pass.layer_end - 1],
+                          pass.settings.activation_cap, pass.rows.row_count(), records));
+  }
+  // Counting sort by row. Filling each row from its end leaves offsets[row] at its start.
+  std::vector<size_t>& offsets = pass.sources.offsets;
+  offsets.assign(pass.rows.row_count() + 1, 0);
+  for (const ActivationRecord& record : records) ++offsets[record.row];
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  pass.sources.items.resize(records.size());
+  for (const ActivationRecord& record : records) {
+    pass.sources.items[--offsets[record.row]] = {record.neuron, record.activation, record.origin};
+  }
+  SelectNextForwardStage(pass);
+  return OkStatus();
+}
+
+Status AcceptTotals(PassState& pass, std::span<const StageInput> inputs) {
+  if (inputs.size() > 1) {
+    return MakeError(StatusCode::kDataLoss, "a sum has {} payloads; expected 1", inputs.size());
+  }
+  const std::string_view sum = inputs.empty() ? std::string_view() : inputs.front().payload;
+  ASSIGN_OR_RETURN(const std::vector<RowResult> results,
+                   DecodeRowTotals(pass.settings, pass.parameters.output_bias.value,
+                                   pass.rows.row_count(), sum));
+  pass.output_errors.resize(results.size());
+  for (size_t batch = 0; batch + 1 < pass.batch_offsets.size(); ++batch) {
+    const uint32_t begin = pass.batch_offsets[batch];
+    const uint32_t end = pass.batch_offsets[batch + 1];
+    const bool is_rejected = std::ranges::any_of(results.begin() + begin, results.begin() + end,
+                                                 &RowResult::is_over_work_limit);
+    for (uint32_t row = begin; row < end; ++row) {
+      if (pass.is_stopped[row] != 0 && !is_rejected) {
+        return MakeError(StatusCode::kDataLoss,
+                         "the summed totals of batch {} omit those of this partition", batch);
+      }
+      pass.is_stopped[row] = is_rejected ? 1 : 0;
+      pass.output_errors[row] =
+          ComputeOutputError(results[row].logit, pass.training.labels[row] != 0);
+    }
+  }
+  if (pass.partition.id() == PartitionId(0)) pass.summed_totals = sum;
+  pass.is_backward = true;
+  return OkStatus();
+}
+
+// Returns nullptr unless `neuron` belongs to this partition and is active in `row`.
+ActiveNeuron* FindActiveNeuron(PassState& pass, uint32_t row, NeuronId neuron) {
+  RowRange& range = *std::ranges::upper_bound(pass.ranges, row, {}, &RowRange::row_end);
+  const std::span<ActiveNeuron> neurons =
+      range.traces[FindLayerIndex(pass.settings, neuron)].neurons.GetRow(row - range.row_begin);
+  const auto found = std::ranges::lower_bound(neurons, neuron, {}, &ActiveNeuron::id);
+  return found != neurons.end() && found->id == neuron ? &*found : nullptr;
+}
+
+Status AcceptErrors(PassState& pass, std::span<const StageInput> inputs) {
+  std::vector<ErrorRecord> records;
+  for (const StageInput& input : inputs) {
+    RETURN_IF_ERROR(DecodeErrors(input.payload, pass.rows.row_count(), pass.settings.input_count(),
+                                 pass.settings.layers[pass.layer_begin].begin, records));
+  }
+  for (const ErrorRecord& record : records) {
+    ActiveNeuron* neuron = FindActiveNeuron(pass, record.row, record.neuron);
+    if (neuron == nullptr) {
+      return MakeError(StatusCode::kDataLoss,
+                       "an error names neuron {}, which is not active in row {} of partition {}",
+                       record.neuron, record.row, pass.partition.id().value());
+    }
+    neuron->error_sum = AddFixed(neuron->error_sum, record.sum);
+  }
+  SelectNextBackwardStage(pass);
+  return OkStatus();
+}
+
+}  // namespace
+}  // namespace neurocut::engine
+
+namespace neurocut {
+
+using engine::ForwardScratch;
+using engine::PassState;
+using engine::RowRange;
+
+Workspace::Workspace(ThreadPool& threads) : threads_(threads), scratch_(threads.thread_count()) {}
+
+Workspace::~Workspace() = default;
+
+uint64_t Workspace::visit_count() const {
+  uint64_t count = 0;
+  for (const ForwardScratch& scratch : scratch_) count += scratch.visit_count;
+  return count;
+}
+
+PassEvaluator::PassEvaluator(const Partition& partition, Version version,
+                             GlobalParameters parameters, RowBatch rows)
+    : state_(new PassState{.partition = partition,
+                           .settings = partition.settings(),
+                           .version = version,
+                           .parameters = std::move(parameters),
+                           .rows = std::move(rows)}) {
+  PassState& pass = *state_;
+  NEUROCUT_CHECK(pass.parameters.thresholds.size() == pass.settings.layers.size());
+  for (uint32_t row = 0; row < pass.rows.row_count(); ++row) {
+    const std::span<const Input> inputs = pass.rows.GetRow(row);
+    NEUROCUT_CHECK(inputs.empty() || inputs.back().neuron < pass.settings.input_count());
+  }
+  pass.totals.resize(pass.rows.row_count());
+  pass.is_stopped.resize(pass.rows.row_count());
+  engine::SelectNextForwardStage(pass);
+}
+
+PassEvaluator::PassEvaluator(const Partition& partition, Version version,
+                             GlobalParameters parameters, RowBatch rows, TrainingInput training,
+                             GradientAccumulator& gradients)
+    : PassEvaluator(partition, version, std::move(parameters), std::move(rows)) {
+  PassState& pass = *state_;
+  pass.training = std::move(training);
+  pass.gradients = &gradients;
+  pass.batch_offsets = {0};
+  for (const uint32_t row_count : pass.training.batch_row_counts) {
+    NEUROCUT_CHECK(row_count <= pass.rows.row_count() - pass.batch_offsets.back());
+    pass.batch_offsets.push_back(pass.batch_offsets.back() + row_count);
+  }
+  NEUROCUT_CHECK(pass.batch_offsets.back() == pass.rows.row_count());
+  NEUROCUT_CHECK(pass.training.labels.size() == pass.rows.row_count());
+}
+
+PassEvaluator::PassEvaluator(PassEvaluator&&) noexcept = default;
+PassEvaluator& PassEvaluator::operator=(PassEvaluator&&) noexcept = default;
+PassEvaluator::~PassEvaluator() = default;
+
+bool PassEvaluator::ComputeSlice(Workspace& workspace) {
+  PassState& pass = *state_;
+  if (!pass.is_stage_started) engine::StartStage(pass, workspace.threads_.thread_count());
+  if (pass.is_backward) {
+    workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t) {
+      ComputeBackwardSlice(pass, pass.ranges[index]);
+    });
+    for (RowRange& range : pass.ranges) {
+      pass.gradients->AddGradients(range.gradients);
+      range.gradients.clear();
+    }
+  } else {
+    const VersionReader reader = pass.partition.OpenVersion(pass.version);
+    workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
+      ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
+    });
+  }
+  return engine::IsStageComplete(pass);
+}
+
+StageOutput PassEvaluator::TakeOutput() {
+  PassState& pass = *state_;
+  NEUROCUT_CHECK(engine::IsStageComplete(pass));
+  StageOutput output{.kind = engine::GetOutputKind(pass)};
+  if (output.kind == StageOutputKind::kScatter) {
+    output.payloads = engine::TakeErrors(pass);
+  } else {
+    output.payloads.push_back(output.kind == StageOutputKind::kBroadcast
+                                  ? engine::EncodeActivations(pass)
+                                  : engine::EncodeResult(pass));
+  }
+  return output;
+}
+
+Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs) {
+  PassState& pass = *state_;
+  const StageOutputKind kind = engine::GetOutputKind(pass);
+  NEUROCUT_CHECK(engine::IsStageComplete(pass) && kind != StageOutputKind::kResult);
+  pass.is_stage_started = false;
+  if (kind == StageOutputKind::kBroadcast) return engine::AcceptActivations(pass, inputs);
+  return kind == StageOutputKind::kSum ? engine::AcceptTotals(pass, inputs)
+                                       : engine::AcceptErrors(pass, inputs);
+}
+
+}  // namespace neurocut

@@ -1,0 +1,145 @@
+// The state of a pass, shared by PassEvaluator and its kernels.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "engine/gradients.h"
+#include "engine/partition.h"
+#include "engine/pass_codec.h"
+#include "engine/pass_evaluator.h"
+
+namespace neurocut::engine {
+
+// The work of one slice on one thread. The unit of work is an estimated nanosecond.
+inline constexpr int64_t kSliceWork = 300'000;
+
+// One list for each of a run of rows, in one array.
+template <typename T>
+struct RowLists {
+  std::span<const T> GetRow(size_t row) const {
+    return {items.data() + offsets[row], items.data() + offsets[row + 1]};
+  }
+  std::span<T> GetRow(size_t row) {
+    return {items.data() + offsets[row], items.data() + offsets[row + 1]};
+  }
+  // The items appended since the previous call become the next row.
+  void FinishRow() { offsets.push_back(items.size()); }
+  void Clear() {
+    items.clear();
+    offsets.resize(1);
+  }
+
+  std::vector<T> items;
+  std::vector<size_t> offsets = {0};
+};
+
+// An input or an active hidden neuron of any partition.
+struct Source {
+  NeuronId neuron;
+  float activation;
+  PartitionId owner;  // Not meaningful for an input.
+};
+
+// The connections from a source into this partition that a row has not yet visited.
+struct Cursor {
+  ParameterIndex begin;
+  ParameterIndex end;      // Greater than `begin`.
+  LocalIndex next_target;  // A lower bound of their targets.
+  Source source;
+};
+
+// An input or an active hidden neuron of this partition.
+struct ActiveNeuron {
+  NeuronId id;
+  LocalIndex index;
+  float activation;
+  float output_weight;
+  Fixed error_sum;  // The error terms received from later layers.
+};
+
+// A visited connection whose target is in the linear range, and so has a gradient.
+struct TracedConnection {
+  ParameterIndex index;
+  float weight;
+  uint32_t target_position;  // In the row's active neurons of the layer.
+  Source source;
+};
+
+struct LayerTrace {
+  RowLists<ActiveNeuron> neurons;  // By ascending id.
+  RowLists<TracedConnection> connections;
+};
+
+struct OutgoingError {
+  PartitionId destination;
+  ErrorRecord record;
+};
+
+// A contiguous range of a pass's rows, which one thread at a time evaluates layer by layer.
+// Its RowLists are indexed by row - row_begin.
+struct alignas(64) RowRange {
+  void FinishLayer() {
+    ++finished_layer_count;
+    next_row = row_begin;
+  }
+
+  uint32_t row_begin = 0;
+  uint32_t row_end = 0;
+
+  // Progress within the stage.
+  uint32_t finished_layer_count = 0;
+  uint32_t next_row = 0;
+
+  RowLists<Cursor> cursors;       // Those that remained after the previous layer.
+  RowLists<Cursor> next_cursors;  // Those that remain after this layer.
+  std::vector<LayerTrace> traces;
+
+  // Results of the backward pass.
+  std::vector<Gradient> gradients;
+  std::vector<OutgoingError> errors;
+  std::vector<uint64_t> active_counts;
+};
+
+// During a slice, a thread writes only its RowRange and the elements of `totals` and `is_stopped`
+// for that range's rows.
+struct PassState {
+  bool is_training() const { return gradients != nullptr; }
+  // A scoring pass keeps only its present layer.
+  size_t GetTraceIndex(uint32_t layer_index) const { return is_training() ? layer_index : 0; }
+  bool IsStageComplete(const RowRange& range) const {
+    return range.finished_layer_count == layer_end - layer_begin;
+  }
+
+  const Partition& partition;
+  const ModelSettings& settings;
+  Version version;
+  GlobalParameters parameters;
+  RowBatch rows;
+  TrainingInput training;
+  GradientAccumulator* gradients = nullptr;
+
+  // The stage covers the layers [layer_begin, layer_end). Of its hidden layers only the last can
+  // have outgoing connections, so none depends on another.
+  uint32_t layer_begin = 0;
+  uint32_t layer_end = 0;
+  bool is_backward = false;
+  bool is_stage_started = false;
+  std::vector<RowRange> ranges;
+
+  // Forward pass.
+  RowLists<Source> sources;  // The active neurons of layer layer_begin - 1.
+  std::vector<std::vector<LocalIndex>> bias_activated_neurons;  // For each layer of the stage.
+  std::vector<RowTotals> totals;
+  // Whether the row, or in training a row of its batch, is known to be over the work limit.
+  std::vector<uint8_t> is_stopped;
+  std::vector<uint32_t> batch_offsets;  // Batch b has the rows [offsets[b], offsets[b + 1]).
+
+  // Backward pass.
+  std::string summed_totals;
+  std::vector<float> output_errors;
+};
+
+}  // namespace neurocut::engine

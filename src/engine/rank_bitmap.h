@@ -1,0 +1,60 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "engine/huge_page_array.h"
+#include "model/arithmetic.h"
+
+namespace neurocut {
+
+// A set of neuron ids that maps each member to its rank, the number of smaller members, with one
+// memory access. It takes 2 bits for each possible id. Const methods are thread-safe.
+class RankBitmap {
+ public:
+  static constexpr uint32_t kIdsPerWord = 32;
+
+  // Every id that is passed to a method must be below `id_count`.
+  explicit RankBitmap(uint64_t id_count) : words_((id_count + kIdsPerWord - 1) / kIdsPerWord) {}
+
+  size_t word_count() const { return words_.size(); }
+  size_t size_bytes() const { return words_.size_bytes(); }
+
+  // `id` must exceed every member.
+  void Append(NeuronId id) {
+    Word& word = words_[id / kIdsPerWord];
+    if (word.bits == 0) word.rank = member_count_;
+    word.bits |= GetMask(id);
+    ++member_count_;
+  }
+
+  void Prefetch(NeuronId id) const { __builtin_prefetch(&words_[id / kIdsPerWord]); }
+  bool Contains(NeuronId id) const { return (words_[id / kIdsPerWord].bits & GetMask(id)) != 0; }
+  // Meaningful only for a member, but safe for any id, so that callers need no branch.
+  uint32_t GetRank(NeuronId id) const {
+    const Word word = words_[id / kIdsPerWord];
+    return word.rank + std::popcount(word.bits & (GetMask(id) - 1));
+  }
+
+  // Calls visit(id, rank) for each member in the word, in ascending order.
+  template <typename Visitor>
+  void VisitWord(size_t word_index, Visitor visit) const {
+    for (Word word = words_[word_index]; word.bits != 0; word.bits &= word.bits - 1) {
+      visit(static_cast<NeuronId>(word_index * kIdsPerWord + std::countr_zero(word.bits)),
+            word.rank++);
+    }
+  }
+
+ private:
+  struct Word {
+    uint32_t bits;
+    uint32_t rank;  // Of the word's first member. An empty word is never written.
+  };
+
+  static uint32_t GetMask(NeuronId id) { return uint32_t{1} << (id % kIdsPerWord); }
+
+  HugePageArray<Word> words_;
+  uint32_t member_count_ = 0;
+};
+
+}  // namespace neurocut

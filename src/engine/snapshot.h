@@ -1,0 +1,73 @@
+// Tracking of changed cells, and their encoding in snapshot chunks:
+//
+//   chunk = uint8(kSnapshotFormatVersion) cell*
+//   cell  = varint(index - previous index - 1) float32(value)
+//
+// Indices ascend, and the index before a chunk's first is -1, so each chunk decodes by itself.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "engine/cell_store.h"
+#include "engine/change_set.h"
+#include "engine/huge_page_array.h"
+
+namespace neurocut {
+
+// Also covers the numbering of the cells.
+inline constexpr uint8_t kSnapshotFormatVersion = 1;
+
+// Which parameters a snapshot holds.
+enum class SnapshotScope {
+  kSinceLoad,     // Every parameter that differs from the initial network.
+  kSinceLastCut,  // Every parameter that changed between the last two calls of CutIncrement.
+};
+
+struct SnapshotChunk {
+  std::string bytes;
+  uint64_t next_cursor = 0;
+  bool is_last = false;
+};
+
+// Three bits for each cell. Const methods are thread-safe.
+class DirtyCells {
+ public:
+  static constexpr uint32_t kCellsPerWord = 64;
+
+  explicit DirtyCells(size_t cell_count);
+
+  size_t word_count() const { return since_cut_.size(); }
+  uint64_t GetMemoryBytes() const { return 3 * since_cut_.size_bytes(); }
+
+  void Prefetch(ParameterIndex index) const {
+    __builtin_prefetch(&since_cut_[index / kCellsPerWord], 1);
+  }
+  void Mark(ParameterIndex index) {
+    since_cut_[index / kCellsPerWord] |= uint64_t{1} << (index % kCellsPerWord);
+  }
+  // The cells marked since the previous cut become the scope kSinceLastCut.
+  void CutIncrement();
+
+  uint64_t GetWord(SnapshotScope scope, size_t word_index) const {
+    return scope == SnapshotScope::kSinceLastCut ? increment_[word_index]
+                                                 : before_cut_[word_index] | since_cut_[word_index];
+  }
+
+ private:
+  HugePageArray<uint64_t> since_cut_;
+  HugePageArray<uint64_t> increment_;
+  HugePageArray<uint64_t> before_cut_;  // The union of all increments.
+};
+
+// See Partition::ReadSnapshotChunk. A cursor is a word index of `dirty_cells`.
+SnapshotChunk EncodeSnapshotChunk(const VersionReader& reader, const DirtyCells& dirty_cells,
+                                  SnapshotScope scope, uint64_t cursor);
+
+// Fails with kDataLoss if `bytes` is malformed. The caller validates the indices and values.
+StatusOr<std::vector<Change>> DecodeSnapshotChunk(std::string_view bytes);
+
+}  // namespace neurocut

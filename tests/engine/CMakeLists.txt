@@ -1,0 +1,4 @@
+neurocut_add_library(engine_test_support neurocut_engine)
+target_include_directories(neurocut_engine_test_support PUBLIC ${PROJECT_SOURCE_DIR})
+
+neurocut_add_test(engine neurocut_engine_test_support neurocut_reference neurocut_test_support)

@@ -1,0 +1,165 @@
+// The engine against the reference, bit for bit.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+
+#include "model/explicit_network.h"
+#include "reference/reference.h"
+#include "tests/engine/local_cluster.h"
+#include "tests/support/random_network.h"
+
+namespace neurocut {
+namespace {
+
+// Large enough that every stage, encoding and update takes several slices.
+constexpr RandomNetworkOptions kLargeNetwork = {.min_layer_count = 4, .max_layer_size = 400};
+
+void ExpectSameRows(std::span<const RowResult> actual,
+                    std::span<const ReferenceRowResult> expected) {
+  ASSERT_EQ(actual.size(), expected.size());
+  for (size_t row = 0; row < actual.size(); ++row) {
+    ASSERT_EQ(actual[row].is_over_work_limit, expected[row].is_over_work_limit) << "row " << row;
+    if (expected[row].is_over_work_limit) continue;
+    ASSERT_EQ(std::bit_cast<uint32_t>(actual[row].logit),
+              std::bit_cast<uint32_t>(expected[row].logit))
+        << "row " << row;
+  }
+}
+
+void ExpectSameStep(const LocalStepResult& actual, const ReferenceStepResult& expected) {
+  ASSERT_EQ(actual.batches.size(), expected.batches.size());
+  for (size_t index = 0; index < actual.batches.size(); ++index) {
+    const bool is_rejected =
+        std::ranges::any_of(actual.batches[index], &RowResult::is_over_work_limit);
+    ASSERT_EQ(is_rejected, expected.batches[index].is_rejected);
+    if (!is_rejected) ExpectSameRows(actual.batches[index], expected.batches[index].rows);
+  }
+  EXPECT_EQ(actual.visit_count, expected.totals.visit_count);
+  EXPECT_EQ(actual.totals.active_counts, expected.totals.active_counts);
+}
+
+std::vector<LabelledRows> MakeBatches(const Network& network, uint32_t max_row_count,
+                                      Random& random) {
+  std::vector<LabelledRows> batches(random.DrawBelow(7));
+  for (LabelledRows& batch : batches) {
+    batch = MakeRandomRows(network.settings(), random.DrawBelow(max_row_count + 1), random);
+  }
+  return batches;
+}
+
+struct BatchCounts {
+  int applied = 0;
+  int rejected = 0;
+};
+
+class EquivalenceTest : public testing::TestWithParam<LocalClusterOptions> {
+ protected:
+  void TrainAndCompare(const Network& network, uint64_t seed, uint32_t max_row_count) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Random random(seed);
+    Reference reference(network, reference_threads_);
+    LocalCluster cluster(network, GetParam());
+    const Digest initial_digest = cluster.ComputePartitionsDigest(0);
+    for (uint32_t step = 0; step < 4 && !HasFailure(); ++step) {
+      const std::vector<LabelledRows> batches = MakeBatches(network, max_row_count, random);
+      const ReferenceStepResult expected = reference.ApplyStep(batches);
+      ExpectSameStep(cluster.ApplyStep(batches), expected);
+      for (const ReferenceBatchResult& batch : expected.batches) {
+        ++(batch.is_rejected ? batch_counts_.rejected : batch_counts_.applied);
+      }
+
+      const uint32_t replica = step % GetParam().replica_count;
+      const Digest digest = cluster.ComputePartitionsDigest(replica);
+      EXPECT_EQ(digest, initial_digest + cluster.digest_change());
+      EXPECT_EQ(digest + ComputeDigest(cluster.parameters()), reference.GetDigest());
+      const RowBatch rows = MakeRandomRows(network.settings(), max_row_count, random).rows;
+      ExpectSameRows(cluster.ScoreRows(rows, replica), reference.Score(rows));
+    }
+  }
+
+  ThreadPool reference_threads_{1};
+  BatchCounts batch_counts_;
+};
+
+TEST_P(EquivalenceTest, MatchesOnSmallNetworks) {
+  for (uint64_t seed = 0; seed < (GetParam().thread_count == 1 ? 150 : 10); ++seed) {
+    TrainAndCompare(*MakeRandomNetwork(seed, {.max_layer_count = 7}), seed, 12);
+  }
+}
+
+TEST_P(EquivalenceTest, MatchesOnLargeNetworks) {
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    TrainAndCompare(*MakeRandomNetwork(seed, kLargeNetwork), seed, 40);
+  }
+}
+
+TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheVisitLimit) {
+  for (uint64_t seed = 100; seed < 140; ++seed) {
+    ExplicitNetworkData data = MakeRandomNetworkData(seed, {.min_layer_count = 3});
+    data.settings.max_visits_per_row = 1 + data.edges.size() * (seed % 5) / 6;
+    TrainAndCompare(*CreateExplicitNetwork(data).value(), seed, 6);
+  }
+  EXPECT_GT(batch_counts_.applied, 50);
+  EXPECT_GT(batch_counts_.rejected, 50);
+}
+
+TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheActiveNeuronLimit) {
+  // With the largest cap, a row may have 8,192 active neurons. Input 0 activates exactly that many,
+  // and input 1 one more.
+  constexpr auto kActiveLimit = static_cast<NeuronId>(kMaxHiddenMass / kMaxActivationCap);
+  ExplicitNetworkData data;
+  data.settings.activation_cap = kMaxActivationCap;
+  data.settings.layers = {{.begin = 0, .end = 2}, {.begin = 2, .end = kActiveLimit + 3}};
+  for (NeuronId target = 2; target < kActiveLimit + 3; ++target) {
+    if (target > 2) data.edges.push_back({0, target, 1});
+    data.edges.push_back({1, target, 1});
+  }
+  const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
+  RowBatch rows;
+  for (Input input : {Input{0, 1}, Input{1, 1}}) ASSERT_TRUE(rows.AppendRow({&input, 1}, 2).ok());
+
+  const std::vector<RowResult> results = LocalCluster(*network, GetParam()).ScoreRows(rows);
+  ExpectSameRows(results, Reference(*network, reference_threads_).Score(rows));
+  EXPECT_FALSE(results[0].is_over_work_limit);
+  EXPECT_TRUE(results[1].is_over_work_limit);
+}
+
+TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    const auto network = MakeRandomNetwork(seed, {.max_layer_size = seed == 0 ? 250U : 24U});
+    const ModelSettings& settings = network->settings();
+    Random random(seed);
+    Reference reference(*network, reference_threads_);
+    LocalCluster cluster(*network, GetParam());
+    const std::vector<LabelledRows> batches = MakeBatches(*network, 10, random);
+    reference.ApplyStep(batches);
+    cluster.ApplyStep(batches);
+    cluster.DropVersionsBefore(cluster.version());
+
+    const RowBatch rows = MakeRandomRows(settings, 60, random).rows;
+    const GlobalParameters parameters = cluster.parameters();
+    LocalPass pass = cluster.StartScoring(rows, cluster.version(), parameters);
+    do {
+      cluster.ApplyStep(MakeBatches(*network, 2, random));
+    } while (!pass.Advance(cluster.workspace()));
+    ExpectSameRows(
+        DecodeScoringResult(settings, parameters.output_bias.value, 60, pass.result()).value(),
+        reference.Score(rows));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, EquivalenceTest,
+                         testing::Values(LocalClusterOptions{1, 1, 1}, LocalClusterOptions{1, 3, 4},
+                                         LocalClusterOptions{7, 1, 1}, LocalClusterOptions{7, 3, 2},
+                                         LocalClusterOptions{24, 1, 1},
+                                         LocalClusterOptions{24, 3, 1}),
+                         [](const auto& layout) {
+                           return fmt::format(
+                               "Partitions{}Replicas{}Threads{}", layout.param.partition_count,
+                               layout.param.replica_count, layout.param.thread_count);
+                         });
+
+}  // namespace
+}  // namespace neurocut

@@ -1,0 +1,104 @@
+// Runs the engines of many servers in one process, with function calls as the exchange. Nothing
+// here is thread-safe, and any error from the engine aborts.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "engine/pass_evaluator.h"
+#include "engine/pass_result.h"
+
+namespace neurocut {
+
+// One pass on every partition of a model replica.
+class LocalPass {
+ public:
+  // `evaluators` is indexed by partition. `seed` decides the order in which payloads arrive.
+  LocalPass(std::vector<PassEvaluator> evaluators, uint64_t seed);
+
+  // Runs one slice on each partition, and the exchange if that completes the stage on all of them.
+  // Returns true once result() is set.
+  bool Advance(Workspace& workspace);
+  void Finish(Workspace& workspace);
+
+  const std::string& result() const { return result_; }
+  const std::vector<StageOutputKind>& stage_kinds() const { return stage_kinds_; }
+  uint64_t slice_count() const { return slice_count_; }
+  uint64_t payload_byte_count() const { return payload_byte_count_; }
+
+ private:
+  void DeliverOutputs(const std::vector<StageOutput>& outputs);
+
+  std::vector<PassEvaluator> evaluators_;
+  std::vector<bool> is_stage_complete_;
+  Random random_;
+  std::string result_;
+  std::vector<StageOutputKind> stage_kinds_;
+  uint64_t slice_count_ = 0;
+  uint64_t payload_byte_count_ = 0;
+};
+
+struct LocalClusterOptions {
+  uint32_t partition_count = 1;
+  uint32_t replica_count = 1;
+  uint32_t thread_count = 1;
+};
+
+struct LocalStepResult {
+  std::vector<std::vector<RowResult>> batches;
+  StepTotals totals;
+  uint64_t visit_count = 0;
+  uint64_t change_count = 0;
+};
+
+class LocalCluster {
+ public:
+  // `network` must outlive it. Loading uses `load_thread_count` threads.
+  LocalCluster(const Network& network, const LocalClusterOptions& options,
+               uint32_t load_thread_count = 2);
+
+  Version version() const { return version_; }
+  const GlobalParameters& parameters() const { return parameters_; }
+  Workspace& workspace() { return workspace_; }
+  Partition& GetPartition(uint32_t replica, uint32_t partition) {
+    return *replicas_[replica][partition];
+  }
+
+  // What all steps have added to the digest of the partitions, by ShardUpdater::digest_change.
+  Digest digest_change() const { return digest_change_; }
+  // From every parameter of one model replica, without the global parameters.
+  Digest ComputePartitionsDigest(uint32_t replica);
+
+  LocalPass StartScoring(const RowBatch& rows, Version version, const GlobalParameters& parameters,
+                         uint32_t replica = 0);
+  // At the newest version.
+  std::vector<RowResult> ScoreRows(const RowBatch& rows, uint32_t replica = 0);
+
+  // Trains on `batches`, split over the replicas in passes of up to `batches_per_pass`, and makes
+  // the next version. Earlier versions stay readable.
+  LocalStepResult ApplyStep(std::span<const LabelledRows> batches, size_t batches_per_pass = 2);
+  void DropVersionsBefore(Version version);
+
+ private:
+  void RunTrainingPass(std::span<const LabelledRows> batches, uint32_t replica,
+                       std::span<GradientAccumulator> gradients, LocalStepResult& step);
+  // `gradients` is indexed by replica and then by partition.
+  std::vector<Change> ComputeChanges(uint32_t partition,
+                                     std::vector<std::vector<GradientAccumulator>>& gradients);
+
+  const ModelSettings& settings_;
+  LocalClusterOptions options_;
+  ThreadPool threads_;
+  Workspace workspace_;
+  std::vector<std::vector<std::unique_ptr<Partition>>> replicas_;
+  Version version_;
+  GlobalParameters parameters_;
+  Digest digest_change_ = 0;
+  uint64_t pass_count_ = 0;
+};
+
+}  // namespace neurocut
