@@ -1,0 +1,211 @@
+#include "engine/partition.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "base/bytes.h"
+#include "model/explicit_network.h"
+#include "tests/support/random_network.h"
+
+namespace neurocut {
+namespace {
+
+class PartitionTest : public testing::Test {
+ protected:
+  std::unique_ptr<Partition> LoadPartition() {
+    return Partition::Load(*network_, PartitionId(0), 1, threads_).value();
+  }
+
+  // Applies `count` or fewer random changes as `version`, and records the values that result.
+  std::vector<Change> ApplyRandomChanges(Version version, size_t count) {
+    std::map<ParameterIndex, float> values;
+    for (size_t draw = 0; draw < count; ++draw) {
+      values[random_.DrawBelow(partition_->store().cells.size())] = random_.DrawFraction();
+    }
+    std::vector<Change> changes;
+    for (const auto& [index, value] : values) {
+      changes.push_back({index, value});
+      std::swap(changes.back(), changes[random_.DrawBelow(changes.size())]);
+    }
+    EXPECT_TRUE(partition_->ApplyChanges(version, changes).ok());
+    digests_[version] = partition_->ComputeDigest(threads_);
+    return changes;
+  }
+
+  // Calls `between_chunks` after each chunk.
+  std::vector<std::string> ReadSnapshot(
+      const Partition& partition, Version version, SnapshotScope scope,
+      absl::FunctionRef<void()> between_chunks = [] {}) {
+    std::vector<std::string> chunks;
+    for (SnapshotChunk chunk; !chunk.is_last; between_chunks()) {
+      chunk = partition.ReadSnapshotChunk(version, scope, chunk.next_cursor);
+      EXPECT_LE(chunk.bytes.size(), 256 << 10);
+      chunks.push_back(chunk.bytes);
+    }
+    return chunks;
+  }
+
+  void ExpectRestores(Partition& partition, const std::vector<std::string>& chunks,
+                      Version version) {
+    for (const std::string& chunk : chunks) ASSERT_TRUE(partition.RestoreSnapshotChunk(chunk).ok());
+    EXPECT_FALSE(partition.IsReadable(partition.newest_version()));
+    partition.FinishRestore(version);
+    EXPECT_TRUE(partition.IsReadable(version));
+    EXPECT_EQ(partition.ComputeDigest(threads_), digests_.at(version));
+  }
+
+  static std::vector<ParameterIndex> GetIndices(std::span<const Change> changes) {
+    std::vector<ParameterIndex> indices;
+    for (const Change& change : changes) indices.push_back(change.index);
+    std::ranges::sort(indices);
+    return indices;
+  }
+
+  ThreadPool threads_{1};
+  Random random_{1};
+  std::unique_ptr<Network> network_ =
+      MakeRandomNetwork(1, {.min_layer_count = 5, .max_layer_size = 500});
+  std::unique_ptr<Partition> partition_ = LoadPartition();
+  std::map<Version, Digest> digests_;
+};
+
+TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
+  const HugePageArray<Cell>& cells = partition_->store().cells;
+  std::map<Version, std::vector<Cell>> expected_cells;
+  for (const size_t count : {3000, 0, 1, 40'000, 200}) {
+    expected_cells[partition_->newest_version()].assign(cells.span().begin(), cells.span().end());
+    const Version version(partition_->newest_version().value() + 3);
+    const std::vector<Change> changes = ApplyRandomChanges(version, count);
+    EXPECT_EQ(partition_->GetChanges(version), changes);
+  }
+  std::vector<Cell> buffer;
+  for (const auto& [version, expected] : expected_cells) {
+    const VersionReader reader = partition_->OpenVersion(version);
+    for (size_t begin = 0, end = 0; begin < cells.size(); begin = end) {
+      end = std::min(cells.size(), begin + 1 + random_.DrawBelow(100));
+      ASSERT_EQ(ViewBytes(reader.ReadCells(begin, end, buffer)),
+                ViewBytes(std::span(expected).subspan(begin, end - begin)));
+      ASSERT_EQ(reader.ReadValue(begin), expected[begin].value);
+    }
+  }
+}
+
+TEST_F(PartitionTest, DroppingVersionsFreesTheirMemory) {
+  const uint64_t initial_bytes = partition_->GetMemoryBytes();
+  for (const uint64_t version : {2, 5, 6}) ApplyRandomChanges(Version(version), 1000);
+  EXPECT_GT(partition_->GetMemoryBytes(), initial_bytes);
+  partition_->DropVersionsBefore(Version(5));
+  for (uint64_t version = 0; version < 8; ++version) {
+    EXPECT_EQ(partition_->IsReadable(Version(version)), version == 5 || version == 6) << version;
+  }
+  partition_->DropVersionsBefore(Version(6));
+  EXPECT_EQ(partition_->GetMemoryBytes(), initial_bytes);
+}
+
+TEST_F(PartitionTest, RefusesOutOfRangeChangesWithoutApplyingAny) {
+  const CellStore& store = partition_->store();
+  const Digest digest = partition_->ComputeDigest(threads_);
+  for (const Change invalid :
+       {Change{static_cast<ParameterIndex>(store.cells.size()), 0}, Change{1, std::nanf("")},
+        Change{1, -2 * kMaxParameter}, Change{store.GetNeuronCell(0, kOutputWeightField), 1e9},
+        Change{store.GetNeuronCell(0, kSquareSumField), -1}}) {
+    EXPECT_FALSE(partition_->ApplyChanges(Version(1), std::array{Change{0, 7}, invalid}).ok());
+    EXPECT_EQ(partition_->newest_version(), Version(0));
+    EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
+  }
+  const Change square_sum = {store.GetNeuronCell(0, kSquareSumField), 1e9};
+  EXPECT_TRUE(partition_->ApplyChanges(Version(1), {&square_sum, 1}).ok());
+}
+
+TEST_F(PartitionTest, SnapshotRestoresItsVersionOverAnyEarlierOne) {
+  const std::unique_ptr<Partition> lagging = LoadPartition();
+  ASSERT_TRUE(lagging->ApplyChanges(Version(1), ApplyRandomChanges(Version(1), 30'000)).ok());
+  partition_->CutIncrement(Version(1));
+  ApplyRandomChanges(Version(2), 30'000);
+  for (uint64_t version = 3; version < 55; ++version) ApplyRandomChanges(Version(version), 500);
+  const std::vector<std::string> chunks =
+      ReadSnapshot(*partition_, Version(2), SnapshotScope::kSinceLoad, [&] {
+        ApplyRandomChanges(partition_->newest_version().GetNext(), 5000);
+        partition_->CutIncrement(partition_->newest_version());
+      });
+  EXPECT_GT(chunks.size(), 1);
+  ExpectRestores(*LoadPartition(), chunks, Version(2));
+  ExpectRestores(*lagging, chunks, Version(2));
+
+  // A restored partition can serve as the source of both kinds of snapshot.
+  ExpectRestores(*LoadPartition(), ReadSnapshot(*lagging, Version(2), SnapshotScope::kSinceLoad),
+                 Version(2));
+  lagging->CutIncrement(Version(2));
+  ExpectRestores(*LoadPartition(), ReadSnapshot(*lagging, Version(2), SnapshotScope::kSinceLastCut),
+                 Version(2));
+}
+
+TEST_F(PartitionTest, IncrementsCutBehindTheNewestVersionRestoreEachCut) {
+  const std::unique_ptr<Partition> restored = LoadPartition();
+  for (uint64_t cut = 3; cut < 20; cut += 3) {
+    while (partition_->newest_version().value() < cut + cut % 4) {
+      ApplyRandomChanges(partition_->newest_version().GetNext(), 2000);
+    }
+    partition_->CutIncrement(Version(cut));
+    partition_->DropVersionsBefore(Version(cut));
+    ExpectRestores(*restored, ReadSnapshot(*partition_, Version(cut), SnapshotScope::kSinceLastCut),
+                   Version(cut));
+  }
+}
+
+TEST_F(PartitionTest, IncrementOmitsCellsOfEarlierIncrements) {
+  ApplyRandomChanges(Version(1), 2000);
+  partition_->CutIncrement(Version(1));
+  const std::vector<Change> changes = ApplyRandomChanges(Version(2), 50);
+  partition_->CutIncrement(Version(2));
+  const auto chunks = ReadSnapshot(*partition_, Version(2), SnapshotScope::kSinceLastCut);
+  ASSERT_EQ(chunks.size(), 1);
+  EXPECT_EQ(GetIndices(DecodeSnapshotChunk(chunks[0]).value()), GetIndices(changes));
+}
+
+TEST_F(PartitionTest, ChunkHasTheDocumentedLayout) {
+  ASSERT_TRUE(partition_->ApplyChanges(Version(1), std::array<Change, 2>{{{200, 2}, {5, 1}}}).ok());
+  EXPECT_EQ(partition_->ReadSnapshotChunk(Version(1), SnapshotScope::kSinceLoad, 0).bytes,
+            std::string("\x01"
+                        "\x05\x00\x00\x80\x3f"
+                        "\xc2\x01\x00\x00\x00\x40",
+                        12));
+}
+
+TEST_F(PartitionTest, RefusesDamagedChunksWithoutRestoringAnyCell) {
+  const auto encode_chunk = [](uint8_t format, uint64_t gap, float value) {
+    std::string bytes(1, static_cast<char>(format));
+    for (const auto& cell : {std::pair<uint64_t, float>{0, 7}, {gap, value}}) {
+      AppendVarint(bytes, cell.first);
+      AppendValue(bytes, cell.second);
+    }
+    return bytes;
+  };
+  const Digest digest = partition_->ComputeDigest(threads_);
+  for (const std::string& chunk :
+       {std::string(), encode_chunk(2, 0, 1), encode_chunk(1, 0, 1).substr(0, 9),
+        encode_chunk(1, partition_->store().cells.size() - 1, 1),
+        encode_chunk(1, std::numeric_limits<uint64_t>::max(), 1),
+        encode_chunk(1, 0, std::numeric_limits<float>::infinity())}) {
+    EXPECT_EQ(partition_->RestoreSnapshotChunk(chunk).code(), StatusCode::kDataLoss);
+    EXPECT_TRUE(partition_->IsReadable(Version(0)));
+    EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
+  }
+  EXPECT_TRUE(partition_->RestoreSnapshotChunk(encode_chunk(1, 0, 1)).ok());
+}
+
+TEST(HugePageArrayTest, KeepsItsContentsWhileGrowingFromTheHeapToMappings) {
+  HugePageArray<uint64_t> array;
+  for (uint64_t value = 0; value < 2'000'000; ++value) array.Append(value);
+  array.Grow(1'000'000);
+  for (uint64_t index = 0; index < array.size(); ++index) {
+    ASSERT_EQ(array[index], index < 2'000'000 ? index : 0);
+  }
+}
+
+}  // namespace
+}  // namespace neurocut
