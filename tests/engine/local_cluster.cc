@@ -154,6 +154,7 @@ void LocalCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint32
     training.batch_row_counts.push_back(batch.rows.row_count());
   }
   std::vector<PassEvaluator> evaluators;
+  evaluators.reserve(options_.partition_count);
   for (uint32_t index = 0; index < options_.partition_count; ++index) {
     evaluators.emplace_back(GetPartition(replica, index), version_, parameters_, rows, training,
                             gradients[index]);
