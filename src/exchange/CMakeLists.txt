@@ -1,0 +1,1 @@
+neurocut_add_library(exchange neurocut_base)
