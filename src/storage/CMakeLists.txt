@@ -1,0 +1,1 @@
+neurocut_add_library(storage neurocut_runtime)

@@ -1,0 +1,107 @@
+#include "storage/block_file.h"
+
+#include <array>
+
+#include "base/bytes.h"
+#include "base/random.h"
+
+namespace neurocut {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'n', 'e', 'u', 'r', 'o', 'c', 'u', 't'};
+
+struct FileHeader {
+  std::array<char, 8> magic = kMagic;
+  uint32_t format_version = kDiskFormatVersion;
+  uint32_t inverted_format_version = ~kDiskFormatVersion;
+};
+static_assert(sizeof(FileHeader) == kFirstBlockOffset);
+
+struct BlockHeader {
+  uint32_t size = 0;
+  BlockType type = BlockType::kSegment;
+  uint64_t payload_checksum = 0;
+  uint64_t header_checksum = 0;
+
+  uint64_t ComputeChecksum(uint64_t offset) const {
+    return CombineHashes(CombineHashes(offset, payload_checksum),
+                         uint64_t{size} << 32 | static_cast<uint32_t>(type));
+  }
+};
+
+std::optional<BlockHeader> ParseBlockHeader(std::string_view bytes, uint64_t offset) {
+  ByteReader reader(bytes);
+  const auto header = reader.ReadValue<BlockHeader>();
+  if (!reader.ok() || header.header_checksum != header.ComputeChecksum(offset)) return std::nullopt;
+  return header;
+}
+
+}  // namespace
+
+StatusOr<BlockWriter> BlockWriter::Create(Directory& directory, std::string name) {
+  ASSIGN_OR_RETURN(std::unique_ptr<WritableFile> file, directory.CreateFile(name));
+  RETURN_IF_ERROR(file->Append(ViewBytes(std::array{FileHeader{}})));
+  return BlockWriter(directory, std::move(name), std::move(file));
+}
+
+StatusOr<uint64_t> BlockWriter::Append(BlockType type, std::string_view payload) {
+  BlockHeader header{static_cast<uint32_t>(payload.size()), type, HashBytes(payload)};
+  header.header_checksum = header.ComputeChecksum(size_);
+  RETURN_IF_ERROR(file_->Append(ViewBytes(std::array{header})));
+  RETURN_IF_ERROR(file_->Append(payload));
+  return std::exchange(size_, size_ + sizeof(header) + payload.size());
+}
+
+Status BlockWriter::Sync() { return file_->Sync(); }
+
+Status BlockWriter::Publish(const std::string& final_name) {
+  RETURN_IF_ERROR(Sync());
+  RETURN_IF_ERROR(directory_->RenameFile(name_, final_name));
+  name_ = final_name;
+  return directory_->Sync();
+}
+
+Status CheckFileHeader(Directory& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::string bytes, directory.ReadFile(name, 0, sizeof(FileHeader)));
+  ByteReader reader(bytes);
+  const auto header = reader.ReadValue<FileHeader>();
+  if (!reader.ok() || header.magic != kMagic ||
+      header.inverted_format_version != ~header.format_version) {
+    return MakeError(StatusCode::kDataLoss, "{} has a damaged file header", name);
+  }
+  if (header.format_version != kDiskFormatVersion) {
+    return MakeError(StatusCode::kUnimplemented, "{} has format version {}; this build reads {}",
+                     name, header.format_version, kDiskFormatVersion);
+  }
+  return OkStatus();
+}
+
+StatusOr<Block> ReadBlock(Directory& directory, const std::string& name, uint64_t offset) {
+  ASSIGN_OR_RETURN(const std::string bytes, directory.ReadFile(name, offset, sizeof(BlockHeader)));
+  if (const std::optional<BlockHeader> header = ParseBlockHeader(bytes, offset)) {
+    const uint64_t payload_offset = offset + sizeof(BlockHeader);
+    ASSIGN_OR_RETURN(std::string payload, directory.ReadFile(name, payload_offset, header->size));
+    if (payload.size() == header->size && HashBytes(payload) == header->payload_checksum) {
+      return Block{header->type, std::move(payload), payload_offset + header->size};
+    }
+  }
+  return MakeError(StatusCode::kDataLoss, "{} has a damaged or incomplete block at offset {}", name,
+                   offset);
+}
+
+StatusOr<uint64_t> FindNextBlock(Directory& directory, const std::string& name, uint64_t offset,
+                                 uint64_t file_size) {
+  constexpr uint64_t kWindowSize = 1 << 20;
+  for (uint64_t start = offset + 1; start < file_size; start += kWindowSize) {
+    ASSIGN_OR_RETURN(const std::string window,
+                     directory.ReadFile(name, start, kWindowSize + sizeof(BlockHeader) - 1));
+    for (size_t index = 0; index + sizeof(BlockHeader) <= window.size(); ++index) {
+      if (ParseBlockHeader(std::string_view(window).substr(index), start + index)) {
+        return start + index;
+      }
+    }
+  }
+  return file_size;
+}
+
+}  // namespace neurocut

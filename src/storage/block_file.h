@@ -1,0 +1,69 @@
+// The container of every file that neurocut's nodes write: a header, then checksummed blocks
+// (docs/disk-formats.md). All calls block on the disk.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "runtime/directory.h"
+
+namespace neurocut {
+
+inline constexpr uint32_t kDiskFormatVersion = 1;
+inline constexpr uint64_t kFirstBlockOffset = 16;
+
+enum class BlockType : uint32_t {
+  kSegment = 1,
+  kRecord = 2,
+  kLedger = 3,
+  kCheckpointHeader = 4,
+  kCheckpointChunk = 5,
+  kLastCheckpointChunk = 6,
+};
+
+struct Block {
+  BlockType type = BlockType::kSegment;
+  std::string payload;
+  uint64_t next_offset = 0;
+};
+
+// Not thread-safe. After an error it must not be used again.
+class BlockWriter {
+ public:
+  // `directory` must outlive the writer.
+  static StatusOr<BlockWriter> Create(Directory& directory, std::string name);
+
+  const std::string& name() const { return name_; }
+  uint64_t size() const { return size_; }
+
+  // Returns the block's offset.
+  StatusOr<uint64_t> Append(BlockType type, std::string_view payload);
+  Status Sync();
+  // Makes the file durable under `final_name`. After a crash that name has the whole file or what
+  // it had before.
+  Status Publish(const std::string& final_name);
+
+ private:
+  BlockWriter(Directory& directory, std::string name, std::unique_ptr<WritableFile> file)
+      : directory_(&directory), name_(std::move(name)), file_(std::move(file)) {}
+
+  Directory* directory_;
+  std::string name_;
+  std::unique_ptr<WritableFile> file_;
+  uint64_t size_ = kFirstBlockOffset;
+};
+
+// Fails with kDataLoss for a damaged header, and with kUnimplemented for a newer format.
+Status CheckFileHeader(Directory& directory, const std::string& name);
+
+// Fails with kDataLoss if the block is cut short, damaged or was written for another offset.
+StatusOr<Block> ReadBlock(Directory& directory, const std::string& name, uint64_t offset);
+
+// Returns the offset of the first intact block header after `offset`, or `file_size`.
+StatusOr<uint64_t> FindNextBlock(Directory& directory, const std::string& name, uint64_t offset,
+                                 uint64_t file_size);
+
+}  // namespace neurocut

@@ -1,0 +1,93 @@
+#include "storage/checkpoint_files.h"
+
+namespace neurocut {
+namespace {
+
+constexpr std::string_view kCheckpointPrefix = "checkpoint-";
+constexpr std::string_view kTemporaryPrefix = "incomplete-";
+
+// Returns the header and the offset of the first chunk.
+StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(Directory& directory,
+                                                                 const std::string& name) {
+  RETURN_IF_ERROR(CheckFileHeader(directory, name));
+  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory, name, kFirstBlockOffset));
+  wire::CheckpointHeader header;
+  if (block.type != BlockType::kCheckpointHeader || !header.ParseFromString(block.payload) ||
+      GetCheckpointName(header) != name ||
+      (header.has_parent() && header.parent().version() >= header.state().version())) {
+    return MakeError(StatusCode::kDataLoss, "{} does not hold the checkpoint that it is named for",
+                     name);
+  }
+  return std::pair(std::move(header), block.next_offset);
+}
+
+}  // namespace
+
+std::string GetCheckpointName(const wire::CheckpointHeader& header) {
+  return fmt::format("{}{:05}-{:012}", kCheckpointPrefix, header.partition(),
+                     header.state().version());
+}
+
+StatusOr<CheckpointListing> ScanCheckpoints(Directory& directory) {
+  CheckpointListing listing;
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListFiles());
+  for (const std::string& name : names) {
+    if (name.starts_with(kTemporaryPrefix)) RETURN_IF_ERROR(directory.RemoveFile(name));
+    if (!name.starts_with(kCheckpointPrefix)) continue;
+    auto header = ReadHeader(directory, name);
+    if (header.ok()) {
+      listing.headers.push_back(std::move(header->first));
+    } else if (absl::IsDataLoss(header.status())) {
+      listing.damage_reports.emplace_back(GetMessage(header.status()));
+      RETURN_IF_ERROR(directory.RemoveFile(name));
+    } else {
+      return header.status();
+    }
+  }
+  // A killed process may have left a rename that is not durable yet.
+  RETURN_IF_ERROR(directory.Sync());
+  return listing;
+}
+
+StatusOr<CheckpointChunk> ReadCheckpointChunk(Directory& directory,
+                                              const wire::CheckpointHeader& expected,
+                                              uint64_t offset) {
+  const std::string name = GetCheckpointName(expected);
+  if (offset == 0) {
+    ASSIGN_OR_RETURN(const auto header, ReadHeader(directory, name));
+    if (header.first.SerializeAsString() != expected.SerializeAsString()) {
+      return MakeError(StatusCode::kDataLoss, "{} has been replaced by another file", name);
+    }
+    offset = header.second;
+  }
+  ASSIGN_OR_RETURN(Block block, ReadBlock(directory, name, offset));
+  const bool is_last = block.type == BlockType::kLastCheckpointChunk;
+  if (!is_last && block.type != BlockType::kCheckpointChunk) {
+    return MakeError(StatusCode::kDataLoss, "{} has no chunk at offset {}", name, offset);
+  }
+  return CheckpointChunk{std::move(block.payload), is_last ? 0 : block.next_offset};
+}
+
+CheckpointFileWriter::CheckpointFileWriter(Directory& directory, wire::CheckpointHeader header,
+                                           uint64_t stream_id)
+    : directory_(directory),
+      header_(std::move(header)),
+      temporary_name_(fmt::format("{}{:016x}", kTemporaryPrefix, stream_id)) {}
+
+Status CheckpointFileWriter::AppendChunk(std::string_view chunk, bool is_last) {
+  if (!writer_) {
+    ASSIGN_OR_RETURN(writer_, BlockWriter::Create(directory_, temporary_name_));
+    RETURN_IF_ERROR(
+        writer_->Append(BlockType::kCheckpointHeader, header_.SerializeAsString()).status());
+  }
+  const BlockType type = is_last ? BlockType::kLastCheckpointChunk : BlockType::kCheckpointChunk;
+  RETURN_IF_ERROR(writer_->Append(type, chunk).status());
+  return is_last ? writer_->Publish(GetCheckpointName(header_)) : OkStatus();
+}
+
+Status CheckpointFileWriter::Discard() {
+  writer_.reset();
+  return directory_.RemoveFile(temporary_name_);
+}
+
+}  // namespace neurocut

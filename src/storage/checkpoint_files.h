@@ -1,0 +1,57 @@
+// A server's checkpoint files. All calls block on the disk.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "runtime/directory.h"
+#include "storage/block_file.h"
+#include "wire/checkpoint.pb.h"
+
+namespace neurocut {
+
+struct CheckpointListing {
+  std::vector<wire::CheckpointHeader> headers;
+  std::vector<std::string> damage_reports;
+};
+
+struct CheckpointChunk {
+  std::string bytes;
+  uint64_t next_offset = 0;  // 0 after the file's last chunk.
+};
+
+std::string GetCheckpointName(const wire::CheckpointHeader& header);
+
+// Reads the header of every checkpoint, and removes the files that were never completed.
+StatusOr<CheckpointListing> ScanCheckpoints(Directory& directory);
+
+// The first chunk is at offset 0. Fails with kDataLoss if the file is damaged or cut short, or if
+// it does not have the header `expected`.
+StatusOr<CheckpointChunk> ReadCheckpointChunk(Directory& directory,
+                                              const wire::CheckpointHeader& expected,
+                                              uint64_t offset);
+
+// Writes one file under a temporary name. It gets its own name, durably, with the last chunk.
+// Not thread-safe. After an error only Discard may be called.
+class CheckpointFileWriter {
+ public:
+  // `directory` must outlive the writer, and `stream_id` must be unique among its writers.
+  CheckpointFileWriter(Directory& directory, wire::CheckpointHeader header, uint64_t stream_id);
+
+  const wire::CheckpointHeader& header() const { return header_; }
+
+  Status AppendChunk(std::string_view chunk, bool is_last);
+  Status Discard();
+
+ private:
+  Directory& directory_;
+  const wire::CheckpointHeader header_;
+  const std::string temporary_name_;
+  std::optional<BlockWriter> writer_;
+};
+
+}  // namespace neurocut

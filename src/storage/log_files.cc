@@ -1,0 +1,148 @@
+#include "storage/log_files.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+constexpr std::string_view kLogPrefix = "log-";
+constexpr const char* kLedgerName = "ledger";
+constexpr const char* kTemporaryLedgerName = "ledger.tmp";
+constexpr uint64_t kMaxFileSize = 64 << 20;
+
+std::string GetLogName(uint64_t file_number) {
+  return fmt::format("{}{:012}", kLogPrefix, file_number);
+}
+
+// Returns `status` unless it reports damage, which the controller repairs from its peers.
+Status TolerateDamage(const Status& status, LogContents& contents) {
+  if (!absl::IsDataLoss(status)) return status;
+  contents.damage_reports.emplace_back(GetMessage(status));
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<LogContents> LogFiles::Open() {
+  LogContents contents;
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListFiles());
+  for (const std::string& name : names) {
+    uint64_t file_number = 0;
+    if (name == kLedgerName) {
+      RETURN_IF_ERROR(TolerateDamage(ReadLedger(contents), contents));
+    } else if (name.starts_with(kLogPrefix) &&
+               absl::SimpleAtoi(name.substr(kLogPrefix.size()), &file_number)) {
+      RETURN_IF_ERROR(ScanFile(file_number, contents));
+      file_number_ = std::max(file_number_, file_number);
+    }
+  }
+  RETURN_IF_ERROR(directory_.Sync());
+  return contents;
+}
+
+Status LogFiles::ReadLedger(LogContents& contents) {
+  RETURN_IF_ERROR(TolerateDamage(CheckFileHeader(directory_, kLedgerName), contents));
+  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory_, kLedgerName, kFirstBlockOffset));
+  wire::LedgerSnapshot ledger;
+  if (block.type != BlockType::kLedger || !ledger.ParseFromString(block.payload)) {
+    return absl::DataLossError("the ledger file does not hold a ledger");
+  }
+  contents.ledger = std::move(ledger);
+  return OkStatus();
+}
+
+Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
+  const std::string name = GetLogName(file_number);
+  // A killed process may have left blocks that only the page cache holds.
+  RETURN_IF_ERROR(directory_.SyncFile(name));
+  RETURN_IF_ERROR(TolerateDamage(CheckFileHeader(directory_, name), contents));
+  ASSIGN_OR_RETURN(const uint64_t file_size, directory_.GetFileSize(name));
+  Version& newest_version = newest_versions_[file_number];
+  for (uint64_t offset = kFirstBlockOffset; offset < file_size;) {
+    const StatusOr<Block> block = ReadBlock(directory_, name, offset);
+    if (!block.ok()) {
+      RETURN_IF_ERROR(TolerateDamage(block.status(), contents));
+      ASSIGN_OR_RETURN(offset, FindNextBlock(directory_, name, offset, file_size));
+      continue;
+    }
+    wire::Record record;
+    wire::Segment segment;
+    if (block->type == BlockType::kRecord && record.ParseFromString(block->payload)) {
+      newest_version = std::max(newest_version, Version(record.version()));
+      contents.records.push_back(std::move(record));
+    } else if (block->type == BlockType::kSegment && segment.ParseFromString(block->payload)) {
+      newest_version = std::max(newest_version, Version(segment.version()));
+      contents.segments.emplace_back(CopyWithoutRows(segment), LogLocation{file_number, offset});
+    } else {
+      contents.damage_reports.push_back(
+          fmt::format("{} has an unreadable block at offset {}", name, offset));
+    }
+    offset = block->next_offset;
+  }
+  return OkStatus();
+}
+
+StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> blocks) {
+  if (!writer_ || writer_->size() >= kMaxFileSize) {
+    ASSIGN_OR_RETURN(writer_, BlockWriter::Create(directory_, GetLogName(++file_number_)));
+    RETURN_IF_ERROR(directory_.Sync());
+  }
+  std::vector<LogLocation> locations;
+  Version& newest_version = newest_versions_[file_number_];
+  for (const LogBlock& block : blocks) {
+    ASSIGN_OR_RETURN(const uint64_t offset, writer_->Append(block.type, block.payload));
+    locations.push_back({file_number_, offset});
+    newest_version = std::max(newest_version, block.version);
+  }
+  RETURN_IF_ERROR(writer_->Sync());
+  return locations;
+}
+
+Status LogFiles::StoreLedger(const wire::LedgerSnapshot& ledger) {
+  ASSIGN_OR_RETURN(BlockWriter writer, BlockWriter::Create(directory_, kTemporaryLedgerName));
+  RETURN_IF_ERROR(writer.Append(BlockType::kLedger, ledger.SerializeAsString()).status());
+  return writer.Publish(kLedgerName);
+}
+
+Status LogFiles::RemoveBefore(Version version) {
+  // Ending the open file here lets a later call remove it, however slowly the log grows.
+  writer_.reset();
+  for (auto file = newest_versions_.begin(); file != newest_versions_.end();) {
+    if (file->second >= version) {
+      ++file;
+      continue;
+    }
+    RETURN_IF_ERROR(directory_.RemoveFile(GetLogName(file->first)));
+    file = newest_versions_.erase(file);
+  }
+  return OkStatus();
+}
+
+StatusOr<wire::Segment> LogFiles::ReadSegment(LogLocation location) const {
+  const std::string name = GetLogName(location.file_number);
+  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory_, name, location.offset));
+  wire::Segment segment;
+  if (block.type != BlockType::kSegment || !segment.ParseFromString(block.payload)) {
+    return MakeError(StatusCode::kDataLoss, "{} has no segment at offset {}", name,
+                     location.offset);
+  }
+  return segment;
+}
+
+wire::Segment CopyWithoutRows(const wire::Segment& segment) {
+  wire::Segment copy;
+  copy.set_epoch(segment.epoch());
+  copy.set_number(segment.number());
+  copy.set_version(segment.version());
+  for (const wire::Batch& batch : segment.batches()) {
+    wire::Batch& batch_copy = *copy.add_batches();
+    batch_copy.set_producer_id(batch.producer_id());
+    batch_copy.set_sequence(batch.sequence());
+    batch_copy.set_content_hash(batch.content_hash());
+  }
+  return copy;
+}
+
+}  // namespace neurocut

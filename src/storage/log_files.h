@@ -1,0 +1,69 @@
+// A controller's files: the training log and the ledger snapshot. All calls block on the disk.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "runtime/directory.h"
+#include "storage/block_file.h"
+#include "wire/log.pb.h"
+
+namespace neurocut {
+
+struct LogLocation {
+  uint64_t file_number = 0;
+  uint64_t offset = 0;
+};
+
+struct LogBlock {
+  BlockType type = BlockType::kRecord;
+  Version version;
+  std::string payload;
+};
+
+// Keeps what identifies the segment and its batches.
+wire::Segment CopyWithoutRows(const wire::Segment& segment);
+
+struct LogContents {
+  std::optional<wire::LedgerSnapshot> ledger;
+  std::vector<wire::Record> records;
+  // The batches have no rows or labels here; ReadSegment returns those.
+  std::vector<std::pair<wire::Segment, LogLocation>> segments;
+  std::vector<std::string> damage_reports;
+};
+
+// Files are only appended to, and never after a restart, so damage is skipped and nothing is ever
+// truncated. One thread may use the writing methods while others call ReadSegment. After a write
+// error no writing method may be called again.
+class LogFiles {
+ public:
+  // `directory` must outlive this object.
+  explicit LogFiles(Directory& directory) : directory_(directory) {}
+
+  // Call first. What it returns is durable, even if the last process never synced it.
+  StatusOr<LogContents> Open();
+  // Returns once all `blocks` are durable.
+  StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks);
+  Status StoreLedger(const wire::LedgerSnapshot& ledger);
+  // Removes the files that hold nothing of `version` or later.
+  Status RemoveBefore(Version version);
+
+  StatusOr<wire::Segment> ReadSegment(LogLocation location) const;
+
+ private:
+  Status ScanFile(uint64_t file_number, LogContents& contents);
+  Status ReadLedger(LogContents& contents);
+
+  Directory& directory_;
+  std::map<uint64_t, Version> newest_versions_;  // By file number.
+  uint64_t file_number_ = 0;
+  std::optional<BlockWriter> writer_;
+};
+
+}  // namespace neurocut
