@@ -1,0 +1,179 @@
+#include "protocol/controller/attempt_driver.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut {
+namespace {
+
+// A second pass keeps the servers computing while the first is in an exchange.
+constexpr int kPassesInFlightPerReplica = 2;
+constexpr Duration kStallMargin = 50ms;
+
+void UpdateAverage(Duration& average, Duration sample) { average += (sample - average) / 8; }
+
+}  // namespace
+
+AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& settings,
+                             AttemptPlan plan, AttemptTiming& timing)
+    : environment_(environment),
+      settings_(settings),
+      plan_(std::move(plan)),
+      timing_(timing),
+      start_time_(environment.GetTime()),
+      servers_(plan_.participants.owners.ListServers()),
+      pass_counts_(environment.topology().server_count()) {
+  std::ranges::copy(plan_.participants.joiners.ListServers(), std::back_inserter(servers_));
+  result_.segments.resize(plan_.segments.size());
+  std::vector<uint32_t> replicas =
+      ListUsableReplicas(environment.topology(), plan_.participants.owners);
+  std::ranges::rotate(replicas, replicas.begin() + plan_.id.number() % replicas.size());
+  for (int round = 0; round < kPassesInFlightPerReplica; ++round) {
+    for (const uint32_t replica_index : replicas) StartPass(replica_index);
+  }
+}
+
+// Each model replica gets its next segment when it finishes one, so a slow replica gets fewer.
+void AttemptDriver::StartPass(uint32_t replica_index) {
+  if (next_segment_index_ == plan_.segments.size()) return;
+  const size_t segment_index = next_segment_index_++;
+  wire::Envelope message;
+  wire::PassStart& start = *message.mutable_pass_start();
+  *start.mutable_attempt() = plan_.id;
+  for (const wire::Batch& batch : plan_.segments[segment_index].batches()) {
+    start.mutable_rows()->append(batch.rows());
+    start.mutable_labels()->append(batch.labels());
+    start.add_batch_row_counts(batch.labels().size());
+  }
+  const auto row_count = static_cast<uint32_t>(start.labels().size());
+  const auto rotation = static_cast<uint32_t>(environment_.DrawRandomBits());
+  PassCall call(
+      environment_, std::move(message), plan_.base,
+      BuildLineup(environment_.topology(), plan_.participants.owners, replica_index, rotation),
+      rotation);
+  for (const NodeId server : call.lineup()) ++pass_counts_[server.value()];
+  const uint64_t pass_id = call.id();
+  passes_.emplace(pass_id, Pass{std::move(call), segment_index, replica_index, row_count});
+}
+
+void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) {
+  if (failure_ || is_prepared()) return;
+  if (message.has_pass_result()) HandlePassResult(sender, message.pass_result());
+  if (message.has_prepared()) HandlePrepared(sender, message.prepared());
+  if (message.has_probe_reply() && stall_detector_) {
+    stall_detector_->HandleReply(sender, message.probe_reply());
+  }
+}
+
+void AttemptDriver::HandleLinkFailure(NodeId peer) {
+  if (!plan_.participants.owners.Contains(peer) && !plan_.participants.joiners.Contains(peer)) {
+    return;
+  }
+  has_link_failure_ = true;
+  if (stall_detector_) stall_detector_->HandleLinkFailure(peer);
+}
+
+void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& result) {
+  const auto found = passes_.find(result.pass_id());
+  if (found == passes_.end()) return;
+  if (const Status status = found->second.call.AddResult(result); !status.ok()) {
+    failure_ = {{sender}, std::string(GetMessage(status))};
+    return;
+  }
+  if (!found->second.call.is_complete()) return;
+  const Pass pass = std::move(passes_.extract(found).mapped());
+  UpdateAverage(timing_.pass_duration, environment_.GetTime() - pass.call.start_time());
+  StatusOr<TrainingResult> decoded =
+      DecodeTrainingResult(settings_, plan_.base.output_bias(), pass.row_count, pass.call.sum());
+  if (!decoded.ok()) {
+    failure_ = {.reason = std::string(GetMessage(decoded.status()))};
+    return;
+  }
+  result_.segments[pass.segment_index] = *std::move(decoded);
+  StartPass(pass.replica_index);
+  if (passes_.empty()) SendPrepare();
+}
+
+void AttemptDriver::SendPrepare() {
+  prepare_time_ = environment_.GetTime();
+  wire::Envelope message;
+  wire::Prepare& prepare = *message.mutable_prepare();
+  *prepare.mutable_attempt() = plan_.id;
+  prepare.set_coordinator(environment_.self().value());
+  *prepare.mutable_base() = plan_.base.state();
+  *prepare.mutable_result() = plan_.result;
+  prepare.set_owners(plan_.participants.owners.bytes());
+  prepare.set_joiners(plan_.participants.joiners.bytes());
+  // Each subtree is one or more replica groups, whose links are open anyway.
+  const Topology& topology = environment_.topology();
+  const auto subtree_count = std::min(
+      topology.partition_count, static_cast<uint32_t>(2 * std::sqrt(topology.server_count())));
+  std::vector<std::vector<NodeId>> subtrees(subtree_count);
+  for (const NodeId server : servers_) {
+    subtrees[topology.GetPartition(server).value() % subtree_count].push_back(server);
+  }
+  for (const std::vector<NodeId>& subtree : subtrees) {
+    prepare.clear_subtree();
+    prepare.clear_pass_counts();
+    for (const NodeId server : subtree) {
+      prepare.add_subtree(server.value());
+      prepare.add_pass_counts(pass_counts_[server.value()]);
+    }
+    environment_.Send(subtree.front(), message);
+  }
+}
+
+void AttemptDriver::HandlePrepared(NodeId sender, const wire::Prepared& prepared) {
+  if (prepared.attempt() != plan_.id) return;
+  if (prepared.is_declined()) {
+    failure_ = {{sender}, "the server declined to prepare a step"};
+    return;
+  }
+  for (const wire::Prepared::Entry& entry : prepared.entries()) {
+    prepared_entries_[NodeId(entry.server())] = entry;
+  }
+  if (prepared_entries_.size() == servers_.size()) SumDigests();
+}
+
+void AttemptDriver::SumDigests() {
+  const Topology& topology = environment_.topology();
+  std::vector<const wire::Prepared::Entry*> first_entries(topology.partition_count);
+  for (const NodeId server : servers_) {
+    const wire::Prepared::Entry& entry = prepared_entries_[server];
+    const wire::Prepared::Entry*& first = first_entries[topology.GetPartition(server).value()];
+    if (first == nullptr) {
+      first = &entry;
+      result_.base_digest += entry.base_digest();
+      result_.digest += entry.digest();
+    } else if (entry.base_digest() != first->base_digest() || entry.digest() != first->digest()) {
+      return environment_.Halt(
+          MakeError(StatusCode::kDataLoss,
+                    "{} and {} disagree on the digest of their partition at version {}",
+                    topology.GetName(server), topology.GetName(NodeId(first->server())),
+                    plan_.base.version()));
+    }
+  }
+  duration_ = environment_.GetTime() - start_time_;
+  UpdateAverage(timing_.prepare_duration, environment_.GetTime() - *prepare_time_);
+}
+
+TimePoint AttemptDriver::GetStallTime() const {
+  if (has_link_failure_) return kDistantPast;
+  if (prepare_time_) return *prepare_time_ + timing_.prepare_duration * 3 / 2 + kStallMargin;
+  TimePoint oldest = kDistantFuture;
+  for (const auto& [id, pass] : passes_) oldest = std::min(oldest, pass.call.start_time());
+  return oldest + timing_.pass_duration * 3 / 2 + kStallMargin;
+}
+
+TimePoint AttemptDriver::Advance() {
+  if (failure_ || is_prepared()) return kDistantFuture;
+  if (const TimePoint stall_time = GetStallTime(); environment_.GetTime() < stall_time) {
+    stall_detector_.reset();
+    return stall_time;
+  }
+  if (!stall_detector_) stall_detector_.emplace(environment_, servers_, timing_.timeout_scale);
+  failure_ = stall_detector_->Advance();
+  return stall_detector_->deadline();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/pass_result.h"
+#include "protocol/controller/membership.h"
+#include "protocol/controller/stall_detector.h"
+#include "protocol/pass_call.h"
+
+namespace neurocut {
+
+// What the coordinator has learned about how long an attempt's parts take.
+struct AttemptTiming {
+  Duration pass_duration = 20ms;
+  Duration prepare_duration = 20ms;
+  int timeout_scale = 1;  // Grows while attempts keep failing.
+};
+
+struct AttemptPlan {
+  wire::AttemptId id;
+  wire::Record base;
+  wire::StateId result;
+  std::span<const wire::Segment> segments;  // They must outlive the driver.
+  Participants participants;                // The owners cover every partition.
+};
+
+struct AttemptResult {
+  std::vector<TrainingResult> segments;
+  // Sums over the partitions, without the global parameters.
+  Digest base_digest = 0;
+  Digest digest = 0;
+};
+
+// Drives one attempt, from its first pass until every participant has staged the step or the
+// attempt has failed. It commits nothing, so the coordinator may discard it at any time.
+class AttemptDriver {
+ public:
+  // The reference arguments must outlive this object.
+  AttemptDriver(Environment& environment, const ModelSettings& settings, AttemptPlan plan,
+                AttemptTiming& timing);
+
+  const AttemptPlan& plan() const { return plan_; }
+  TimePoint start_time() const { return start_time_; }
+  bool is_prepared() const { return duration_.has_value(); }
+  // These require is_prepared().
+  Duration duration() const { return *duration_; }
+  const AttemptResult& result() const { return result_; }
+  const std::optional<StallVerdict>& failure() const { return failure_; }
+
+  // Takes PassResult, Prepared and ProbeReply messages, and ignores those of other attempts.
+  void HandleMessage(NodeId sender, const wire::Envelope& message);
+  void HandleLinkFailure(NodeId peer);
+  TimePoint Advance();
+
+ private:
+  struct Pass {
+    PassCall call;
+    size_t segment_index = 0;
+    uint32_t replica_index = 0;
+    uint32_t row_count = 0;
+  };
+
+  void StartPass(uint32_t replica_index);
+  void HandlePassResult(NodeId sender, const wire::PassResult& result);
+  void SendPrepare();
+  void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
+  void SumDigests();
+  TimePoint GetStallTime() const;
+
+  Environment& environment_;
+  const ModelSettings& settings_;
+  const AttemptPlan plan_;
+  AttemptTiming& timing_;
+  const TimePoint start_time_;
+  std::vector<NodeId> servers_;  // The owners and the joiners.
+
+  size_t next_segment_index_ = 0;
+  std::map<uint64_t, Pass> passes_;    // In flight, by id.
+  std::vector<uint32_t> pass_counts_;  // For each server of the cluster.
+  std::optional<TimePoint> prepare_time_;
+  std::map<NodeId, wire::Prepared::Entry> prepared_entries_;
+  std::optional<Duration> duration_;  // Until every participant had staged the step.
+  AttemptResult result_;
+
+  bool has_link_failure_ = false;
+  std::optional<StallDetector> stall_detector_;
+  std::optional<StallVerdict> failure_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "protocol/controller/ledger.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// The coordinator's batches, from submission to answer. Each id is in at most one step at a time
+// and never in a step once it is applied, which makes batches exactly-once.
+//
+// An answer that carries a version is released only with a later commit, once that is published. A
+// deposed coordinator therefore never answers with a version that clients have already passed.
+class BatchQueue {
+ public:
+  // The arguments must outlive this object.
+  BatchQueue(Environment& environment, const Ledger& ledger)
+      : environment_(environment), ledger_(ledger) {}
+
+  uint64_t waiting_row_count() const { return waiting_row_count_; }
+  bool has_waiting_batches() const { return !waiting_.empty(); }
+  bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
+
+  // Refuses the batches that would take the queue past `max_waiting_rows`.
+  void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows);
+
+  // Removes batches of about `max_row_count` rows, oldest first. The ledger must be at the newest
+  // version. Each must later be passed to ReturnBatches, MarkApplied or MarkRejected.
+  std::vector<wire::Batch> TakeBatches(uint64_t max_row_count);
+  void ReturnBatches(std::vector<wire::Batch> batches);
+  // Ties the answers so far to `version`, whose commit must begin after this call.
+  void AssignAnswers(Version version);
+  // Call these once `version`, the last one passed to AssignAnswers, has committed.
+  void MarkApplied(const wire::Batch& batch, std::span<const float> logits);
+  void MarkRejected(const wire::Batch& batch, const std::string& reason);
+  // Sends the answers of the versions for which `is_published` holds.
+  void ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published);
+
+ private:
+  using BatchKey = std::pair<std::string, uint64_t>;
+  struct Waiter {
+    NodeId gateway;
+    uint64_t request_id = 0;
+    uint64_t content_hash = 0;
+    bool returns_logits = false;
+  };
+  using Answers = std::map<NodeId, wire::Envelope>;
+
+  static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
+                                   wire::Outcome::Kind kind);
+  Status CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const;
+  // Answers the batch if the ledger settles it, and returns whether it did.
+  bool AnswerFromLedger(const wire::Batch& batch, std::span<const Waiter> waiters);
+  void Reject(Answers& answers, const wire::Batch& batch, std::string_view reason);
+  bool IsThrottled(const std::string& producer_id) const;
+  void CountWaiting(const wire::Batch& batch, int64_t sign);
+
+  Environment& environment_;
+  const Ledger& ledger_;
+  std::deque<wire::Batch> waiting_;
+  uint64_t waiting_row_count_ = 0;
+  uint64_t waiting_byte_count_ = 0;
+  absl::flat_hash_map<std::string, int64_t> waiting_counts_;  // By producer.
+  // For each batch that is waiting or in a step.
+  absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;
+  // A row over the work limit costs as much as a thousand others, so the producers that have lately
+  // sent one get a single batch in each step, until this time.
+  std::map<std::string, TimePoint> throttle_end_times_;
+
+  Answers unassigned_answers_;
+  uint64_t unassigned_answer_count_ = 0;
+  std::deque<std::pair<Version, Answers>> assigned_answers_;
+};
+
+}  // namespace neurocut

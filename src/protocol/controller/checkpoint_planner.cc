@@ -1,0 +1,150 @@
+#include "protocol/controller/checkpoint_planner.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/timing.h"
+
+namespace neurocut {
+namespace {
+
+// How long a checkpoint with enough copies waits for the remaining ones.
+constexpr Duration kStragglerTimeout = 2s;
+
+void InsertDomain(std::vector<uint32_t>& domains, uint32_t domain) {
+  if (std::ranges::count(domains, domain) == 0) domains.push_back(domain);
+}
+
+}  // namespace
+
+CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership& membership,
+                                     Duration interval)
+    : environment_(environment),
+      membership_(membership),
+      interval_(interval),
+      target_time_(environment.GetTime()) {
+  const std::vector<uint32_t>& domains = environment.topology().failure_domains;
+  required_domain_count_ = std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
+}
+
+std::vector<std::vector<uint32_t>> CheckpointPlanner::ListHoldingDomains(
+    const wire::StateId& state) const {
+  const Topology& topology = environment_.topology();
+  std::vector<std::vector<uint32_t>> domains(topology.partition_count);
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status == nullptr) continue;
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      if (checkpoint.state() == state && checkpoint.partition() < domains.size()) {
+        InsertDomain(domains[checkpoint.partition()], topology.failure_domains[server.value()]);
+      }
+    }
+  }
+  return domains;
+}
+
+std::vector<PartitionId> CheckpointPlanner::ListUnderReplicated(const wire::StateId& state) const {
+  std::vector<PartitionId> partitions;
+  if (IsInitialState(state)) return partitions;
+  const std::vector<std::vector<uint32_t>> domains = ListHoldingDomains(state);
+  for (uint32_t index = 0; index < domains.size(); ++index) {
+    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
+  }
+  return partitions;
+}
+
+bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
+  return !IsInitialState(state) &&
+         std::ranges::any_of(membership_.view().ListServers(), [&](NodeId server) {
+           const wire::ServerStatus* status = membership_.FindStatus(server);
+           return status != nullptr && !status->has_disk_error() &&
+                  !membership_.HoldsCheckpoint(server, environment_.topology().GetPartition(server),
+                                               state);
+         });
+}
+
+bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partitions) const {
+  return std::ranges::any_of(partitions, [this](PartitionId partition) {
+    return std::ranges::any_of(environment_.topology().ListGroupMembers(partition),
+                               [this](NodeId server) {
+                                 const wire::ServerStatus* status = membership_.FindStatus(server);
+                                 return status != nullptr && status->is_writing_checkpoint();
+                               });
+  });
+}
+
+void CheckpointPlanner::Advance(const wire::Record& head) {
+  const TimePoint now = environment_.GetTime();
+  // Servers take this long to hear of a target and to report that they are writing it.
+  const bool has_settled = now - target_time_ > GetStatusTimeout(environment_.topology());
+  if (!target_) {
+    // A new coordinator cannot know how old the last checkpoint is.
+    if (has_settled || now - target_time_ >= interval_) StartCheckpoint(head);
+    return;
+  }
+  const std::vector<PartitionId> under_replicated = ListUnderReplicated(target_->state());
+  if (is_target_committed_) {
+    // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
+    if (now - target_time_ >= interval_ ||
+        (has_settled &&
+         (!under_replicated.empty() || IsMissingOnHealthyServer(target_->state())))) {
+      StartCheckpoint(head);
+    }
+    return;
+  }
+  if (!under_replicated.empty()) {
+    is_target_complete_ = false;
+    if (has_settled && !IsBeingWritten(under_replicated)) StartCheckpoint(head);
+    return;
+  }
+  if (!sufficient_time_) sufficient_time_ = now;
+  is_target_complete_ =
+      now - *sufficient_time_ > kStragglerTimeout || !IsMissingOnHealthyServer(target_->state());
+}
+
+void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
+  target_.emplace();
+  target_->set_version(head.version());
+  *target_->mutable_state() = head.state();
+  target_time_ = environment_.GetTime();
+  sufficient_time_.reset();
+  is_target_complete_ = false;
+  is_target_committed_ = false;
+}
+
+void CheckpointPlanner::FillRecord(wire::Record& record) {
+  if (!is_target_complete_ || is_target_committed_) return;
+  is_target_committed_ = true;
+  *record.mutable_previous_checkpoint() = record.checkpoint();
+  *record.mutable_checkpoint() = *target_;
+}
+
+void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive) const {
+  if (!target_) return;
+  *directive.mutable_checkpoint_target() = target_->state();
+  const Topology& topology = environment_.topology();
+  const PartitionId partition = topology.GetPartition(server);
+  const std::vector<NodeId> members = membership_.view().ListGroupMembers(topology, partition);
+  if (members.empty() || members.front() != server) return;
+
+  std::vector<uint32_t> domains;
+  const auto adds_domain = [&](NodeId holder) {
+    const wire::ServerStatus* status = membership_.FindStatus(holder);
+    if (status == nullptr || status->has_disk_error()) return false;
+    const size_t old_count = domains.size();
+    InsertDomain(domains, topology.failure_domains[holder.value()]);
+    return domains.size() > old_count;
+  };
+  std::ranges::for_each(members, adds_domain);
+  for (uint32_t offset = 1;
+       offset < topology.server_count() && domains.size() < required_domain_count_; ++offset) {
+    const NodeId partner((server.value() + offset) % topology.server_count());
+    if (std::ranges::count(members, partner) != 0 || !adds_domain(partner)) continue;
+    directive.add_checkpoint_partners(partner.value());
+    if (!membership_.HoldsCheckpoint(partner, partition, target_->state())) {
+      directive.set_partner_lacks_checkpoint(true);
+    }
+  }
+}
+
+}  // namespace neurocut

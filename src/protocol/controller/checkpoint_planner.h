@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/controller/membership.h"
+
+namespace neurocut {
+
+// Decides when the servers write a checkpoint, and when it is complete: once every partition is on
+// disk in two failure domains, or in the only one. Every server in the view writes its own copy,
+// and a group that spans too few domains also sends it to partners.
+class CheckpointPlanner {
+ public:
+  // The reference arguments must outlive this object.
+  CheckpointPlanner(Environment& environment, const Membership& membership, Duration interval);
+
+  // `head` is the newest record, and the servers in the view hold its state.
+  void Advance(const wire::Record& head);
+  void FillDirective(NodeId server, wire::Directive& directive) const;
+  // Enters a checkpoint that has become complete, which lets controllers and servers trim.
+  void FillRecord(wire::Record& record);
+
+ private:
+  // The failure domains that hold `state`, for each partition.
+  std::vector<std::vector<uint32_t>> ListHoldingDomains(const wire::StateId& state) const;
+  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
+  bool IsMissingOnHealthyServer(const wire::StateId& state) const;
+  bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
+  void StartCheckpoint(const wire::Record& head);
+
+  Environment& environment_;
+  const Membership& membership_;
+  const Duration interval_;
+  size_t required_domain_count_;
+  std::optional<wire::Checkpoint> target_;
+  TimePoint target_time_;
+  std::optional<TimePoint> sufficient_time_;  // When the target first had enough copies.
+  bool is_target_complete_ = false;
+  bool is_target_committed_ = true;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "model/settings.h"
+#include "protocol/controller/coordinator.h"
+#include "protocol/controller/election.h"
+#include "protocol/controller/log_repairer.h"
+#include "protocol/controller/log_replica.h"
+#include "protocol/controller/peer_tracker.h"
+#include "protocol/stamp_clock.h"
+#include "runtime/consensus_register.h"
+#include "runtime/directory.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+struct ControllerOptions {
+  // Replay after a power failure covers about this much training.
+  Duration checkpoint_interval = 10s;
+};
+
+// The controller role: a copy of the log, a source of version reads, and at times the coordinator.
+class ControllerNode final : public Node {
+ public:
+  // The reference arguments must outlive this object.
+  ControllerNode(Environment& environment, const ModelSettings& settings, Directory& log,
+                 ConsensusRegister& consensus, ControllerOptions options = {});
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override;
+  void HandleLinkFailure(NodeId peer) override;
+  TimePoint Advance() override;
+
+ private:
+  void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
+  void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
+  void Redirect(NodeId sender, const wire::Envelope& message);
+  void UpdateRole();
+  void SendHeartbeatIfDue();
+
+  Environment& environment_;
+  const ModelSettings& settings_;
+  const ControllerOptions options_;
+  StampClock clock_;
+  LogReplica log_;
+  PeerTracker peers_;
+  LogRepairer repairer_;
+  Election election_;
+  std::optional<Coordinator> coordinator_;
+
+  wire::Envelope heartbeat_;  // The last one sent.
+  TimePoint next_heartbeat_time_ = kDistantPast;
+  // The log's head was committed after this time.
+  TimePoint head_committed_after_ = kDistantPast;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,353 @@
+#include "protocol/controller/coordinator.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace neurocut {
+namespace {
+
+// An idle cluster commits empty steps, which prove that its version is still the newest.
+constexpr Duration kIdleCommitInterval = 100ms;
+constexpr Duration kSupervisionInterval = 25ms;
+// The first record waits this long for all servers, once it has one for each partition.
+constexpr Duration kStartupTimeout = 5s;
+constexpr int kMaxTimeoutScale = 16;
+
+}  // namespace
+
+Coordinator::Coordinator(Environment& environment, const ModelSettings& settings, LogReplica& log,
+                         Election& election, const PeerTracker& peers, Duration checkpoint_interval)
+    : environment_(environment),
+      settings_(settings),
+      log_(log),
+      election_(election),
+      peers_(peers),
+      epoch_(election.locator().epoch()),
+      start_time_(environment.GetTime()),
+      membership_(environment),
+      queue_(environment, log.ledger()),
+      pacer_(environment.topology()),
+      checkpoints_(environment, membership_, checkpoint_interval),
+      recovery_(environment, log, membership_),
+      reporter_(environment, membership_, peers),
+      initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
+      next_segment_key_(epoch_.value(), 0),
+      last_covered_time_(start_time_) {
+  if (log.head() == nullptr) {
+    membership_.Reset(MakeInitialState(settings), {});
+  } else {
+    head_ = *log.head();
+    membership_.Reset(head_->state(), ServerSet(head_->view()));
+    pacer_.ResumeFrom(head_->step_row_limit());
+  }
+  environment.Log(Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
+}
+
+void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (message.has_server_status()) {
+    HandleStatus(sender, std::move(*message.mutable_server_status()));
+  } else if (message.has_submissions()) {
+    queue_.Submit(sender, *message.mutable_submissions(), pacer_.GetMaxWaitingRows());
+  } else if (message.has_segment_stored()) {
+    if (step_) step_->HandleSegmentStored(sender, message.segment_stored());
+  } else if (message.has_report_query()) {
+    SendReport(sender, message.report_query().request_id());
+  } else if (attempt_) {
+    attempt_->HandleMessage(sender, message);
+  }
+}
+
+void Coordinator::HandleLinkFailure(NodeId peer) {
+  if (attempt_) attempt_->HandleLinkFailure(peer);
+}
+
+void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
+  const Topology& topology = environment_.topology();
+  if (topology.GetRole(server) != Role::kServer) return;
+  wire::Envelope message;
+  wire::Directive& directive = *message.mutable_directive();
+  *directive.mutable_stamp() = status.stamp();
+  membership_.HandleStatus(server, std::move(status));
+  directive.set_epoch(epoch_.value());
+  *directive.mutable_state() = membership_.state();
+  directive.set_is_in_view(membership_.view().Contains(server));
+  for (const NodeId source :
+       membership_.view().ListGroupMembers(topology, topology.GetPartition(server))) {
+    if (source != server) directive.add_sources(source.value());
+  }
+  if (head_) directive.set_oldest_needed_version(head_->previous_checkpoint().state().version());
+  recovery_.FillDirective(server, directive);
+  if (!recovery_.is_active()) checkpoints_.FillDirective(server, directive);
+  environment_.Send(server, message);
+}
+
+void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
+  wire::Envelope message;
+  message.mutable_query_reply()->set_request_id(request_id);
+  wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
+  report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
+  report.set_epoch(epoch_.value());
+  report.set_backlog_rows(queue_.waiting_row_count());
+  report.mutable_detail()->assign(history_status_.ok() ? recovery_.detail()
+                                                       : GetMessage(history_status_));
+  if (recovery_.is_active()) {
+    report.set_phase(recovery_.is_restoring() ? "restoring" : "replaying");
+  } else if (history_status_.ok() && !head_) {
+    report.set_phase("starting");
+  } else {
+    report.set_phase(history_status_.ok() && membership_.is_every_partition_covered() ? "running"
+                                                                                      : "blocked");
+  }
+  environment_.Send(gateway, message);
+}
+
+TimePoint Coordinator::Advance() {
+  if (committing_ && !election_.is_committing()) FinishCommit();
+  queue_.ReleaseAnswers([this](Version version) {
+    return head_ && version <= Version(head_->version()) && peers_.IsPublished(version);
+  });
+  if (committing_) return kDistantFuture;
+  if (environment_.GetTime() >= next_supervision_time_) Supervise();
+  TimePoint deadline = std::min(next_supervision_time_, AdvanceAttempt());
+  if (!election_.is_coordinator() || committing_ || !head_ || !history_status_.ok() ||
+      recovery_.is_restoring() || !membership_.is_every_partition_covered()) {
+    return deadline;
+  }
+  return std::min(deadline, recovery_.is_active() ? AdvanceReplay() : AdvanceStep());
+}
+
+void Coordinator::Supervise() {
+  const TimePoint now = environment_.GetTime();
+  const Topology& topology = environment_.topology();
+  next_supervision_time_ = now + kSupervisionInterval;
+  membership_.ExcludeSilentServers();
+  if (!attempt_) membership_.AdmitServers();
+  history_status_ = CheckHistory();
+  if (!history_status_.ok()) return;
+  if (!head_) return CommitFirstRecordIfReady();
+  if (recovery_.Supervise(*head_)) attempt_.reset();
+  if (membership_.is_every_partition_covered()) {
+    last_covered_time_ = now;
+    if (!recovery_.is_active()) checkpoints_.Advance(*head_);
+    return;
+  }
+  // If most servers are silent, the fault may be this controller's connection to them.
+  uint32_t live_count = 0;
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    live_count += membership_.FindStatus(server) != nullptr ? 1 : 0;
+  }
+  if (2 * live_count < topology.server_count() && topology.controller_count > 1 &&
+      !recovery_.is_active() && now - last_covered_time_ > GetStatusTimeout(topology)) {
+    election_.Resign();
+  }
+}
+
+Status Coordinator::CheckHistory() const {
+  const Topology& topology = environment_.topology();
+  const uint64_t head_version = head_ ? head_->version() : settings_.initial_version.value();
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status == nullptr) continue;
+    uint64_t version = status->state().version();
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      version = std::max(version, checkpoint.state().version());
+    }
+    if (version <= head_version) continue;
+    return MakeError(StatusCode::kDataLoss,
+                     "{} holds version {}, but the controllers know only version {}; their data is "
+                     "missing or old, and going on would fork the history",
+                     topology.GetName(server), version, head_version);
+  }
+  return OkStatus();
+}
+
+void Coordinator::CommitFirstRecordIfReady() {
+  const Topology& topology = environment_.topology();
+  const TimePoint now = environment_.GetTime();
+  if (!membership_.is_every_partition_covered()) {
+    last_covered_time_ = now;
+    return;
+  }
+  if (membership_.view().ListServers().size() < topology.server_count() &&
+      now - last_covered_time_ < kStartupTimeout) {
+    return;
+  }
+  const GlobalParameters parameters = GetInitialGlobalParameters(settings_);
+  Digest digest = ComputeDigest(parameters);
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    const wire::ServerStatus* status = membership_.FindStatus(
+        membership_.view().ListGroupMembers(topology, PartitionId(index)).front());
+    if (status == nullptr || !status->has_state()) return;
+    digest += status->digest();
+  }
+  wire::Record record;
+  record.set_version(settings_.initial_version.value());
+  *record.mutable_state() = membership_.state();
+  record.set_digest(digest);
+  SetGlobalParameters(record, parameters);
+  record.mutable_checkpoint()->set_version(record.version());
+  *record.mutable_checkpoint()->mutable_state() = record.state();
+  *record.mutable_previous_checkpoint() = record.checkpoint();
+  Commit(std::move(record));
+}
+
+// Ends an attempt that cannot succeed. The step stays, and gets a new attempt.
+TimePoint Coordinator::AdvanceAttempt() {
+  if (!attempt_) return kDistantFuture;
+  const TimePoint deadline = attempt_->Advance();
+  if (attempt_->is_prepared() && membership_.is_every_partition_covered()) return kDistantFuture;
+  const Duration duration = environment_.GetTime() - attempt_->start_time();
+  if (const std::optional<StallVerdict>& failure = attempt_->failure()) {
+    membership_.Exclude(failure->suspects, failure->reason);
+    if (failure->suspects.empty()) {
+      environment_.Log(Severity::kWarning, "repeating an attempt: " + failure->reason);
+    }
+    // The second failure in a row may mean that the timeouts are too short for this cluster.
+    if (++failed_attempt_count_ > 1) {
+      timing_.timeout_scale = std::min(2 * timing_.timeout_scale, kMaxTimeoutScale);
+    }
+  } else if (membership_.is_attempt_intact()) {
+    if (recovery_.is_active() || step_->batch_count() == 1 ||
+        duration < timing_.timeout_scale * pacer_.GetAttemptTimeout()) {
+      return deadline;
+    }
+    environment_.Log(Severity::kWarning, fmt::format("splitting a step of {} rows that is too slow",
+                                                     step_->row_count()));
+    pacer_.ObserveTimeout(step_->row_count());
+    attempt_.reset();
+    std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
+  }
+  attempt_.reset();
+  membership_.AdmitServers();
+  return kDistantFuture;
+}
+
+void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
+                               const wire::StateId* replayed_state) {
+  AttemptPlan plan{.base = base, .segments = segments, .participants = membership_.BeginAttempt()};
+  plan.id.set_epoch(epoch_.value());
+  plan.id.set_number(++attempt_count_);
+  if (replayed_state != nullptr) {
+    plan.result = *replayed_state;
+  } else {
+    plan.result.set_version(base.version() + 1);
+    *plan.result.mutable_attempt() = plan.id;
+  }
+  attempt_.emplace(environment_, settings_, std::move(plan), timing_);
+}
+
+TimePoint Coordinator::AdvanceReplay() {
+  const Recovery::ReplayStep* step = recovery_.GetNextStep();
+  if (step == nullptr) return kDistantFuture;
+  if (!attempt_) {
+    StartAttempt(recovery_.position(), *step->segments, &step->record.state());
+    return environment_.GetTime();
+  }
+  if (!attempt_->is_prepared()) return kDistantFuture;
+  wire::Record replayed;
+  Status status =
+      FillRecord(settings_, recovery_.position(), *step->segments, attempt_->result(), replayed)
+          .status();
+  if (status.ok() && replayed.digest() != step->record.digest()) {
+    status = MakeError(StatusCode::kDataLoss,
+                       "replaying version {} gave digest {:016x}, but {:016x} was committed",
+                       step->record.version(), replayed.digest(), step->record.digest());
+  }
+  if (!status.ok()) {
+    environment_.Halt(status);
+    return kDistantFuture;
+  }
+  attempt_.reset();
+  failed_attempt_count_ = 0;
+  membership_.FinishAttempt(step->record.state());
+  recovery_.FinishStep(*head_);
+  return environment_.GetTime();
+}
+
+TimePoint Coordinator::AdvanceStep() {
+  const TimePoint now = environment_.GetTime();
+  const Version head_version(head_->version());
+  if (!step_) {
+    if (log_.ledger().version() != head_version) return kDistantFuture;
+    const bool has_work = queue_.has_waiting_batches() || queue_.has_unassigned_answers();
+    const TimePoint start_time = has_work ? step_start_time_ + pacer_.GetStepInterval()
+                                          : last_commit_time_ + kIdleCommitInterval;
+    if (now < start_time) return start_time;
+    ProposeStep();
+  }
+  const bool may_commit = peers_.IsPublished(head_version);
+  if (!step_) {
+    if (!may_commit) return kDistantFuture;
+    step_start_time_ = now;
+    membership_.AdmitServers();
+    Commit(MakeNextRecord());
+    return kDistantFuture;
+  }
+  if (!attempt_) {
+    StartAttempt(*head_, step_->segments(), nullptr);
+    return now;
+  }
+  if (attempt_->is_prepared() && step_->is_durable() && may_commit) CommitStep();
+  return step_->Advance();
+}
+
+void Coordinator::ProposeStep() {
+  std::vector<wire::Batch> batches = queue_.TakeBatches(pacer_.max_step_rows());
+  if (batches.empty()) return;
+  step_start_time_ = environment_.GetTime();
+  uint64_t row_count = 0;
+  for (const wire::Batch& batch : batches) row_count += batch.labels().size();
+  const size_t replica_count =
+      ListUsableReplicas(environment_.topology(), membership_.view()).size();
+  step_.emplace(environment_, log_, Version(head_->version()).GetNext(), std::move(batches),
+                pacer_.ChooseSegmentCount(row_count, replica_count), next_segment_key_);
+}
+
+wire::Record Coordinator::MakeNextRecord() {
+  wire::Record record = *head_;
+  record.set_version(head_->version() + 1);
+  record.set_previous_record_hash(HashRecord(*head_));
+  record.clear_segments();
+  checkpoints_.FillRecord(record);
+  return record;
+}
+
+void Coordinator::CommitStep() {
+  wire::Record record = MakeNextRecord();
+  *record.mutable_state() = attempt_->plan().result;
+  StatusOr<StepSummary> summary =
+      FillRecord(settings_, *head_, step_->segments(), attempt_->result(), record);
+  if (!summary.ok()) return environment_.Halt(summary.status());
+  step_summary_ = *std::move(summary);
+  pacer_.ObserveAttempt(step_->row_count(), attempt_->duration());
+  failed_attempt_count_ = 0;
+  timing_.timeout_scale = std::max(1, timing_.timeout_scale / 2);
+  Commit(std::move(record));
+}
+
+void Coordinator::Commit(wire::Record record) {
+  record.set_epoch(epoch_.value());
+  record.set_coordinator(environment_.self().value());
+  record.set_arithmetic_version(kArithmeticVersion);
+  record.set_view(membership_.GetNextView().bytes());
+  record.set_step_row_limit(pacer_.max_step_rows());
+  record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
+  peers_.CopyStamps(record);
+  queue_.AssignAnswers(Version(record.version()));
+  election_.Commit(record);
+  committing_ = std::move(record);
+}
+
+void Coordinator::FinishCommit() {
+  head_ = std::exchange(committing_, std::nullopt);
+  last_commit_time_ = environment_.GetTime();
+  if (!step_) return;
+  step_->AnswerBatches(settings_, attempt_->result(), queue_);
+  membership_.FinishAttempt(head_->state());
+  reporter_.ObserveStep(std::move(step_summary_), last_commit_time_ - step_start_time_);
+  attempt_.reset();
+  step_.reset();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "protocol/controller/attempt_driver.h"
+#include "protocol/controller/batch_queue.h"
+#include "protocol/controller/checkpoint_planner.h"
+#include "protocol/controller/election.h"
+#include "protocol/controller/membership.h"
+#include "protocol/controller/recovery.h"
+#include "protocol/controller/reporter.h"
+#include "protocol/controller/step.h"
+#include "protocol/controller/step_pacer.h"
+
+namespace neurocut {
+
+// Drives the steps for one epoch. Everything that it holds may be lost: the next coordinator needs
+// only the log.
+//
+// Version n is committed only when
+//   1. every participant of one attempt has staged it,
+//   2. a majority of controllers has synced its segments, and
+//   3. a majority has synced the log up to version n - 1,
+// and its batches are answered only when a majority has synced the log up to version n.
+class Coordinator {
+ public:
+  // The reference arguments must outlive this object, and election.is_coordinator() must hold for
+  // as long as it is used.
+  Coordinator(Environment& environment, const ModelSettings& settings, LogReplica& log,
+              Election& election, const PeerTracker& peers, Duration checkpoint_interval);
+
+  Epoch epoch() const { return epoch_; }
+
+  void HandleMessage(NodeId sender, wire::Envelope& message);
+  void HandleLinkFailure(NodeId peer);
+  TimePoint Advance();
+
+ private:
+  void HandleStatus(NodeId server, wire::ServerStatus status);
+  void SendReport(NodeId gateway, uint64_t request_id);
+  void Supervise();
+  Status CheckHistory() const;
+  void CommitFirstRecordIfReady();
+
+  TimePoint AdvanceAttempt();
+  void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
+                    const wire::StateId* replayed_state);
+  TimePoint AdvanceReplay();
+  TimePoint AdvanceStep();
+  void ProposeStep();
+  void CommitStep();
+  wire::Record MakeNextRecord();
+  void Commit(wire::Record record);
+  void FinishCommit();
+
+  Environment& environment_;
+  const ModelSettings& settings_;
+  LogReplica& log_;
+  Election& election_;
+  const PeerTracker& peers_;
+  const Epoch epoch_;
+  const TimePoint start_time_;
+
+  Membership membership_;
+  BatchQueue queue_;
+  StepPacer pacer_;
+  CheckpointPlanner checkpoints_;
+  Recovery recovery_;
+  Reporter reporter_;
+
+  std::optional<wire::Record> head_;        // The last committed record.
+  std::optional<wire::Record> committing_;  // Its successor, while the outcome is unknown.
+  const uint64_t initial_elapsed_ms_;
+  std::optional<Step> step_;
+  std::optional<AttemptDriver> attempt_;  // For step_, or for a step that is being replayed.
+  StepSummary step_summary_;
+  AttemptTiming timing_;
+  uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
+  uint64_t attempt_count_ = 0;
+  SegmentKey next_segment_key_;
+
+  Status history_status_;
+  TimePoint step_start_time_ = kDistantPast;
+  TimePoint last_commit_time_ = kDistantPast;
+  TimePoint next_supervision_time_ = kDistantPast;
+  TimePoint last_covered_time_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,132 @@
+#include "protocol/controller/election.h"
+
+namespace neurocut {
+namespace {
+
+constexpr uint32_t kDecisionFormatVersion = 1;
+constexpr Duration kCoordinatorTimeout = 150ms;
+// Controllers become candidates in turn, starting after the last coordinator.
+constexpr Duration kCandidacyStagger = 50ms;
+constexpr Duration kLaggingCandidateDelay = 300ms;
+constexpr Duration kResignationDelay = 1s;
+constexpr Duration kRetryDelay = 10ms;
+
+}  // namespace
+
+Election::Election(Environment& environment, ConsensusRegister& consensus, LogReplica& log,
+                   const PeerTracker& peers, uint64_t incarnation)
+    : environment_(environment),
+      consensus_(consensus),
+      log_(log),
+      peers_(peers),
+      incarnation_(incarnation),
+      locator_(environment.topology()),
+      last_coordinator_activity_time_(environment.GetTime()) {}
+
+void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
+  const bool is_new_epoch = locator_.Observe(heartbeat.hint());
+  if (is_new_epoch) is_coordinator_ = false;
+  if (is_new_epoch ||
+      (heartbeat.is_coordinator() && Epoch(heartbeat.hint().epoch()) == locator_.epoch())) {
+    last_coordinator_activity_time_ =
+        std::max(last_coordinator_activity_time_, environment_.GetTime());
+  }
+}
+
+void Election::Commit(const wire::Record& record) {
+  NEUROCUT_CHECK(is_coordinator_ && !operation_);
+  Write(&record, locator_.epoch());
+}
+
+void Election::Resign() {
+  is_coordinator_ = false;
+  last_coordinator_activity_time_ = environment_.GetTime() + kResignationDelay;
+}
+
+void Election::Write(const wire::Record* record, Epoch epoch) {
+  wire::Decision decision;
+  decision.set_format_version(kDecisionFormatVersion);
+  decision.set_epoch(epoch.value());
+  decision.set_coordinator(environment_.self().value());
+  decision.set_incarnation(incarnation_);
+  if (record != nullptr) *decision.mutable_record() = *record;
+  StartOperation(revision_, decision.SerializeAsString());
+  operation_->is_claim = !is_coordinator_;
+}
+
+void Election::StartOperation(int64_t expected_revision, std::string bytes) {
+  operation_ = {expected_revision, std::move(bytes)};
+  if (log_.head() != nullptr) operation_->known_version = Version(log_.head()->version());
+}
+
+TimePoint Election::GetCandidacyTime() const {
+  const Topology& topology = environment_.topology();
+  const uint32_t rank =
+      (topology.GetControllerIndex(environment_.self()) + topology.controller_count - 1 -
+       topology.GetControllerIndex(locator_.coordinator())) %
+      topology.controller_count;
+  const bool is_lagging =
+      log_.head() != nullptr && log_.ledger().version().GetNext() < Version(log_.head()->version());
+  return last_coordinator_activity_time_ + kCoordinatorTimeout + rank * kCandidacyStagger +
+         (is_lagging ? kLaggingCandidateDelay : 0ms);
+}
+
+TimePoint Election::Advance() {
+  const TimePoint now = environment_.GetTime();
+  // Waiting for a majority's heartbeats makes known_version cover every published record.
+  if (!operation_ && !is_coordinator_ && peers_.IsMajorityAlive()) {
+    if (is_caught_up_ && now < GetCandidacyTime()) return GetCandidacyTime();
+    StartOperation(ConsensusRegister::kImpossibleRevision, "");
+  }
+  if (!operation_ || is_call_outstanding_) return kDistantFuture;
+  if (now < next_call_time_) return next_call_time_;
+  is_call_outstanding_ = true;
+  consensus_.CompareAndSwap(operation_->expected_revision, operation_->bytes,
+                            [this](StatusOr<RegisterValue> value) {
+                              is_call_outstanding_ = false;
+                              if (value.ok()) return FinishOperation(*value);
+                              next_call_time_ = environment_.GetTime() + kRetryDelay;
+                            });
+  return kDistantFuture;
+}
+
+void Election::FinishOperation(const RegisterValue& value) {
+  const Operation operation = *std::exchange(operation_, std::nullopt);
+  wire::Decision decision;
+  if (!decision.ParseFromString(value.bytes) ||
+      (value.revision != 0 && decision.format_version() != kDecisionFormatVersion)) {
+    return environment_.Halt(
+        MakeError(StatusCode::kUnimplemented,
+                  "etcd holds a decision of format {}; this build reads format {}",
+                  decision.format_version(), kDecisionFormatVersion));
+  }
+  if (operation.known_version &&
+      (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {
+    return environment_.Halt(MakeError(
+        StatusCode::kDataLoss,
+        "etcd is at version {}, behind the committed version {}; it has lost data, and going on "
+        "would fork the history",
+        decision.record().version(), operation.known_version->value()));
+  }
+  revision_ = value.revision;
+  const wire::Record* record = decision.has_record() ? &decision.record() : nullptr;
+  const bool has_news = record != nullptr && log_.FindRecord(Version(record->version())) == nullptr;
+  if (record != nullptr) log_.AddRecord(*record);
+  const Epoch epoch(decision.epoch());
+  const bool is_new_epoch = locator_.Observe(epoch, NodeId(decision.coordinator()));
+
+  const TimePoint now = environment_.GetTime();
+  const bool is_read = operation.bytes.empty();
+  if (is_read && is_caught_up_ && !is_new_epoch && epoch == locator_.epoch() &&
+      now >= GetCandidacyTime()) {
+    // A coordinator that commits but whose heartbeats do not arrive here gets one more timeout.
+    if (!has_news || !peers_.IsAlive(locator_.coordinator())) return Write(record, epoch.GetNext());
+  }
+  is_caught_up_ = true;
+  const bool has_written = !is_read && value.bytes == operation.bytes && epoch == locator_.epoch();
+  // A commit that lands after Resign must not bring the role back.
+  is_coordinator_ = has_written && (operation.is_claim || is_coordinator_);
+  last_coordinator_activity_time_ = std::max(last_coordinator_activity_time_, now);
+}
+
+}  // namespace neurocut

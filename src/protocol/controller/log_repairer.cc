@@ -1,0 +1,65 @@
+#include "protocol/controller/log_repairer.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kCheckInterval = 15ms;
+constexpr Duration kReplyTimeout = 1s;
+
+}  // namespace
+
+void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
+  wire::Envelope message;
+  wire::LogReply& reply = *message.mutable_log_reply();
+  for (const uint64_t version : request.versions()) {
+    if (const wire::Record* record = log_.FindRecord(Version(version))) {
+      *reply.add_records() = *record;
+    }
+  }
+  if (request.has_min_ledger_version() &&
+      log_.ledger().version() >= Version(request.min_ledger_version())) {
+    *reply.mutable_ledger() = log_.ledger().MakeSnapshot();
+  }
+  std::vector<SegmentKey> keys;
+  for (const wire::SegmentId& id : request.segments()) keys.push_back(GetSegmentKey(id));
+  log_.ReadSegments(keys, [this, peer, message = std::move(message)](
+                              std::vector<wire::Segment> segments) mutable {
+    for (wire::Segment& segment : segments) {
+      *message.mutable_log_reply()->add_segments() = std::move(segment);
+    }
+    environment_.Send(peer, message);
+  });
+}
+
+void LogRepairer::HandleReply(const wire::LogReply& reply) {
+  if (reply.has_ledger()) log_.InstallLedger(reply.ledger());
+  for (const wire::Record& record : reply.records()) log_.AddRecord(record);
+  for (const wire::Segment& segment : reply.segments()) log_.AddSegment(segment, std::nullopt);
+  is_source_useful_ = reply.ByteSizeLong() != 0;
+  next_check_time_ = environment_.GetTime() + (is_source_useful_ ? 0ms : kCheckInterval);
+}
+
+TimePoint LogRepairer::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (now < next_check_time_) return next_check_time_;
+  next_check_time_ = now + kCheckInterval;
+  wire::Envelope message;
+  *message.mutable_log_request() = log_.ListMissing();
+  const bool is_incomplete = message.log_request().ByteSizeLong() != 0;
+  // A hole that has only just appeared is usually a message that is still on its way.
+  if (!std::exchange(was_incomplete_, is_incomplete) || !is_incomplete) return next_check_time_;
+
+  const Topology& topology = environment_.topology();
+  if (!is_source_useful_) ++source_index_;
+  for (uint32_t count = 0; count < topology.controller_count; ++count, ++source_index_) {
+    const NodeId source = topology.GetController(source_index_ % topology.controller_count);
+    if (source == environment_.self() || !peers_.IsAlive(source)) continue;
+    environment_.Send(source, message);
+    is_source_useful_ = false;
+    next_check_time_ = now + kReplyTimeout;
+    break;
+  }
+  return next_check_time_;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,170 @@
+#include "protocol/controller/membership.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace neurocut {
+namespace {
+
+// A server that fails again soon after its return waits twice as long as the last time.
+constexpr Duration kMinAdmissionDelay = 200ms;
+constexpr Duration kMaxAdmissionDelay = 10s;
+constexpr Duration kFlappingWindow = 10s;
+
+}  // namespace
+
+Membership::Membership(Environment& environment)
+    : environment_(environment),
+      start_time_(environment.GetTime()),
+      servers_(environment.topology().server_count()),
+      member_counts_(environment.topology().partition_count),
+      uncovered_partition_count_(environment.topology().partition_count) {}
+
+std::vector<PartitionId> Membership::ListUncoveredPartitions() const {
+  std::vector<PartitionId> partitions;
+  for (uint32_t index = 0; index < member_counts_.size(); ++index) {
+    if (member_counts_[index] == 0) partitions.emplace_back(index);
+  }
+  return partitions;
+}
+
+const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
+  const Server& entry = servers_[server.value()];
+  const Duration age = environment_.GetTime() - entry.status_time;
+  return age < GetStatusTimeout(environment_.topology()) ? &entry.status : nullptr;
+}
+
+bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
+                                 const wire::StateId& state) const {
+  const wire::ServerStatus* status = FindStatus(server);
+  return status != nullptr &&
+         std::ranges::any_of(status->checkpoints(), [&](const wire::HeldCheckpoint& checkpoint) {
+           return PartitionId(checkpoint.partition()) == partition && checkpoint.state() == state;
+         });
+}
+
+void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
+  Server& entry = servers_[server.value()];
+  if (status.stamp().incarnation() == entry.status.stamp().incarnation() &&
+      status.stamp().time_ns() < entry.status.stamp().time_ns()) {
+    return;
+  }
+  entry.status = std::move(status);
+  entry.status_time = environment_.GetTime();
+  // A report of an older missing state may have been sent before the server joined.
+  if (view_.Contains(server) && entry.status.has_missing_state() &&
+      Version(entry.status.missing_state().version()) >= entry.join_version &&
+      entry.status.missing_state().version() <= state_.version()) {
+    Exclude({server}, "it does not hold the committed state");
+  }
+}
+
+void Membership::Reset(const wire::StateId& state, const ServerSet& view) {
+  state_ = state;
+  view_ = {};
+  joiners_ = {};
+  is_attempt_intact_ = false;
+  std::ranges::fill(member_counts_, 0);
+  uncovered_partition_count_ = member_counts_.size();
+  for (Server& server : servers_) server.exclusion_time = kDistantPast;
+  for (const NodeId server : view.ListServers()) {
+    if (server.value() < servers_.size()) Insert(server);
+  }
+}
+
+void Membership::Insert(NodeId server) {
+  view_.Insert(server);
+  servers_[server.value()].join_version = Version(state_.version());
+  if (member_counts_[environment_.topology().GetPartition(server).value()]++ == 0) {
+    --uncovered_partition_count_;
+  }
+}
+
+void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason) {
+  const TimePoint now = environment_.GetTime();
+  std::vector<NodeId> excluded;
+  for (const NodeId server : servers) {
+    if (!view_.Contains(server) && !joiners_.Contains(server)) continue;
+    if (view_.Contains(server) &&
+        --member_counts_[environment_.topology().GetPartition(server).value()] == 0) {
+      ++uncovered_partition_count_;
+    }
+    view_.Erase(server);
+    joiners_.Erase(server);
+    Server& entry = servers_[server.value()];
+    const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
+    entry.admission_delay =
+        is_flapping ? std::min(2 * entry.admission_delay, kMaxAdmissionDelay) : kMinAdmissionDelay;
+    entry.exclusion_time = now;
+    // Only a later report can show that it is back.
+    entry.status.set_is_following(false);
+    if (entry.status.state() == state_) entry.status.clear_state();
+    excluded.push_back(server);
+  }
+  if (excluded.empty()) return;
+  is_attempt_intact_ = false;
+  ++view_change_count_;
+  environment_.Log(Severity::kWarning,
+                   fmt::format("removed {} from the view: {}",
+                               DescribeNodes(environment_.topology(), excluded), reason));
+}
+
+void Membership::ExcludeSilentServers() {
+  if (environment_.GetTime() - start_time_ < GetStatusTimeout(environment_.topology())) return;
+  std::vector<NodeId> servers = view_.ListServers();
+  std::erase_if(servers, [this](NodeId server) { return FindStatus(server) != nullptr; });
+  Exclude(servers, "it has stopped reporting");
+}
+
+bool Membership::IsAdmissible(NodeId server) const {
+  if (view_.Contains(server) || FindStatus(server) == nullptr) return false;
+  const Server& entry = servers_[server.value()];
+  return environment_.GetTime() >= entry.exclusion_time + entry.admission_delay ||
+         member_counts_[environment_.topology().GetPartition(server).value()] == 0;
+}
+
+void Membership::AdmitServers() {
+  joiners_ = {};
+  std::vector<NodeId> admitted;
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    const wire::ServerStatus& status = servers_[server.value()].status;
+    if (IsAdmissible(server) && status.has_state() && status.state() == state_) {
+      Insert(server);
+      admitted.push_back(server);
+    }
+  }
+  if (admitted.empty()) return;
+  ++view_change_count_;
+  environment_.Log(Severity::kInfo, fmt::format("added {} to the view",
+                                                DescribeNodes(environment_.topology(), admitted)));
+}
+
+Participants Membership::BeginAttempt() {
+  AdmitServers();
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
+      joiners_.Insert(server);
+    }
+  }
+  is_attempt_intact_ = true;
+  return {view_, joiners_};
+}
+
+ServerSet Membership::GetNextView() const {
+  ServerSet view = view_;
+  for (const NodeId server : joiners_.ListServers()) view.Insert(server);
+  return view;
+}
+
+void Membership::FinishAttempt(const wire::StateId& result) {
+  state_ = result;
+  const std::vector<NodeId> joiners = std::exchange(joiners_, {}).ListServers();
+  if (joiners.empty()) return;
+  for (const NodeId server : joiners) Insert(server);
+  ++view_change_count_;
+  environment_.Log(Severity::kInfo, fmt::format("added {} to the view",
+                                                DescribeNodes(environment_.topology(), joiners)));
+}
+
+}  // namespace neurocut

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "protocol/identifiers.h"
+#include "protocol/server_set.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// The servers of one attempt.
+struct Participants {
+  ServerSet owners;   // They hold the base state.
+  ServerSet joiners;  // They are about to hold it, and join the view if the attempt commits.
+};
+
+// The coordinator's knowledge of the servers: their last reports, and the view.
+//
+// The view only steers work. Safety never depends on it, because a server declines whatever names a
+// state that it does not hold.
+class Membership {
+ public:
+  explicit Membership(Environment& environment);
+
+  // The state that the servers in the view hold or have staged.
+  const wire::StateId& state() const { return state_; }
+  const ServerSet& view() const { return view_; }
+  uint64_t view_change_count() const { return view_change_count_; }
+  // The partitions that have no server in the view.
+  std::vector<PartitionId> ListUncoveredPartitions() const;
+  bool is_every_partition_covered() const { return uncovered_partition_count_ == 0; }
+
+  // The server's last report, or nullptr if it is not recent.
+  const wire::ServerStatus* FindStatus(NodeId server) const;
+  bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
+
+  void HandleStatus(NodeId server, wire::ServerStatus status);
+  // Replaces the state, and the view with `view`.
+  void Reset(const wire::StateId& state, const ServerSet& view);
+  // Removes `servers` from the view and from the present attempt, and delays their return.
+  void Exclude(const std::vector<NodeId>& servers, std::string_view reason);
+  // Excludes the servers that have stopped reporting.
+  void ExcludeSilentServers();
+  // Adds the servers that hold the state to the view. No attempt may be in progress.
+  void AdmitServers();
+
+  Participants BeginAttempt();
+  // Whether every participant of the present attempt is still in it.
+  bool is_attempt_intact() const { return is_attempt_intact_; }
+  // The view after the present attempt has committed.
+  ServerSet GetNextView() const;
+  void FinishAttempt(const wire::StateId& result);
+
+ private:
+  struct Server {
+    wire::ServerStatus status;
+    TimePoint status_time = kDistantPast;
+    Version join_version;  // It has held every state since this one.
+    TimePoint exclusion_time = kDistantPast;
+    Duration admission_delay{};
+  };
+
+  bool IsAdmissible(NodeId server) const;
+  void Insert(NodeId server);
+
+  Environment& environment_;
+  const TimePoint start_time_;
+  std::vector<Server> servers_;
+  wire::StateId state_;
+  ServerSet view_;
+  std::vector<uint32_t> member_counts_;  // In the view, for each partition.
+  uint32_t uncovered_partition_count_;
+  ServerSet joiners_;
+  bool is_attempt_intact_ = false;
+  uint64_t view_change_count_ = 0;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// What a controller has last heard from each controller, itself included, and from each gateway.
+class PeerTracker {
+ public:
+  explicit PeerTracker(Environment& environment);
+
+  void ObserveHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat);
+  void ObserveGateway(NodeId gateway);
+
+  // `node` is a controller or a gateway.
+  bool IsAlive(NodeId node) const;
+  bool IsMajorityAlive() const;
+  bool IsCaughtUp(NodeId controller) const { return peers_[GetIndex(controller)].is_caught_up; }
+  std::optional<Version> GetDurableVersion(NodeId controller) const;
+  // Whether a majority of controllers has the log up to `version` on disk.
+  bool IsPublished(Version version) const;
+  void CopyStamps(wire::Record& record) const;
+
+ private:
+  struct Peer {
+    TimePoint last_message_time = kDistantPast;
+    wire::Stamp stamp;
+    bool is_caught_up = false;
+    std::optional<Version> durable_version;
+  };
+
+  size_t GetIndex(NodeId node) const { return environment_.topology().GetControllerIndex(node); }
+
+  Environment& environment_;
+  std::vector<Peer> peers_;  // The controllers, and then the gateways.
+};
+
+}  // namespace neurocut

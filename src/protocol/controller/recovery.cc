@@ -1,0 +1,184 @@
+#include "protocol/controller/recovery.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace neurocut {
+namespace {
+
+// A silent server may be only paused, and still hold the state. Waiting for it is cheaper than a
+// recovery, up to this long.
+constexpr Duration kSilentServerTimeout = 3s;
+// Replay is faster with every model replica, so it waits this long for the last servers to load.
+constexpr Duration kRestoreStragglerTimeout = 3s;
+
+}  // namespace
+
+bool Recovery::Supervise(const wire::Record& head) {
+  const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
+  if (uncovered.empty()) {
+    uncovered_time_.reset();
+    detail_.clear();
+    if (is_restoring_) FinishRestoreIfReady(head);
+    return false;
+  }
+  covered_time_.reset();
+  if (!uncovered_time_) uncovered_time_ = environment_.GetTime();
+  if (is_restoring_) {
+    wire::Checkpoint checkpoint;
+    checkpoint.set_version(position_->version());
+    *checkpoint.mutable_state() = position_->state();
+    if (IsAvailable(checkpoint, uncovered)) return false;
+  } else if (!IsStateLost(uncovered)) {
+    return false;
+  }
+  return StartRestore(head);
+}
+
+bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
+  const Topology& topology = environment_.topology();
+  const bool has_waited = environment_.GetTime() - *uncovered_time_ >
+                          kSilentServerTimeout + GetStatusInterval(topology);
+  const uint64_t version = membership_.state().version();
+  bool is_lost = false;
+  for (const PartitionId partition : partitions) {
+    const std::vector<NodeId> members = topology.ListGroupMembers(partition);
+    size_t live_count = 0;
+    size_t lacking_count = 0;
+    for (const NodeId member : members) {
+      const wire::ServerStatus* status = membership_.FindStatus(member);
+      if (status == nullptr) continue;
+      ++live_count;
+      if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
+          (is_active() && status->state().version() > version)) {
+        ++lacking_count;
+      }
+    }
+    detail_ = fmt::format("no server of partition {} ({}) holds version {}", partition.value(),
+                          DescribeNodes(topology, members), version);
+    if (live_count == 0) return false;
+    is_lost |= lacking_count == members.size() || (has_waited && lacking_count == live_count);
+  }
+  return is_lost;
+}
+
+std::vector<NodeId> Recovery::ListHolders(PartitionId partition, const wire::StateId& state) const {
+  std::vector<NodeId> holders;
+  for (NodeId server; server.value() < environment_.topology().server_count();
+       server = server.GetNext()) {
+    if (membership_.HoldsCheckpoint(server, partition, state)) holders.push_back(server);
+  }
+  return holders;
+}
+
+bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
+                           const std::vector<PartitionId>& partitions) {
+  if (log_.FindRecord(Version(checkpoint.version())) == nullptr) {
+    detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
+    return false;
+  }
+  if (IsInitialState(checkpoint.state())) return true;
+  std::vector<bool> is_held(environment_.topology().partition_count);
+  for (NodeId server; server.value() < environment_.topology().server_count();
+       server = server.GetNext()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status == nullptr) continue;
+    for (const wire::HeldCheckpoint& held : status->checkpoints()) {
+      if (held.state() == checkpoint.state() && held.partition() < is_held.size()) {
+        is_held[held.partition()] = true;
+      }
+    }
+  }
+  for (const PartitionId partition : partitions) {
+    if (is_held[partition.value()]) continue;
+    detail_ = fmt::format("no running server has a checkpoint of partition {} at version {}",
+                          partition.value(), checkpoint.version());
+    return false;
+  }
+  return true;
+}
+
+bool Recovery::StartRestore(const wire::Record& head) {
+  std::vector<PartitionId> partitions(environment_.topology().partition_count);
+  for (uint32_t index = 0; index < partitions.size(); ++index)
+    partitions[index] = PartitionId(index);
+  for (const wire::Checkpoint& checkpoint : {head.checkpoint(), head.previous_checkpoint()}) {
+    if (!IsAvailable(checkpoint, partitions)) continue;
+    environment_.Log(Severity::kWarning,
+                     fmt::format("recovering version {} from the checkpoint at version {}",
+                                 head.version(), checkpoint.version()));
+    position_ = *log_.FindRecord(Version(checkpoint.version()));
+    is_restoring_ = true;
+    next_step_ = prefetched_step_ = nullptr;
+    detail_.clear();
+    membership_.Reset(position_->state(), {});
+    return true;
+  }
+  return false;
+}
+
+void Recovery::FinishRestoreIfReady(const wire::Record& head) {
+  const TimePoint now = environment_.GetTime();
+  if (!covered_time_) covered_time_ = now;
+  if (now - *covered_time_ < kRestoreStragglerTimeout) {
+    for (NodeId server; server.value() < environment_.topology().server_count();
+         server = server.GetNext()) {
+      if (!membership_.view().Contains(server) && membership_.FindStatus(server) != nullptr) return;
+    }
+  }
+  is_restoring_ = false;
+  covered_time_.reset();
+  if (position_->state() == head.state()) position_.reset();
+}
+
+void Recovery::FillDirective(NodeId server, wire::Directive& directive) const {
+  if (!is_restoring_) return;
+  directive.set_is_restoring(true);
+  if (directive.is_in_view()) return;
+  for (const NodeId holder :
+       ListHolders(environment_.topology().GetPartition(server), position_->state())) {
+    directive.add_checkpoint_holders(holder.value());
+  }
+}
+
+std::shared_ptr<Recovery::ReplayStep> Recovery::ReadStepAfter(Version version) {
+  const wire::Record* record = nullptr;
+  do {
+    version = version.GetNext();
+    record = log_.FindRecord(version);
+  } while (record != nullptr && record->segments().empty());
+  if (record == nullptr || log_.durable_version() < version) return nullptr;
+  auto step = std::make_shared<ReplayStep>(ReplayStep{*record});
+  std::vector<SegmentKey> keys;
+  for (const wire::SegmentReference& reference : record->segments()) {
+    keys.push_back(GetSegmentKey(reference));
+  }
+  log_.ReadSegments(
+      keys, [step](std::vector<wire::Segment> segments) { step->segments = std::move(segments); });
+  return step;
+}
+
+const Recovery::ReplayStep* Recovery::GetNextStep() {
+  // A damaged segment is read again once the log has repaired it.
+  if (next_step_ && next_step_->segments &&
+      std::cmp_not_equal(next_step_->segments->size(), next_step_->record.segments_size())) {
+    next_step_ = nullptr;
+  }
+  if (!next_step_) next_step_ = ReadStepAfter(Version(position_->version()));
+  if (!next_step_)
+    detail_ = "the log is incomplete after version " + std::to_string(position_->version());
+  if (!next_step_ || !next_step_->segments) return nullptr;
+  if (!prefetched_step_) prefetched_step_ = ReadStepAfter(Version(next_step_->record.version()));
+  return next_step_.get();
+}
+
+void Recovery::FinishStep(const wire::Record& head) {
+  position_ = next_step_->record;
+  next_step_ = std::exchange(prefetched_step_, nullptr);
+  if (position_->state() != head.state()) return;
+  position_.reset();
+  environment_.Log(Severity::kInfo, fmt::format("recovered version {}", head.version()));
+}
+
+}  // namespace neurocut

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/controller/log_replica.h"
+#include "protocol/controller/membership.h"
+
+namespace neurocut {
+
+// Rebuilds the committed state when some partition has lost it from every server's memory: all
+// servers return to a checkpoint, and the coordinator replays the log on them. Steps are
+// deterministic, so this is always safe; it only costs time.
+class Recovery {
+ public:
+  // The arguments must outlive this object.
+  Recovery(Environment& environment, LogReplica& log, Membership& membership)
+      : environment_(environment), log_(log), membership_(membership) {}
+
+  // Whether the servers are at an older state than the log's head.
+  bool is_active() const { return position_.has_value(); }
+  bool is_restoring() const { return is_restoring_; }
+  // What the cluster is waiting for, if anything.
+  const std::string& detail() const { return detail_; }
+
+  // Starts or restarts a recovery if waiting cannot help, and ends the restore once the servers
+  // have the checkpoint. Returns whether the servers' state has been reset.
+  bool Supervise(const wire::Record& head);
+  void FillDirective(NodeId server, wire::Directive& directive) const;
+
+  // A step to replay. GetNextStep returns nullptr until its segments have been read.
+  struct ReplayStep {
+    wire::Record record;
+    std::optional<std::vector<wire::Segment>> segments;
+  };
+  const ReplayStep* GetNextStep();
+  // The record of the state that the servers hold. Requires is_active().
+  const wire::Record& position() const { return *position_; }
+  void FinishStep(const wire::Record& head);
+
+ private:
+  bool IsStateLost(const std::vector<PartitionId>& partitions);
+  std::vector<NodeId> ListHolders(PartitionId partition, const wire::StateId& state) const;
+  bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
+  bool StartRestore(const wire::Record& head);
+  void FinishRestoreIfReady(const wire::Record& head);
+  // Starts reading the first step after `version` that is not empty.
+  std::shared_ptr<ReplayStep> ReadStepAfter(Version version);
+
+  Environment& environment_;
+  LogReplica& log_;
+  Membership& membership_;
+  std::optional<wire::Record> position_;
+  bool is_restoring_ = false;
+  std::optional<TimePoint> uncovered_time_;  // Since when some partition has had no server.
+  std::optional<TimePoint> covered_time_;    // Since when the restore has had enough servers.
+  std::shared_ptr<ReplayStep> next_step_;
+  std::shared_ptr<ReplayStep> prefetched_step_;
+  std::string detail_;
+};
+
+}  // namespace neurocut

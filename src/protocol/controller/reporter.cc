@@ -1,0 +1,107 @@
+#include "protocol/controller/reporter.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kWindow = 3s;
+// A controller's disk normally trails the newest version by a step or two.
+constexpr uint64_t kMaxHealthyVersionLag = 20;
+
+}  // namespace
+
+void Reporter::ObserveStep(StepSummary summary, Duration duration) {
+  const TimePoint now = environment_.GetTime();
+  samples_.push_back({now, duration, std::move(summary)});
+  while (samples_.front().time < now - kWindow) samples_.pop_front();
+}
+
+wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
+  const Topology& topology = environment_.topology();
+  wire::ClusterReport report;
+  report.set_coordinator(environment_.self().value());
+  report.set_view_change_count(membership_.view_change_count());
+  if (head != nullptr) {
+    report.set_version(head->version());
+    report.set_digest(head->digest());
+    report.set_applied_rows(head->applied_rows());
+    report.set_checkpoint_version(head->checkpoint().version());
+  }
+  AddStepFigures(report);
+  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    if (topology.GetRole(node) == Role::kServer) {
+      AddServer(node, head, report);
+      continue;
+    }
+    wire::NodeReport& entry = *report.add_nodes();
+    entry.set_node(node.value());
+    if (!peers_.IsAlive(node)) continue;
+    entry.set_health(wire::NodeReport::HEALTHY);
+    if (topology.GetRole(node) != Role::kController) continue;
+    const std::optional<Version> durable_version = peers_.GetDurableVersion(node);
+    entry.set_version(durable_version.value_or(Version()).value());
+    if (!durable_version || entry.version() + kMaxHealthyVersionLag < report.version() ||
+        !peers_.IsCaughtUp(node)) {
+      entry.set_health(wire::NodeReport::LAGGING);
+    }
+  }
+  return report;
+}
+
+void Reporter::AddServer(NodeId server, const wire::Record* head,
+                         wire::ClusterReport& report) const {
+  const Topology& topology = environment_.topology();
+  wire::NodeReport& entry = *report.add_nodes();
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  if (status != nullptr) entry = status->report();
+  entry.set_node(server.value());
+  if (status == nullptr) return;
+  entry.set_version(status->state().version());
+  report.set_scored_rows_per_second(report.scored_rows_per_second() +
+                                    status->scored_rows_per_second() / topology.partition_count);
+  // Healthy includes a copy on disk, so that an operator who waits for it may take the next server.
+  const auto holds = [&](const wire::Checkpoint& checkpoint) {
+    return IsInitialState(checkpoint.state()) ||
+           membership_.HoldsCheckpoint(server, topology.GetPartition(server), checkpoint.state());
+  };
+  if (!status->has_state()) {
+    entry.set_health(wire::NodeReport::LOADING);
+  } else if (head != nullptr && membership_.view().Contains(server) &&
+             membership_.state() == head->state() && !status->has_disk_error() &&
+             (holds(head->checkpoint()) || holds(head->previous_checkpoint()))) {
+    entry.set_health(wire::NodeReport::HEALTHY);
+    entry.set_version(head->version());
+  } else {
+    entry.set_health(wire::NodeReport::LAGGING);
+  }
+}
+
+void Reporter::AddStepFigures(wire::ClusterReport& report) const {
+  if (samples_.empty()) return;
+  const TimePoint now = environment_.GetTime();
+  StepSummary sum;
+  sum.totals.active_counts.resize(samples_.front().summary.totals.active_counts.size());
+  uint64_t recent_row_count = 0;
+  Duration duration{};
+  for (const StepSample& sample : samples_) {
+    const StepTotals& totals = sample.summary.totals;
+    if (sample.time >= now - kWindow) recent_row_count += totals.row_count;
+    duration += sample.duration;
+    sum.totals.row_count += totals.row_count;
+    sum.visit_count += sample.summary.visit_count;
+    sum.log_loss_sum += sample.summary.log_loss_sum;
+    for (size_t layer = 0; layer < totals.active_counts.size(); ++layer) {
+      sum.totals.active_counts[layer] += totals.active_counts[layer];
+    }
+  }
+  const auto row_count = static_cast<double>(std::max<uint64_t>(1, sum.totals.row_count));
+  report.set_trained_rows_per_second(
+      recent_row_count / ToSeconds(std::clamp<Duration>(now - start_time_, 1ms, kWindow)));
+  report.set_step_seconds(ToSeconds(duration) / samples_.size());
+  report.set_log_loss(sum.log_loss_sum / row_count);
+  report.set_mean_visits_per_row(sum.visit_count / row_count);
+  for (const uint64_t active_count : sum.totals.active_counts) {
+    report.add_mean_active_neurons(active_count / row_count);
+  }
+}
+
+}  // namespace neurocut

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/controller/membership.h"
+#include "protocol/controller/peer_tracker.h"
+#include "protocol/controller/step.h"
+
+namespace neurocut {
+
+// Collects the figures of a ClusterReport. Nothing in the protocol depends on them.
+class Reporter {
+ public:
+  // The arguments must outlive this object.
+  Reporter(Environment& environment, const Membership& membership, const PeerTracker& peers)
+      : environment_(environment),
+        membership_(membership),
+        peers_(peers),
+        start_time_(environment.GetTime()) {}
+
+  void ObserveStep(StepSummary summary, Duration duration);
+  // `head` is null before the first commit.
+  wire::ClusterReport MakeReport(const wire::Record* head) const;
+
+ private:
+  struct StepSample {
+    TimePoint time;
+    Duration duration;
+    StepSummary summary;
+  };
+
+  void AddStepFigures(wire::ClusterReport& report) const;
+  void AddServer(NodeId server, const wire::Record* head, wire::ClusterReport& report) const;
+
+  Environment& environment_;
+  const Membership& membership_;
+  const PeerTracker& peers_;
+  const TimePoint start_time_;
+  std::deque<StepSample> samples_;  // Those of the last few seconds before the newest.
+};
+
+}  // namespace neurocut

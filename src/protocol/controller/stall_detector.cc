@@ -1,0 +1,124 @@
+#include "protocol/controller/stall_detector.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kProbeTimeout = 120ms;
+constexpr Duration kProbeTimeoutPerServer = 100us;
+constexpr Duration kRoundInterval = 50ms;
+constexpr Duration kIdleTimeout = 400ms;
+constexpr Duration kStragglerTimeout = 400ms;
+
+// A few servers that together touch every link, chosen greedily.
+std::vector<NodeId> CoverLinks(std::vector<std::pair<NodeId, NodeId>> links) {
+  std::vector<NodeId> servers;
+  while (!links.empty()) {
+    std::map<NodeId, int> link_counts;
+    for (const auto& [first, second] : links) {
+      ++link_counts[first];
+      ++link_counts[second];
+    }
+    const NodeId server = std::ranges::max_element(link_counts, {}, [](const auto& entry) {
+                            return entry.second;
+                          })->first;
+    servers.push_back(server);
+    std::erase_if(links, [server](const auto& link) {
+      return link.first == server || link.second == server;
+    });
+  }
+  return servers;
+}
+
+}  // namespace
+
+StallDetector::StallDetector(Environment& environment, std::vector<NodeId> servers,
+                             int timeout_scale)
+    : environment_(environment),
+      servers_(std::move(servers)),
+      timeout_scale_(timeout_scale),
+      last_event_time_(environment.GetTime()) {}
+
+void StallDetector::StartRound() {
+  round_ = {.probe_id = environment_.DrawRandomBits()};
+  for (const NodeId server : servers_) round_->awaited[server] = false;
+  wire::Envelope message;
+  message.mutable_probe()->set_id(round_->probe_id);
+  // Probes between servers cost much more, so they wait until the attempt has stopped advancing.
+  message.mutable_probe()->set_checks_peers(round_count_++ > 0 &&
+                                            last_event_time_ + kRoundInterval * 2 <= deadline_);
+  environment_.Multicast(servers_, message);
+  deadline_ =
+      environment_.GetTime() +
+      timeout_scale_ * (kProbeTimeout + static_cast<int>(servers_.size()) * kProbeTimeoutPerServer);
+}
+
+void StallDetector::HandleReply(NodeId server, const wire::ProbeReply& reply) {
+  if (!round_ || reply.id() != round_->probe_id) return;
+  const auto entry = round_->awaited.extract(server);
+  if (entry.empty()) return;
+  round_->link_failure_count -= entry.mapped() ? 1 : 0;
+  round_->event_count += reply.training_event_count();
+  if (reply.has_training_work()) round_->busy_servers.push_back(server);
+  for (const uint32_t peer : reply.silent_peers()) {
+    round_->broken_links.emplace_back(server, NodeId(peer));
+  }
+}
+
+void StallDetector::HandleLinkFailure(NodeId server) {
+  if (!round_) return;
+  const auto entry = round_->awaited.find(server);
+  if (entry != round_->awaited.end() && !std::exchange(entry->second, true)) {
+    ++round_->link_failure_count;
+  }
+}
+
+std::optional<StallVerdict> StallDetector::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (!round_) {
+    if (now >= deadline_) StartRound();
+    return std::nullopt;
+  }
+  if (now < deadline_ && round_->awaited.size() > round_->link_failure_count) return std::nullopt;
+  deadline_ = now + kRoundInterval;
+  return JudgeRound(*std::exchange(round_, std::nullopt));
+}
+
+std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
+  if (!round.awaited.empty()) {
+    StallVerdict verdict{.reason = "no answer to a probe"};
+    for (const auto& [server, has_failed_link] : round.awaited) verdict.suspects.push_back(server);
+    return verdict;
+  }
+  const TimePoint now = environment_.GetTime();
+  const bool has_advanced =
+      std::exchange(last_event_count_, round.event_count) != round.event_count;
+  if (has_advanced || !round.busy_servers.empty()) {
+    last_event_time_ = now;
+  } else if (!round.broken_links.empty()) {
+    return StallVerdict{CoverLinks(round.broken_links), "a link between servers does not work"};
+  } else if (now - last_event_time_ > timeout_scale_ * kIdleTimeout) {
+    return StallVerdict{.reason = "a message was lost"};
+  }
+
+  // A straggler is busy alone. If its whole group is busy, the partition simply has more work.
+  if (round.busy_servers.empty()) return std::nullopt;
+  std::vector<NodeId> busy_servers = round.busy_servers;
+  std::ranges::sort(busy_servers);
+  if (busy_servers != stragglers_) {
+    stragglers_ = std::move(busy_servers);
+    straggling_start_time_ = now;
+  }
+  const Topology& topology = environment_.topology();
+  const auto is_group_peer = [&](NodeId server) {
+    return topology.GetPartition(server) == topology.GetPartition(stragglers_.front());
+  };
+  if (stragglers_.size() == 1 && std::ranges::count_if(servers_, is_group_peer) > 1 &&
+      now - straggling_start_time_ > timeout_scale_ * kStragglerTimeout) {
+    return StallVerdict{stragglers_, "it is much slower than the others"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/controller/attempt_driver.h"
+#include "protocol/controller/batch_queue.h"
+#include "protocol/controller/log_replica.h"
+
+namespace neurocut {
+
+// What the rows of a step showed, for reports.
+struct StepSummary {
+  StepTotals totals;
+  uint64_t visit_count = 0;
+  double log_loss_sum = 0;
+};
+
+// Fills in the segments, parameters, digest and row count of `record`, which follows `base`.
+// Fails if the servers' digests do not add up to that of `base`.
+StatusOr<StepSummary> FillRecord(const ModelSettings& settings, const wire::Record& base,
+                                 std::span<const wire::Segment> segments,
+                                 const AttemptResult& result, wire::Record& record);
+
+// The batches proposed for the next version. It writes them to the controllers' logs while attempts
+// compute them, and stays the same across attempts.
+class Step {
+ public:
+  // Splits `batches` into about `segment_count` segments, with keys counting up from `next_key`.
+  Step(Environment& environment, LogReplica& log, Version version, std::vector<wire::Batch> batches,
+       size_t segment_count, SegmentKey& next_key);
+
+  const std::vector<wire::Segment>& segments() const { return segments_; }
+  uint64_t row_count() const { return row_count_; }
+  size_t batch_count() const { return batch_count_; }
+  // Whether a majority of controllers has synced each segment.
+  bool is_durable() const { return durable_segment_count_ == segments_.size(); }
+
+  void HandleSegmentStored(NodeId controller, const wire::SegmentId& id);
+  // Sends segments again that may have been lost.
+  TimePoint Advance();
+
+  // Each of these ends the step.
+  void ReturnBatches(BatchQueue& queue);
+  void AnswerBatches(const ModelSettings& settings, const AttemptResult& result, BatchQueue& queue);
+
+ private:
+  void SendSegments();
+
+  Environment& environment_;
+  LogReplica& log_;
+  std::vector<wire::Segment> segments_;
+  std::vector<std::vector<NodeId>> lacking_controllers_;  // For each segment.
+  size_t durable_segment_count_ = 0;
+  uint64_t row_count_ = 0;
+  size_t batch_count_;
+  Duration resend_delay_ = 250ms;
+  TimePoint resend_time_ = kDistantPast;
+};
+
+}  // namespace neurocut

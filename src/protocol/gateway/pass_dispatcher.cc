@@ -1,0 +1,138 @@
+#include "protocol/gateway/pass_dispatcher.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kMinHedgeDelay = 8ms;
+constexpr double kHedgeCreditPerPass = 0.08;
+constexpr double kMaxHedgeCredit = 20;
+// Larger passes get more time, and do not count toward the usual latency.
+constexpr uint32_t kMaxOrdinaryRowCount = 1000;
+constexpr Duration kExtraDelayPerRow = 100us;
+// A pass that is this late on responsive servers has probably lost a frame.
+constexpr Duration kLostPassMargin = 250ms;
+constexpr Duration kPassLifetime = 2s;
+constexpr Duration kCheckInterval = 10ms;
+
+}  // namespace
+
+void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
+  jobs_.push_back(std::make_shared<Job>(Job{work}));
+  hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgeCreditPerPass);
+}
+
+Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {
+  return std::max(kMinHedgeDelay, latencies_.percentile_90() * 5 / 4 + 2ms) +
+         (row_count > kMaxOrdinaryRowCount ? row_count * kExtraDelayPerRow : 0us);
+}
+
+std::optional<uint32_t> PassDispatcher::ChooseReplica(bool is_hedge) {
+  const std::vector<uint32_t>& candidates = monitor_.usable_replicas();
+  if (candidates.empty()) return std::nullopt;
+  // One late pass is enough to avoid a replica. Among the rest, the one with fewest rows wins.
+  const TimePoint now = environment_.GetTime();
+  std::vector<std::pair<uint32_t, uint64_t>> loads(environment_.topology().replica_count);
+  for (const auto& [id, pass] : passes_) {
+    if (!pass.is_live) continue;
+    loads[pass.replica_index].first += now >= pass.late_time ? 1 : 0;
+    loads[pass.replica_index].second += pass.row_count;
+  }
+  uint32_t best = candidates[rotation_ % candidates.size()];
+  for (size_t offset = 1; offset < candidates.size(); ++offset) {
+    const uint32_t candidate = candidates[(rotation_ + offset) % candidates.size()];
+    if (loads[candidate] < loads[best]) best = candidate;
+  }
+  if (is_hedge && loads[best].first != 0) return std::nullopt;
+  return best;
+}
+
+bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& work) {
+  const std::optional<uint32_t> replica_index = ChooseReplica(job->live_pass_count != 0);
+  if (!replica_index) return false;
+  ++rotation_;
+  const auto rotation = static_cast<uint32_t>(environment_.DrawRandomBits());
+  const VersionSnapshot& version = versions_.snapshot();
+  wire::Envelope message;
+  message.mutable_pass_start()->set_rows(work.rows);
+  PassCall call(environment_, std::move(message), *version.record,
+                BuildLineup(environment_.topology(), monitor_.usable(), *replica_index, rotation),
+                rotation);
+  const Duration delay = GetHedgeDelay(work.row_count);
+  job->hedge_time = call.start_time() + delay * (1 << std::min(job->pass_count, 8U));
+  ++job->pass_count;
+  ++job->live_pass_count;
+  const uint64_t pass_id = call.id();
+  const TimePoint late_time = call.start_time() + delay;
+  passes_.emplace(pass_id,
+                  Pass{std::move(call), job, version, *replica_index, work.row_count, late_time});
+  return true;
+}
+
+void PassDispatcher::MarkDead(Pass& pass) {
+  if (std::exchange(pass.is_live, false)) --pass.job->live_pass_count;
+}
+
+void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result) {
+  const auto found = passes_.find(result.pass_id());
+  if (found == passes_.end()) return;
+  Pass& pass = found->second;
+  if (!pass.call.AddResult(result).ok()) {
+    monitor_.Suspect(sender);
+  } else if (!pass.call.is_complete()) {
+    return;
+  } else {
+    if (pass.is_live && pass.row_count <= kMaxOrdinaryRowCount) {
+      latencies_.Add(environment_.GetTime() - pass.call.start_time());
+    }
+    if (const std::shared_ptr<ScoringWork> work = std::exchange(pass.job->work, {}).lock()) {
+      work->version = pass.version;
+      work->sum = pass.call.sum();
+    }
+  }
+  MarkDead(pass);
+  passes_.erase(found);
+}
+
+TimePoint PassDispatcher::CheckPasses() {
+  const TimePoint now = environment_.GetTime();
+  std::erase_if(passes_, [now](auto& entry) {
+    const Pass& pass = entry.second;
+    return !pass.is_live && now - pass.call.start_time() > kPassLifetime;
+  });
+  TimePoint deadline = kDistantFuture;
+  for (auto& [id, pass] : passes_) {
+    if (!pass.is_live) continue;
+    const Duration delay = pass.late_time - pass.call.start_time();
+    // Most late passes complete soon, so probes wait for a second delay.
+    const TimePoint probe_time = pass.late_time + delay;
+    if (!monitor_.IsUsable(pass.call.lineup()) ||
+        now > probe_time + (delay + kLostPassMargin) * pass.job->pass_count) {
+      MarkDead(pass);
+      continue;
+    }
+    if (now >= probe_time) monitor_.Investigate(pass.call.lineup());
+    deadline = std::min(deadline, std::max(probe_time, now + kCheckInterval));
+  }
+  return deadline;
+}
+
+TimePoint PassDispatcher::Advance() {
+  if (versions_.snapshot().record) monitor_.SetView(versions_.snapshot().record->view());
+  TimePoint deadline = monitor_.Advance();
+  deadline = std::min(deadline, CheckPasses());
+  const TimePoint now = environment_.GetTime();
+  std::erase_if(jobs_, [](const std::shared_ptr<Job>& job) { return job->work.expired(); });
+  for (const std::shared_ptr<Job>& job : jobs_) {
+    if (job->live_pass_count == 0) {
+      StartPass(job, *job->work.lock());
+    } else if (now >= job->hedge_time && hedge_credit_ >= 1 && StartPass(job, *job->work.lock())) {
+      hedge_credit_ -= 1;
+    }
+    deadline = std::min(deadline, job->hedge_time > now ? job->hedge_time : now + kCheckInterval);
+  }
+  return deadline;
+}
+
+}  // namespace neurocut

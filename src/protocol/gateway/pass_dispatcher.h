@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/gateway/latency_window.h"
+#include "protocol/gateway/server_monitor.h"
+#include "protocol/gateway/version_reader.h"
+#include "protocol/pass_call.h"
+
+namespace neurocut {
+
+// Rows to score. Whoever holds the shared pointer keeps the work alive.
+struct ScoringWork {
+  std::string rows;
+  uint32_t row_count = 0;
+  // Set by the first pass that completes.
+  VersionSnapshot version;
+  std::optional<std::string> sum;
+};
+
+// Runs scoring work as passes: it spreads them over the model replicas, hedges the late ones and
+// routes around suspects.
+class PassDispatcher {
+ public:
+  // The arguments must outlive this object.
+  PassDispatcher(Environment& environment, const VersionReader& versions)
+      : environment_(environment), versions_(versions), monitor_(environment) {}
+
+  const ServerMonitor& monitor() const { return monitor_; }
+
+  // Keeps trying until `work` has a sum or its other owners have dropped it. Each pass reads the
+  // VersionReader's snapshot at the time when it starts.
+  void Submit(const std::shared_ptr<ScoringWork>& work);
+
+  void HandleResult(NodeId sender, const wire::PassResult& result);
+  void HandleProbeReply(NodeId sender, const wire::ProbeReply& reply) {
+    monitor_.HandleReply(sender, reply);
+  }
+  void HandleLinkFailure(NodeId peer) { monitor_.Suspect(peer); }
+  TimePoint Advance();
+
+ private:
+  struct Job {
+    std::weak_ptr<ScoringWork> work;
+    uint32_t live_pass_count = 0;
+    uint32_t pass_count = 0;
+    TimePoint hedge_time = kDistantPast;
+  };
+  struct Pass {
+    PassCall call;
+    std::shared_ptr<Job> job;
+    VersionSnapshot version;
+    uint32_t replica_index = 0;
+    uint32_t row_count = 0;
+    TimePoint late_time;
+    // A pass that is not live is still accepted, but nothing waits for it.
+    bool is_live = true;
+  };
+
+  Duration GetHedgeDelay(uint32_t row_count) const;
+  // Returns nullopt if there is no replica, or if `is_hedge` and each has a late pass.
+  std::optional<uint32_t> ChooseReplica(bool is_hedge);
+  bool StartPass(const std::shared_ptr<Job>& job, ScoringWork& work);
+  static void MarkDead(Pass& pass);
+  TimePoint CheckPasses();
+
+  Environment& environment_;
+  const VersionReader& versions_;
+  ServerMonitor monitor_;
+  std::vector<std::shared_ptr<Job>> jobs_;
+  std::map<uint64_t, Pass> passes_;  // By id.
+  LatencyWindow latencies_{15ms};
+  uint32_t rotation_ = 0;
+  // Each pass earns a part of a hedge, which bounds the extra load when every pass is late.
+  double hedge_credit_ = 10;
+};
+
+}  // namespace neurocut

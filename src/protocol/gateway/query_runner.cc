@@ -1,0 +1,82 @@
+#include "protocol/gateway/query_runner.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kProducerTimeout = 2s;
+constexpr Duration kResendInterval = 100ms;
+
+}  // namespace
+
+void QueryRunner::GetStatus(ReplyHandler<StatusReply> on_reply) {
+  const uint64_t request_id = environment_.DrawRandomBits();
+  Query& query = queries_[request_id];
+  query.message.mutable_report_query()->set_request_id(request_id);
+  query.ticket = versions_.StartRead();
+  query.deadline = environment_.GetTime() + kStatusTimeout;
+  query.on_done = [on_reply = std::move(on_reply)](std::optional<VersionSnapshot> version,
+                                                   std::optional<wire::QueryReply> answer) mutable {
+    StatusReply reply;
+    if (version) {
+      reply.current = version->current;
+      reply.digest = version->record->digest();
+      reply.applied_rows = version->record->applied_rows();
+    }
+    if (answer) reply.report = std::move(*answer->mutable_report());
+    on_reply(std::move(reply));
+  };
+}
+
+void QueryRunner::GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) {
+  const uint64_t request_id = environment_.DrawRandomBits();
+  Query& query = queries_[request_id];
+  query.message.mutable_producer_query()->set_request_id(request_id);
+  query.message.mutable_producer_query()->set_producer_id(std::move(producer_id));
+  query.ticket = versions_.StartRead();
+  query.deadline = environment_.GetTime() + kProducerTimeout;
+  query.on_done = [on_reply = std::move(on_reply)](std::optional<VersionSnapshot> version,
+                                                   std::optional<wire::QueryReply> answer) mutable {
+    if (!answer) {
+      return on_reply(absl::UnavailableError("no majority of controllers answered in time"));
+    }
+    const auto& ranges = answer->producer().ranges();
+    on_reply(ProducerReply{version->current.version, {ranges.begin(), ranges.end()}});
+  };
+}
+
+void QueryRunner::HandleReply(wire::QueryReply& reply) {
+  const auto found = queries_.find(reply.request_id());
+  if (found != queries_.end()) found->second.reply = std::move(reply);
+}
+
+TimePoint QueryRunner::Advance() {
+  const TimePoint now = environment_.GetTime();
+  TimePoint deadline = kDistantFuture;
+  for (auto entry = queries_.begin(); entry != queries_.end();) {
+    Query& query = entry->second;
+    if (!query.version && versions_.IsComplete(query.ticket)) query.version = versions_.snapshot();
+    if ((query.version && query.reply) || now >= query.deadline) {
+      query.on_done(std::move(query.version), std::move(query.reply));
+      entry = queries_.erase(entry);
+      continue;
+    }
+    ++entry;
+    deadline = std::min(deadline, query.deadline);
+    if (query.reply || (query.message.has_producer_query() && !query.version)) continue;
+    if (now >= query.send_time + kResendInterval) {
+      if (query.message.has_producer_query()) {
+        query.message.mutable_producer_query()->set_min_version(query.version->record->version());
+      }
+      // Only a controller that can answer does.
+      environment_.Multicast(environment_.topology().ListControllers(), query.message);
+      query.send_time = now;
+    }
+    deadline = std::min(deadline, query.send_time + kResendInterval);
+  }
+  return deadline;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/gateway/version_reader.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut {
+
+// Answers status and producer requests, each from a version read and one controller's reply.
+class QueryRunner {
+ public:
+  // The arguments must outlive this object.
+  QueryRunner(Environment& environment, VersionReader& versions)
+      : environment_(environment), versions_(versions) {}
+
+  void GetStatus(ReplyHandler<StatusReply> on_reply);
+  void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply);
+  void HandleReply(wire::QueryReply& reply);
+  TimePoint Advance();
+
+ private:
+  struct Query {
+    wire::Envelope message;
+    ReadTicket ticket;
+    std::optional<VersionSnapshot> version;
+    std::optional<wire::QueryReply> reply;
+    TimePoint send_time = kDistantPast;
+    TimePoint deadline;
+    // Called once, with whatever has arrived by the deadline.
+    std::move_only_function<void(std::optional<VersionSnapshot>, std::optional<wire::QueryReply>)>
+        on_done;
+  };
+
+  Environment& environment_;
+  VersionReader& versions_;
+  std::map<uint64_t, Query> queries_;  // By request id.
+};
+
+}  // namespace neurocut

@@ -1,0 +1,187 @@
+#include "protocol/gateway/score_batcher.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "engine/pass_result.h"
+#include "protocol/identifiers.h"
+#include "protocol/work_limit.h"
+
+namespace neurocut {
+namespace {
+
+// A request with more rows never shares a pass with small ones, which it would delay.
+constexpr uint32_t kMaxSmallRequestRows = 64;
+constexpr uint32_t kMaxMicroBatchRows = 1000;
+
+// A pass costs each server a number of messages however few rows it has, so the passes a second on
+// each model replica are capped. The cost grows with the width of the pass.
+Duration ChooseBatchInterval(const Topology& topology) {
+  const auto replica_interval = std::chrono::duration_cast<Duration>(
+      1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
+  return std::min<Duration>(replica_interval * topology.gateway_count / topology.replica_count,
+                            std::max<Duration>(replica_interval, 10ms));
+}
+
+}  // namespace
+
+ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settings,
+                           VersionReader& versions, PassDispatcher& dispatcher)
+    : environment_(environment),
+      settings_(settings),
+      versions_(versions),
+      dispatcher_(dispatcher),
+      batch_interval_(ChooseBatchInterval(environment.topology())) {}
+
+void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
+  if (!admission_.Admit(request.row_count)) {
+    return on_reply(absl::ResourceExhaustedError("the cluster has too many scores in flight"));
+  }
+  waiting_.push_back({std::move(request), std::move(on_reply), environment_.GetTime()});
+}
+
+TimePoint ScoreBatcher::Advance() {
+  TimePoint deadline = kDistantFuture;
+  for (auto batch = batches_.begin(); batch != batches_.end();) {
+    if (AdvanceMicroBatch(*batch)) {
+      batch = batches_.erase(batch);
+    } else {
+      deadline = std::min(deadline, batch++->next_deadline);
+    }
+  }
+  if (waiting_.empty()) return deadline;
+  if (environment_.GetTime() >= next_cut_time_) CutMicroBatches();
+  return std::min(deadline, next_cut_time_);
+}
+
+void ScoreBatcher::CutMicroBatches() {
+  next_cut_time_ = environment_.GetTime() + batch_interval_;
+  const ReadTicket ticket = versions_.StartRead();
+  std::array<MicroBatch*, 2> open_batches = {};  // For small and for large requests.
+  for (Request& request : waiting_) {
+    const uint32_t row_count = request.content.row_count;
+    MicroBatch*& batch = open_batches[row_count > kMaxSmallRequestRows ? 1 : 0];
+    if (batch == nullptr || batch->row_count + row_count > kMaxMicroBatchRows) {
+      batch = &batches_.emplace_back(MicroBatch{.ticket = ticket});
+    }
+    batch->row_count += row_count;
+    batch->next_deadline = std::min(batch->next_deadline, request.GetDeadline());
+    batch->requests.push_back(std::move(request));
+  }
+  waiting_.clear();
+}
+
+bool ScoreBatcher::AdvanceMicroBatch(MicroBatch& batch) {
+  if (batch.work && batch.work->sum) {
+    AnswerRequests(batch);
+    return true;
+  }
+  if (!batch.work && versions_.IsComplete(batch.ticket) && SubmitWork(batch)) return true;
+  return environment_.GetTime() >= batch.next_deadline && ExpireRequests(batch);
+}
+
+Status ScoreBatcher::CheckFreshness(const CurrentVersion& current) const {
+  if (environment_.GetTime() - current.committed_after < kMaxVersionAge) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "the newest version, {}, is not known to be under 2 seconds old; the cluster is "
+                   "not committing steps",
+                   current.version.value());
+}
+
+bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
+  const CurrentVersion& current = versions_.snapshot().current;
+  const Status freshness = CheckFreshness(current);
+  auto work = std::make_shared<ScoringWork>();
+  std::vector<Request> included;
+  for (Request& request : batch.requests) {
+    if (!request.on_reply) continue;
+    if (!freshness.ok()) {
+      Answer(request, freshness);
+    } else if (request.content.min_version <= current.version) {
+      work->rows += request.content.rows;
+      work->row_count += request.content.row_count;
+      included.push_back(std::move(request));
+    } else if (environment_.GetTime() + 2 * batch_interval_ < request.GetDeadline()) {
+      waiting_.push_back(std::move(request));
+    } else {
+      Answer(request, MakeError(StatusCode::kFailedPrecondition,
+                                "min_version is {}, but the newest version is {}",
+                                request.content.min_version.value(), current.version.value()));
+    }
+  }
+  batch.requests = std::move(included);
+  if (batch.requests.empty()) return true;
+  batch.work = std::move(work);
+  dispatcher_.Submit(batch.work);
+  return false;
+}
+
+bool ScoreBatcher::ExpireRequests(MicroBatch& batch) {
+  const TimePoint now = environment_.GetTime();
+  const char* cause = "no pass completed within the timeout";
+  if (!batch.work) {
+    cause = "no majority of controllers reported a committed version within the timeout";
+  } else if (dispatcher_.monitor().usable_replicas().empty()) {
+    cause = "some partition has no reachable server that holds the newest version";
+  }
+  batch.next_deadline = kDistantFuture;
+  for (Request& request : batch.requests) {
+    if (!request.on_reply) continue;
+    if (now < request.GetDeadline()) {
+      batch.next_deadline = std::min(batch.next_deadline, request.GetDeadline());
+    } else if (batch.work || request.content.min_version <= versions_.snapshot().current.version) {
+      Answer(request, absl::UnavailableError(cause));
+    } else {
+      Answer(request, MakeError(StatusCode::kFailedPrecondition,
+                                "min_version is {}, but the newest known version is {}",
+                                request.content.min_version.value(),
+                                versions_.snapshot().current.version.value()));
+    }
+  }
+  return batch.next_deadline == kDistantFuture;
+}
+
+void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
+  const ScoringWork& work = *batch.work;
+  const TimePoint now = environment_.GetTime();
+  // Empty steps may have been committed meanwhile. They prove the same parameters to be fresher.
+  const VersionSnapshot& newest = versions_.snapshot();
+  const CurrentVersion& current = newest.record->state() == work.version.record->state()
+                                      ? newest.current
+                                      : work.version.current;
+  const StatusOr<std::vector<RowResult>> results =
+      DecodeScoringResult(settings_, work.version.record->output_bias(), work.row_count, *work.sum);
+  const Status status =
+      results.ok() ? CheckFreshness(current) : absl::UnavailableError(results.status().message());
+  const Request& first = batch.requests.front();
+  if (first.content.row_count <= kMaxSmallRequestRows && first.content.min_version == Version()) {
+    admission_.ObserveLatency(now, now - first.arrival_time);
+  }
+
+  size_t first_row = 0;
+  for (Request& request : batch.requests) {
+    const size_t row_count = request.content.row_count;
+    first_row += row_count;
+    if (!request.on_reply) continue;
+    if (!status.ok()) {
+      Answer(request, status);
+      continue;
+    }
+    const auto rows = std::span(*results).subspan(first_row - row_count, row_count);
+    if (const Status limit_status = CheckWorkLimit(settings_, rows); !limit_status.ok()) {
+      Answer(request, limit_status);
+      continue;
+    }
+    ScoreReply reply{current, std::vector<float>(row_count)};
+    std::ranges::transform(rows, reply.logits.begin(), &RowResult::logit);
+    Answer(request, std::move(reply));
+  }
+}
+
+void ScoreBatcher::Answer(Request& request, StatusOr<ScoreReply> reply) {
+  admission_.Release(request.content.row_count);
+  std::exchange(request.on_reply, nullptr)(std::move(reply));
+}
+
+}  // namespace neurocut

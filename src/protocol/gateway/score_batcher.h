@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "protocol/gateway/admission_controller.h"
+#include "protocol/gateway/pass_dispatcher.h"
+#include "protocol/gateway/version_reader.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut {
+
+// Collects scoring requests into micro-batches. Each micro-batch gets one version read, which
+// begins after its last request has arrived, and then one pass.
+class ScoreBatcher {
+ public:
+  // The arguments must outlive this object.
+  ScoreBatcher(Environment& environment, const ModelSettings& settings, VersionReader& versions,
+               PassDispatcher& dispatcher);
+
+  void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply);
+  TimePoint Advance();
+
+ private:
+  struct Request {
+    ScoreRequest content;
+    ReplyHandler<ScoreReply> on_reply;  // Empty once it has been answered.
+    TimePoint arrival_time;
+
+    TimePoint GetDeadline() const { return arrival_time + content.timeout; }
+  };
+  struct MicroBatch {
+    std::vector<Request> requests;
+    uint32_t row_count = 0;
+    ReadTicket ticket;
+    TimePoint next_deadline = kDistantFuture;
+    std::shared_ptr<ScoringWork> work;  // Null until the read has completed.
+  };
+
+  void CutMicroBatches();
+  // Each of these returns whether the micro-batch is finished.
+  bool AdvanceMicroBatch(MicroBatch& batch);
+  bool SubmitWork(MicroBatch& batch);
+  bool ExpireRequests(MicroBatch& batch);
+  void AnswerRequests(MicroBatch& batch);
+  void Answer(Request& request, StatusOr<ScoreReply> reply);
+  Status CheckFreshness(const CurrentVersion& current) const;
+
+  Environment& environment_;
+  const ModelSettings& settings_;
+  VersionReader& versions_;
+  PassDispatcher& dispatcher_;
+  AdmissionController admission_;
+  const Duration batch_interval_;
+  std::vector<Request> waiting_;
+  TimePoint next_cut_time_ = kDistantPast;
+  std::list<MicroBatch> batches_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,82 @@
+#include "protocol/gateway/server_monitor.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kProbeTimeout = 100ms;
+// No server is probed more often, so an overloaded cluster is not also flooded with probes.
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kCheckInterval = 20ms;
+
+}  // namespace
+
+bool ServerMonitor::IsUsable(const Lineup& lineup) const {
+  return std::ranges::all_of(lineup, [this](NodeId server) { return usable_.Contains(server); });
+}
+
+void ServerMonitor::SetView(const std::string& view) {
+  if (view == view_.bytes()) return;
+  view_ = ServerSet(view);
+  UpdateUsable();
+}
+
+void ServerMonitor::UpdateUsable() {
+  usable_ = view_;
+  for (const NodeId server : suspects_.ListServers()) usable_.Erase(server);
+  usable_replicas_ = ListUsableReplicas(environment_.topology(), usable_);
+  next_check_time_ = std::min(next_check_time_, environment_.GetTime() + kCheckInterval);
+}
+
+void ServerMonitor::Investigate(const Lineup& lineup) { SendProbes(lineup); }
+
+void ServerMonitor::SendProbes(const std::vector<NodeId>& servers) {
+  const TimePoint now = environment_.GetTime();
+  std::vector<NodeId> receivers;
+  for (const NodeId server : servers) {
+    TimePoint& last_probe_time = last_probe_times_.try_emplace(server, kDistantPast).first->second;
+    if (now - last_probe_time < kProbeInterval) continue;
+    last_probe_time = now;
+    probe_deadlines_.try_emplace(server, now + kProbeTimeout);
+    receivers.push_back(server);
+  }
+  if (receivers.empty()) return;
+  wire::Envelope message;
+  message.mutable_probe();
+  environment_.Multicast(receivers, message);
+  next_check_time_ = std::min(next_check_time_, now + kCheckInterval);
+}
+
+void ServerMonitor::Suspect(NodeId server) {
+  if (environment_.topology().GetRole(server) != Role::kServer || suspects_.Contains(server))
+    return;
+  suspects_.Insert(server);
+  UpdateUsable();
+}
+
+void ServerMonitor::HandleReply(NodeId server, const wire::ProbeReply& reply) {
+  probe_deadlines_.erase(server);
+  if (!reply.has_state()) return Suspect(server);
+  if (!suspects_.Contains(server)) return;
+  suspects_.Erase(server);
+  UpdateUsable();
+}
+
+TimePoint ServerMonitor::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (now < next_check_time_) return next_check_time_;
+  std::erase_if(probe_deadlines_, [&](const auto& entry) {
+    if (entry.second > now) return false;
+    Suspect(entry.first);
+    return true;
+  });
+  std::vector<NodeId> suspects = suspects_.ListServers();
+  std::erase_if(suspects, [this](NodeId server) { return !view_.Contains(server); });
+  SendProbes(suspects);
+  next_check_time_ =
+      suspects.empty() && probe_deadlines_.empty() ? kDistantFuture : now + kCheckInterval;
+  return next_check_time_;
+}
+
+}  // namespace neurocut

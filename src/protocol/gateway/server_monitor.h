@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/lineup.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// Which servers a gateway may send passes to: those of the view that it does not itself suspect.
+// Scoring failover needs no agreement with anyone.
+class ServerMonitor {
+ public:
+  // The argument must outlive this object.
+  explicit ServerMonitor(Environment& environment) : environment_(environment) {}
+
+  const ServerSet& usable() const { return usable_; }
+  // ListUsableReplicas of usable().
+  const std::vector<uint32_t>& usable_replicas() const { return usable_replicas_; }
+  bool IsUsable(const Lineup& lineup) const;
+
+  void SetView(const std::string& view);
+  // Probes the servers of a late pass. Those that stay silent become suspects.
+  void Investigate(const Lineup& lineup);
+  // A suspect is used again once it answers a probe.
+  void Suspect(NodeId server);
+  void HandleReply(NodeId server, const wire::ProbeReply& reply);
+  TimePoint Advance();
+
+ private:
+  void SendProbes(const std::vector<NodeId>& servers);
+  void UpdateUsable();
+
+  Environment& environment_;
+  ServerSet view_;
+  ServerSet suspects_;
+  ServerSet usable_;
+  std::vector<uint32_t> usable_replicas_;
+  std::map<NodeId, TimePoint> probe_deadlines_;  // Of the servers under investigation.
+  std::map<NodeId, TimePoint> last_probe_times_;
+  TimePoint next_check_time_ = kDistantFuture;
+};
+
+}  // namespace neurocut

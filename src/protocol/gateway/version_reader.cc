@@ -1,0 +1,105 @@
+#include "protocol/gateway/version_reader.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kIdleReadInterval = 100ms;
+constexpr Duration kResendInterval = 25ms;
+
+}  // namespace
+
+VersionReader::VersionReader(Environment& environment)
+    : environment_(environment),
+      clock_(environment),
+      controllers_(environment.topology().controller_count) {}
+
+ReadTicket VersionReader::StartRead() {
+  is_read_requested_ = true;
+  return sent_ticket_.GetNext();
+}
+
+TimePoint VersionReader::Advance() {
+  const TimePoint now = environment_.GetTime();
+  const TimePoint due_time =
+      send_time_ + (IsComplete(sent_ticket_) ? kIdleReadInterval : kResendInterval);
+  if (!is_read_requested_ && now < due_time) return due_time;
+  is_read_requested_ = false;
+  send_time_ = now;
+  sent_ticket_ = sent_ticket_.GetNext();
+  written_back_version_ = Version();
+  SendRead(sent_ticket_, environment_.topology().ListControllers(), nullptr);
+  return now + kResendInterval;
+}
+
+void VersionReader::SendRead(ReadTicket ticket, const std::vector<NodeId>& receivers,
+                             const wire::Record* write_back) {
+  wire::Envelope message;
+  wire::VersionRead& read = *message.mutable_version_read();
+  *read.mutable_stamp() = clock_.TakeStamp();
+  read.set_sequence(ticket.value());
+  if (write_back != nullptr) *read.mutable_write_back() = *write_back;
+  environment_.Multicast(receivers, message);
+}
+
+void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
+  const TimePoint send_time = clock_.GetStampTime(reply.stamp());
+  const Topology& topology = environment_.topology();
+  if (send_time == kDistantPast || topology.GetRole(controller) != Role::kController ||
+      !reply.has_head()) {
+    return;
+  }
+  Controller& entry = controllers_[topology.GetControllerIndex(controller)];
+  entry.ticket = std::max(entry.ticket, ReadTicket(reply.sequence()));
+  if (!entry.record || entry.record->version() < reply.head().version()) {
+    entry.record = std::make_shared<wire::Record>(std::move(*reply.mutable_head()));
+  }
+  // The controller measured the age after send_time, and later versions were committed later still.
+  if (reply.has_age_ns()) {
+    entry.committed_after = std::max(entry.committed_after, send_time - Duration(reply.age_ns()));
+  }
+  CompleteReads();
+}
+
+void VersionReader::CompleteReads() {
+  const Topology& topology = environment_.topology();
+  std::vector<const Controller*> by_version;
+  for (const Controller& controller : controllers_) {
+    if (controller.record) by_version.push_back(&controller);
+  }
+  if (by_version.size() < topology.majority()) return;
+  std::ranges::sort(by_version, std::greater(),
+                    [](const Controller* controller) { return controller->record->version(); });
+  const Controller& held = *by_version[topology.majority() - 1];
+
+  // The controllers that have not passed `held` vouch for it, for every read that they have
+  // answered.
+  std::vector<ReadTicket> tickets;
+  TimePoint committed_after = snapshot_.current.committed_after;
+  for (const Controller* controller : by_version) {
+    if (controller->record->version() > held.record->version()) continue;
+    tickets.push_back(controller->ticket);
+    committed_after = std::max(committed_after, controller->committed_after);
+  }
+  snapshot_ = {held.record, {Version(held.record->version()), committed_after}};
+  if (tickets.size() >= topology.majority()) {
+    std::ranges::sort(tickets, std::greater());
+    completed_ticket_ = std::max(completed_ticket_, tickets[topology.majority() - 1]);
+  }
+
+  const wire::Record& newest = *by_version.front()->record;
+  if (IsComplete(sent_ticket_) || newest.version() == held.record->version() ||
+      Version(newest.version()) <= written_back_version_) {
+    return;
+  }
+  written_back_version_ = Version(newest.version());
+  std::vector<NodeId> receivers = topology.ListControllers();
+  std::erase_if(receivers, [&](NodeId receiver) {
+    const Controller& controller = controllers_[topology.GetControllerIndex(receiver)];
+    return controller.record && controller.record->version() == newest.version();
+  });
+  SendRead(sent_ticket_, receivers, &newest);
+}
+
+}  // namespace neurocut

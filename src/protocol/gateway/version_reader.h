@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/stamp_clock.h"
+#include "runtime/environment.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut {
+
+struct VersionSnapshot {
+  std::shared_ptr<const wire::Record> record;
+  CurrentVersion current;
+};
+
+// Names one read. Later reads have greater tickets.
+using ReadTicket = TypedId<struct ReadTicketTag, uint64_t>;
+
+// Linearizable reads of the committed version, from a majority of controllers.
+//
+// A read yields a version that some majority had not passed when the read began, and that some
+// majority holds now. Every version that a client has seen is held by a majority, and majorities
+// intersect, so no later read on any gateway can yield an older one.
+class VersionReader {
+ public:
+  // The argument must outlive this object.
+  explicit VersionReader(Environment& environment);
+
+  // The read is sent by the next Advance. It never fails, but may never complete.
+  ReadTicket StartRead();
+  // Whether snapshot() is a valid result for `ticket`.
+  bool IsComplete(ReadTicket ticket) const { return ticket <= completed_ticket_; }
+  // The record is null until a read has completed.
+  const VersionSnapshot& snapshot() const { return snapshot_; }
+
+  void HandleReply(NodeId controller, wire::VersionReply& reply);
+  // Also reads while the gateway is idle, to follow the view and the coordinator.
+  TimePoint Advance();
+
+ private:
+  struct Controller {
+    ReadTicket ticket;  // Of its latest reply.
+    std::shared_ptr<const wire::Record> record;
+    TimePoint committed_after = kDistantPast;
+  };
+
+  void CompleteReads();
+  void SendRead(ReadTicket ticket, const std::vector<NodeId>& receivers,
+                const wire::Record* write_back);
+
+  Environment& environment_;
+  StampClock clock_;
+  std::vector<Controller> controllers_;
+  ReadTicket sent_ticket_;
+  ReadTicket completed_ticket_;
+  bool is_read_requested_ = false;
+  TimePoint send_time_ = kDistantPast;
+  Version written_back_version_;
+  VersionSnapshot snapshot_;
+};
+
+}  // namespace neurocut

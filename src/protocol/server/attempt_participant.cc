@@ -1,0 +1,213 @@
+#include "protocol/server/attempt_participant.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace neurocut {
+
+AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
+  if (id > newest_id_) {
+    Abandon();
+    newest_id_ = id;
+    attempt_.emplace();
+  }
+  if (id != newest_id_ || !attempt_) return nullptr;
+  ++event_count_;
+  return &*attempt_;
+}
+
+void AttemptParticipant::Abandon() {
+  if (attempt_ && attempt_->work) attempt_->work->is_abandoned = true;
+  attempt_.reset();
+}
+
+void AttemptParticipant::AbandonIfOvertaken() {
+  if (attempt_ && attempt_->base && attempt_->base != replica_.newest()) Abandon();
+}
+
+bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
+  StateHandle state = replica_.Acquire(base);
+  if (!state || state != replica_.newest()) return false;
+  if (!attempt_->base) {
+    attempt_->base = std::move(state);
+    attempt_->work = std::make_shared<AttemptWork>(replica_.partition());
+  }
+  return true;
+}
+
+std::shared_ptr<AttemptWork> AttemptParticipant::JoinPass(const wire::PassStart& start) {
+  const Attempt* attempt = EnterAttempt(start.attempt());
+  if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return nullptr;
+  return AcquireBase(start.state()) ? attempt->work : nullptr;
+}
+
+bool AttemptParticipant::IsOwner() const {
+  return std::ranges::count(attempt_->owners, environment_.self()) != 0;
+}
+
+void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
+  const wire::Prepare& prepare = message.prepare();
+  const NodeId self = environment_.self();
+  const auto position = std::ranges::find(prepare.subtree(), self.value());
+  if (position == prepare.subtree().end() || prepare.pass_counts_size() != prepare.subtree_size()) {
+    return;
+  }
+  Attempt* attempt = EnterAttempt(prepare.attempt());
+  if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return;
+  if (position == prepare.subtree().begin()) {
+    environment_.Multicast(std::vector<NodeId>(position + 1, prepare.subtree().end()), message);
+  }
+
+  const Topology& topology = environment_.topology();
+  const PartitionId partition = topology.GetPartition(self);
+  attempt->prepare = prepare;
+  attempt->owners = ServerSet(prepare.owners()).ListGroupMembers(topology, partition);
+  attempt->members = ServerSet(prepare.joiners()).ListGroupMembers(topology, partition);
+  std::ranges::copy(attempt->owners, std::back_inserter(attempt->members));
+  if (!IsOwner()) {
+    attempt->phase = Phase::kWaitingForBase;
+    return;
+  }
+  // The pass count exposes a server that restarted after it had answered a pass.
+  const uint32_t pass_count = prepare.pass_counts(position - prepare.subtree().begin());
+  if (!AcquireBase(prepare.base()) || attempt->work->completed_pass_count != pass_count) {
+    return Decline();
+  }
+  attempt->outgoing_gradients.resize(attempt->owners.size());
+  attempt->phase = Phase::kSendingGradients;
+}
+
+void AttemptParticipant::HandleGradients(wire::ShardGradients& gradients) {
+  if (Attempt* attempt = EnterAttempt(gradients.attempt())) {
+    attempt->incoming_gradients.push_back(std::move(*gradients.mutable_gradients()));
+  }
+}
+
+void AttemptParticipant::HandleDelta(const wire::ShardDelta& delta) {
+  Attempt* attempt = EnterAttempt(delta.attempt());
+  const auto changes = CopyArray<Change>(delta.changes());
+  if (attempt == nullptr || !changes) return;
+  attempt->changes.insert(attempt->changes.end(), changes->begin(), changes->end());
+  attempt->digest_change += delta.digest_change();
+  ++attempt->delta_count;
+}
+
+void AttemptParticipant::HandlePrepared(const wire::Prepared& prepared) {
+  Attempt* attempt = EnterAttempt(prepared.attempt());
+  if (attempt == nullptr) return;
+  attempt->report.mutable_prepared()->mutable_entries()->MergeFrom(prepared.entries());
+  ReportIfComplete();
+}
+
+bool AttemptParticipant::HasWork() const {
+  if (!attempt_) return false;
+  switch (attempt_->phase) {
+    case Phase::kSendingGradients:
+      return true;
+    case Phase::kUpdatingShard:
+      return attempt_->updater || attempt_->incoming_gradients.size() == attempt_->owners.size();
+    case Phase::kCollectingDeltas:
+      return attempt_->delta_count == attempt_->owners.size();
+    default:
+      return false;
+  }
+}
+
+bool AttemptParticipant::ComputeSlice() {
+  AbandonIfOvertaken();
+  if (attempt_ && attempt_->phase == Phase::kWaitingForBase &&
+      AcquireBase(attempt_->prepare.base())) {
+    attempt_->phase = Phase::kCollectingDeltas;
+  }
+  if (!HasWork()) return false;
+  ++event_count_;
+  if (attempt_->phase == Phase::kSendingGradients) {
+    SendGradients();
+  } else if (attempt_->phase == Phase::kUpdatingShard) {
+    UpdateShard();
+  } else {
+    StageDeltas();
+  }
+  return true;
+}
+
+void AttemptParticipant::SendGradients() {
+  if (!attempt_->work->gradients.EncodeShards(attempt_->outgoing_gradients)) return;
+  for (size_t shard = 0; shard < attempt_->owners.size(); ++shard) {
+    wire::Envelope message;
+    wire::ShardGradients& gradients = *message.mutable_shard_gradients();
+    *gradients.mutable_attempt() = newest_id_;
+    gradients.set_gradients(std::move(attempt_->outgoing_gradients[shard]));
+    environment_.Send(attempt_->owners[shard], message);
+  }
+  attempt_->phase = Phase::kUpdatingShard;
+}
+
+void AttemptParticipant::UpdateShard() {
+  if (!attempt_->updater) {
+    attempt_->updater.emplace(replica_.partition());
+    for (std::string& gradients : attempt_->incoming_gradients) {
+      attempt_->updater->AddGradients(std::move(gradients));
+    }
+  }
+  const StatusOr<bool> is_complete = attempt_->updater->ComputeSlice();
+  if (!is_complete.ok()) {
+    environment_.Log(Severity::kWarning, GetMessage(is_complete.status()));
+    return Decline();
+  }
+  if (!*is_complete) return;
+  wire::Envelope message;
+  wire::ShardDelta& delta = *message.mutable_shard_delta();
+  *delta.mutable_attempt() = newest_id_;
+  delta.mutable_changes()->assign(ViewBytes(attempt_->updater->changes()));
+  delta.set_digest_change(attempt_->updater->digest_change());
+  environment_.Multicast(attempt_->members, message);
+  attempt_->phase = Phase::kCollectingDeltas;
+}
+
+void AttemptParticipant::StageDeltas() {
+  wire::Prepared::Entry& entry = *attempt_->report.mutable_prepared()->add_entries();
+  entry.set_server(environment_.self().value());
+  entry.set_base_digest(attempt_->base->digest);
+  entry.set_digest(attempt_->base->digest + attempt_->digest_change);
+  replica_.Stage({attempt_->prepare.result(), entry.digest()}, std::move(attempt_->changes));
+  attempt_->phase = Phase::kStaged;
+  ReportIfComplete();
+}
+
+void AttemptParticipant::ReportIfComplete() {
+  if (attempt_->phase != Phase::kStaged) return;
+  const wire::Prepare& prepare = attempt_->prepare;
+  wire::Prepared& report = *attempt_->report.mutable_prepared();
+  *report.mutable_attempt() = newest_id_;
+  const NodeId leader(prepare.subtree(0));
+  if (leader != environment_.self()) {
+    environment_.Send(leader, attempt_->report);
+  } else if (report.entries_size() == prepare.subtree_size()) {
+    environment_.Send(NodeId(prepare.coordinator()), attempt_->report);
+  }
+}
+
+void AttemptParticipant::Decline() {
+  wire::Envelope message;
+  *message.mutable_prepared()->mutable_attempt() = newest_id_;
+  message.mutable_prepared()->set_is_declined(true);
+  environment_.Send(NodeId(attempt_->prepare.coordinator()), message);
+  Abandon();
+}
+
+std::vector<NodeId> AttemptParticipant::ListContactedPeers() const {
+  if (!attempt_) return {};
+  ServerSet peers = attempt_->work ? attempt_->work->contacted_peers : ServerSet();
+  for (const NodeId member : attempt_->members) peers.Insert(member);
+  if (!attempt_->prepare.subtree().empty()) peers.Insert(NodeId(attempt_->prepare.subtree(0)));
+  if (attempt_->prepare.subtree_size() > 0 &&
+      attempt_->prepare.subtree(0) == environment_.self().value()) {
+    for (const uint32_t server : attempt_->prepare.subtree()) peers.Insert(NodeId(server));
+  }
+  peers.Erase(environment_.self());
+  return peers.ListServers();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/gradients.h"
+#include "protocol/server/replica.h"
+#include "protocol/server/running_pass.h"
+
+namespace neurocut {
+
+// A server's part in the newest attempt that it has heard of. Messages of earlier attempts are
+// ignored, which fences off old coordinators and old owners.
+//
+// After Prepare, each owner sends its gradients to the owners in its group, computes its shard's
+// delta and sends that to the whole group. A server that has every delta stages them and reports.
+class AttemptParticipant {
+ public:
+  // The arguments must outlive this object.
+  AttemptParticipant(Environment& environment, Replica& replica)
+      : environment_(environment), replica_(replica) {}
+
+  uint64_t event_count() const { return event_count_; }
+  bool IsObsolete(const wire::AttemptId& id) const { return id < newest_id_; }
+  // The servers that this one has sent to in the attempt.
+  std::vector<NodeId> ListContactedPeers() const;
+
+  // Returns where a training pass adds its gradients, or nullptr if the pass cannot be run.
+  std::shared_ptr<AttemptWork> JoinPass(const wire::PassStart& start);
+  void HandlePrepare(const wire::Envelope& message);
+  void HandleGradients(wire::ShardGradients& gradients);
+  void HandleDelta(const wire::ShardDelta& delta);
+  void HandlePrepared(const wire::Prepared& prepared);
+
+  bool HasWork() const;
+  // Returns false if there was nothing to do.
+  bool ComputeSlice();
+
+  // Forgets the attempt if the replica has moved past its base.
+  void AbandonIfOvertaken();
+  void Abandon();
+
+ private:
+  enum class Phase {
+    kRunningPasses,
+    kWaitingForBase,  // A joiner may still be copying the last delta.
+    kSendingGradients,
+    kUpdatingShard,
+    kCollectingDeltas,
+    kStaged,
+  };
+
+  struct Attempt {
+    Phase phase = Phase::kRunningPasses;
+    StateHandle base;
+    std::shared_ptr<AttemptWork> work;
+    wire::Prepare prepare;
+    std::vector<NodeId> owners;   // Of this group; owner i has shard i.
+    std::vector<NodeId> members;  // The owners and the joiners of this group.
+    std::vector<std::string> outgoing_gradients;
+    std::vector<std::string> incoming_gradients;
+    std::optional<ShardUpdater> updater;
+    size_t delta_count = 0;
+    std::vector<Change> changes;
+    Digest digest_change = 0;
+    wire::Envelope report;  // The entries of this server, and of its subtree if it leads one.
+  };
+
+  // Returns nullptr for an attempt that is obsolete or was abandoned.
+  Attempt* EnterAttempt(const wire::AttemptId& id);
+  bool AcquireBase(const wire::StateId& base);
+  bool IsOwner() const;
+  void SendGradients();
+  void UpdateShard();
+  void StageDeltas();
+  void ReportIfComplete();
+  void Decline();
+
+  Environment& environment_;
+  Replica& replica_;
+  wire::AttemptId newest_id_;
+  std::optional<Attempt> attempt_;  // Belongs to newest_id_.
+  uint64_t event_count_ = 0;
+};
+
+}  // namespace neurocut

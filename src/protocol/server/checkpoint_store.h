@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "protocol/identifiers.h"
+#include "runtime/directory.h"
+#include "runtime/environment.h"
+#include "storage/checkpoint_files.h"
+
+namespace neurocut {
+
+// The checkpoints on this server's disk, of its own partition and of any that it is a partner for.
+// A disk error costs only this copy: the server goes on scoring and training.
+class CheckpointStore {
+ public:
+  // The reference arguments must outlive this object. `report_change` asks for a status message.
+  CheckpointStore(Environment& environment, Directory& directory,
+                  std::function<void()> report_change);
+
+  bool is_scanned() const { return is_scanned_; }
+  // Whether the last write failed.
+  bool has_disk_error() const { return has_disk_error_; }
+  // Whether the checkpoint and all its ancestors are on the disk.
+  bool Holds(PartitionId partition, const wire::StateId& state) const;
+  void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
+
+  void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
+  void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
+  // Removes the files that no checkpoint of `version` or later needs, and abandoned writes.
+  void RemoveBefore(Version version);
+
+ private:
+  using Key = std::pair<PartitionId, Version>;
+  struct Stream {
+    std::shared_ptr<CheckpointFileWriter> file;  // Only disk jobs call its writing methods.
+    TimePoint last_write_time;
+  };
+
+  static Key GetKey(const wire::CheckpointHeader& header);
+  // The files that make up a checkpoint, oldest first, or nothing if one is missing.
+  std::vector<const wire::CheckpointHeader*> FindChain(PartitionId partition,
+                                                       const wire::StateId& state) const;
+  void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
+  void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
+  void DiscardStream(uint64_t stream_id);
+  void RemoveFile(Key key);
+  void RunRemoval(std::move_only_function<Status()> removal);
+
+  Environment& environment_;
+  Directory& directory_;
+  std::function<void()> report_change_;
+  bool is_scanned_ = false;
+  bool has_disk_error_ = false;
+  Version oldest_needed_version_;
+  std::map<Key, wire::CheckpointHeader> files_;
+  std::map<uint64_t, Stream> streams_;  // By stream id.
+};
+
+}  // namespace neurocut

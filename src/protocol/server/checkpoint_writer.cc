@@ -1,0 +1,123 @@
+#include "protocol/server/checkpoint_writer.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+// Reading a chunk takes about half a millisecond, so this leaves most of the time to passes.
+constexpr Duration kChunkInterval = 2ms;
+constexpr Duration kAckTimeout = 20s;
+// Long enough for a holder's new checkpoint to show in a directive.
+constexpr Duration kRewriteDelay = 2s;
+// These bound disk use and restore time, and how long undetected damage can stay in a chain.
+constexpr uint32_t kMaxIncrementCount = 30;
+constexpr uint64_t kMaxIncrementsToFullRatio = 3;
+
+}  // namespace
+
+void CheckpointWriter::HandleDirective(const wire::Directive& directive) {
+  if (!directive.has_checkpoint_target() || IsInitialState(directive.checkpoint_target())) return;
+  const wire::StateId& target = directive.checkpoint_target();
+  const NodeId self = environment_.self();
+  if (stream_ && stream_->request.state->id.version() >= target.version()) return;
+  if (store_.Holds(environment_.topology().GetPartition(self), target) &&
+      !directive.partner_lacks_checkpoint()) {
+    return;
+  }
+  if (chain_ &&
+      (target.version() < chain_->state.version() ||
+       (target == chain_->state && environment_.GetTime() < chain_->end_time + kRewriteDelay))) {
+    return;
+  }
+  StateHandle state = replica_.Acquire(target);
+  if (!state) return;
+  std::vector<NodeId> holders(directive.checkpoint_partners().begin(),
+                              directive.checkpoint_partners().end());
+  holders.push_back(self);
+  std::ranges::sort(holders);
+  request_ = {std::move(state), std::move(holders)};
+}
+
+void CheckpointWriter::HandleAck(NodeId holder, const wire::CheckpointAck& ack) {
+  if (!stream_ || stream_->id != ack.stream_id()) return;
+  std::erase(stream_->awaited_holders, holder);
+  if (ack.is_failed()) std::erase(stream_->request.holders, holder);
+}
+
+void CheckpointWriter::Reset() {
+  request_.reset();
+  stream_.reset();
+  chain_.reset();
+}
+
+TimePoint CheckpointWriter::Advance() {
+  if (!stream_ && request_) StartStream();
+  if (!stream_) return kDistantFuture;
+  const TimePoint now = environment_.GetTime();
+  if (!stream_->awaited_holders.empty()) {
+    if (now < stream_->send_time + kAckTimeout) return stream_->send_time + kAckTimeout;
+    for (const NodeId holder : std::exchange(stream_->awaited_holders, {})) {
+      std::erase(stream_->request.holders, holder);
+    }
+  }
+  if (stream_->has_sent_last_chunk || stream_->request.holders.empty()) {
+    EndStream();
+    return now;
+  }
+  if (now >= stream_->send_time + kChunkInterval) SendChunk();
+  return stream_->send_time + kChunkInterval;
+}
+
+bool CheckpointWriter::CanExtendChain(const Request& request) const {
+  return chain_ && chain_->state.version() < request.state->id.version() &&
+         std::ranges::includes(chain_->holders, request.holders) &&
+         chain_->increment_count < kMaxIncrementCount &&
+         chain_->increment_byte_count <= kMaxIncrementsToFullRatio * chain_->full_byte_count;
+}
+
+void CheckpointWriter::StartStream() {
+  stream_ = {.id = environment_.DrawRandomBits(), .request = *std::exchange(request_, {})};
+  if (CanExtendChain(stream_->request)) stream_->parent = chain_->state;
+  replica_.partition().CutIncrement(stream_->request.state->version());
+}
+
+void CheckpointWriter::SendChunk() {
+  const ReplicaState& state = *stream_->request.state;
+  wire::Envelope message;
+  wire::CheckpointWrite& write = *message.mutable_checkpoint_write();
+  write.set_stream_id(stream_->id);
+  if (!std::exchange(stream_->has_sent_header, true)) {
+    wire::CheckpointHeader& header = *write.mutable_header();
+    header.set_partition(environment_.topology().GetPartition(environment_.self()).value());
+    *header.mutable_state() = state.id;
+    header.set_digest(state.digest);
+    if (stream_->parent) *header.mutable_parent() = *stream_->parent;
+  }
+  SnapshotChunk chunk = replica_.partition().ReadSnapshotChunk(
+      state.version(), stream_->parent ? SnapshotScope::kSinceLastCut : SnapshotScope::kSinceLoad,
+      stream_->cursor);
+  stream_->cursor = chunk.next_cursor;
+  stream_->byte_count += chunk.bytes.size();
+  stream_->has_sent_last_chunk = chunk.is_last;
+  stream_->awaited_holders = stream_->request.holders;
+  stream_->send_time = environment_.GetTime();
+  write.set_chunk(std::move(chunk.bytes));
+  write.set_is_last(chunk.is_last);
+  environment_.Multicast(stream_->request.holders, message);
+}
+
+void CheckpointWriter::EndStream() {
+  if (stream_->parent) {
+    ++chain_->increment_count;
+    chain_->increment_byte_count += stream_->byte_count;
+  } else {
+    chain_ = {.full_byte_count = stream_->byte_count};
+  }
+  chain_->state = stream_->request.state->id;
+  chain_->holders = std::move(stream_->request.holders);
+  chain_->end_time = environment_.GetTime();
+  stream_.reset();
+}
+
+}  // namespace neurocut

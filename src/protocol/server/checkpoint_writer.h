@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/server/checkpoint_store.h"
+#include "protocol/server/replica.h"
+
+namespace neurocut {
+
+// Streams the state that the coordinator names to this server's store and to any partners, in paced
+// chunks, while newer states go on being committed.
+class CheckpointWriter {
+ public:
+  // The arguments must outlive this object.
+  CheckpointWriter(Environment& environment, Replica& replica, const CheckpointStore& store)
+      : environment_(environment), replica_(replica), store_(store) {}
+
+  bool is_writing() const { return stream_.has_value() || request_.has_value(); }
+
+  void HandleDirective(const wire::Directive& directive);
+  void HandleAck(NodeId holder, const wire::CheckpointAck& ack);
+  TimePoint Advance();
+  // Ends the chain of increments. Call before the replica closes.
+  void Reset();
+
+ private:
+  struct Request {
+    StateHandle state;
+    std::vector<NodeId> holders;  // Sorted.
+  };
+  struct Stream {
+    uint64_t id = 0;
+    Request request;  // Loses the holders that fail.
+    std::optional<wire::StateId> parent;
+    std::vector<NodeId> awaited_holders;
+    uint64_t cursor = 0;
+    uint64_t byte_count = 0;
+    bool has_sent_header = false;
+    bool has_sent_last_chunk = false;
+    TimePoint send_time = kDistantPast;
+  };
+  // The last stream that ended. Its state is the partition's last cut.
+  struct Chain {
+    wire::StateId state;
+    std::vector<NodeId> holders;
+    uint32_t increment_count = 0;
+    uint64_t full_byte_count = 0;
+    uint64_t increment_byte_count = 0;
+    TimePoint end_time;
+  };
+
+  bool CanExtendChain(const Request& request) const;
+  void StartStream();
+  void SendChunk();
+  void EndStream();
+
+  Environment& environment_;
+  Replica& replica_;
+  const CheckpointStore& store_;
+  std::optional<Request> request_;
+  std::optional<Stream> stream_;
+  std::optional<Chain> chain_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,137 @@
+#include "protocol/server/pass_runner.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+// A score that takes longer is too stale to be returned.
+constexpr Duration kScoringPassTimeout = 2s;
+constexpr Duration kEarlyFrameTimeout = 5s;
+// Scoring passes run in the order of start time plus this delay for each row, so that a large
+// request delays small ones by one slice at most and is not starved by them.
+constexpr Duration kDelayPerRow = 20us;
+
+}  // namespace
+
+PassRunner::PassRunner(Environment& environment, const ModelSettings& settings, Replica& replica,
+                       ThreadPool& threads)
+    : environment_(environment), settings_(settings), replica_(replica), workspace_(threads) {}
+
+bool PassRunner::IsValid(const wire::PassStart& start) const {
+  const Topology& topology = environment_.topology();
+  const uint32_t group_count = start.routing().group_count();
+  return static_cast<uint32_t>(start.lineup_size()) == topology.partition_count &&
+         group_count >= 1 && group_count <= topology.partition_count &&
+         start.client() < topology.node_count() &&
+         std::ranges::max(start.lineup()) < topology.server_count();
+}
+
+void PassRunner::StartPass(NodeId sender, const wire::Envelope& message,
+                           std::shared_ptr<AttemptWork> work) {
+  const wire::PassStart& start = message.pass_start();
+  if (!IsValid(start)) return;
+  const NodeId client(start.client());
+  auto early_frames = early_frames_.extract(start.pass_id());
+  StateHandle state = replica_.Acquire(start.state());
+  if (!state || (start.has_attempt() && !work)) return DeclinePass(client, start.pass_id());
+
+  ForwardStart(sender, message, work.get());
+  auto pass = RunningPass::Create(environment_, settings_, start, replica_.partition(),
+                                  std::move(state), std::move(work));
+  if (!pass.ok()) {
+    environment_.Log(Severity::kWarning, GetMessage(pass.status()));
+    return DeclinePass(client, start.pass_id());
+  }
+  passes_.push_back(*std::move(pass));
+  if (early_frames.empty()) return;
+  for (wire::PassFrame& frame : early_frames.mapped().frames) AddFrame(std::move(frame));
+}
+
+void PassRunner::ForwardStart(NodeId sender, const wire::Envelope& message, AttemptWork* work) {
+  const wire::PassStart& start = message.pass_start();
+  const PartitionId self = environment_.topology().GetPartition(environment_.self());
+  const Route route = MakeRoute(start.lineup_size(), start.routing());
+  if (route.GetLeader(self) != self) return;
+  std::vector<PartitionId> receivers;
+  if (start.has_single_entry() && sender == NodeId(start.client())) {
+    receivers = route.ListLeaders();
+    std::erase(receivers, self);
+  }
+  std::ranges::copy(route.ListGroupPeers(self), std::back_inserter(receivers));
+  std::vector<NodeId> peers;
+  for (const PartitionId receiver : receivers) {
+    peers.emplace_back(start.lineup(receiver.value()));
+    if (work != nullptr) work->contacted_peers.Insert(peers.back());
+  }
+  if (!peers.empty()) environment_.Multicast(peers, message);
+}
+
+void PassRunner::AddFrame(wire::PassFrame frame) {
+  const auto found = std::ranges::find(passes_, frame.pass_id(), &RunningPass::id);
+  if (found == passes_.end()) {
+    EarlyFrames& early = early_frames_[frame.pass_id()];
+    early.arrival_time = environment_.GetTime();
+    early.frames.push_back(std::move(frame));
+    return;
+  }
+  RunningPass& pass = **found;
+  SettlePass(pass, pass.AddFrame(std::move(frame)));
+}
+
+RunningPass* PassRunner::ChoosePass(PassKind kind) const {
+  RunningPass* best = nullptr;
+  TimePoint best_rank = kDistantFuture;
+  for (const auto& pass : passes_) {
+    const bool is_training = pass->work() != nullptr;
+    if (!pass->is_runnable() || is_training != (kind == PassKind::kTraining)) continue;
+    if (is_training && pass->work()->is_abandoned) continue;
+    const TimePoint rank =
+        pass->start_time() + (is_training ? 0 : pass->row_count()) * kDelayPerRow;
+    if (rank < best_rank) {
+      best = pass.get();
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+bool PassRunner::ComputeSlice(PassKind kind) {
+  RunningPass* pass = ChoosePass(kind);
+  if (pass == nullptr) return false;
+  SettlePass(*pass, pass->ComputeSlice(workspace_));
+  return true;
+}
+
+void PassRunner::SettlePass(RunningPass& pass, const Status& status) {
+  if (pass.work() != nullptr) ++training_event_count_;
+  if (!status.ok()) {
+    environment_.Log(Severity::kWarning, GetMessage(status));
+    DeclinePass(pass.client(), pass.id());
+  } else if (!pass.is_finished()) {
+    return;
+  } else if (pass.work() == nullptr) {
+    scored_row_count_ += pass.row_count();
+  }
+  passes_.erase(std::ranges::find(passes_, pass.id(), &RunningPass::id));
+}
+
+void PassRunner::DeclinePass(NodeId client, uint64_t pass_id) {
+  wire::Envelope message;
+  message.mutable_pass_result()->set_pass_id(pass_id);
+  message.mutable_pass_result()->set_is_declined(true);
+  environment_.Send(client, message);
+}
+
+void PassRunner::DiscardObsoletePasses() {
+  const TimePoint now = environment_.GetTime();
+  std::erase_if(passes_, [now](const auto& pass) {
+    return pass->work() != nullptr ? pass->work()->is_abandoned
+                                   : now - pass->start_time() > kScoringPassTimeout;
+  });
+  std::erase_if(early_frames_, [now](const auto& entry) {
+    return now - entry.second.arrival_time > kEarlyFrameTimeout;
+  });
+}
+
+}  // namespace neurocut

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "protocol/server/replica.h"
+#include "protocol/server/running_pass.h"
+
+namespace neurocut {
+
+enum class PassKind { kScoring, kTraining };
+
+// The passes that are under way on one server.
+class PassRunner {
+ public:
+  // The arguments must outlive this object.
+  PassRunner(Environment& environment, const ModelSettings& settings, Replica& replica,
+             ThreadPool& threads);
+
+  uint64_t visit_count() const { return workspace_.visit_count(); }
+  uint64_t scored_row_count() const { return scored_row_count_; }
+  // Grows whenever a training pass advances.
+  uint64_t training_event_count() const { return training_event_count_; }
+
+  // Forwards the PassStart in `message` and starts the pass, or declines it if its state is not
+  // readable. A training pass is declined too if `work` is null.
+  void StartPass(NodeId sender, const wire::Envelope& message, std::shared_ptr<AttemptWork> work);
+  void AddFrame(wire::PassFrame frame);
+
+  bool HasRunnablePass(PassKind kind) const { return ChoosePass(kind) != nullptr; }
+  // Returns false if no pass of this kind can run.
+  bool ComputeSlice(PassKind kind);
+
+  // Discards the passes and frames that nobody waits for any more.
+  void DiscardObsoletePasses();
+  void DiscardAllPasses() { passes_.clear(); }
+
+ private:
+  struct EarlyFrames {
+    TimePoint arrival_time;
+    std::vector<wire::PassFrame> frames;
+  };
+
+  bool IsValid(const wire::PassStart& start) const;
+  void ForwardStart(NodeId sender, const wire::Envelope& message, AttemptWork* work);
+  RunningPass* ChoosePass(PassKind kind) const;
+  // Removes `pass` if it has finished or failed.
+  void SettlePass(RunningPass& pass, const Status& status);
+  void DeclinePass(NodeId client, uint64_t pass_id);
+
+  Environment& environment_;
+  const ModelSettings& settings_;
+  Replica& replica_;
+  Workspace workspace_;
+  std::vector<std::unique_ptr<RunningPass>> passes_;  // Oldest first.
+  std::map<uint64_t, EarlyFrames> early_frames_;      // For passes that have not started, by id.
+  uint64_t scored_row_count_ = 0;
+  uint64_t training_event_count_ = 0;
+};
+
+}  // namespace neurocut

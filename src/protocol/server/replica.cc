@@ -1,0 +1,63 @@
+#include "protocol/server/replica.h"
+
+#include <ranges>
+
+namespace neurocut {
+namespace {
+
+// Covers every version that is fresh enough to score on, and lets a peer that was paused for 2
+// seconds catch up from deltas.
+constexpr Duration kHistoryRetention = 3s;
+
+}  // namespace
+
+void Replica::Open(std::unique_ptr<Partition> partition, ReplicaState state) {
+  partition_ = std::move(partition);
+  history_ = {{std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()}};
+}
+
+std::unique_ptr<Partition> Replica::Close() {
+  history_.clear();
+  staged_.reset();
+  return std::move(partition_);
+}
+
+StateHandle Replica::Acquire(const wire::StateId& id) {
+  if (staged_ && staged_->state.id == id) {
+    StagedState staged = *std::move(staged_);
+    Append(std::move(staged.state), staged.changes);
+  }
+  for (const HistoryEntry& entry : std::views::reverse(history_)) {
+    if (entry.state->id == id) return entry.state;
+  }
+  return nullptr;
+}
+
+StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
+  for (size_t index = history_.size(); index > 1; --index) {
+    if (history_[index - 2].state->id == id) return history_[index - 1].state;
+  }
+  return nullptr;
+}
+
+void Replica::Stage(ReplicaState state, std::vector<Change> changes) {
+  staged_ = {std::move(state), std::move(changes)};
+}
+
+void Replica::Append(ReplicaState state, std::span<const Change> changes) {
+  const Status status = partition_->ApplyChanges(state.version(), changes);
+  staged_.reset();
+  if (!status.ok()) return environment_.Halt(AddContext(status, "cannot apply a delta"));
+  history_.push_back({std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()});
+}
+
+void Replica::TrimHistory() {
+  const TimePoint horizon = environment_.GetTime() - kHistoryRetention;
+  while (history_.size() > 1 && history_[1].creation_time < horizon &&
+         history_.front().state.use_count() == 1) {
+    history_.pop_front();
+    partition_->DropVersionsBefore(history_.front().state->version());
+  }
+}
+
+}  // namespace neurocut

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "engine/partition.h"
+#include "protocol/identifiers.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// A committed state of one partition.
+struct ReplicaState {
+  wire::StateId id;
+  Digest digest = 0;  // The partition's share.
+
+  Version version() const { return Version(id.version()); }
+};
+
+// Keeps its state readable for as long as it exists, unless the replica is closed.
+using StateHandle = std::shared_ptr<const ReplicaState>;
+
+// A server's copy of its partition: the last few committed states, and at most one staged state.
+class Replica {
+ public:
+  explicit Replica(Environment& environment) : environment_(environment) {}
+
+  bool is_open() const { return partition_ != nullptr; }
+  // These require is_open().
+  Partition& partition() { return *partition_; }
+  const StateHandle& newest() const { return history_.back().state; }
+
+  void Open(std::unique_ptr<Partition> partition, ReplicaState state);
+  // No user of the partition or of a handle may remain.
+  std::unique_ptr<Partition> Close();
+
+  // `id` must come from a committed record. Naming the staged state therefore proves that its
+  // attempt committed, and promotes it. Returns nullptr if the state is not readable.
+  StateHandle Acquire(const wire::StateId& id);
+  // The state that followed `id`, or nullptr.
+  StateHandle FindSuccessor(const wire::StateId& id) const;
+
+  // Holds `changes` to the newest state, invisibly. This discards an earlier staged state: a later
+  // attempt on the same base starts only once the earlier one can no longer commit.
+  void Stage(ReplicaState state, std::vector<Change> changes);
+  // Makes a committed successor of the newest state readable. Halts the node on malformed changes.
+  void Append(ReplicaState state, std::span<const Change> changes);
+
+  // Frees the states that are old and have no handle.
+  void TrimHistory();
+
+ private:
+  struct HistoryEntry {
+    StateHandle state;
+    TimePoint creation_time;
+  };
+  struct StagedState {
+    ReplicaState state;
+    std::vector<Change> changes;
+  };
+
+  Environment& environment_;
+  std::unique_ptr<Partition> partition_;
+  std::deque<HistoryEntry> history_;   // Oldest first. Not empty while the replica is open.
+  std::optional<StagedState> staged_;  // Always based on the newest state.
+};
+
+}  // namespace neurocut

@@ -1,0 +1,131 @@
+#include "protocol/server/running_pass.h"
+
+#include <numeric>
+
+namespace neurocut {
+namespace {
+
+ExchangeKind GetExchangeKind(StageOutputKind kind) {
+  switch (kind) {
+    case StageOutputKind::kBroadcast:
+      return ExchangeKind::kBroadcast;
+    case StageOutputKind::kScatter:
+      return ExchangeKind::kScatter;
+    case StageOutputKind::kSum:
+      return ExchangeKind::kSum;
+    case StageOutputKind::kResult:
+      break;
+  }
+  return ExchangeKind::kGroupSum;
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<RunningPass>> RunningPass::Create(
+    Environment& environment, const ModelSettings& settings, const wire::PassStart& start,
+    const Partition& partition, StateHandle state, std::shared_ptr<AttemptWork> work) {
+  RowBatch rows;
+  RETURN_IF_ERROR(rows.AppendEncoded(start.rows(), settings.input_count()));
+  GlobalParameters parameters{{start.thresholds().begin(), start.thresholds().end()},
+                              {start.output_bias()}};
+  TrainingInput training{{start.labels().begin(), start.labels().end()},
+                         {start.batch_row_counts().begin(), start.batch_row_counts().end()}};
+  const uint64_t batch_row_count =
+      std::reduce(training.batch_row_counts.begin(), training.batch_row_counts.end(), uint64_t{0});
+  const size_t label_count = work ? rows.row_count() : 0;
+  if (parameters.thresholds.size() != settings.layers.size() ||
+      training.labels.size() != label_count || batch_row_count != label_count) {
+    return absl::DataLossError("the sizes in a PassStart message do not agree");
+  }
+
+  const Version version = state->version();
+  auto pass = std::make_unique<RunningPass>(environment, start, std::move(state), std::move(work));
+  pass->row_count_ = rows.row_count();
+  if (pass->work_) {
+    pass->evaluator_.emplace(partition, version, std::move(parameters), std::move(rows),
+                             std::move(training), pass->work_->gradients);
+  } else {
+    pass->evaluator_.emplace(partition, version, std::move(parameters), std::move(rows));
+  }
+  return pass;
+}
+
+RunningPass::RunningPass(Environment& environment, const wire::PassStart& start, StateHandle state,
+                         std::shared_ptr<AttemptWork> work)
+    : environment_(environment),
+      id_(start.pass_id()),
+      client_(start.client()),
+      start_time_(environment.GetTime()),
+      lineup_(start.lineup().begin(), start.lineup().end()),
+      route_(MakeRoute(lineup_.size(), start.routing())),
+      partition_id_(environment.topology().GetPartition(environment.self())),
+      state_(std::move(state)),
+      work_(std::move(work)) {}
+
+Status RunningPass::ComputeSlice(Workspace& workspace) {
+  if (!evaluator_->ComputeSlice(workspace)) return OkStatus();
+  StageOutput output = evaluator_->TakeOutput();
+  is_last_exchange_ = output.kind == StageOutputKind::kResult;
+  if (is_last_exchange_ && work_) ++work_->completed_pass_count;
+  exchange_.emplace(route_, partition_id_, GetExchangeKind(output.kind),
+                    std::move(output.payloads));
+  for (wire::PassFrame& frame : std::exchange(early_frames_, {})) {
+    if (frame.exchange_index() == exchange_index_) {
+      RETURN_IF_ERROR(exchange_->AddFrame(frame.hop_index(), std::move(*frame.mutable_content())));
+    } else {
+      early_frames_.push_back(std::move(frame));
+    }
+  }
+  return AdvanceExchange();
+}
+
+Status RunningPass::AddFrame(wire::PassFrame frame) {
+  if (!exchange_ || frame.exchange_index() != exchange_index_) {
+    early_frames_.push_back(std::move(frame));
+    return OkStatus();
+  }
+  RETURN_IF_ERROR(exchange_->AddFrame(frame.hop_index(), std::move(*frame.mutable_content())));
+  return AdvanceExchange();
+}
+
+Status RunningPass::AdvanceExchange() {
+  ASSIGN_OR_RETURN(const bool is_complete,
+                   exchange_->Advance(std::bind_front(&RunningPass::SendFrame, this)));
+  if (!is_complete) return OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<Parcel> parcels, exchange_->GetParcels());
+  if (is_last_exchange_) {
+    is_finished_ = true;
+    if (route_.GetLeader(partition_id_) != partition_id_) return OkStatus();
+    wire::Envelope message;
+    message.mutable_pass_result()->set_pass_id(id_);
+    message.mutable_pass_result()->mutable_sum()->assign(parcels.front().payload);
+    environment_.Send(client_, message);
+    return OkStatus();
+  }
+  std::vector<StageInput> inputs;
+  inputs.reserve(parcels.size());
+  for (const Parcel& parcel : parcels) inputs.push_back({parcel.origin, parcel.payload});
+  RETURN_IF_ERROR(evaluator_->AcceptInputs(inputs));
+  exchange_.reset();
+  ++exchange_index_;
+  return OkStatus();
+}
+
+void RunningPass::SendFrame(std::span<const PartitionId> receivers, uint32_t hop_index,
+                            std::string_view content) {
+  wire::Envelope message;
+  wire::PassFrame& frame = *message.mutable_pass_frame();
+  frame.set_pass_id(id_);
+  frame.set_exchange_index(exchange_index_);
+  frame.set_hop_index(hop_index);
+  frame.mutable_content()->assign(content);
+  std::vector<NodeId> peers;
+  peers.reserve(receivers.size());
+  for (const PartitionId receiver : receivers) {
+    peers.push_back(lineup_[receiver.value()]);
+    if (work_) work_->contacted_peers.Insert(peers.back());
+  }
+  environment_.Multicast(peers, message);
+}
+
+}  // namespace neurocut

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/pass_evaluator.h"
+#include "exchange/exchange.h"
+#include "protocol/lineup.h"
+#include "protocol/server/replica.h"
+#include "protocol/server_set.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// What the training passes of one attempt share on one server.
+struct AttemptWork {
+  explicit AttemptWork(const Partition& partition) : gradients(partition) {}
+
+  GradientAccumulator gradients;
+  uint32_t completed_pass_count = 0;
+  ServerSet contacted_peers;
+  bool is_abandoned = false;
+};
+
+// One server's part of one pass. It alternates between computing a stage and exchanging its output.
+// After any error the pass must be discarded.
+class RunningPass {
+ public:
+  // `start` must have a valid lineup and routing. `work` is null for a scoring pass.
+  static StatusOr<std::unique_ptr<RunningPass>> Create(
+      Environment& environment, const ModelSettings& settings, const wire::PassStart& start,
+      const Partition& partition, StateHandle state, std::shared_ptr<AttemptWork> work);
+
+  RunningPass(Environment& environment, const wire::PassStart& start, StateHandle state,
+              std::shared_ptr<AttemptWork> work);
+
+  uint64_t id() const { return id_; }
+  NodeId client() const { return client_; }
+  uint32_t row_count() const { return row_count_; }
+  TimePoint start_time() const { return start_time_; }
+  const AttemptWork* work() const { return work_.get(); }
+  bool is_runnable() const { return !exchange_.has_value(); }
+  bool is_finished() const { return is_finished_; }
+
+  // Requires is_runnable().
+  Status ComputeSlice(Workspace& workspace);
+  Status AddFrame(wire::PassFrame frame);
+
+ private:
+  Status AdvanceExchange();
+  void SendFrame(std::span<const PartitionId> receivers, uint32_t hop_index,
+                 std::string_view content);
+
+  Environment& environment_;
+  uint64_t id_;
+  NodeId client_;
+  TimePoint start_time_;
+  Lineup lineup_;
+  Route route_;
+  PartitionId partition_id_;
+  StateHandle state_;
+  std::shared_ptr<AttemptWork> work_;
+  uint32_t row_count_ = 0;
+  std::optional<PassEvaluator> evaluator_;
+
+  uint32_t exchange_index_ = 0;       // Of the exchange that is under way or comes next.
+  std::optional<Exchange> exchange_;  // Absent while a stage is being computed.
+  std::vector<wire::PassFrame> early_frames_;
+  bool is_last_exchange_ = false;
+  bool is_finished_ = false;
+};
+
+}  // namespace neurocut

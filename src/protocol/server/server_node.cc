@@ -1,0 +1,232 @@
+#include "protocol/server/server_node.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kMinStatusInterval = 20ms;
+constexpr Duration kCleanupInterval = 50ms;
+constexpr Duration kLoadSampleInterval = 1s;
+// A directive that answers an older status may describe a cluster that has since moved on.
+constexpr Duration kMaxDirectiveAge = 2s;
+// While both kinds of work wait, training gets one slice after this many scoring slices.
+constexpr uint32_t kScoringSlicesPerTrainingSlice = 4;
+
+}  // namespace
+
+ServerNode::ServerNode(Environment& environment, const Network& network, Directory& checkpoints,
+                       size_t thread_count)
+    : environment_(environment),
+      clock_(environment),
+      threads_(thread_count),
+      replica_(environment),
+      attempts_(environment, replica_),
+      passes_(environment, network.settings(), replica_, threads_),
+      state_source_(environment, replica_),
+      synchronizer_(
+          environment, network, replica_, thread_count, [this] { ReleaseReplica(); },
+          [this] { RequestStatus(); }),
+      checkpoint_store_(environment, checkpoints, [this] { RequestStatus(); }),
+      checkpoint_writer_(environment, replica_, checkpoint_store_),
+      peer_checker_(environment),
+      locator_(environment.topology()),
+      load_{environment.GetTime()} {
+  const Topology& topology = environment.topology();
+  for (const NodeId peer : ListPossiblePeers(topology, environment.self())) {
+    if (peer > environment.self()) environment.KeepConnected(peer);
+  }
+  for (uint32_t index = topology.server_count(); index < topology.node_count(); ++index) {
+    environment.KeepConnected(NodeId(index));
+  }
+}
+
+void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kPassStart:
+      return HandlePassStart(sender, message);
+    case wire::Envelope::kPassFrame:
+      return passes_.AddFrame(std::move(*message.mutable_pass_frame()));
+    case wire::Envelope::kPrepare:
+      ObserveCoordinator(Epoch(message.prepare().attempt().epoch()),
+                         NodeId(message.prepare().coordinator()));
+      return attempts_.HandlePrepare(message);
+    case wire::Envelope::kShardGradients:
+      return attempts_.HandleGradients(*message.mutable_shard_gradients());
+    case wire::Envelope::kShardDelta:
+      return attempts_.HandleDelta(message.shard_delta());
+    case wire::Envelope::kPrepared:
+      return attempts_.HandlePrepared(message.prepared());
+    case wire::Envelope::kProbe:
+      return HandleProbe(sender, message.probe());
+    case wire::Envelope::kProbeReply:
+      return peer_checker_.HandleReply(sender);
+    case wire::Envelope::kDirective:
+      return HandleDirective(sender, message.directive());
+    case wire::Envelope::kCoordinatorHint:
+      return ObserveCoordinator(Epoch(message.coordinator_hint().epoch()),
+                                NodeId(message.coordinator_hint().coordinator()));
+    case wire::Envelope::kDeltaRequest:
+      return state_source_.HandleDeltaRequest(sender, message.delta_request());
+    case wire::Envelope::kDeltaReply:
+      return synchronizer_.HandleDeltaReply(message.delta_reply());
+    case wire::Envelope::kSnapshotRequest:
+      return message.snapshot_request().reads_checkpoint()
+                 ? checkpoint_store_.HandleSnapshotRequest(sender, message.snapshot_request())
+                 : state_source_.HandleSnapshotRequest(sender, message.snapshot_request());
+    case wire::Envelope::kSnapshotReply:
+      return synchronizer_.HandleSnapshotReply(message.snapshot_reply());
+    case wire::Envelope::kCheckpointWrite:
+      return checkpoint_store_.HandleWrite(sender, *message.mutable_checkpoint_write());
+    case wire::Envelope::kCheckpointAck:
+      return checkpoint_writer_.HandleAck(sender, message.checkpoint_ack());
+    default:
+      return;
+  }
+}
+
+// Lost frames are the concern of the node that started the pass or the attempt.
+void ServerNode::HandleLinkFailure(NodeId /*peer*/) {}
+
+void ServerNode::HandlePassStart(NodeId sender, const wire::Envelope& message) {
+  const wire::PassStart& start = message.pass_start();
+  if (!start.has_attempt()) return passes_.StartPass(sender, message, nullptr);
+  if (attempts_.IsObsolete(start.attempt())) return;
+  passes_.StartPass(sender, message, attempts_.JoinPass(start));
+}
+
+void ServerNode::HandleProbe(NodeId sender, const wire::Probe& probe) {
+  wire::Envelope message;
+  wire::ProbeReply& reply = *message.mutable_probe_reply();
+  reply.set_id(probe.id());
+  reply.set_has_state(replica_.is_open());
+  reply.set_has_training_work(attempts_.HasWork() || passes_.HasRunnablePass(PassKind::kTraining));
+  reply.set_training_event_count(attempts_.event_count() + passes_.training_event_count());
+  if (probe.checks_peers()) {
+    for (const NodeId peer : peer_checker_.CheckPeers(attempts_.ListContactedPeers())) {
+      reply.add_silent_peers(peer.value());
+    }
+  }
+  environment_.Send(sender, message);
+}
+
+void ServerNode::ObserveCoordinator(Epoch epoch, NodeId coordinator) {
+  if (!locator_.Observe(epoch, coordinator)) return;
+  unanswered_status_count_ = 0;
+  RequestStatus();
+}
+
+void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive) {
+  locator_.Observe(Epoch(directive.epoch()), sender);
+  const TimePoint status_time = clock_.GetStampTime(directive.stamp());
+  if (Epoch(directive.epoch()) < locator_.epoch() ||
+      environment_.GetTime() - status_time > kMaxDirectiveAge ||
+      (directive_ && status_time < clock_.GetStampTime(directive_->stamp()))) {
+    return;
+  }
+  unanswered_status_count_ = 0;
+  const bool has_state = replica_.Acquire(directive.state()) != nullptr;
+  // The coordinator waits for the answer if it is wrong about the server, or has no view of it.
+  const bool is_news = !directive_ || directive_->state() != directive.state();
+  if (is_news && (directive.is_in_view() ? !has_state : has_state || directive.sources().empty())) {
+    RequestStatus();
+  }
+  directive_ = directive;
+  synchronizer_.HandleDirective(directive);
+  checkpoint_store_.RemoveBefore(Version(directive.oldest_needed_version()));
+  checkpoint_writer_.HandleDirective(directive);
+}
+
+TimePoint ServerNode::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (now >= next_cleanup_time_) {
+    next_cleanup_time_ = now + kCleanupInterval;
+    passes_.DiscardObsoletePasses();
+    replica_.TrimHistory();
+  }
+  if (now >= next_status_time_) SendStatus();
+  state_source_.Advance();
+  const TimePoint synchronizer_time = synchronizer_.Advance();
+  const TimePoint checkpoint_time = checkpoint_writer_.Advance();
+  if (ComputeSlice()) {
+    compute_time_ += environment_.GetTime() - now;
+    return now;
+  }
+  return std::min({next_status_time_, synchronizer_time, checkpoint_time});
+}
+
+bool ServerNode::ComputeSlice() {
+  if (scoring_slice_count_ < kScoringSlicesPerTrainingSlice &&
+      passes_.ComputeSlice(PassKind::kScoring)) {
+    ++scoring_slice_count_;
+    return true;
+  }
+  scoring_slice_count_ = 0;
+  return attempts_.ComputeSlice() || passes_.ComputeSlice(PassKind::kTraining) ||
+         passes_.ComputeSlice(PassKind::kScoring);
+}
+
+void ServerNode::ReleaseReplica() {
+  passes_.DiscardAllPasses();
+  attempts_.Abandon();
+  state_source_.DiscardLeases();
+  checkpoint_writer_.Reset();
+}
+
+void ServerNode::RequestStatus() {
+  next_status_time_ = std::min(next_status_time_, last_status_time_ + kMinStatusInterval);
+}
+
+void ServerNode::SampleLoad() {
+  const TimePoint now = environment_.GetTime();
+  if (now - load_.time < kLoadSampleInterval) return;
+  const double seconds = ToSeconds(now - load_.time);
+  load_ = {now, compute_time_, passes_.scored_row_count(),
+           static_cast<float>(ToSeconds(compute_time_ - load_.compute_time) / seconds),
+           static_cast<float>((passes_.scored_row_count() - load_.scored_row_count) / seconds)};
+}
+
+void ServerNode::SendStatus() {
+  const Topology& topology = environment_.topology();
+  last_status_time_ = environment_.GetTime();
+  // The jitter keeps the servers of a large cluster from reporting in bursts.
+  const Duration interval = GetStatusInterval(topology);
+  next_status_time_ = last_status_time_ + interval -
+                      Duration(ScaleToRange(environment_.DrawRandomBits(), interval.count() / 4));
+  if (!checkpoint_store_.is_scanned()) return RequestStatus();
+  SampleLoad();
+
+  wire::Envelope message;
+  wire::ServerStatus& status = *message.mutable_server_status();
+  *status.mutable_stamp() = clock_.TakeStamp();
+  if (directive_ && !replica_.Acquire(directive_->state()) &&
+      !(replica_.is_open() && !directive_->is_restoring() &&
+        replica_.newest()->id.version() > directive_->state().version())) {
+    *status.mutable_missing_state() = directive_->state();
+  }
+  wire::NodeReport& report = *status.mutable_report();
+  if (replica_.is_open()) {
+    *status.mutable_state() = replica_.newest()->id;
+    status.set_digest(replica_.newest()->digest);
+    report.set_connection_count(replica_.partition().connection_count());
+    report.set_parameter_bytes(replica_.partition().GetMemoryBytes());
+  }
+  status.set_is_following(synchronizer_.is_following());
+  checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());
+  status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
+  status.set_has_disk_error(checkpoint_store_.has_disk_error());
+  status.set_scored_rows_per_second(load_.scored_rows_per_second);
+  report.set_busy_fraction(load_.busy_fraction);
+  report.set_visit_count(passes_.visit_count());
+
+  // Any controller that is not the coordinator answers with a hint.
+  if (unanswered_status_count_++ == 0) {
+    environment_.Send(locator_.coordinator(), message);
+  } else {
+    environment_.Multicast(topology.ListControllers(), message);
+  }
+}
+
+}  // namespace neurocut

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/thread_pool.h"
+#include "model/network.h"
+#include "protocol/coordinator_locator.h"
+#include "protocol/server/attempt_participant.h"
+#include "protocol/server/checkpoint_store.h"
+#include "protocol/server/checkpoint_writer.h"
+#include "protocol/server/pass_runner.h"
+#include "protocol/server/peer_checker.h"
+#include "protocol/server/replica.h"
+#include "protocol/server/state_source.h"
+#include "protocol/server/synchronizer.h"
+#include "protocol/stamp_clock.h"
+#include "runtime/directory.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// The server role: it routes messages to its parts, divides its time between scoring and training,
+// and reports to the coordinator.
+class ServerNode final : public Node {
+ public:
+  // The reference arguments must outlive this object.
+  ServerNode(Environment& environment, const Network& network, Directory& checkpoints,
+             size_t thread_count);
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override;
+  void HandleLinkFailure(NodeId peer) override;
+  TimePoint Advance() override;
+
+ private:
+  // Counters at the start of the present reporting interval, and the rates of the last one.
+  struct LoadSample {
+    TimePoint time;
+    Duration compute_time{};
+    uint64_t scored_row_count = 0;
+    float busy_fraction = 0;
+    float scored_rows_per_second = 0;
+  };
+
+  void HandlePassStart(NodeId sender, const wire::Envelope& message);
+  void HandleProbe(NodeId sender, const wire::Probe& probe);
+  void HandleDirective(NodeId sender, const wire::Directive& directive);
+  void ObserveCoordinator(Epoch epoch, NodeId coordinator);
+  bool ComputeSlice();
+  void ReleaseReplica();
+  void RequestStatus();
+  void SendStatus();
+  void SampleLoad();
+
+  Environment& environment_;
+  StampClock clock_;
+  ThreadPool threads_;
+  Replica replica_;
+  AttemptParticipant attempts_;
+  PassRunner passes_;
+  StateSource state_source_;
+  Synchronizer synchronizer_;
+  CheckpointStore checkpoint_store_;
+  CheckpointWriter checkpoint_writer_;
+  PeerChecker peer_checker_;
+  CoordinatorLocator locator_;
+
+  std::optional<wire::Directive> directive_;
+  uint32_t unanswered_status_count_ = 0;
+  TimePoint last_status_time_ = kDistantPast;
+  TimePoint next_status_time_ = kDistantPast;
+  TimePoint next_cleanup_time_ = kDistantPast;
+  uint32_t scoring_slice_count_ = 0;  // Since the last training slice.
+  Duration compute_time_{};
+  LoadSample load_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,221 @@
+#include "protocol/server/synchronizer.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kDeltaTimeout = 1s;
+constexpr Duration kChunkTimeout = 3s;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Synchronizer::Synchronizer(Environment& environment, const Network& network, Replica& replica,
+                           size_t thread_count, std::function<void()> release_replica,
+                           std::function<void()> report_progress)
+    : environment_(environment),
+      network_(network),
+      replica_(replica),
+      thread_count_(thread_count),
+      release_replica_(std::move(release_replica)),
+      report_progress_(std::move(report_progress)),
+      source_rotation_(environment.DrawRandomBits()) {}
+
+void Synchronizer::HandleDirective(const wire::Directive& directive) {
+  const bool was_restoring = directive_ && directive_->is_restoring();
+  if (directive.is_restoring() && (!was_restoring || directive_->state() != directive.state())) {
+    transfer_.reset();
+    retry_time_ = kDistantPast;
+  }
+  directive_ = directive;
+  if (directive.is_in_view() || directive.is_restoring()) is_following_ = false;
+}
+
+TimePoint Synchronizer::Advance() {
+  if (is_job_running_) return kDistantFuture;
+  if (!replica_.is_open() && !unfinished_partition_) {
+    LoadInitialNetwork();
+    return kDistantFuture;
+  }
+  if (environment_.GetTime() < retry_time_) return retry_time_;
+  if (retry_time_ != kDistantPast) {
+    retry_time_ = kDistantPast;
+    transfer_.reset();
+    is_following_ = false;
+    ++source_rotation_;
+  }
+  if (directive_) ChooseRequest();
+  return retry_time_ == kDistantPast ? kDistantFuture : retry_time_;
+}
+
+void Synchronizer::ChooseRequest() {
+  const wire::Directive& directive = *directive_;
+  const bool has_sources = !directive.sources().empty();
+  if (!directive.is_restoring()) {
+    if (!has_sources) return;
+    if (!replica_.is_open() || needs_snapshot_) {
+      StartTransfer(ChooseSource(directive.sources()), false);
+    } else if (!directive.is_in_view()) {
+      RequestDelta();
+    }
+    return;
+  }
+  if (replica_.is_open() && replica_.newest()->id == directive.state()) return;
+  const auto& holders = directive.checkpoint_holders();
+  if (IsInitialState(directive.state())) {
+    LoadInitialNetwork();
+  } else if (std::ranges::count(holders, environment_.self().value()) != 0) {
+    StartTransfer(environment_.self(), true);
+  } else if (has_sources) {
+    StartTransfer(ChooseSource(directive.sources()), false);
+  } else if (!holders.empty()) {
+    StartTransfer(ChooseSource(holders), true);
+  }
+}
+
+NodeId Synchronizer::ChooseSource(
+    const google::protobuf::RepeatedField<uint32_t>& candidates) const {
+  return NodeId(candidates[static_cast<int>(source_rotation_ % candidates.size())]);
+}
+
+void Synchronizer::LoadInitialNetwork() {
+  release_replica_();
+  if (replica_.is_open()) unfinished_partition_ = replica_.Close();
+  transfer_.reset();
+  is_following_ = false;
+  is_job_running_ = true;
+  const Topology& topology = environment_.topology();
+  RunJobWithResult(
+      environment_, JobQueue::kCompute,
+      [&network = network_, partition_id = topology.GetPartition(environment_.self()),
+       partition_count = topology.partition_count, thread_count = thread_count_,
+       old_partition = std::move(unfinished_partition_)]() mutable -> StatusOr<LoadedPartition> {
+        old_partition.reset();
+        ThreadPool threads(thread_count);
+        ASSIGN_OR_RETURN(auto partition,
+                         Partition::Load(network, partition_id, partition_count, threads));
+        const Digest digest = partition->ComputeDigest(threads);
+        return LoadedPartition{std::move(partition), digest};
+      },
+      [this](StatusOr<LoadedPartition> loaded) {
+        if (!loaded.ok()) return environment_.Halt(loaded.status());
+        environment_.Log(Severity::kInfo, fmt::format("loaded {} connections",
+                                                      loaded->partition->connection_count()));
+        replica_.Open(std::move(loaded->partition),
+                      {MakeInitialState(network_.settings()), loaded->digest});
+        is_job_running_ = false;
+        needs_snapshot_ = false;
+        retry_time_ = kDistantPast;
+        directive_.reset();  // It may be as old as the job.
+        report_progress_();
+      });
+}
+
+void Synchronizer::RequestDelta() {
+  wire::Envelope message;
+  *message.mutable_delta_request()->mutable_after() = replica_.newest()->id;
+  environment_.Send(ChooseSource(directive_->sources()), message);
+  retry_time_ = environment_.GetTime() + kDeltaTimeout;
+}
+
+void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
+  if (!replica_.is_open() || transfer_) return;
+  retry_time_ = kDistantPast;
+  if (reply.after() != replica_.newest()->id) return;
+  if (!reply.has_state()) {
+    needs_snapshot_ = true;
+    is_following_ = false;
+    return;
+  }
+  const auto changes = CopyArray<Change>(reply.changes());
+  if (!changes || reply.state().version() <= reply.after().version()) return;
+  replica_.Append({reply.state(), reply.digest()}, *changes);
+  if (reply.is_newest() && !is_following_) report_progress_();
+  is_following_ = reply.is_newest();
+}
+
+void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
+  needs_snapshot_ = false;
+  transfer_ = {source};
+  wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
+  request.set_transfer_id(environment_.DrawRandomBits());
+  request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
+  request.set_reads_checkpoint(reads_checkpoint);
+  if (directive_->is_restoring()) *request.mutable_state() = directive_->state();
+  SendTransferRequest();
+}
+
+void Synchronizer::SendTransferRequest() {
+  environment_.Send(transfer_->source, transfer_->request);
+  retry_time_ = environment_.GetTime() + kChunkTimeout;
+}
+
+void Synchronizer::FailTransfer() {
+  transfer_.reset();
+  retry_time_ = environment_.GetTime() + kRetryDelay;
+}
+
+void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
+  if (!transfer_ || reply.transfer_id() != transfer_->request.snapshot_request().transfer_id()) {
+    return;
+  }
+  if (!reply.has_state()) return FailTransfer();
+  const Version version(reply.state().version());
+  if (replica_.is_open()) {
+    // Only a restore may give up a state for an older one.
+    if (replica_.newest()->version() >= version && !(directive_ && directive_->is_restoring())) {
+      return FailTransfer();
+    }
+    release_replica_();
+    newest_written_version_ = replica_.newest()->version();
+    unfinished_partition_ = replica_.Close();
+  }
+  if (newest_written_version_ > version) return LoadInitialNetwork();
+  newest_written_version_ = version;
+  if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());
+      !status.ok()) {
+    environment_.Log(Severity::kWarning, GetMessage(status));
+    return LoadInitialNetwork();
+  }
+  if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
+  wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
+  *request.mutable_state() = reply.state();
+  request.set_cursor(reply.next_cursor());
+  SendTransferRequest();
+}
+
+void Synchronizer::VerifySnapshot(ReplicaState state) {
+  const NodeId source = transfer_->source;
+  transfer_.reset();
+  is_job_running_ = true;
+  unfinished_partition_->FinishRestore(state.version());
+  RunJobWithResult(
+      environment_, JobQueue::kCompute,
+      [partition = std::move(unfinished_partition_), thread_count = thread_count_]() mutable {
+        ThreadPool threads(thread_count);
+        const Digest digest = partition->ComputeDigest(threads);
+        return LoadedPartition{std::move(partition), digest};
+      },
+      [this, source, state = std::move(state)](LoadedPartition restored) {
+        is_job_running_ = false;
+        retry_time_ = kDistantPast;
+        const std::string origin = fmt::format("version {} from {}", state.id.version(),
+                                               environment_.topology().GetName(source));
+        if (restored.digest != state.digest) {
+          environment_.Log(Severity::kWarning,
+                           fmt::format("the copy of {} has digest {:016x}, expected {:016x}",
+                                       origin, restored.digest, state.digest));
+          ++source_rotation_;
+          return;
+        }
+        environment_.Log(Severity::kInfo, "copied " + origin);
+        replica_.Open(std::move(restored.partition), state);
+        if (directive_ && directive_->is_restoring()) directive_.reset();
+        report_progress_();
+      });
+}
+
+}  // namespace neurocut

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "model/network.h"
+#include "protocol/server/replica.h"
+
+namespace neurocut {
+
+// Brings the replica to the state that the coordinator directs: it loads the initial network, and
+// then copies deltas, a peer's snapshot or a checkpoint.
+class Synchronizer {
+ public:
+  // The reference arguments must outlive this object. `release_replica` must discard every user of
+  // the replica's partition, and `report_progress` asks for a status message soon.
+  Synchronizer(Environment& environment, const Network& network, Replica& replica,
+               size_t thread_count, std::function<void()> release_replica,
+               std::function<void()> report_progress);
+
+  // Whether the replica trails a peer by one delta at most.
+  bool is_following() const { return is_following_; }
+
+  void HandleDirective(const wire::Directive& directive);
+  void HandleDeltaReply(const wire::DeltaReply& reply);
+  void HandleSnapshotReply(const wire::SnapshotReply& reply);
+  TimePoint Advance();
+
+ private:
+  struct LoadedPartition {
+    std::unique_ptr<Partition> partition;
+    Digest digest = 0;
+  };
+  struct Transfer {
+    NodeId source;
+    wire::Envelope request;
+  };
+
+  void LoadInitialNetwork();
+  void ChooseRequest();
+  void RequestDelta();
+  void StartTransfer(NodeId source, bool reads_checkpoint);
+  void SendTransferRequest();
+  void FailTransfer();
+  void VerifySnapshot(ReplicaState state);
+  NodeId ChooseSource(const google::protobuf::RepeatedField<uint32_t>& candidates) const;
+
+  Environment& environment_;
+  const Network& network_;
+  Replica& replica_;
+  size_t thread_count_;
+  std::function<void()> release_replica_;
+  std::function<void()> report_progress_;
+
+  std::optional<wire::Directive> directive_;
+  bool is_job_running_ = false;
+  // The partition while the replica is closed and no job has it. It may mix several versions.
+  std::unique_ptr<Partition> unfinished_partition_;
+  // No parameter in unfinished_partition_ is newer. A snapshot of this version or a later one
+  // overwrites everything that differs from the initial network.
+  Version newest_written_version_;
+  std::optional<Transfer> transfer_;
+  bool needs_snapshot_ = false;
+  bool is_following_ = false;
+  uint64_t source_rotation_;
+  // A request is outstanding, or has failed, until then.
+  TimePoint retry_time_ = kDistantPast;
+};
+
+}  // namespace neurocut
