@@ -1,9 +1,6 @@
 // Bearer tokens and the rights that they grant.
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,25 +21,20 @@ struct BearerToken {
 };
 
 // kAny is met by every valid token.
-enum class Right { kAny, kScore, kTrain, kAdmin };
+enum class Right { kAny, kScore, kTrain };
 
 // Immutable, and so thread-safe.
 class AccessPolicy {
  public:
   // Without tokens, every client has every right.
-  explicit AccessPolicy(std::span<const BearerToken> tokens);
+  explicit AccessPolicy(std::vector<BearerToken> tokens) : tokens_(std::move(tokens)) {}
 
   // `authorization` is the value of the Authorization header, or empty. The time taken does not
   // depend on the tokens' content. Fails with kUnauthenticated.
   StatusOr<Rights> Authenticate(std::string_view authorization) const;
 
  private:
-  struct Entry {
-    std::array<uint8_t, 32> secret_hash;
-    Rights rights;
-  };
-
-  std::vector<Entry> entries_;
+  std::vector<BearerToken> tokens_;
 };
 
 // Fails with kPermissionDenied.

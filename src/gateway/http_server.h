@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "gateway/access.h"
 #include "gateway/limits.h"
+#include "gateway/metrics.h"
 #include "model/settings.h"
 #include "runtime/gateway_service.h"
 #include "runtime/topology.h"
@@ -18,13 +19,6 @@
 #include "transport/credentials.h"
 
 namespace neurocut {
-
-struct MetricSample {
-  std::string name;  // The whole Prometheus name, such as "neurocut_sent_bytes_total".
-  std::string help;
-  double value = 0;
-  bool is_counter = false;  // Otherwise a gauge.
-};
 
 struct HttpServerOptions {
   // Port 0 picks a free port. An address beyond loopback requires `tls` and `tokens`.

@@ -1,0 +1,21 @@
+#include "client/model_description.h"
+
+#include "client/json_response.h"
+
+namespace neurocut {
+
+StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
+  return ConvertResponse(client.Get("/v1/model"), [](const nlohmann::json& json) {
+    ModelDescription description;
+    json.at("toml").get_to(description.toml_text);
+    json.at("input_count").get_to(description.input_count);
+    if (const nlohmann::json& features = json.at("features"); !features.is_null()) {
+      description.features.emplace();
+      features.at("categorical").get_to(description.features->categorical);
+      features.at("numeric").get_to(description.features->numeric);
+    }
+    return description;
+  });
+}
+
+}  // namespace neurocut

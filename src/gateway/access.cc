@@ -1,0 +1,39 @@
+#include "gateway/access.h"
+
+#include <absl/strings/match.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <optional>
+
+namespace neurocut {
+
+StatusOr<Rights> AccessPolicy::Authenticate(std::string_view authorization) const {
+  if (tokens_.empty()) return Rights{.is_admin = true};
+  constexpr absl::string_view kScheme = "Bearer ";
+  if (!absl::StartsWithIgnoreCase({authorization.data(), authorization.size()}, kScheme)) {
+    return MakeError(StatusCode::kUnauthenticated,
+                     "the request needs the header 'Authorization: Bearer TOKEN'");
+  }
+  const std::string_view secret = authorization.substr(
+      std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size()));
+  std::optional<Rights> rights;
+  for (const BearerToken& token : tokens_) {
+    if (!secret.empty() && token.secret.size() == secret.size() &&
+        CRYPTO_memcmp(token.secret.data(), secret.data(), secret.size()) == 0) {
+      rights = token.rights;
+    }
+  }
+  if (!rights) return MakeError(StatusCode::kUnauthenticated, "the bearer token is not valid");
+  return *rights;
+}
+
+Status CheckRight(Rights granted, Right required) {
+  if (required == Right::kAny || granted.is_admin) return OkStatus();
+  const bool is_score = required == Right::kScore;
+  if (is_score ? granted.can_score : granted.can_train) return OkStatus();
+  return MakeError(StatusCode::kPermissionDenied, "the bearer token lacks the {} right",
+                   is_score ? "score" : "train");
+}
+
+}  // namespace neurocut

@@ -1,0 +1,208 @@
+#include "gateway/http_server.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <thread>
+
+#include "gateway/http_session.h"
+
+namespace neurocut {
+namespace {
+
+namespace asio = boost::asio;
+using Tcp = asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+// This many connections beyond the limit get a 429 response. Any more are closed at once.
+constexpr size_t kMaxRefusedConnections = 256;
+// After a failed accept, which usually means that the process has no free file descriptor.
+constexpr Duration kAcceptRetryDelay = 50ms;
+
+// One thread and the sessions that it serves.
+class Worker {
+ public:
+  Worker(ServerContext& server, std::optional<TlsContext> tls)
+      : tls_(std::move(tls)), context_{server, std::make_shared<ReplyInbox>([this] {
+                                         asio::post(io_context_, [this] { DeliverReplies(); });
+                                       })} {}
+
+  ~Worker() {
+    Stop();
+    context_.inbox->Close();
+  }
+
+  asio::io_context& io_context() { return io_context_; }
+  size_t session_count() const { return session_count_; }
+
+  void Start() {
+    ScheduleExpiry();
+    thread_ = std::jthread([this] {
+      pthread_setname_np(pthread_self(), "http");
+      io_context_.run();
+    });
+  }
+
+  void Stop() {
+    io_context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  // Thread-safe. `socket` belongs to io_context().
+  void AddConnection(Tcp::socket socket) {
+    ++session_count_;
+    const bool is_over_limit =
+        ++context_.server.connection_count > context_.server.options.limits.max_connections;
+    asio::post(io_context_, [this, socket = std::move(socket), is_over_limit]() mutable {
+      const uint64_t id = ++last_session_id_;
+      auto& session = sessions_[id] = std::make_unique<HttpSession>(
+          context_, Stream::Adopt(io_context_, socket.release(), tls_),
+          [this, id] { RemoveSession(id); });
+      if (is_over_limit) {
+        session->Refuse(MakeError(StatusCode::kResourceExhausted,
+                                  "the gateway is at its limit of {} connections",
+                                  context_.server.options.limits.max_connections));
+      }
+    });
+  }
+
+ private:
+  void RemoveSession(uint64_t id) {
+    --session_count_;
+    --context_.server.connection_count;
+    sessions_.erase(id);
+  }
+
+  // Stores all replies before it writes any, so that each connection gets one write.
+  void DeliverReplies() {
+    context_.inbox->TakeDeliveries(deliveries_);
+    writable_sessions_.clear();
+    for (auto& [ticket, reply] : deliveries_) {
+      const auto found = context_.recipients.find(ticket);
+      if (found == context_.recipients.end()) continue;
+      const auto [session, request_number] = found->second;
+      context_.recipients.erase(found);
+      if (session->AcceptReply(request_number, std::move(reply))) {
+        writable_sessions_.push_back(session);
+      }
+    }
+    for (HttpSession* session : writable_sessions_) session->WriteResponses();
+  }
+
+  void ScheduleExpiry() {
+    expiry_timer_.expires_after(HttpSession::kExpiryInterval);
+    expiry_timer_.async_wait([this](ErrorCode) {
+      const TimePoint now = BootClock::now();
+      std::vector<uint64_t> expired_ids;
+      for (const auto& [id, session] : sessions_) {
+        if (session->HasExpired(now)) expired_ids.push_back(id);
+      }
+      for (const uint64_t id : expired_ids) RemoveSession(id);
+      ScheduleExpiry();
+    });
+  }
+
+  const std::optional<TlsContext> tls_;
+  asio::io_context io_context_{1};
+  asio::steady_timer expiry_timer_{io_context_};
+  ThreadContext context_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<HttpSession>> sessions_;
+  uint64_t last_session_id_ = 0;
+  std::atomic<size_t> session_count_ = 0;
+  std::vector<ReplyInbox::Delivery> deliveries_;
+  std::vector<HttpSession*> writable_sessions_;
+  std::jthread thread_;
+};
+
+// Accepts on the first worker's thread, and gives each connection to the worker with the fewest.
+class ThreadedServer final : public HttpServer {
+ public:
+  ThreadedServer(HttpServerOptions options, GatewayService& service,
+                 const std::optional<TlsContext>& tls)
+      : context_{std::move(options), service},
+        workers_(CreateWorkers(context_, tls)),
+        acceptor_(workers_.front()->io_context()),
+        retry_timer_(workers_.front()->io_context()),
+        address_(context_.options.address) {}
+
+  ~ThreadedServer() override {
+    for (const auto& worker : workers_) worker->Stop();
+  }
+
+  const Address& address() const override { return address_; }
+
+  Status Listen() {
+    ErrorCode error;
+    const auto endpoints = Tcp::resolver(acceptor_.get_executor())
+                               .resolve(address_.host, std::to_string(address_.port),
+                                        Tcp::resolver::numeric_service, error);
+    if (!error) acceptor_.open(endpoints.begin()->endpoint().protocol(), error);
+    if (!error) acceptor_.set_option(Tcp::acceptor::reuse_address(true), error);
+    if (!error) acceptor_.bind(endpoints.begin()->endpoint(), error);
+    if (!error) acceptor_.listen(Tcp::acceptor::max_listen_connections, error);
+    if (error) {
+      return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address_.ToString(),
+                       error.message());
+    }
+    address_.port = acceptor_.local_endpoint().port();
+    AcceptConnection();
+    for (const auto& worker : workers_) worker->Start();
+    return OkStatus();
+  }
+
+ private:
+  static std::vector<std::unique_ptr<Worker>> CreateWorkers(ServerContext& context,
+                                                            const std::optional<TlsContext>& tls) {
+    std::vector<std::unique_ptr<Worker>> workers(std::max<size_t>(context.options.thread_count, 1));
+    for (auto& worker : workers) worker = std::make_unique<Worker>(context, tls);
+    return workers;
+  }
+
+  void AcceptConnection() {
+    acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
+      if (error) {
+        retry_timer_.expires_after(kAcceptRetryDelay);
+        retry_timer_.async_wait([this](ErrorCode) { AcceptConnection(); });
+        return;
+      }
+      const size_t limit = context_.options.limits.max_connections + kMaxRefusedConnections;
+      if (context_.connection_count < limit) {
+        Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::session_count);
+        worker.AddConnection(Tcp::socket(worker.io_context(), acceptor_.local_endpoint().protocol(),
+                                         socket.release()));
+      }
+      AcceptConnection();
+    });
+  }
+
+  ServerContext context_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  Tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+  Address address_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions options,
+                                                        GatewayService& service) {
+  if (!options.address.IsLoopback() && (!options.tls || options.tokens.empty())) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a gateway listens on {}, which is not a loopback address, only with TLS and "
+                     "bearer tokens",
+                     options.address.ToString());
+  }
+  std::optional<TlsContext> tls;
+  if (options.tls) {
+    ASSIGN_OR_RETURN(tls, TlsContext::CreateServer(*options.tls));
+  }
+  auto server = std::make_unique<ThreadedServer>(std::move(options), service, tls);
+  RETURN_IF_ERROR(server->Listen());
+  return server;
+}
+
+}  // namespace neurocut

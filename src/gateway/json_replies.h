@@ -1,0 +1,22 @@
+// The JSON bodies of responses. Each function appends one line to `output`.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "model/settings.h"
+#include "runtime/gateway_service.h"
+#include "runtime/topology.h"
+
+namespace neurocut {
+
+void AppendScoreReply(const ScoreReply& reply, TimePoint now, std::string& output);
+void AppendTrainReply(const TrainReply& reply, std::string& output);
+void AppendStatusReply(const StatusReply& reply, const Topology& topology, TimePoint now,
+                       std::string& output);
+void AppendProducerReply(const ProducerReply& reply, std::string& output);
+void AppendModelReply(const ModelSettings& settings, std::string_view model_text,
+                      std::string& output);
+void AppendErrorReply(const Status& error, std::string& output);
+
+}  // namespace neurocut

@@ -1,0 +1,200 @@
+#include "gateway/json_request_parser.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "gateway/request_builder.h"
+#include "http/json_reader.h"
+
+namespace neurocut {
+namespace {
+
+// The parser's index takes several times a document's size, so it is freed after a larger one.
+constexpr size_t kRetainedDocumentBytes = 4 << 20;
+
+Status MakeUnknownKeyError(std::string_view key) {
+  return MakeError(StatusCode::kInvalidArgument, "unknown key {}", QuoteExcerpt(key));
+}
+
+// Adapts `read_value(key, JsonValue&)`, which must refuse unknown keys, to a reader of members
+// that refuses repeated keys.
+template <typename Reader>
+auto RequireDistinctKeys(Reader read_value) {
+  return [read_value,
+          keys = absl::InlinedVector<std::string_view, 6>()](JsonMember& member) mutable -> Status {
+    std::string_view key;
+    RETURN_IF_ERROR(ReadKey(member, key));
+    if (std::ranges::find(keys, key) != keys.end()) {
+      return MakeError(StatusCode::kInvalidArgument, "key {} is repeated", QuoteExcerpt(key));
+    }
+    keys.push_back(key);
+    return read_value(key, member.value());
+  };
+}
+
+Status ReadInteger(JsonValue& value, std::string_view name, uint64_t& integer) {
+  const std::string_view token = GetToken(value);
+  const auto [end, error] = std::from_chars(token.begin(), token.end(), integer);
+  if (error == std::errc() && end == token.end() && IsJsonNumber(token)) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "{} must be an integer from 0 to 2^64 - 1", name);
+}
+
+Status ReadFloat(JsonValue& value, float& number) {
+  const std::string_view token = GetToken(value);
+  if (IsJsonNumber(token)) {
+    if (std::from_chars(token.begin(), token.end(), number).ec == std::errc()) return OkStatus();
+    number = 0;
+    const bool is_underflow = std::abs(ParseFiniteNumber(token).value_or(1)) < 1;
+    if (is_underflow) return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument, "the value must be a finite float32 number");
+}
+
+Status ReadLabel(JsonValue& value, std::string& labels) {
+  const std::string_view token = GetToken(value);
+  const bool is_positive = token == "1" || token == "true" || token == "1.0";
+  if (!is_positive && token != "0" && token != "false" && token != "0.0") {
+    return MakeError(StatusCode::kInvalidArgument, "a label must be 0 or 1");
+  }
+  labels.push_back(is_positive ? 1 : 0);
+  return OkStatus();
+}
+
+class OnDemandParser final : public JsonRequestParser {
+ public:
+  explicit OnDemandParser(const ModelSettings& settings) : builder_(settings) {
+    for (const Field& field : builder_.fields()) {
+      std::string key;
+      AppendJsonString(field.name, key);
+      raw_keys_.push_back(key.substr(1));
+      next_field_indices_.push_back(field.index);
+    }
+    next_field_indices_.push_back(0);
+  }
+
+  StatusOr<ScoreRequest> ParseScoreRequest(std::string& body) override {
+    ScoreParameters parameters;
+    RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
+      if (key == "min_version") return ReadInteger(value, key, parameters.min_version);
+      if (key == "timeout_ms") return ReadInteger(value, key, parameters.timeout_ms.emplace());
+      return MakeUnknownKeyError(key);
+    }));
+    return builder_.BuildScoreRequest(parameters);
+  }
+
+  StatusOr<TrainRequest> ParseTrainRequest(std::string& body) override {
+    TrainParameters parameters;
+    RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
+      if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
+      if (key == "labels") {
+        std::string& labels = parameters.labels.emplace();
+        return ReadArray(value, key, [&](JsonValue& label) { return ReadLabel(label, labels); });
+      }
+      if (key == "producer_id") {
+        std::string_view text;
+        if (value.get_string().get(text)) {
+          return MakeError(StatusCode::kInvalidArgument, "producer_id must be a string");
+        }
+        parameters.producer_id = text;
+        return OkStatus();
+      }
+      if (key != "return_scores") return MakeUnknownKeyError(key);
+      const std::string_view token = GetToken(value);
+      parameters.return_scores = token == "true";
+      if (parameters.return_scores || token == "false") return OkStatus();
+      return MakeError(StatusCode::kInvalidArgument, "return_scores must be true or false");
+    }));
+    return builder_.BuildTrainRequest(std::move(parameters));
+  }
+
+ private:
+  // Reads the rows into builder_, and passes all other members to `read_parameter`.
+  template <typename Reader>
+  Status ReadRequest(std::string& body, Reader read_parameter) {
+    builder_.Reset();
+    bool has_rows = false;
+    const auto read_value = [&](std::string_view key, JsonValue& value) -> Status {
+      if (key != "transactions" && key != "inputs") return read_parameter(key, value);
+      if (std::exchange(has_rows, true)) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         R"(the request must not have both "transactions" and "inputs")");
+      }
+      if (key == "inputs") {
+        return ReadArray(value, key, [&](JsonValue& row) { return ReadInputs(row); });
+      }
+      RETURN_IF_ERROR(builder_.CheckAcceptsTransactions());
+      return ReadArray(value, key, [&](JsonValue& row) { return ReadTransaction(row, body); });
+    };
+    Status status = ReadDocument(parser_, body, RequireDistinctKeys(read_value));
+    if (body.size() > kRetainedDocumentBytes) parser_ = simdjson::ondemand::parser();
+    return status;
+  }
+
+  Status ReadTransaction(JsonValue& row, std::string_view body) {
+    size_t position = 0;
+    RETURN_IF_ERROR(ReadObject(row, [&](JsonMember& member) -> Status {
+      uint32_t& field_index = next_field_indices_[position];
+      const std::string_view remainder(member.key().raw(), body.end());
+      if (raw_keys_.empty() || !remainder.starts_with(raw_keys_[field_index])) {
+        std::string_view name;
+        RETURN_IF_ERROR(ReadKey(member, name));
+        ASSIGN_OR_RETURN(const Field* found, builder_.FindField(name));
+        field_index = found->index;
+      }
+      const Field& field = builder_.fields()[field_index];
+      position = field_index + 1;
+      std::string_view text;
+      if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
+        return AddContext(status, "field " + QuoteExcerpt(field.name));
+      }
+      return builder_.SetField(field, text);
+    }));
+    return builder_.FinishTransaction();
+  }
+
+  Status ReadInputs(JsonValue& row) {
+    indices_.clear();
+    values_.clear();
+    const auto check_size = [](size_t size) {
+      if (size < kMaxInputsPerRow) return OkStatus();
+      return MakeError(StatusCode::kOutOfRange, "the row exceeds the limit of {} inputs",
+                       kMaxInputsPerRow);
+    };
+    const auto read_index = [&](JsonValue& element) -> Status {
+      RETURN_IF_ERROR(check_size(indices_.size()));
+      return ReadInteger(element, "the index", indices_.emplace_back());
+    };
+    const auto read_number = [&](JsonValue& element) -> Status {
+      RETURN_IF_ERROR(check_size(values_.size()));
+      return ReadFloat(element, values_.emplace_back());
+    };
+    RETURN_IF_ERROR(
+        ReadObject(row, RequireDistinctKeys([&](std::string_view key, JsonValue& value) {
+                     if (key == "indices") return ReadArray(value, key, read_index);
+                     if (key == "values") return ReadArray(value, key, read_number);
+                     return MakeUnknownKeyError(key);
+                   })));
+    return builder_.AppendInputs(indices_, values_);
+  }
+
+  simdjson::ondemand::parser parser_;
+  RequestBuilder builder_;
+  // For each field, its name as it is spelled in JSON, with the closing quote.
+  std::vector<std::string> raw_keys_;
+  // Entry 0 is the field that came first in the last transaction, and entry i + 1 the field that
+  // last followed field i. A client that keeps any one order thus needs no lookup of names.
+  std::vector<uint32_t> next_field_indices_;
+  std::vector<uint64_t> indices_;
+  std::vector<float> values_;
+};
+
+}  // namespace
+
+std::unique_ptr<JsonRequestParser> JsonRequestParser::Create(const ModelSettings& settings) {
+  return std::make_unique<OnDemandParser>(settings);
+}
+
+}  // namespace neurocut

@@ -1,0 +1,63 @@
+// Hands replies from the service's thread to one serving thread.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "runtime/gateway_service.h"
+
+namespace neurocut {
+
+using ServiceReply = std::variant<Status, ScoreReply, TrainReply, StatusReply, ProducerReply>;
+
+// Thread-safe. Handlers share ownership of the inbox, so they may outlive the serving thread.
+class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
+ public:
+  struct Delivery {
+    uint64_t ticket = 0;
+    ServiceReply reply;
+  };
+
+  // `wake` is called, with a lock held, only when the inbox stops being empty. So a burst of
+  // replies costs one wake-up.
+  explicit ReplyInbox(std::function<void()> wake) : wake_(std::move(wake)) {}
+
+  template <typename Reply>
+  ReplyHandler<Reply> MakeHandler(uint64_t ticket) {
+    return [inbox = shared_from_this(), ticket](StatusOr<Reply> reply) {
+      inbox->Deliver(ticket, reply.ok() ? ServiceReply(*std::move(reply)) : reply.status());
+    };
+  }
+
+  // Replaces the content of `deliveries`.
+  void TakeDeliveries(std::vector<Delivery>& deliveries) {
+    deliveries.clear();
+    const std::lock_guard lock(mutex_);
+    deliveries.swap(deliveries_);
+  }
+
+  // Later replies are dropped, and `wake` is not called again.
+  void Close() {
+    const std::lock_guard lock(mutex_);
+    wake_ = nullptr;
+  }
+
+ private:
+  void Deliver(uint64_t ticket, ServiceReply reply) {
+    const std::lock_guard lock(mutex_);
+    if (!wake_) return;
+    deliveries_.push_back({ticket, std::move(reply)});
+    if (deliveries_.size() == 1) wake_();
+  }
+
+  std::mutex mutex_;
+  std::function<void()> wake_;
+  std::vector<Delivery> deliveries_;
+};
+
+}  // namespace neurocut

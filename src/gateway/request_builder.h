@@ -1,0 +1,71 @@
+// Validation and encoding of requests, independent of the protocol that carries them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "model/features.h"
+#include "model/rows.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut {
+
+struct ScoreParameters {
+  uint64_t min_version = 0;
+  std::optional<uint64_t> timeout_ms;
+};
+
+struct TrainParameters {
+  std::optional<std::string> producer_id;
+  std::optional<uint64_t> sequence;
+  std::optional<std::string> labels;  // One byte, 0 or 1, for each row.
+  bool return_scores = false;
+};
+
+// Collects the rows of one request at a time. Errors are kInvalidArgument or kOutOfRange; those of
+// a row name the field, and the caller adds the row. Not thread-safe.
+class RequestBuilder {
+ public:
+  explicit RequestBuilder(const ModelSettings& settings);
+
+  // Starts a request, also after an error.
+  void Reset();
+  uint32_t row_count() const { return rows_.row_count(); }
+
+  // Fails for a network that takes raw inputs only.
+  Status CheckAcceptsTransactions() const;
+  const std::vector<Field>& fields() const { return encoder_.fields(); }
+  StatusOr<const Field*> FindField(std::string_view name) const;
+
+  // Sets a field of the present row. Empty `text` sets no input. A numeric field takes the text of
+  // a number.
+  Status SetField(const Field& field, std::string_view text);
+  Status FinishTransaction();
+
+  Status AppendInputs(std::span<const uint64_t> indices, std::span<const float> values);
+
+  StatusOr<ScoreRequest> BuildScoreRequest(const ScoreParameters& parameters) const;
+  StatusOr<TrainRequest> BuildTrainRequest(TrainParameters parameters) const;
+
+ private:
+  Status FinishRow();
+  Status CheckHasRows() const;
+
+  const bool has_features_;
+  const uint32_t input_count_;
+  const FeatureEncoder encoder_;
+  RowBatch rows_;
+  std::vector<Input> inputs_;  // Of the present row.
+  // A field is set in the present row if its entry equals row_serial_.
+  std::vector<uint64_t> field_row_serials_;
+  uint64_t row_serial_ = 1;
+};
+
+Status ValidateProducerId(std::string_view producer_id);
+
+}  // namespace neurocut

@@ -1,0 +1,44 @@
+#include "gateway/routes.h"
+
+#include <charconv>
+
+#include "gateway/request_builder.h"
+
+namespace neurocut {
+namespace {
+
+std::string_view GetPath(std::string_view target) { return target.substr(0, target.find('?')); }
+
+}  // namespace
+
+Operation FindOperation(std::string_view target) {
+  const std::string_view path = GetPath(target);
+  for (const Route& route : kRoutes) {
+    if (route.path.ends_with('/') ? path.starts_with(route.path) : path == route.path) {
+      return route.operation;
+    }
+  }
+  return Operation::kNone;
+}
+
+StatusOr<std::string> ParseProducerId(std::string_view target) {
+  std::string_view encoded = GetPath(target).substr(GetRoute(Operation::kProducer).path.size());
+  std::string producer_id;
+  while (!encoded.empty()) {
+    auto byte = static_cast<unsigned char>(encoded.front());
+    encoded.remove_prefix(1);
+    if (byte == '%') {
+      if (encoded.size() < 2 ||
+          std::from_chars(encoded.data(), encoded.data() + 2, byte, 16).ptr != encoded.data() + 2) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "'%' in the producer_id must be followed by two hexadecimal digits");
+      }
+      encoded.remove_prefix(2);
+    }
+    producer_id.push_back(static_cast<char>(byte));
+  }
+  RETURN_IF_ERROR(ValidateProducerId(producer_id));
+  return producer_id;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,109 @@
+// Strict reading of JSON with simdjson's On Demand parser, which validates only what is visited.
+// A document is wholly validated if every value goes through one of these functions.
+#pragma once
+
+#include <simdjson.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "http/json_text.h"
+
+namespace neurocut {
+
+using JsonValue = simdjson::ondemand::value;
+using JsonMember = simdjson::ondemand::field;
+
+inline Status MakeSyntaxError(simdjson::error_code error) {
+  return MakeError(StatusCode::kInvalidArgument, "malformed JSON: {}",
+                   simdjson::error_message(error));
+}
+
+// The first token of `value`, without trailing white space.
+inline std::string_view GetToken(JsonValue& value) {
+  std::string_view token = value.raw_json_token();
+  const auto is_space = [](char byte) {
+    return byte == ' ' || byte == '\n' || byte == '\r' || byte == '\t';
+  };
+  while (!token.empty() && is_space(token.back())) token.remove_suffix(1);
+  return token;
+}
+
+// Sets `text` to a string's content, or to the spelling of a number, true or false. Null is empty.
+// `text` is valid until the parser's next document.
+inline Status ReadScalarText(JsonValue& value, std::string_view& text) {
+  text = GetToken(value);
+  if (text.starts_with('"')) {
+    const bool has_escape = text.contains('\\');
+    text = text.substr(1, text.size() - 2);
+    const simdjson::error_code error =
+        has_escape ? value.get_string().get(text) : value.get_raw_json_string().error();
+    return error ? MakeSyntaxError(error) : OkStatus();
+  }
+  if (IsJsonNumber(text) || text == "true" || text == "false") return OkStatus();
+  if (text == "null") {
+    text = {};
+    return OkStatus();
+  }
+  if (text == "{" || text == "[") {
+    return MakeError(StatusCode::kInvalidArgument, "the value must not be an object or an array");
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "malformed JSON: the value is not a string, a finite number, a boolean or null");
+}
+
+inline Status ReadKey(JsonMember& member, std::string_view& key) {
+  const simdjson::error_code error = member.unescaped_key().get(key);
+  return error ? MakeSyntaxError(error) : OkStatus();
+}
+
+// Calls `read_member(JsonMember&)` for each member of `source`, a value or a document.
+template <typename Source, typename Reader>
+Status ReadObject(Source& source, Reader read_member) {
+  simdjson::ondemand::object object;
+  if (const simdjson::error_code error = source.get_object().get(object)) {
+    if (error != simdjson::INCORRECT_TYPE) return MakeSyntaxError(error);
+    return MakeError(StatusCode::kInvalidArgument, "expected a JSON object");
+  }
+  for (auto result : object) {
+    if (result.error()) return MakeSyntaxError(result.error());
+    RETURN_IF_ERROR(read_member(result.value_unsafe()));
+  }
+  return OkStatus();
+}
+
+// Calls `read_element(JsonValue&)` for each element. Errors start with "<name>[<index>]".
+template <typename Reader>
+Status ReadArray(JsonValue& value, std::string_view name, Reader read_element) {
+  simdjson::ondemand::array array;
+  if (value.get_array().get(array)) {
+    return MakeError(StatusCode::kInvalidArgument, "{} must be a JSON array", name);
+  }
+  size_t index = 0;
+  for (auto result : array) {
+    const Status status =
+        result.error() ? MakeSyntaxError(result.error()) : read_element(result.value_unsafe());
+    if (!status.ok()) return AddContext(status, fmt::format("{}[{}]", name, index));
+    ++index;
+  }
+  return OkStatus();
+}
+
+// Calls `read_member` for each member of the one object that `text` must hold. Only the capacity
+// of `text` changes.
+template <typename Reader>
+Status ReadDocument(simdjson::ondemand::parser& parser, std::string& text, Reader read_member) {
+  text.reserve(text.size() + simdjson::SIMDJSON_PADDING);
+  simdjson::ondemand::document document;
+  if (const auto error = parser.iterate(text.data(), text.size(), text.capacity()).get(document)) {
+    return MakeSyntaxError(error);
+  }
+  RETURN_IF_ERROR(ReadObject(document, read_member));
+  if (document.current_location().error() != simdjson::OUT_OF_BOUNDS) {
+    return MakeError(StatusCode::kInvalidArgument, "malformed JSON: text follows the object");
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,63 @@
+#include "http/json_text.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace neurocut {
+namespace {
+
+constexpr size_t kMaxExcerptBytes = 80;
+
+bool ConsumeOneOf(std::string_view& text, char first, char second) {
+  if (text.empty() || (text.front() != first && text.front() != second)) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+bool ConsumeDigits(std::string_view& text) {
+  const size_t initial_size = text.size();
+  while (!text.empty() && text.front() >= '0' && text.front() <= '9') text.remove_prefix(1);
+  return text.size() < initial_size;
+}
+
+}  // namespace
+
+void AppendJsonString(std::string_view text, std::string& output) {
+  const bool is_plain_ascii = std::ranges::all_of(
+      text, [](char byte) { return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\'; });
+  if (is_plain_ascii) {
+    output.append(1, '"').append(text).append(1, '"');
+  } else {
+    output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+}
+
+std::string QuoteExcerpt(std::string_view text) {
+  std::string excerpt;
+  AppendJsonString(text.substr(0, kMaxExcerptBytes), excerpt);
+  if (text.size() > kMaxExcerptBytes) excerpt += "...";
+  return excerpt;
+}
+
+bool IsJsonNumber(std::string_view text) {
+  ConsumeOneOf(text, '-', '-');
+  if (!ConsumeOneOf(text, '0', '0') && !ConsumeDigits(text)) return false;
+  if (ConsumeOneOf(text, '.', '.') && !ConsumeDigits(text)) return false;
+  if (ConsumeOneOf(text, 'e', 'E')) {
+    ConsumeOneOf(text, '+', '-');
+    if (!ConsumeDigits(text)) return false;
+  }
+  return text.empty();
+}
+
+std::optional<double> ParseFiniteNumber(std::string_view text) {
+  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || !std::isfinite(value)) return std::nullopt;
+  return value;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,23 @@
+// Conversions between values and their text in JSON.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace neurocut {
+
+// Appends `text` as a JSON string. Bytes that are not UTF-8 become U+FFFD.
+void AppendJsonString(std::string_view text, std::string& output);
+
+// Returns the start of `text` as a JSON string, for use in an error message.
+std::string QuoteExcerpt(std::string_view text);
+
+// Whether `text` matches the number grammar of RFC 8259.
+bool IsJsonNumber(std::string_view text);
+
+// Parses a decimal number with an optional sign, fraction and exponent. Returns nullopt for any
+// other text, and for a number outside the range of float64.
+std::optional<double> ParseFiniteNumber(std::string_view text);
+
+}  // namespace neurocut
