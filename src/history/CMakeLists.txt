@@ -1,0 +1,1 @@
+neurocut_add_library(history neurocut_traffic protobuf::libprotobuf PkgConfig::zstd)

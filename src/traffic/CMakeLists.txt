@@ -1,0 +1,1 @@
+neurocut_add_library(traffic neurocut_model nlohmann_json::nlohmann_json)
