@@ -1,0 +1,84 @@
+// A float64 evaluation of every neuron and connection, which uses none of model/arithmetic.h.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "reference/reference.h"
+
+namespace neurocut {
+
+struct DenseModel {
+  struct Neuron {
+    double bias = 0;
+    double output_weight = 0;
+    std::vector<std::pair<NeuronId, double>> connections;  // Target and weight.
+  };
+
+  // Copies the current version of `reference`.
+  DenseModel(const ModelSettings& model_settings, Reference& reference)
+      : settings(model_settings),
+        thresholds(reference.global_parameters().thresholds),
+        output_bias(reference.global_parameters().output_bias.value) {
+    for (NeuronId id = 0; id < settings.neuron_count(); ++id) {
+      const NeuronParameters parameters = reference.GetNeuron(id);
+      neurons.push_back({parameters.bias, parameters.output_weight.value});
+      for (const auto [target, weight] : reference.GetConnections(id)) {
+        neurons.back().connections.emplace_back(target, weight);
+      }
+    }
+  }
+
+  double EvaluateLogit(std::span<const Input> row) const {
+    std::vector<double> sums(neurons.size());
+    for (const Input& input : row) sums[input.neuron] = input.value;
+    double logit = output_bias;
+    for (size_t layer = 0; layer < settings.layers.size(); ++layer) {
+      for (NeuronId id = settings.layers[layer].begin; id < settings.layers[layer].end; ++id) {
+        const double activation =
+            layer == 0 ? sums[id]
+                       : std::clamp<double>(sums[id] + neurons[id].bias - thresholds[layer], 0,
+                                            settings.activation_cap);
+        logit += neurons[id].output_weight * activation;
+        for (const auto& [target, weight] : neurons[id].connections) {
+          sums[target] += weight * activation;
+        }
+      }
+    }
+    return logit;
+  }
+
+  double EvaluateScore(std::span<const Input> row) const {
+    return 1 / (1 + std::exp(-EvaluateLogit(row)));
+  }
+
+  double SumLogLoss(const LabelledRows& batch) const {
+    double loss = 0;
+    for (uint32_t index = 0; index < batch.rows.row_count(); ++index) {
+      const double logit = EvaluateLogit(batch.rows.GetRow(index));
+      loss += std::log1p(std::exp(batch.labels[index] != 0 ? -logit : logit));
+    }
+    return loss;
+  }
+
+  // The largest absolute difference from the scores of `reference`.
+  double MeasureScoreError(Reference& reference, const RowBatch& rows) const {
+    const std::vector<ReferenceRowResult> results = reference.Score(rows);
+    double error = 0;
+    for (uint32_t index = 0; index < rows.row_count(); ++index) {
+      error = std::max(
+          error, std::abs(ComputeScore(results[index].logit) - EvaluateScore(rows.GetRow(index))));
+    }
+    return error;
+  }
+
+  ModelSettings settings;
+  std::vector<float> thresholds;
+  double output_bias = 0;
+  std::vector<Neuron> neurons;
+};
+
+}  // namespace neurocut
