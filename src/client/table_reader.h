@@ -21,6 +21,8 @@ struct TableOptions {
   std::optional<std::string> positive_value;
   // The decimal separator of CSV numbers.
   bool has_decimal_comma = false;
+  // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
+  bool has_array_values = false;
 };
 
 struct TableRow {
@@ -48,6 +50,8 @@ class TableReader {
   virtual std::vector<std::string> ListIgnoredColumns() const = 0;
   // Fields for which no column has been seen so far.
   virtual std::vector<std::string> ListMissingFields() const = 0;
+  // CSV rows that were skipped so far because all their cells are empty.
+  virtual uint64_t GetEmptyRowCount() const { return 0; }
 };
 
 // Writes rows as elements of a request's "transactions" array. Immutable, and so thread-safe.

@@ -1,0 +1,117 @@
+#include "client/table_reader.h"
+
+#include "client/column_map.h"
+#include "client/csv_reader.h"
+#include "client/line_reader.h"
+#include "http/json_reader.h"
+
+namespace neurocut {
+namespace {
+
+Status ReadNumberArray(JsonValue& value, std::string_view name, std::string& spelling) {
+  spelling = "[";
+  RETURN_IF_ERROR(ReadArray(value, name, [&](JsonValue& element) {
+    const std::string_view token = GetToken(element);
+    if (!IsJsonNumber(token)) return MakeError(StatusCode::kInvalidArgument, "expected a number");
+    spelling.append(spelling.size() > 1 ? "," : "").append(token);
+    return OkStatus();
+  }));
+  spelling += ']';
+  return OkStatus();
+}
+
+class JsonLinesReader final : public TableReader {
+ public:
+  // `lines` is at the first row.
+  JsonLinesReader(LineReader lines, TableOptions options)
+      : lines_(std::move(lines)), columns_(std::move(options)) {}
+
+  StatusOr<bool> ReadRow(TableRow& row) override {
+    if (!std::exchange(is_at_first_row_, false)) {
+      ASSIGN_OR_RETURN(const bool has_line, lines_.ReadNonBlankLine());
+      if (!has_line) return false;
+    }
+    row.values.assign(columns_.field_count(), "");
+    row.line_number = lines_.line_number();
+    columns_.StartColumns();
+    Status status = ReadDocument(parser_, lines_.line(),
+                                 [&](JsonMember& member) { return ReadMember(member, row); });
+    if (status.ok()) status = columns_.FinishColumns();
+    if (!status.ok()) return lines_.AddLocation(status, row.line_number);
+    return true;
+  }
+
+  std::vector<std::string> ListIgnoredColumns() const override {
+    return columns_.ListIgnoredColumns();
+  }
+  std::vector<std::string> ListMissingFields() const override {
+    return columns_.ListMissingFields();
+  }
+
+ private:
+  Status ReadMember(JsonMember& member, TableRow& row) {
+    std::string_view key;
+    RETURN_IF_ERROR(ReadKey(member, key));
+    ASSIGN_OR_RETURN(const std::optional<size_t> slot, columns_.AddColumn(key));
+    if (!slot) return OkStatus();
+    if (columns_.options().has_array_values && columns_.IsNumeric(*slot)) {
+      return ReadNumberArray(member.value(), key, row.values[*slot]);
+    }
+    std::string_view text;
+    if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
+      return AddContext(status, "column " + QuoteExcerpt(key));
+    }
+    return columns_.SetCell(*slot, text, row);
+  }
+
+  LineReader lines_;
+  ColumnMap columns_;
+  simdjson::ondemand::parser parser_;
+  bool is_at_first_row_ = true;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::string& path,
+                                                         TableOptions options) {
+  ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
+  ASSIGN_OR_RETURN(const bool has_line, lines.ReadNonBlankLine());
+  if (!has_line) return MakeError(StatusCode::kInvalidArgument, "{} is empty", lines.name());
+  if (lines.line()[lines.line().find_first_not_of(" \t\r")] == '{') {
+    return std::make_unique<JsonLinesReader>(std::move(lines), std::move(options));
+  }
+  if (options.has_array_values) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     R"(the model has no [features], so each line of {} must be a JSON object )"
+                     R"(with "indices" and "values")",
+                     lines.name());
+  }
+  return OpenCsvReader(std::move(lines), std::move(options));
+}
+
+TransactionWriter::TransactionWriter(const FeatureSettings& features)
+    : categorical_count_(features.categorical.size()) {
+  for (const auto* names : {&features.categorical, &features.numeric}) {
+    for (const std::string& name : *names) {
+      AppendJsonString(name, keys_.emplace_back());
+      keys_.back() += ':';
+    }
+  }
+}
+
+void TransactionWriter::AppendTransaction(const TableRow& row, std::string& output) const {
+  output += '{';
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    if (row.values[index].empty()) continue;
+    if (output.back() != '{') output += ',';
+    output += keys_[index];
+    if (index < categorical_count_) {
+      AppendJsonString(row.values[index], output);
+    } else {
+      output += row.values[index];
+    }
+  }
+  output += '}';
+}
+
+}  // namespace neurocut
