@@ -61,7 +61,7 @@ Status ValidateSettings(const ModelSettings& settings) {
   }
   RETURN_IF_ERROR(CheckRange("the number of neurons", settings.neuron_count(), 1, kMaxNeuronCount));
   RETURN_IF_ERROR(
-      CheckRange("activation_cap", settings.activation_cap, 0x1p-10, kMaxActivationCap));
+      CheckRange("activation_cap", settings.activation_cap, kMinActivationCap, kMaxActivationCap));
   RETURN_IF_ERROR(CheckRange("output_bias_rate", settings.output_bias_rate, 0, kMaxRate));
   RETURN_IF_ERROR(CheckRange("max_visits_per_row", settings.max_visits_per_row, 1, kMaxVisitLimit));
   RETURN_IF_ERROR(

@@ -12,6 +12,7 @@ namespace neurocut {
 inline constexpr uint32_t kMaxLayerCount = 4096;
 inline constexpr uint32_t kMaxFieldCount = 4096;
 inline constexpr float kMaxRate = 1000;
+inline constexpr float kMinActivationCap = 0x1p-10F;
 
 // Fails with kInvalidArgument, naming `name`, unless `value` is in [minimum, maximum]. NaN fails.
 Status CheckRange(std::string_view name, double value, double minimum, double maximum);

@@ -1,0 +1,156 @@
+#include "model/generated_network.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/bytes.h"
+#include "model/settings_checks.h"
+
+namespace neurocut {
+namespace {
+
+// Calibration evaluates as many rows as visit about this many connections.
+constexpr double kCalibrationVisitCount = 400'000;
+constexpr double kMaxCalibrationRowCount = 256;
+
+// The threshold that `active_count` of the sums exceed, or 0 if fewer are positive.
+float FindThreshold(std::vector<Fixed> sums, size_t active_count) {
+  if (sums.size() <= active_count) return 0;
+  std::ranges::nth_element(sums, sums.begin() + active_count, std::greater());
+  return std::clamp(ToFloat(sums[active_count]), 0.0F, kMaxParameter);
+}
+
+// Sums are integers, so the result does not depend on the iteration order of the hash maps.
+void CalibrateThresholds(const Generator& generator, uint32_t row_count, uint32_t inputs_per_row,
+                         ModelSettings& model) {
+  // For each layer, the sums by (row index, neuron).
+  std::vector<absl::flat_hash_map<std::pair<uint32_t, NeuronId>, Fixed>> sums(model.layers.size());
+  std::vector<Connection> connections;
+  const auto propagate = [&](uint32_t row_index, NeuronId source, float activation) {
+    Generator::SourceGroup group = generator.FindSourceGroup(source, {});
+    group.dense_targets = {};
+    connections.clear();
+    generator.AppendRow(group, source, connections);
+    for (const auto& [target, weight] : connections) {
+      Fixed& sum = sums[FindLayerIndex(model, target)][{row_index, target}];
+      sum = AddFixed(sum, ComputeTerm(weight, activation));
+    }
+  };
+
+  Random random(0);
+  for (uint32_t index = 0; index < row_count * inputs_per_row; ++index) {
+    propagate(index / inputs_per_row, random.DrawBelow(model.input_count()), 1);
+  }
+  for (size_t index = 1; index < model.layers.size(); ++index) {
+    LayerSettings& layer = model.layers[index];
+    const auto layer_sums = std::move(sums[index]);
+    if (!layer.is_regulated()) continue;
+    std::vector<Fixed> values;
+    for (const auto& [key, sum] : layer_sums) values.push_back(sum);
+    layer.initial_threshold =
+        FindThreshold(std::move(values), static_cast<size_t>(layer.target_active * row_count));
+    for (const auto& [key, sum] : layer_sums) {
+      const float activation =
+          ComputeActivation(sum, 0, layer.initial_threshold, model.activation_cap);
+      if (activation > 0) propagate(key.first, key.second, activation);
+    }
+  }
+}
+
+class GeneratedSlice final : public ListedSlice {
+ public:
+  GeneratedSlice(const Network& network, std::vector<NeuronId> neuron_ids,
+                 const Generator& generator, Generator::Part part)
+      : ListedSlice(network, std::move(neuron_ids)), generator_(generator), part_(part) {}
+
+ private:
+  void AppendRows(NeuronRange sources, SourceRows& rows) const override {
+    for (NeuronId source = sources.begin; source < sources.end;) {
+      const Generator::SourceGroup group = generator_.FindSourceGroup(source, part_);
+      for (const NeuronId end = std::min(sources.end, group.sources.end); source < end; ++source) {
+        const size_t row_offset = rows.connections.size();
+        generator_.AppendRow(group, source, rows.connections);
+        FinishRow(source, row_offset, rows);
+      }
+    }
+  }
+
+  const Generator& generator_;
+  Generator::Part part_;
+};
+
+class GeneratedNetwork final : public Network {
+ public:
+  GeneratedNetwork(const GeneratorSettings& settings, ModelSettings model, uint32_t inputs_per_row)
+      : model_(std::move(model)), generator_(settings, model_) {
+    for (LayerSettings& layer : model_.layers) {
+      layer.has_outgoing_connections = layer.begin < generator_.sparse_source_count() ||
+                                       (layer.begin == 0 && settings.dense_neuron_count > 0);
+    }
+    const double row_count =
+        kCalibrationVisitCount / (1 + EstimateVisitsPerRow(settings, model_, inputs_per_row));
+    CalibrateThresholds(generator_, std::clamp(row_count, 1.0, kMaxCalibrationRowCount),
+                        inputs_per_row, model_);
+
+    const std::array<uint64_t, 4> integers = {
+        kGeneratorVersion, settings.seed, settings.community_count, settings.dense_neuron_count};
+    const std::array numbers = {settings.fan_out, settings.local_share, settings.hub_share,
+                                settings.skip_share};
+    fingerprint_ =
+        HashBytes(ViewBytes(numbers), HashBytes(ViewBytes(integers), HashSettings(model_)));
+  }
+
+  const ModelSettings& settings() const override { return model_; }
+  uint64_t GetFingerprint() const override { return fingerprint_; }
+  uint64_t EstimateConnectionCount() const override { return generator_.EstimateConnectionCount(); }
+  NeuronParameters GetNeuron(NeuronId neuron) const override {
+    return generator_.GetNeuron(neuron);
+  }
+
+  void GetConnections(NeuronId source, std::vector<Connection>& connections) const override {
+    connections.clear();
+    generator_.AppendRow(generator_.FindSourceGroup(source, {}), source, connections);
+  }
+
+  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId partition,
+                                                    uint32_t partition_count) const override {
+    RETURN_IF_ERROR(CheckPartition(partition, partition_count));
+    std::vector<NeuronId> neuron_ids;
+    neuron_ids.reserve(model_.neuron_count() / partition_count + model_.layers.size());
+    for (const LayerSettings& layer : model_.layers) {
+      const NeuronRange range = GetLayerPart(layer, partition.value(), partition_count);
+      for (NeuronId id = range.begin; id < range.end; ++id) neuron_ids.push_back(id);
+    }
+    return std::make_unique<GeneratedSlice>(*this, std::move(neuron_ids), generator_,
+                                            Generator::Part{partition.value(), partition_count});
+  }
+
+ private:
+  ModelSettings model_;
+  Generator generator_;
+  uint64_t fingerprint_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> CreateGeneratedNetwork(const GeneratorSettings& generator_settings,
+                                                ModelSettings model, uint32_t inputs_per_row) {
+  return std::make_unique<GeneratedNetwork>(generator_settings, std::move(model), inputs_per_row);
+}
+
+double EstimateVisitsPerRow(const GeneratorSettings& generator_settings, const ModelSettings& model,
+                            uint32_t inputs_per_row) {
+  const size_t sparse_layer_count =
+      model.layers.size() - (generator_settings.dense_neuron_count > 0 ? 1 : 0);
+  double source_count = 0;
+  for (size_t index = 0; index + 1 < sparse_layer_count; ++index) {
+    source_count += index == 0 ? inputs_per_row : model.layers[index].target_active;
+  }
+  return source_count * generator_settings.fan_out +
+         static_cast<double>(inputs_per_row) * generator_settings.dense_neuron_count;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,84 @@
+// The connections of a generated network. docs/model.md describes their distribution.
+//
+// A source's row is a pure function of the settings and its id, computed from counter-based hashes
+// and IEEE 754 basic operations. Checkpoints and logs depend on that: any change of a result needs
+// a new kGeneratorVersion.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "model/network.h"
+#include "model/slices.h"
+
+namespace neurocut {
+
+inline constexpr uint32_t kGeneratorVersion = 1;
+inline constexpr uint32_t kMaxFanOut = 5000;
+
+struct GeneratorSettings {
+  uint64_t seed = 1;
+  uint32_t community_count = 1;  // At most the size of the smallest sparse layer.
+  uint32_t dense_neuron_count = 32;
+  double fan_out = 80;       // Mean draws of a source, before duplicates are dropped.
+  double local_share = 0.7;  // Of all draws, those inside the source's community.
+  double hub_share = 0.5;    // Of the other draws, those that go to hubs.
+  double skip_share = 0.1;   // Of the draws that can skip a layer, those that do.
+};
+
+// Immutable, and so thread-safe.
+class Generator {
+ public:
+  // Selects the targets in GetLayerPart(layer, index, count) of every layer.
+  struct Part {
+    uint32_t index = 0;
+    uint32_t count = 1;
+  };
+
+  // The targets that the sources of one community can have in one layer.
+  struct TargetLayer {
+    NeuronRange layer;
+    NeuronRange community;
+    NeuronRange selected;
+  };
+
+  // What the rows of one community's sources in one layer have in common.
+  struct SourceGroup {
+    NeuronRange sources;
+    uint32_t target_layer_count = 0;
+    std::array<TargetLayer, 2> target_layers;  // The next layer, and the one after it.
+    NeuronRange dense_targets;
+    float weight_deviation = 0;
+  };
+
+  // Uses only the layers' id ranges of `model`. If there are dense neurons they are its last layer.
+  Generator(const GeneratorSettings& settings, ModelSettings model);
+
+  // The neurons below this id have at least one connection into a sparse layer.
+  NeuronId sparse_source_count() const { return model_.layers[sparse_layer_count_ - 1].begin; }
+
+  NeuronParameters GetNeuron(NeuronId neuron) const;
+
+  SourceGroup FindSourceGroup(NeuronId source, Part part) const;
+  // Appends the selected connections of `source`, a member of `group`, by ascending target.
+  void AppendRow(const SourceGroup& group, NeuronId source,
+                 std::vector<Connection>& connections) const;
+
+  // Generates up to 32,768 rows.
+  uint64_t EstimateConnectionCount() const;
+
+ private:
+  uint64_t HashSource(NeuronId source) const { return MixBits(seed_ + source * kGoldenRatio64); }
+  uint32_t GetFanOut(uint64_t source_hash) const { return fan_out_quantiles_[source_hash >> 48]; }
+  NeuronId* DrawTargets(const TargetLayer& targets, uint32_t draw_count, uint64_t stream,
+                        NeuronId* output) const;
+
+  GeneratorSettings settings_;
+  ModelSettings model_;
+  uint64_t seed_;
+  uint32_t sparse_layer_count_;  // The input layer included.
+  std::vector<uint16_t> fan_out_quantiles_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,151 @@
+#include "model/load_network.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <fstream>
+#include <limits>
+#include <numeric>
+
+#include "model/generated_network.h"
+#include "model/rows.h"
+#include "model/settings_checks.h"
+#include "model/settings_reader.h"
+
+namespace neurocut {
+namespace {
+
+constexpr size_t kMaxModelFileBytes = 1 << 20;
+constexpr uint32_t kMaxDenseNeuronCount = 4096;
+constexpr uint32_t kNeuronsPerCommunity = 10'000;
+constexpr uint32_t kInputsPerRowWithoutFeatures = 48;
+constexpr float kDefaultTargetActive = 64;
+// By default at most this share of a small layer is active.
+constexpr float kDefaultMaxActiveShare = 0.125F;
+
+GeneratorSettings ReadGeneratorSettings(TomlReader& reader) {
+  GeneratorSettings settings;
+  const auto read_share = [&](std::string_view path, double& share) {
+    share = reader.ReadNumber(path, 0, 1).value_or(share);
+  };
+  settings.seed = reader.ReadInteger("network.seed", 0, std::numeric_limits<int64_t>::max())
+                      .value_or(settings.seed);
+  settings.dense_neuron_count = reader.ReadInteger("network.dense_neurons", 0, kMaxDenseNeuronCount)
+                                    .value_or(settings.dense_neuron_count);
+  settings.fan_out = reader.ReadNumber("network.fan_out", 1, kMaxFanOut).value_or(settings.fan_out);
+  read_share("network.local_share", settings.local_share);
+  read_share("network.hub_share", settings.hub_share);
+  read_share("network.skip_share", settings.skip_share);
+  return settings;
+}
+
+// A layer may come out empty, which ValidateSparseLayers reports.
+std::vector<LayerSettings> DivideIntoLayers(uint32_t neuron_count, std::span<const double> shares) {
+  const double share_sum = std::accumulate(shares.begin(), shares.end(), 0.0);
+  std::vector<LayerSettings> layers(std::max<size_t>(shares.size(), 1));
+  double cumulative_share = 0;
+  NeuronId next_id = 0;
+  for (size_t index = 0; index < shares.size(); ++index) {
+    cumulative_share += shares[index];
+    LayerSettings& layer = layers[index];
+    layer.begin = next_id;
+    layer.end = next_id = __builtin_llrint(cumulative_share / share_sum * neuron_count);
+    if (index == 0) continue;
+    layer.target_active = std::min(kDefaultTargetActive, kDefaultMaxActiveShare * layer.size());
+  }
+  return layers;
+}
+
+Status ValidateSparseLayers(std::span<const LayerSettings> layers) {
+  for (size_t index = 0; index < layers.size(); ++index) {
+    const LayerSettings& layer = layers[index];
+    if (layer.size() == 0) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "layer {} is empty; raise network.neurons or its network.layer_shares entry",
+                       index);
+    }
+    if (index > 0 && !(layer.is_regulated() && layer.target_active <= layer.size())) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "training.hidden.target_active is {} for layer {}; expected more than 0 and "
+                       "at most the layer's {} neurons",
+                       layer.target_active, index, layer.size());
+    }
+  }
+  return OkStatus();
+}
+
+StatusOr<std::string> ReadModelFile(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxModelFileBytes + 1, '\0');
+  if (file) file.read(text.data(), static_cast<std::streamsize>(text.size()));
+  if (!file.is_open() || file.bad()) {
+    return MakeError(StatusCode::kNotFound, "cannot read the model file: {}",
+                     std::generic_category().message(errno));
+  }
+  text.resize(file.gcount());
+  if (text.size() > kMaxModelFileBytes) {
+    return MakeError(StatusCode::kInvalidArgument, "the model file is larger than {} bytes",
+                     kMaxModelFileBytes);
+  }
+  return text;
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path) {
+  const StatusOr<std::string> text = ReadModelFile(path);
+  if (!text.ok()) return AddContext(text.status(), path.native());
+  StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(*text);
+  if (!network.ok()) return AddContext(network.status(), path.native());
+  return network;
+}
+
+StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_text) {
+  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Parse(toml_text));
+  GeneratorSettings generator = ReadGeneratorSettings(reader);
+  const auto neuron_count =
+      reader.ReadInteger("network.neurons", 1, kMaxNeuronCount - generator.dense_neuron_count);
+  const auto community_count = reader.ReadInteger("network.communities", 1, kMaxNeuronCount);
+  const auto stated_inputs = reader.ReadInteger("network.inputs_per_row", 1, kMaxInputsPerRow);
+  const std::vector<double> shares = reader.ReadNumbers("network.layer_shares", 1e-9, 1e12)
+                                         .value_or(std::vector{0.60, 0.28, 0.10, 0.02});
+
+  ModelSettings model{.layers = DivideIntoLayers(neuron_count.value_or(0), shares)};
+  const size_t sparse_layer_count = model.layers.size();
+  if (generator.dense_neuron_count > 0) {
+    const NeuronId begin = model.neuron_count();
+    model.layers.push_back({.begin = begin, .end = begin + generator.dense_neuron_count});
+  }
+  ReadCommonSettings(reader, generator.dense_neuron_count > 0, model);
+  RETURN_IF_ERROR(reader.Finish());
+
+  if (!neuron_count) return MakeError(StatusCode::kInvalidArgument, "network.neurons is missing");
+  const auto sparse_layers = std::span(model.layers).first(sparse_layer_count);
+  RETURN_IF_ERROR(ValidateSparseLayers(sparse_layers));
+  RETURN_IF_ERROR(ValidateSettings(model));
+
+  const uint32_t smallest_size = std::ranges::min(sparse_layers, {}, &LayerSettings::size).size();
+  generator.community_count = community_count.value_or(
+      std::clamp<int64_t>(*neuron_count / kNeuronsPerCommunity, 1, smallest_size));
+  RETURN_IF_ERROR(CheckRange("network.communities", generator.community_count, 1, smallest_size));
+
+  const uint32_t inputs_per_row = stated_inputs.value_or(
+      model.features ? model.features->categorical.size() + model.features->numeric.size()
+                     : kInputsPerRowWithoutFeatures);
+  const double visit_count = EstimateVisitsPerRow(generator, model, inputs_per_row);
+  if (visit_count > kMaxVisitLimit) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a typical row would visit {:.0f} connections; the limit is {}. Lower "
+                     "network.fan_out, network.dense_neurons or training.hidden.target_active",
+                     visit_count, kMaxVisitLimit);
+  }
+  return CreateGeneratedNetwork(generator, std::move(model), inputs_per_row);
+}
+
+std::unique_ptr<Network> CreateBaselineNetwork(const ModelSettings& settings) {
+  ModelSettings baseline = settings;
+  baseline.layers.resize(1);
+  baseline.initial_output_bias = {};
+  return CreateGeneratedNetwork({.dense_neuron_count = 0}, std::move(baseline), 1);
+}
+
+}  // namespace neurocut

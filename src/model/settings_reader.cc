@@ -1,0 +1,76 @@
+#include "model/settings_reader.h"
+
+#include <span>
+
+#include "model/settings_checks.h"
+
+namespace neurocut {
+namespace {
+
+struct LearningRates {
+  float connection_rate;
+  float bias_rate;
+  float clip;
+  float output_rate;
+};
+
+// journal/default-rates.md has the measurements behind these defaults.
+constexpr float kDefaultInputOutputRate = 0.05F;
+constexpr float kDefaultOutputBiasRate = 0.05F;
+constexpr LearningRates kDefaultHiddenRates = {
+    .connection_rate = 0.3F, .bias_rate = 0.1F, .clip = 0.1F, .output_rate = 0.01F};
+constexpr LearningRates kDefaultDenseRates = {
+    .connection_rate = 0.01F, .bias_rate = 0.01F, .clip = 0.02F, .output_rate = 0.05F};
+
+// Sets `member` of each layer from the key `path`, or else to `default_value` if there is one.
+void ReadLayerValues(TomlReader& reader, const std::string& path, double maximum,
+                     std::optional<float> default_value, float LayerSettings::* member,
+                     std::span<LayerSettings> layers) {
+  const auto values = reader.ReadRepeatedNumber(path, layers.size(), 0, maximum);
+  for (size_t index = 0; index < layers.size(); ++index) {
+    float& value = layers[index].*member;
+    value = values ? static_cast<float>((*values)[index]) : default_value.value_or(value);
+  }
+}
+
+void ReadRates(TomlReader& reader, const std::string& table, const LearningRates& defaults,
+               std::span<LayerSettings> layers) {
+  ReadLayerValues(reader, table + ".connection_rate", kMaxRate, defaults.connection_rate,
+                  &LayerSettings::connection_rate, layers);
+  ReadLayerValues(reader, table + ".bias_rate", kMaxRate, defaults.bias_rate,
+                  &LayerSettings::bias_rate, layers);
+  ReadLayerValues(reader, table + ".clip", kMaxParameter, defaults.clip, &LayerSettings::clip,
+                  layers);
+  ReadLayerValues(reader, table + ".output_rate", kMaxRate, defaults.output_rate,
+                  &LayerSettings::output_rate, layers);
+}
+
+}  // namespace
+
+void ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings) {
+  if (reader.HasKey("features")) {
+    const std::vector<std::string> no_fields;
+    settings.features = {
+        .categorical = reader.ReadStrings("features.categorical").value_or(no_fields),
+        .numeric = reader.ReadStrings("features.numeric").value_or(no_fields)};
+  }
+  settings.activation_cap =
+      reader.ReadNumber("network.activation_cap", kMinActivationCap, kMaxActivationCap)
+          .value_or(settings.activation_cap);
+  settings.max_visits_per_row = reader.ReadInteger("network.max_visits_per_row", 1, kMaxVisitLimit)
+                                    .value_or(settings.max_visits_per_row);
+  settings.output_bias_rate =
+      reader.ReadNumber("training.output_bias_rate", 0, kMaxRate).value_or(kDefaultOutputBiasRate);
+
+  const std::span layers(settings.layers);
+  const size_t dense_count = has_dense_layer ? 1 : 0;
+  const std::span hidden_layers = layers.subspan(1, layers.size() - 1 - dense_count);
+  layers[0].output_rate = reader.ReadNumber("training.input.output_rate", 0, kMaxRate)
+                              .value_or(kDefaultInputOutputRate);
+  ReadRates(reader, "training.hidden", kDefaultHiddenRates, hidden_layers);
+  ReadLayerValues(reader, "training.hidden.target_active", kMaxHiddenMass, std::nullopt,
+                  &LayerSettings::target_active, hidden_layers);
+  ReadRates(reader, "training.dense", kDefaultDenseRates, layers.last(dense_count));
+}
+
+}  // namespace neurocut

@@ -1,0 +1,15 @@
+// The keys of a model file that do not depend on whether the network is generated or stored.
+#pragma once
+
+#include "model/settings.h"
+#include "model/toml_reader.h"
+
+namespace neurocut {
+
+// Reads [features], [training], network.activation_cap and network.max_visits_per_row into
+// `settings`, whose layers must have their id ranges. Every rate and clip that is absent gets its
+// default; target_active keeps its value. If `has_dense_layer`, the last layer takes its settings
+// from [training.dense] and not from [training.hidden]. Errors are reported by reader.Finish().
+void ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings);
+
+}  // namespace neurocut

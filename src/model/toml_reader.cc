@@ -1,0 +1,149 @@
+#include "model/toml_reader.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <map>
+#include <set>
+
+#include "model/settings_checks.h"
+
+namespace neurocut {
+
+class TomlReader::Document {
+ public:
+  explicit Document(toml::table root) : root_(std::move(root)) {}
+
+  // Returns nullptr for an absent key. Records each component of `path` as a known key.
+  const toml::node* FindNode(std::string_view path) {
+    const size_t dot = path.rfind('.');
+    const bool is_nested = dot != std::string_view::npos;
+    const toml::node* parent = is_nested ? FindNode(path.substr(0, dot)) : &root_;
+    if (parent == nullptr) return nullptr;
+    const toml::table* table = parent->as_table();
+    if (table == nullptr) {
+      RejectType(path.substr(0, dot), "a table");
+      return nullptr;
+    }
+    const std::string_view key = is_nested ? path.substr(dot + 1) : path;
+    known_keys_[table].emplace(key);
+    return table->get(key);
+  }
+
+  // Keeps the first error. Returns status.ok().
+  bool Accept(const Status& status) {
+    first_error_.Update(status);
+    return status.ok();
+  }
+
+  std::nullopt_t RejectType(std::string_view path, std::string_view expected) {
+    Accept(MakeError(StatusCode::kInvalidArgument, "{} must be {}", path, expected));
+    return std::nullopt;
+  }
+
+  std::optional<double> ConvertNumber(const toml::node& node, std::string_view path, double minimum,
+                                      double maximum) {
+    if (!node.is_number()) return RejectType(path, "a number");
+    const double value = node.is_integer() ? static_cast<double>(node.as_integer()->get())
+                                           : node.as_floating_point()->get();
+    if (!Accept(CheckRange(path, value, minimum, maximum))) return std::nullopt;
+    return value;
+  }
+
+  Status Finish() const { return first_error_.ok() ? CheckKeys(root_, "") : first_error_; }
+
+ private:
+  Status CheckKeys(const toml::table& table, const std::string& prefix) const {
+    const auto known = known_keys_.find(&table);
+    for (const auto& [key, node] : table) {
+      const std::string name(key.str());
+      if (known == known_keys_.end()) {
+        return MakeError(StatusCode::kInvalidArgument, "unknown key {}{}", prefix, name);
+      }
+      if (!known->second.contains(name)) {
+        return MakeError(StatusCode::kInvalidArgument, "unknown key {}{}; expected one of: {}",
+                         prefix, name, fmt::join(known->second, ", "));
+      }
+      if (node.is_table()) RETURN_IF_ERROR(CheckKeys(*node.as_table(), prefix + name + "."));
+    }
+    return OkStatus();
+  }
+
+  toml::table root_;
+  std::map<const toml::table*, std::set<std::string>> known_keys_;
+  Status first_error_;
+};
+
+StatusOr<TomlReader> TomlReader::Parse(std::string_view text) {
+  try {
+    return TomlReader(std::make_unique<Document>(toml::parse(text)));
+  } catch (const toml::parse_error& error) {
+    return MakeError(StatusCode::kInvalidArgument, "invalid TOML at line {}: {}",
+                     error.source().begin.line, error.description());
+  }
+}
+
+TomlReader::TomlReader(std::unique_ptr<Document> document) : document_(std::move(document)) {}
+TomlReader::TomlReader(TomlReader&&) noexcept = default;
+TomlReader::~TomlReader() = default;
+
+bool TomlReader::HasKey(std::string_view path) { return document_->FindNode(path) != nullptr; }
+
+std::optional<int64_t> TomlReader::ReadInteger(std::string_view path, int64_t minimum,
+                                               int64_t maximum) {
+  const toml::node* node = document_->FindNode(path);
+  if (node == nullptr) return std::nullopt;
+  if (!node->is_integer()) return document_->RejectType(path, "an integer");
+  if (!document_->ConvertNumber(*node, path, minimum, maximum)) return std::nullopt;
+  return node->as_integer()->get();
+}
+
+std::optional<double> TomlReader::ReadNumber(std::string_view path, double minimum,
+                                             double maximum) {
+  const toml::node* node = document_->FindNode(path);
+  return node == nullptr ? std::nullopt : document_->ConvertNumber(*node, path, minimum, maximum);
+}
+
+std::optional<std::vector<double>> TomlReader::ReadNumbers(std::string_view path, double minimum,
+                                                           double maximum) {
+  const toml::node* node = document_->FindNode(path);
+  if (node == nullptr) return std::nullopt;
+  if (!node->is_array()) return document_->RejectType(path, "an array of numbers");
+  std::vector<double> values;
+  for (const toml::node& element : *node->as_array()) {
+    const std::optional<double> value = document_->ConvertNumber(
+        element, fmt::format("{}[{}]", path, values.size()), minimum, maximum);
+    if (!value) return std::nullopt;
+    values.push_back(*value);
+  }
+  return values;
+}
+
+std::optional<std::vector<double>> TomlReader::ReadRepeatedNumber(std::string_view path,
+                                                                  size_t count, double minimum,
+                                                                  double maximum) {
+  const toml::node* node = document_->FindNode(path);
+  if (node == nullptr) return std::nullopt;
+  if (const toml::array* array = node->as_array()) {
+    if (array->size() == count) return ReadNumbers(path, minimum, maximum);
+    return document_->RejectType(path, fmt::format("a number or an array of {} numbers", count));
+  }
+  const std::optional<double> value = ReadNumber(path, minimum, maximum);
+  return value ? std::optional(std::vector(count, *value)) : std::nullopt;
+}
+
+std::optional<std::vector<std::string>> TomlReader::ReadStrings(std::string_view path) {
+  const toml::node* node = document_->FindNode(path);
+  if (node == nullptr) return std::nullopt;
+  if (!node->is_array()) return document_->RejectType(path, "an array of strings");
+  std::vector<std::string> values;
+  for (const toml::node& element : *node->as_array()) {
+    if (!element.is_string()) return document_->RejectType(path, "an array of strings");
+    values.push_back(element.as_string()->get());
+  }
+  return values;
+}
+
+Status TomlReader::Finish() const { return document_->Finish(); }
+
+}  // namespace neurocut

@@ -1,0 +1,47 @@
+// Typed, range-checked reading of a TOML document, with detection of unknown keys.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace neurocut {
+
+// A `path` is a dotted key such as "network.seed". A Read method returns nullopt for an absent key,
+// and also for an invalid value, which Finish then reports. Not thread-safe.
+class TomlReader {
+ public:
+  // Fails with kInvalidArgument, naming the line, on a syntax error.
+  static StatusOr<TomlReader> Parse(std::string_view text);
+
+  TomlReader(TomlReader&&) noexcept;
+  ~TomlReader();
+
+  bool HasKey(std::string_view path);
+
+  std::optional<int64_t> ReadInteger(std::string_view path, int64_t minimum, int64_t maximum);
+  std::optional<double> ReadNumber(std::string_view path, double minimum, double maximum);
+  std::optional<std::vector<double>> ReadNumbers(std::string_view path, double minimum,
+                                                 double maximum);
+  // Accepts an array of `count` numbers, or one number that stands for `count` equal ones.
+  std::optional<std::vector<double>> ReadRepeatedNumber(std::string_view path, size_t count,
+                                                        double minimum, double maximum);
+  std::optional<std::vector<std::string>> ReadStrings(std::string_view path);
+
+  // Fails with kInvalidArgument for the first invalid value, or for a key that was never read.
+  Status Finish() const;
+
+ private:
+  class Document;
+
+  explicit TomlReader(std::unique_ptr<Document> document);
+
+  std::unique_ptr<Document> document_;
+};
+
+}  // namespace neurocut
