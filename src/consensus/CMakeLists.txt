@@ -1,0 +1,1 @@
+neurocut_add_library(consensus neurocut_transport nlohmann_json::nlohmann_json)

@@ -1,0 +1,142 @@
+#include "consensus/copy_reader.h"
+
+#include <algorithm>
+#include <bit>
+#include <charconv>
+#include <map>
+
+#include "base/bytes.h"
+#include "consensus/bolt_reader.h"
+#include "consensus/etcd_wal.h"
+#include "consensus/naming.h"
+#include "transport/posix_directory.h"
+
+namespace neurocut {
+namespace {
+
+struct AppliedState {
+  uint64_t index = 0;  // Of the last raft entry that `pair` reflects.
+  etcd::KeyValue pair;
+};
+
+struct LogTail {
+  uint64_t last_term = 0;
+  uint64_t last_index = 0;
+  std::map<uint64_t, etcd::Entry> unapplied_entries;
+};
+
+StatusOr<std::string> ReadWholeFile(Directory& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(const uint64_t size, directory.GetFileSize(name));
+  return directory.ReadFile(name, 0, size);
+}
+
+StatusOr<AppliedState> ParseDatabase(std::string_view content, const std::string& register_key) {
+  AppliedState state;
+  RETURN_IF_ERROR(VisitBoltBucket(content, "meta", [&](auto key, std::string_view value) {
+    if (key != "consistent_index") return;
+    state.index = std::byteswap(ByteReader(value).ReadValue<uint64_t>());
+  }));
+  bool is_valid = true;
+  // The keys of this bucket are revisions, so the last match is the current value.
+  RETURN_IF_ERROR(VisitBoltBucket(content, "key", [&](auto, std::string_view value) {
+    etcd::KeyValue pair;
+    is_valid &= pair.ParseFromArray(value.data(), static_cast<int>(value.size()));
+    if (pair.key() == register_key) state.pair = std::move(pair);
+  }));
+  if (!is_valid) return absl::DataLossError("the database has a malformed value");
+  return state;
+}
+
+// A snapshot from the leader stays in <index>.snap.db until etcd renames it to db.
+StatusOr<AppliedState> ReadNewestDatabase(Directory& directory, const std::string& register_key) {
+  AppliedState newest;
+  ASSIGN_OR_RETURN(const auto names, directory.ListFiles());
+  for (const std::string& name : names) {
+    if (name != "db" && !name.ends_with(".snap.db")) continue;
+    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory, name));
+    ASSIGN_OR_RETURN(AppliedState state, ParseDatabase(content, register_key));
+    if (state.index >= newest.index) newest = std::move(state);
+  }
+  return newest;
+}
+
+// A WAL file is named <sequence>-<index of its first entry>.wal, in 16 hexadecimal digits each.
+uint64_t GetFirstIndex(const std::string& name) {
+  uint64_t index = 0;
+  std::from_chars(name.data() + name.find('-') + 1, name.data() + name.size(), index, 16);
+  return index;
+}
+
+StatusOr<LogTail> ReadLogTail(Directory& directory, uint64_t applied_index) {
+  ASSIGN_OR_RETURN(auto names, directory.ListFiles());
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".wal"); });
+  std::ranges::sort(names);
+
+  LogTail tail;
+  auto& entries = tail.unapplied_entries;
+  const WalVisitor visitor{
+      .on_entry =
+          [&](etcd::Entry entry) {
+            tail.last_term = entry.term();
+            tail.last_index = entry.index();
+            entries.erase(entries.lower_bound(entry.index()), entries.end());
+            if (tail.last_index > applied_index) entries[tail.last_index] = std::move(entry);
+          },
+      .on_snapshot =
+          [&](const etcd::WalSnapshot& snapshot) {
+            // A snapshot of this member's own log satisfies neither condition.
+            if (snapshot.index() <= tail.last_index && snapshot.term() <= tail.last_term) return;
+            tail = {.last_term = snapshot.term(), .last_index = snapshot.index()};
+          }};
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (index + 1 < names.size() && GetFirstIndex(names[index + 1]) < applied_index) continue;
+    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory, names[index]));
+    if (const Status status = ParseWalFile(content, visitor); !status.ok()) {
+      return AddContext(status, names[index]);
+    }
+  }
+  return tail;
+}
+
+// Applies a transaction of EncodeSwap as etcd would. No other entry changes the register.
+void ApplyEntry(const etcd::Entry& entry, const std::string& register_key, etcd::KeyValue& pair) {
+  etcd::InternalRequest request;
+  if (entry.type() != 0 || !request.ParseFromString(entry.data())) return;
+  const auto& transaction = request.transaction();
+  if (transaction.comparisons().empty() || transaction.success().empty()) return;
+  const auto& put = transaction.success(0).put();
+  if (put.key() != register_key || transaction.comparisons(0).version() != pair.version()) return;
+  pair.set_version(pair.version() + 1);
+  pair.set_value(put.value());
+}
+
+}  // namespace
+
+StatusOr<gate::Copy> ReadCopy(const std::filesystem::path& member_directory,
+                              const gate::Generation& generation) {
+  const std::string register_key = GetRegisterKey(generation.number());
+  ASSIGN_OR_RETURN(const auto snapshots, OpenPosixDirectory(member_directory / "member/snap"));
+  ASSIGN_OR_RETURN(const auto wal, OpenPosixDirectory(member_directory / "member/wal"));
+  ASSIGN_OR_RETURN(AppliedState state, ReadNewestDatabase(*snapshots, register_key));
+  ASSIGN_OR_RETURN(const LogTail tail, ReadLogTail(*wal, state.index));
+  while (state.index < tail.last_index) {
+    const auto entry = tail.unapplied_entries.find(++state.index);
+    if (entry == tail.unapplied_entries.end()) {
+      return MakeError(StatusCode::kDataLoss, "raft entry {} is missing", state.index);
+    }
+    ApplyEntry(entry->second, register_key, state.pair);
+  }
+
+  gate::Copy copy;
+  copy.set_generation(generation.number());
+  copy.set_term(tail.last_term);
+  copy.set_index(tail.last_index);
+  gate::Value& value = *copy.mutable_value() = generation.seed();
+  if (state.pair.version() > 0) {
+    value.set_revision(value.revision() + state.pair.version());
+    ASSIGN_OR_RETURN(*value.mutable_content(), StripChecksum(state.pair.value()));
+  }
+  return copy;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,285 @@
+// The start gate's driver: it connects the state machine to the disk, the process and the network.
+#include "consensus/etcd_consensus.h"
+
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "consensus/member_monitor.h"
+#include "consensus/member_process.h"
+#include "consensus/member_storage.h"
+#include "consensus/register_client.h"
+#include "consensus/start_gate.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kMinElectionTimeout = 160ms;
+constexpr Duration kMaxElectionTimeout = 10s;
+// An election needs two round trips and two fsyncs within one election timeout.
+constexpr int kElectionTimeoutFactor = 5;
+constexpr Duration kMinStallTimeout = 10s;
+constexpr Duration kProcessCheckInterval = 50ms;
+
+Status ValidateAddresses(const EtcdOptions& options, const std::vector<Address>& addresses,
+                         uint32_t controller_count) {
+  if (addresses.size() != controller_count) {
+    return MakeError(StatusCode::kInvalidArgument, "got {} etcd addresses for {} controllers",
+                     addresses.size(), controller_count);
+  }
+  for (const Address& address : addresses) {
+    RETURN_IF_ERROR(ValidateHost(address.host));
+    const auto overlaps = [&](const Address& other) {
+      return other.host == address.host && std::abs(other.port - address.port) < kEtcdPortCount;
+    };
+    if (address.port == 0 || address.port + kEtcdPortCount - 1 > UINT16_MAX ||
+        std::ranges::count_if(addresses, overlaps) > 1) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "etcd address {} must start a range of {} ports that no other member uses",
+                       address.ToString(), kEtcdPortCount);
+    }
+    if (!options.tls && !address.IsLoopback()) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "etcd address {} is not loopback and needs TLS", address.ToString());
+    }
+  }
+  return OkStatus();
+}
+
+Status ValidateOptions(const EtcdOptions& options, uint32_t controller_count) {
+  if (controller_count != 1 && controller_count != 3 && controller_count != 5) {
+    return MakeError(StatusCode::kInvalidArgument, "controller_count is {}; expected 1, 3 or 5",
+                     controller_count);
+  }
+  if (options.listen_host != "localhost" && !IsIpAddress(options.listen_host)) {
+    return MakeError(StatusCode::kInvalidArgument, "etcd listen host {} is not an IP address",
+                     options.listen_host);
+  }
+  if (!options.tls && !Address{options.listen_host}.IsLoopback()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "etcd listen host {} is not loopback and needs TLS", options.listen_host);
+  }
+  return ValidateAddresses(options, options.addresses, controller_count);
+}
+
+class GatedEtcd final : public EtcdConsensus, private GateHost {
+ public:
+  GatedEtcd(EventLoop& loop, EtcdOptions options, std::optional<TlsContext> tls,
+            std::unique_ptr<MemberStorage> storage)
+      : loop_(loop),
+        options_(std::move(options)),
+        tls_(std::move(tls)),
+        self_index_(loop.topology().GetControllerIndex(loop.self())),
+        storage_(std::move(storage)),
+        gate_(*this, {.self_index = self_index_,
+                      .controller_count = loop.topology().controller_count,
+                      .accept_bare_majority = options_.accept_bare_majority,
+                      .random_seed = loop.DrawRandomBits()}),
+        register_(loop.io_context(), tls_) {
+    for (const NodeId controller : loop.topology().ListControllers()) {
+      if (controller != loop.self()) loop.KeepConnected(controller);
+    }
+  }
+
+  void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) override {
+    register_.CompareAndSwap(expected_revision, std::move(bytes), std::move(on_done));
+    // The caller may be an Advance that runs after ours, which has then missed the new timeout.
+    loop_.Post([] {});
+  }
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override {
+    gate::Report report;
+    if (loop_.topology().GetRole(sender) == Role::kController && message.has_start_gate() &&
+        report.ParseFromString(message.start_gate())) {
+      gate_.HandleReport(loop_.topology().GetControllerIndex(sender), std::move(report),
+                         loop_.GetTime());
+      is_gate_due_ = true;
+    }
+  }
+
+  // Reports are periodic, so a lost one needs no handling.
+  void HandleLinkFailure(NodeId) override {}
+
+  TimePoint Advance() override {
+    const TimePoint now = loop_.GetTime();
+    const bool has_new_reply = monitor_ && monitor_->has_new_reply();
+    if (std::exchange(is_gate_due_, false) || has_new_reply || now >= gate_time_) AdvanceGate(now);
+    return std::min(gate_time_, register_.Advance(now));
+  }
+
+  void UpdateAddresses(std::vector<Address> addresses) override {
+    if (const Status status = ValidateAddresses(options_, addresses, options_.addresses.size());
+        !status.ok()) {
+      return Warn(AddContext(status, "the new addresses are ignored"));
+    }
+    const bool has_moved = addresses[self_index_] != options_.addresses[self_index_];
+    options_.addresses = std::move(addresses);
+    if (has_moved && process_) Fail(absl::UnavailableError("this member's address changed"));
+  }
+
+  bool IsMemberVoting() const override { return gate_.report().is_serving(); }
+
+  std::string DescribeState() const override {
+    const std::string state = gate_.DescribeState(loop_.GetTime());
+    if (last_error_.ok()) return state;
+    return fmt::format("{}; last error: {}", state, GetMessage(last_error_));
+  }
+
+ private:
+  void AdvanceGate(TimePoint now) {
+    if (monitor_) {
+      gate_.HandleMemberStatus(monitor_->status());
+      if (const Status status = CheckMember(now); !status.ok()) Fail(status);
+    }
+    gate_time_ = std::min(gate_.Advance(now), now + kProcessCheckInterval);
+    if (monitor_) gate_time_ = std::min(gate_time_, monitor_->Advance(now));
+
+    std::vector<ServingMember> members;
+    const ReportList reports = gate_.ListReports(now);
+    for (uint32_t index = 0; index < reports.size(); ++index) {
+      const gate::Report* report = reports[index];
+      if (!gate_.IsCurrentVoter(report) || !report->is_serving()) continue;
+      members.push_back({options_.addresses[index], report->member_id(), report->leader_term()});
+    }
+    register_.SetMembers(gate_.generation(), members);
+
+    if (IsMemberVoting()) last_error_ = OkStatus();
+    if (std::string state = gate_.DescribeState(now); state != logged_state_) {
+      logged_state_ = std::move(state);
+      loop_.Log(Severity::kInfo, "etcd: " + logged_state_);
+    }
+  }
+
+  Status CheckMember(TimePoint now) {
+    RETURN_IF_ERROR(process_->CheckRunning());
+    // A member cannot simply be started again, so a stalled one is given up only while a cold start
+    // is possible. Time during which this process was paused or cut off does not count.
+    if (!gate_.CanColdStart(now) || now - check_time_ > 1s) stall_start_time_ = now;
+    check_time_ = now;
+    const Duration stall = now - std::max(stall_start_time_, monitor_->progress_time());
+    if (stall < kMinStallTimeout + 20 * election_timeout_) return OkStatus();
+    return MakeError(StatusCode::kUnavailable, "no transaction completed for {:.0f} s: {}",
+                     ToSeconds(stall), GetMessage(monitor_->last_error()));
+  }
+
+  void SendReport(uint32_t controller_index, const gate::Report& report) override {
+    wire::Envelope message;
+    report.SerializeToString(message.mutable_start_gate());
+    loop_.Send(loop_.topology().GetController(controller_index), message);
+  }
+
+  void StopMember(uint64_t ballot) override {
+    monitor_.reset();
+    if (process_) process_->Kill();
+    RunJobWithResult(
+        loop_, JobQueue::kDiskRead,
+        [this, ballot, process = std::move(process_)]() mutable {
+          process.reset();
+          return storage_->Promise(ballot);
+        },
+        [this](StatusOr<gate::DiskState> disk) {
+          if (!disk.ok()) return Fail(disk.status());
+          if (disk->is_damaged()) Warn(storage_->damage());
+          gate_.HandleStopped(*std::move(disk));
+          is_gate_due_ = true;
+        });
+  }
+
+  void StartMember(const gate::Generation& generation,
+                   const std::optional<gate::Admission>& admission) override {
+    RunJobWithResult(
+        loop_, JobQueue::kDiskRead,
+        [this, generation, founder_index = admission ? std::nullopt : std::optional(self_index_)] {
+          return storage_->ReplaceMember(generation, founder_index);
+        },
+        [this, initial_cluster = admission ? admission->initial_cluster()
+                                           : ""](StatusOr<MemberStorage::PreparedMember> member) {
+          const Status status =
+              member.ok() ? StartProcess(*member, initial_cluster) : member.status();
+          if (!status.ok()) return Fail(status);
+          gate_.HandleStarted();
+          is_gate_due_ = true;
+        });
+  }
+
+  // Runs on the node's thread, because the child is killed when the thread that forked it ends.
+  Status StartProcess(const MemberStorage::PreparedMember& member,
+                      const std::string& initial_cluster) {
+    const TimePoint now = loop_.GetTime();
+    election_timeout_ =
+        std::clamp(kElectionTimeoutFactor * (member.sync_latency + gate_.GetRoundTripTime(now)),
+                   kMinElectionTimeout, kMaxElectionTimeout);
+    const MemberLaunch launch{.controller_index = self_index_,
+                              .directory = member.directory,
+                              .initial_cluster = initial_cluster,
+                              .election_timeout = election_timeout_,
+                              .inherited_descriptor = storage_->lock_descriptor()};
+    ASSIGN_OR_RETURN(process_, MemberProcess::Start(options_, launch));
+    monitor_.emplace(
+        std::make_unique<EtcdClient>(loop_.io_context(), options_.addresses[self_index_], tls_,
+                                     gate_.report().member_id()),
+        gate_, static_cast<const GateHost&>(*this), now);
+    return OkStatus();
+  }
+
+  std::vector<std::string> ListPeerUrls() const override {
+    std::vector<std::string> urls(options_.addresses.size());
+    for (uint32_t index = 0; index < urls.size(); ++index)
+      urls[index] = GetPeerUrl(options_, index);
+    return urls;
+  }
+
+  void Fail(const Status& error) {
+    Warn(error);
+    gate_.HandleFailure(loop_.GetTime());
+    is_gate_due_ = true;
+  }
+
+  void Warn(const Status& error) {
+    if (error != last_error_) {
+      loop_.Log(Severity::kWarning, fmt::format("etcd: {}", GetMessage(error)));
+    }
+    last_error_ = error;
+  }
+
+  EventLoop& loop_;
+  EtcdOptions options_;
+  const std::optional<TlsContext> tls_;
+  const uint32_t self_index_;
+  const std::unique_ptr<MemberStorage> storage_;  // While a job runs, only that job uses it.
+  StartGate gate_;
+  RegisterClient register_;
+
+  // Both are set, or neither.
+  std::unique_ptr<MemberProcess> process_;
+  std::optional<MemberMonitor> monitor_;
+  Duration election_timeout_{};
+  TimePoint check_time_ = kDistantPast;
+  TimePoint stall_start_time_ = kDistantPast;
+
+  // Advance runs after every event of the process, and skips the gate unless it is due.
+  bool is_gate_due_ = true;
+  TimePoint gate_time_ = kDistantPast;
+  std::string logged_state_;
+  Status last_error_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<EtcdConsensus>> EtcdConsensus::Create(EventLoop& loop,
+                                                               EtcdOptions options) {
+  NEUROCUT_CHECK(loop.topology().GetRole(loop.self()) == Role::kController);
+  RETURN_IF_ERROR(ValidateOptions(options, loop.topology().controller_count));
+  ASSIGN_OR_RETURN(options.etcd_binary, FindEtcdBinary(options.etcd_binary));
+  std::optional<TlsContext> tls;
+  if (options.tls) {
+    ASSIGN_OR_RETURN(tls, TlsContext::CreateMutual(*options.tls));
+    // etcd 3.4.23 has no TLS 1.3.
+    SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
+  }
+  ASSIGN_OR_RETURN(auto storage, MemberStorage::Open(options.data_directory, options.cluster_id));
+  return std::make_unique<GatedEtcd>(loop, std::move(options), std::move(tls), std::move(storage));
+}
+
+}  // namespace neurocut

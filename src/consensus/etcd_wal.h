@@ -1,0 +1,32 @@
+// etcd's write-ahead log (WAL) format. No I/O; thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "consensus/etcd_formats.pb.h"
+#include "consensus/gate.pb.h"
+
+namespace neurocut {
+
+inline constexpr std::string_view kFirstWalFileName = "0000000000000000-0000000000000000.wal";
+
+struct WalVisitor {
+  // An entry replaces all earlier entries with the same or a higher index.
+  std::function<void(etcd::Entry)> on_entry;
+  std::function<void(const etcd::WalSnapshot&)> on_snapshot;
+};
+
+// Visits the records of one WAL file in order. A final record that was only partly written is
+// ignored, as etcd never acknowledged it. Other damage gives kDataLoss.
+Status ParseWalFile(std::string_view content, const WalVisitor& visitor);
+
+// Returns the first WAL file of an initial voter of `generation`. etcd's own bootstrap writes the
+// same records, but first waits up to a second for each peer.
+std::string EncodeFounderWal(std::string_view cluster_id, const gate::Generation& generation,
+                             uint32_t controller_index);
+
+}  // namespace neurocut

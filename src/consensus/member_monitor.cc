@@ -1,0 +1,152 @@
+#include "consensus/member_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "consensus/naming.h"
+#include "runtime/consensus_register.h"
+
+namespace neurocut {
+namespace {
+
+constexpr std::string_view kRemovalKey = "removal";
+constexpr Duration kBusyPollInterval = 25ms;
+constexpr Duration kIdlePollInterval = 250ms;
+constexpr Duration kProgressCheckInterval = 2s;
+// A request is lost if the leader changes, so the timeout starts low, and grows for slow disks.
+constexpr Duration kMinRequestTimeout = 1s;
+constexpr int kMaxTimeoutFactor = 8;
+
+std::string FormatInitialCluster(const EtcdReply& reply, uint32_t controller_index) {
+  std::vector<std::string> entries;
+  entries.reserve(reply.members.size());
+  for (const EtcdMember& member : reply.members) {
+    // Only the new member's own name matters; etcd matches the others by URL.
+    entries.push_back(fmt::format("{}={}",
+                                  member.id == reply.added_member_id
+                                      ? GetMemberName(controller_index)
+                                      : std::to_string(member.id),
+                                  member.peer_url));
+  }
+  return fmt::to_string(fmt::join(entries, ","));
+}
+
+}  // namespace
+
+MemberMonitor::MemberMonitor(std::unique_ptr<EtcdClient> client, const StartGate& gate,
+                             const GateHost& host, TimePoint now)
+    : client_(std::move(client)), gate_(gate), host_(host), progress_time_(now) {}
+
+TimePoint MemberMonitor::Advance(TimePoint now) {
+  client_->ExpireRequests(now);
+  has_new_reply_ = false;
+  const bool has_sponsor_work = HasSponsorWork(now);
+  if (!has_sponsor_work) status_.requests_cold_start = false;
+  if (has_open_request_) return request_deadline_;
+  const bool is_busy = !status_.is_serving || (has_sponsor_work && !status_.requests_cold_start);
+  const TimePoint poll_time = reply_time_ + (is_busy ? kBusyPollInterval : kIdlePollInterval);
+  if (now < poll_time) return poll_time;
+  Send(EtcdRequest::EncodeStatus(), [this](const EtcdReply& reply) { HandleStatus(reply); });
+  return request_deadline_;
+}
+
+void MemberMonitor::Send(const EtcdRequest& request, Continuation on_success) {
+  has_open_request_ = true;
+  request_deadline_ = BootClock::now() + kMinRequestTimeout * (1 + timeout_count_);
+  client_->Send(request, request_deadline_,
+                [this, on_success = std::move(on_success)](StatusOr<EtcdReply> reply) mutable {
+                  has_open_request_ = false;
+                  has_new_reply_ = true;
+                  reply_time_ = BootClock::now();
+                  if (reply.ok()) return on_success(*std::move(reply));
+                  last_error_ = reply.status();
+                  if (reply_time_ >= request_deadline_) {
+                    timeout_count_ = std::min(timeout_count_ + 1, kMaxTimeoutFactor - 1);
+                  }
+                });
+}
+
+void MemberMonitor::HandleStatus(const EtcdReply& reply) {
+  status_.is_voter = !reply.is_learner;
+  status_.leader_term = reply.leader_id == client_->member_id() ? reply.term : 0;
+  if (reply.is_learner || reply.leader_id == 0) return;
+  if (status_.is_serving && reply_time_ - progress_time_ < kProgressCheckInterval &&
+      !HasSponsorWork(reply_time_)) {
+    return;
+  }
+  // The member list is a local read. After this transaction it is at least as new as the mark.
+  Send(EtcdRequest::EncodeSwap(kRemovalKey, ConsensusRegister::kImpossibleRevision, ""),
+       [this, send_time = reply_time_](EtcdReply mark) {
+         status_.is_serving = true;
+         progress_time_ = reply_time_;
+         if (reply_time_ - send_time < kMinRequestTimeout / 4) timeout_count_ = 0;
+         if (!HasSponsorWork(reply_time_)) return;
+         Send(EtcdRequest::EncodeListMembers(), [this, mark = std::move(mark)](EtcdReply list) {
+           ApplyChange(mark, std::move(list.members));
+         });
+       });
+}
+
+bool MemberMonitor::HasSponsorWork(TimePoint now) const {
+  const ReportList reports = gate_.ListReports(now);
+  const auto sponsor = std::ranges::find_if(reports, [&](const gate::Report* report) {
+    return gate_.IsCurrentVoter(report) && report->is_serving();
+  });
+  return sponsor != reports.end() && *sponsor == &gate_.report() &&
+         std::ranges::any_of(reports, [&](const gate::Report* report) {
+           return gate_.IsCandidate(report) || (report && report->phase() == gate::LEARNER);
+         });
+}
+
+void MemberMonitor::ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members) {
+  const ReportList reports = gate_.ListReports(reply_time_);
+  MembershipView view{.controller_count = static_cast<uint32_t>(reports.size()),
+                      .members = std::move(members)};
+  std::from_chars(mark.value.data(), mark.value.data() + mark.value.size(), view.marked_member_id);
+  const std::vector<std::string> peer_urls = host_.ListPeerUrls();
+  for (uint32_t index = 0; index < reports.size(); ++index) {
+    const gate::Report* report = reports[index];
+    if (!report) continue;
+    view.live_member_ids.push_back(report->member_id());
+    if (!gate_.IsCandidate(report)) continue;
+    const bool is_admitted = std::ranges::any_of(reports, [&](const gate::Report* sponsor) {
+      return gate_.IsCurrentVoter(sponsor) && sponsor->admission().token() == report->token();
+    });
+    if (is_admitted) return;  // Its next report names the learner.
+    view.candidates.push_back({index, report->token(), peer_urls[index]});
+  }
+
+  using enum MembershipChange::Kind;
+  const MembershipChange change = PlanMembershipChange(view);
+  const auto continue_at_once = [this](const EtcdReply&) { reply_time_ = kDistantPast; };
+  status_.requests_cold_start = change.kind == kColdStart;
+  switch (change.kind) {
+    case kMarkForRemoval:
+      return Send(
+          EtcdRequest::EncodeSwap(kRemovalKey, mark.version, std::to_string(change.member_id)),
+          continue_at_once);
+    case kRemove:
+      return Send(EtcdRequest::EncodeRemove(change.member_id), continue_at_once);
+    case kAddLearner:
+      return AddLearner(change.candidate);
+    case kPromote:  // etcd refuses until the learner has caught up.
+      return Send(EtcdRequest::EncodePromote(change.member_id), continue_at_once);
+    case kColdStart:
+    case kNone:
+      return;
+  }
+}
+
+void MemberMonitor::AddLearner(const Candidate& candidate) {
+  Send(EtcdRequest::EncodeAddLearner(candidate.peer_url),
+       [this, candidate](const EtcdReply& reply) {
+         gate::Admission& admission = status_.admission.emplace();
+         admission.set_token(candidate.token);
+         admission.set_member_id(reply.added_member_id);
+         admission.set_initial_cluster(FormatInitialCluster(reply, candidate.controller_index));
+       });
+}
+
+}  // namespace neurocut

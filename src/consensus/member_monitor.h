@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "consensus/etcd_client.h"
+#include "consensus/membership.h"
+#include "consensus/start_gate.h"
+
+namespace neurocut {
+
+// Talks to this controller's own running member: polls its status, checks that transactions
+// complete, and changes the membership while this controller is the sponsor (the serving voter with
+// the lowest index). Lives as long as that member. Runs on the node's thread.
+class MemberMonitor {
+ public:
+  // `gate` and `host` must outlive the monitor.
+  MemberMonitor(std::unique_ptr<EtcdClient> client, const StartGate& gate, const GateHost& host,
+                TimePoint now);
+
+  // Returns the time of the next call.
+  TimePoint Advance(TimePoint now);
+
+  // True if a request has ended since the last Advance.
+  bool has_new_reply() const { return has_new_reply_; }
+  const MemberStatus& status() const { return status_; }
+  // The time of the last complete transaction through this member, or else of its start.
+  TimePoint progress_time() const { return progress_time_; }
+  const Status& last_error() const { return last_error_; }
+
+ private:
+  using Continuation = std::move_only_function<void(EtcdReply)>;
+
+  // Calls `on_success` only. One request is open at a time; a failure ends the round.
+  void Send(const EtcdRequest& request, Continuation on_success);
+  void HandleStatus(const EtcdReply& reply);
+  void ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members);
+  void AddLearner(const Candidate& candidate);
+  bool HasSponsorWork(TimePoint now) const;
+
+  const std::unique_ptr<EtcdClient> client_;
+  const StartGate& gate_;
+  const GateHost& host_;
+  MemberStatus status_;
+  bool has_open_request_ = false;
+  bool has_new_reply_ = false;
+  TimePoint request_deadline_;
+  TimePoint reply_time_ = kDistantPast;
+  TimePoint progress_time_;
+  Status last_error_;
+  int timeout_count_ = 0;  // Since the last fast transaction.
+};
+
+}  // namespace neurocut

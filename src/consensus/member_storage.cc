@@ -1,0 +1,176 @@
+#include "consensus/member_storage.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "consensus/copy_reader.h"
+#include "consensus/etcd_wal.h"
+#include "consensus/naming.h"
+#include "transport/posix_directory.h"
+
+namespace neurocut {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr char kStateFileName[] = "gate";
+constexpr char kTemporaryFileName[] = "gate.tmp";
+constexpr std::string_view kMemberPrefix = "member-";
+constexpr uint64_t kMaxStateFileBytes = 16 << 20;
+// etcd's segment size. It preallocates its own WAL files, which keeps metadata out of each fsync.
+constexpr off_t kWalFileBytes = 64'000'000;
+constexpr int kSyncSampleCount = 3;
+
+Status MakeFileError(const std::filesystem::path& path, int error_number) {
+  return MakeError(StatusCode::kUnavailable, "{}: {}", path.string(),
+                   std::generic_category().message(error_number));
+}
+
+Status WriteFile(Directory& directory, const std::string& name, std::string_view content) {
+  ASSIGN_OR_RETURN(const auto file, directory.CreateFile(name));
+  RETURN_IF_ERROR(file->Append(content));
+  return file->Sync();
+}
+
+Status WriteFirstWalFile(const std::filesystem::path& wal_directory, std::string_view content) {
+  const std::string name(kFirstWalFileName);
+  ASSIGN_OR_RETURN(const auto directory, OpenPosixDirectory(wal_directory));
+  RETURN_IF_ERROR(WriteFile(*directory, name, content));
+  const int descriptor = open((wal_directory / name).c_str(), O_WRONLY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError(wal_directory / name, errno);
+  const int error_number = posix_fallocate(descriptor, 0, kWalFileBytes);
+  close(descriptor);
+  if (error_number != 0) return MakeFileError(wal_directory / name, error_number);
+  return directory->Sync();
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<MemberStorage>> MemberStorage::Open(const std::filesystem::path& path,
+                                                             std::string cluster_id) {
+  std::unique_ptr<MemberStorage> storage(new MemberStorage());
+  storage->path_ = path;
+  storage->cluster_id_ = std::move(cluster_id);
+  ASSIGN_OR_RETURN(storage->directory_, OpenPosixDirectory(path));
+  storage->lock_descriptor_ = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (storage->lock_descriptor_ < 0) return MakeFileError(path, errno);
+  RETURN_IF_ERROR(storage->LoadState());
+  return storage;
+}
+
+MemberStorage::~MemberStorage() {
+  if (lock_descriptor_ >= 0) close(lock_descriptor_);
+}
+
+Status MemberStorage::LoadState() {
+  state_.Clear();
+  damage_ = OkStatus();
+  const std::string path = path_ / kStateFileName;
+  const auto content = directory_->ReadFile(kStateFileName, 0, kMaxStateFileBytes);
+  if (absl::IsNotFound(content.status())) return OkStatus();
+  RETURN_IF_ERROR(content.status());
+  if (const auto bytes = StripChecksum(*content); !bytes.ok() || !state_.ParseFromString(*bytes)) {
+    state_.Clear();
+    state_.set_was_damaged(true);
+  } else if (state_.format_version() != kFormatVersion) {
+    return MakeError(StatusCode::kInvalidArgument, "{} has format version {}; expected {}", path,
+                     state_.format_version(), kFormatVersion);
+  } else if (state_.cluster_id() != cluster_id_) {
+    return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}; expected {}", path,
+                     state_.cluster_id(), cluster_id_);
+  }
+  if (state_.was_damaged()) {
+    damage_ = MakeError(StatusCode::kDataLoss, "{}: checksum mismatch", path);
+  }
+  return OkStatus();
+}
+
+Status MemberStorage::StoreState(const gate::StateFile& state) {
+  gate::StateFile stored = state;
+  stored.set_format_version(kFormatVersion);
+  stored.set_cluster_id(cluster_id_);
+  RETURN_IF_ERROR(
+      WriteFile(*directory_, kTemporaryFileName, AppendChecksum(stored.SerializeAsString())));
+  RETURN_IF_ERROR(directory_->RenameFile(kTemporaryFileName, kStateFileName));
+  RETURN_IF_ERROR(directory_->Sync());
+  state_ = std::move(stored);
+  return OkStatus();
+}
+
+StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
+  if (flock(lock_descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    return MakeError(StatusCode::kUnavailable, "{} is locked by another process", path_.string());
+  }
+  RETURN_IF_ERROR(LoadState());
+  if (ballot > state_.promised_ballot()) {
+    gate::StateFile state = state_;
+    state.set_promised_ballot(ballot);
+    RETURN_IF_ERROR(StoreState(state));
+  }
+  if (state_.has_generation() && !copy_) {
+    const std::filesystem::path member_directory = path_ / state_.member_directory();
+    auto copy = ReadCopy(member_directory, state_.generation());
+    if (copy.ok()) {
+      copy_ = *std::move(copy);
+    } else if (absl::IsDataLoss(copy.status())) {
+      damage_ = AddContext(copy.status(), member_directory.string());
+    } else {
+      return copy.status();
+    }
+  }
+  gate::DiskState disk;
+  disk.set_promised_ballot(state_.promised_ballot());
+  disk.set_is_damaged(!damage_.ok());
+  if (copy_ && damage_.ok()) *disk.mutable_copy() = *copy_;
+  return disk;
+}
+
+StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
+    const gate::Generation& generation, std::optional<uint32_t> founder_index) {
+  copy_.reset();
+  RETURN_IF_ERROR(RemoveUnusedMembers());
+  gate::StateFile state;
+  state.set_promised_ballot(state_.promised_ballot());
+  *state.mutable_generation() = generation;
+  // Two names alternate, so the old member stays intact until the state file names the new one.
+  state.set_member_directory(
+      fmt::format("{}{}", kMemberPrefix, state_.member_directory().ends_with('a') ? 'b' : 'a'));
+
+  PreparedMember member{.directory = path_ / state.member_directory()};
+  RETURN_IF_ERROR(OpenPosixDirectory(member.directory).status());
+  if (founder_index) {
+    RETURN_IF_ERROR(WriteFirstWalFile(member.directory / "member/wal",
+                                      EncodeFounderWal(cluster_id_, generation, *founder_index)));
+  }
+  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
+  RETURN_IF_ERROR(StoreState(state));
+  RETURN_IF_ERROR(RemoveUnusedMembers());
+  return member;
+}
+
+Status MemberStorage::RemoveUnusedMembers() {
+  for (const char suffix : {'a', 'b'}) {
+    const std::string name = fmt::format("{}{}", kMemberPrefix, suffix);
+    std::error_code error;
+    if (name != state_.member_directory()) std::filesystem::remove_all(path_ / name, error);
+    if (error) return MakeFileError(path_ / name, error.value());
+  }
+  return OkStatus();
+}
+
+StatusOr<Duration> MemberStorage::MeasureSyncLatency() {
+  ASSIGN_OR_RETURN(const auto file, directory_->CreateFile(kTemporaryFileName));
+  Duration lowest = Duration::max();
+  for (int sample = 0; sample < kSyncSampleCount; ++sample) {
+    const TimePoint start_time = BootClock::now();
+    RETURN_IF_ERROR(file->Append("\n"));
+    RETURN_IF_ERROR(file->Sync());
+    lowest = std::min(lowest, BootClock::now() - start_time);
+  }
+  return lowest;
+}
+
+}  // namespace neurocut

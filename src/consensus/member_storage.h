@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "consensus/gate.pb.h"
+#include "runtime/directory.h"
+
+namespace neurocut {
+
+// A controller's consensus directory: the gate's state file and the member's data directory.
+// Calls block, are made one at a time while no member runs, and may be repeated after an error.
+class MemberStorage {
+ public:
+  struct PreparedMember {
+    std::filesystem::path directory;
+    Duration sync_latency{};  // The lowest of several samples.
+  };
+
+  // Fails if the state file has another format version or `cluster_id`.
+  static StatusOr<std::unique_ptr<MemberStorage>> Open(const std::filesystem::path& path,
+                                                       std::string cluster_id);
+  ~MemberStorage();
+
+  // Raises the promised ballot to at least `ballot`, durably, and reads the disk. Fails while
+  // another process holds the lock. damage() has the cause if the result is marked as damaged.
+  StatusOr<gate::DiskState> Promise(uint64_t ballot);
+
+  // Atomically replaces the stored member with a new one of `generation`: the initial voter
+  // `founder_index` if that is given, else a member without data. Call Promise first.
+  StatusOr<PreparedMember> ReplaceMember(const gate::Generation& generation,
+                                         std::optional<uint32_t> founder_index);
+
+  const Status& damage() const { return damage_; }
+  // The member process inherits it, so that the directory stays locked until that process is gone.
+  int lock_descriptor() const { return lock_descriptor_; }
+
+ private:
+  MemberStorage() = default;
+
+  Status LoadState();
+  Status StoreState(const gate::StateFile& state);
+  Status RemoveUnusedMembers();
+  StatusOr<Duration> MeasureSyncLatency();
+
+  std::filesystem::path path_;
+  std::string cluster_id_;
+  std::unique_ptr<Directory> directory_;
+  int lock_descriptor_ = -1;
+  gate::StateFile state_;
+  std::optional<gate::Copy> copy_;  // Cached until the next ReplaceMember.
+  Status damage_;
+};
+
+}  // namespace neurocut

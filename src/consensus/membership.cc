@@ -1,0 +1,35 @@
+#include "consensus/membership.h"
+
+#include <algorithm>
+
+#include "consensus/naming.h"
+
+namespace neurocut {
+
+MembershipChange PlanMembershipChange(const MembershipView& view) {
+  using enum MembershipChange::Kind;
+  const auto& members = view.members;
+  if (std::ranges::count(members, view.marked_member_id, &EtcdMember::id) > 0) {
+    return {kRemove, view.marked_member_id};
+  }
+  // etcd allows one learner at a time.
+  if (const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
+      learner != members.end()) {
+    const bool is_live = std::ranges::count(view.live_member_ids, learner->id) > 0;
+    return {is_live ? kPromote : kMarkForRemoval, learner->id};
+  }
+
+  // From here on, all members are voters.
+  const bool has_vacancy = members.size() < view.controller_count;
+  for (const Candidate& candidate : view.candidates) {
+    const auto old_member = std::ranges::find_if(members, [&](const EtcdMember& member) {
+      return member.name == GetMemberName(candidate.controller_index) ||
+             member.peer_url == candidate.peer_url;
+    });
+    if (old_member == members.end() && has_vacancy) return {kAddLearner, 0, candidate};
+    if (old_member != members.end() && !has_vacancy) return {kMarkForRemoval, old_member->id};
+  }
+  return {view.candidates.empty() ? kNone : kColdStart};
+}
+
+}  // namespace neurocut

@@ -1,0 +1,43 @@
+// The sponsor's policy: the next step that brings stopped controllers back into a running etcd
+// cluster. A pure function.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "consensus/etcd_client.h"
+
+namespace neurocut {
+
+// A stopped controller that waits for admission.
+struct Candidate {
+  uint32_t controller_index = 0;
+  uint64_t token = 0;
+  std::string peer_url;
+};
+
+struct MembershipView {
+  uint32_t controller_count = 0;
+  // The value of the removal key, and the member list that was read after it.
+  uint64_t marked_member_id = 0;
+  std::vector<EtcdMember> members;
+  // The members that reachable controllers run, or are about to run.
+  std::vector<uint64_t> live_member_ids;
+  std::vector<Candidate> candidates;
+};
+
+struct MembershipChange {
+  enum class Kind { kNone, kMarkForRemoval, kRemove, kAddLearner, kPromote, kColdStart };
+
+  Kind kind = Kind::kNone;
+  uint64_t member_id = 0;
+  Candidate candidate;  // For kAddLearner.
+};
+
+// Keeps at least controller_count - 1 voters, so that a raft quorum is always a majority of the
+// controllers. Only the marked member is ever removed, and the mark moves by compare-and-swap, so
+// this also holds with concurrent sponsors and delayed requests.
+MembershipChange PlanMembershipChange(const MembershipView& view);
+
+}  // namespace neurocut

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "consensus/etcd_client.h"
+#include "consensus/gate.pb.h"
+#include "runtime/consensus_register.h"
+
+namespace neurocut {
+
+// A member that has passed the gate.
+struct ServingMember {
+  Address address;
+  uint64_t member_id = 0;
+  uint64_t leader_term = 0;  // Nonzero if it last reported that it is the raft leader.
+};
+
+// Runs CompareAndSwap on the serving members, the raft leader first. An attempt that times out is
+// followed by one on another member, and stays open: the first reply completes the operation.
+// Runs on the io_context's thread. Destruction calls no handler.
+class RegisterClient : public ConsensusRegister {
+ public:
+  // etcd refuses requests over 1.5 MiB.
+  static constexpr size_t kMaxValueBytes = 1 << 20;
+
+  RegisterClient(boost::asio::io_context& io_context, std::optional<TlsContext> tls)
+      : io_context_(io_context), tls_(std::move(tls)) {}
+
+  void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) override;
+
+  // All `members` belong to `generation`.
+  void SetMembers(const gate::Generation& generation, const std::vector<ServingMember>& members);
+
+  // Handles timeouts, and returns the time of the next one.
+  TimePoint Advance(TimePoint now);
+
+ private:
+  struct Operation {
+    int64_t expected_revision = 0;
+    std::string bytes;
+    Handler on_done;
+    int attempt_count = 0;
+    uint64_t member_id = 0;  // Of the latest attempt.
+    TimePoint attempt_deadline;
+    Status error;  // Of the latest attempt.
+  };
+
+  void StartAttempt(uint64_t operation_id, Operation& operation, TimePoint now);
+  void HandleReply(uint64_t operation_id, uint64_t member_id, StatusOr<EtcdReply> reply);
+  void Complete(uint64_t operation_id, StatusOr<RegisterValue> result);
+  void SelectNextMember();
+  Duration GetAttemptTimeout() const;
+
+  boost::asio::io_context& io_context_;
+  const std::optional<TlsContext> tls_;
+  gate::Generation generation_;
+  std::map<uint64_t, std::unique_ptr<EtcdClient>> clients_;  // By member id.
+  uint64_t selected_id_ = 0;
+  uint64_t leader_id_ = 0;
+  uint64_t leader_term_ = 0;
+
+  std::map<uint64_t, Operation> operations_;
+  uint64_t next_operation_id_ = 0;
+  // Of the latest successful attempts, including those that had timed out.
+  std::array<Duration, 4> latencies_{};
+  size_t latency_count_ = 0;
+};
+
+}  // namespace neurocut
