@@ -1,12 +1,14 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/verify_command.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
 int main(int argc, char** argv) {
   CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
                "neurocut");
   app.require_subcommand(1);
+  neurocut::AddVerifyCommand(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -1,0 +1,59 @@
+#include "verify/report.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+std::string FormatCheck(const Check& check) {
+  if (check.case_count == 0) return fmt::format("{:<18}not checked\n", check.name);
+  if (check.failure_count == 0) {
+    return fmt::format("{:<18}{:<13}{}: {}\n", check.name, "passed", check.unit, check.case_count);
+  }
+  return fmt::format("{:<18}{:<13}{}: {} of {}\n", check.name, "FAILED", check.unit,
+                     check.failure_count, check.case_count);
+}
+
+std::string FormatTotals(const ReplayTotals& totals) {
+  std::string text =
+      fmt::format("Replayed {} scored rows, and {} training rows in {} steps.\n",
+                  totals.scored_row_count, totals.trained_row_count, totals.step_count);
+  if (totals.loss_row_count == 0) return text;
+  const auto row_count = static_cast<double>(totals.trained_row_count);
+  text += fmt::format(
+      "The mean training row visited {:.0f} connections, of which {:.0f} carried a gradient.\n",
+      totals.training_visit_count / row_count, totals.gradient_connection_count / row_count);
+  text += fmt::format(
+      "Log loss before learning over the last {} rows: {:.5f}; logistic regression: {:.5f}.\n",
+      totals.loss_row_count, totals.model_loss_sum / totals.loss_row_count,
+      totals.baseline_loss_sum / totals.loss_row_count);
+  return text;
+}
+
+}  // namespace
+
+std::vector<const Check*> VerificationReport::GetChecks() const {
+  return {&initial_state,   &resolved_batches, &exactly_once, &applied_rows,
+          &version_order,   &connection_order, &freshness,    &scores,
+          &training_scores, &digests,          &final_digest, &learning};
+}
+
+bool VerificationReport::HasPassed() const {
+  return std::ranges::all_of(GetChecks(),
+                             [](const Check* check) { return check->failure_count == 0; });
+}
+
+std::string FormatReport(const VerificationReport& report) {
+  std::string text;
+  for (const Check* check : report.GetChecks()) text += FormatCheck(*check);
+  text += "\n" + FormatTotals(report.totals);
+  for (const Check* check : report.GetChecks()) {
+    if (check->failure_count == 0) continue;
+    text += fmt::format("\nFirst failure of \"{}\": {}\n", check->name, check->first_failure);
+  }
+  return text;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,60 @@
+// The result of verifying histories; docs/verification.md describes each check.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace neurocut {
+
+struct Check {
+  // Counts one case. `describe_failure` returns a std::string, and runs for the first failure only.
+  void Expect(bool condition, const auto& describe_failure) {
+    ++case_count;
+    if (!condition && failure_count++ == 0) first_failure = describe_failure();
+  }
+
+  std::string_view name;
+  std::string_view unit;  // What case_count counts, in the plural.
+  uint64_t case_count = 0;
+  uint64_t failure_count = 0;
+  std::string first_failure;
+};
+
+// Sums over the rows that the reference replayed.
+struct ReplayTotals {
+  uint64_t scored_row_count = 0;
+  uint64_t step_count = 0;  // Without empty steps.
+  uint64_t trained_row_count = 0;
+  uint64_t training_visit_count = 0;
+  uint64_t gradient_connection_count = 0;
+  // Score-before-learn log loss over the steps that hold the last quarter of the trained rows.
+  uint64_t loss_row_count = 0;
+  double model_loss_sum = 0;
+  double baseline_loss_sum = 0;
+};
+
+struct VerificationReport {
+  std::vector<const Check*> GetChecks() const;
+  bool HasPassed() const;
+
+  Check initial_state{"initial state", "samples"};
+  Check resolved_batches{"resolved batches", "batches"};
+  Check exactly_once{"exactly once", "batches"};
+  Check applied_rows{"applied rows", "samples"};
+  Check version_order{"version order", "requests"};
+  Check connection_order{"connection order", "histories"};
+  Check freshness{"freshness", "score groups"};
+  Check scores{"scores", "score groups"};
+  Check training_scores{"training scores", "batches"};
+  Check digests{"digests", "samples"};
+  Check final_digest{"final digest", "samples"};
+  Check learning{"learning", "comparisons"};
+  ReplayTotals totals;
+};
+
+// A table of the checks, the replay's figures, and the first failure of each failed check.
+std::string FormatReport(const VerificationReport& report);
+
+}  // namespace neurocut

@@ -1,0 +1,41 @@
+// Reconstruction of the cluster's steps from acknowledgements, with the exactly-once checks.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "verify/report.h"
+#include "verify/requests.h"
+
+namespace neurocut {
+
+// What clients learned about one version.
+struct VersionRecords {
+  std::vector<BatchRef> batches;  // The step that yields this version; each batch id appears once.
+  uint64_t batch_row_count = 0;
+  std::vector<ScoresRef> scores;
+  uint64_t scored_row_count = 0;
+  std::vector<SampleRef> samples;
+};
+
+// Must not outlive the histories.
+struct Timeline {
+  // Every other version is the result of an empty step.
+  std::map<Version, VersionRecords> versions;
+  absl::flat_hash_map<const NamedHistory*, HistoryRows> rows;
+};
+
+// Fills in the checks resolved_batches, exactly_once, initial_state, applied_rows and final_digest.
+// Fails if the rows of a history cannot be reproduced, or a row count exceeds its limit.
+StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
+                                 const ModelSettings& settings, VerificationReport& report);
+
+// Reproduces the rows and labels of `batch`. Thread-safe.
+LabelledRows GetBatchRows(const Timeline& timeline, BatchRef batch);
+
+}  // namespace neurocut

@@ -1,0 +1,74 @@
+#include "verify/verify.h"
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <string_view>
+#include <tuple>
+
+#include "model/load_network.h"
+#include "verify/timeline.h"
+#include "verify/version_order.h"
+
+namespace neurocut {
+namespace {
+
+// Over a shorter run, the model need not have overtaken logistic regression.
+constexpr uint32_t kLearningCheckSeconds = 300;
+
+Status CheckCompatible(std::span<const NamedHistory> histories) {
+  if (histories.empty()) return MakeError(StatusCode::kInvalidArgument, "no history was given");
+  std::map<std::tuple<std::string_view, int64_t, uint64_t, uint32_t>, std::string_view> names;
+  for (const auto& [name, content] : histories) {
+    if (content.model_toml() != histories.front().content.model_toml()) {
+      return MakeError(StatusCode::kInvalidArgument, "{} and {} were recorded on different models",
+                       histories.front().name, name);
+    }
+    const auto [entry, is_new] =
+        names.try_emplace({content.machine_id(), content.start_time_us(), content.settings().seed(),
+                           content.settings().process_index()},
+                          name);
+    if (!is_new) {
+      return MakeError(StatusCode::kInvalidArgument, "{} and {} are the same history",
+                       entry->second, name);
+    }
+  }
+  return OkStatus();
+}
+
+bool IsLongRun(const NamedHistory& source) {
+  return source.content.settings().duration_seconds() >= kLearningCheckSeconds;
+}
+
+void CheckLearning(const ReplayTotals& totals, Check& check) {
+  check.Expect(totals.model_loss_sum < totals.baseline_loss_sum, [&] {
+    if (totals.loss_row_count == 0) return std::string("no training batch was acknowledged");
+    return fmt::format("the log loss {:.5f} is not below that of logistic regression, {:.5f}",
+                       totals.model_loss_sum / totals.loss_row_count,
+                       totals.baseline_loss_sum / totals.loss_row_count);
+  });
+}
+
+}  // namespace
+
+StatusOr<VerificationReport> VerifyHistories(std::span<const NamedHistory> histories,
+                                             const VerifyOptions& options) {
+  RETURN_IF_ERROR(CheckCompatible(histories));
+  const StatusOr<std::unique_ptr<Network>> network =
+      ParseGeneratedNetwork(histories.front().content.model_toml());
+  if (!network.ok()) return AddContext(network.status(), "the model in " + histories.front().name);
+
+  VerificationReport report;
+  ASSIGN_OR_RETURN(const Timeline timeline,
+                   BuildTimeline(histories, (*network)->settings(), report));
+  CheckVersionOrder(histories, report);
+  if (report.initial_state.failure_count > 0) return report;
+  ReplayTimeline(timeline, **network, options.replay, report);
+  if (options.require_learning ||
+      (report.totals.loss_row_count > 0 && std::ranges::any_of(histories, IsLongRun))) {
+    CheckLearning(report.totals, report.learning);
+  }
+  return report;
+}
+
+}  // namespace neurocut

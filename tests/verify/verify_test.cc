@@ -1,0 +1,252 @@
+#include "verify/verify.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "tests/verify/recorded_run.h"
+
+namespace neurocut {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Starts each test with a correct run of two steps with batches and one empty step.
+class VerifyTest : public testing::Test {
+ protected:
+  VerifyTest() {
+    options.replay.thread_count = 2;
+    run.Score(10);
+    run.Train(3);
+    run.AddScores(run.Score(150), 5);
+    run.Train(0);
+    run.Train(2);
+  }
+
+  // Returns the names of the failed checks.
+  std::vector<std::string_view> Verify(const std::vector<NamedHistory>& histories) {
+    report = VerifyHistories(histories, options).value();
+    std::vector<std::string_view> names;
+    for (const Check* check : report.GetChecks()) {
+      if (check->failure_count > 0) names.push_back(check->name);
+    }
+    EXPECT_EQ(report.HasPassed(), names.empty());
+    return names;
+  }
+
+  std::vector<std::string_view> FinishAndVerify() {
+    run.SampleStatus();
+    return Verify(run.GetHistories());
+  }
+
+  // Makes a new client resend the first batch of the run.
+  history::TrainingBatch& ResendFirstBatch() {
+    const history::History original = run.GetHistory();
+    run.StartClient("machine-b");
+    *run.GetHistory().add_streams() = original.streams(0);
+    run.GetHistory().add_producer_ids(original.producer_ids(0));
+    history::TrainingBatch& batch = *run.GetHistory().add_batches() = original.batches(0);
+    batch.set_stream_index(1);
+    batch.set_producer_index(1);
+    batch.clear_attempts();
+    return batch;
+  }
+
+  RecordedRun run;
+  VerifyOptions options;
+  VerificationReport report;
+};
+
+TEST_F(VerifyTest, PassesACorrectHistory) {
+  EXPECT_THAT(FinishAndVerify(), IsEmpty()) << FormatReport(report);
+  EXPECT_EQ(report.totals.scored_row_count, 165);
+  EXPECT_EQ(report.totals.trained_row_count, 100);
+  EXPECT_EQ(report.totals.loss_row_count, 40);
+  EXPECT_EQ(report.training_scores.case_count, 5);
+  EXPECT_EQ(report.digests.case_count, 2);
+  EXPECT_EQ(report.learning.case_count, 0);
+}
+
+TEST_F(VerifyTest, PassesResentRefusedAndUnsentBatches) {
+  run.AddBatch();
+  run.AddAttempt(run.AddBatch(), 429);
+  history::TrainingBatch& batch = run.AddBatch();
+  run.AddAttempt(batch, 504);
+  run.Commit({&batch});
+  run.Train(1);
+  run.Acknowledge(batch, 4).set_duplicate(true);
+  run.Acknowledge(ResendFirstBatch(), 1).set_duplicate(true);
+  EXPECT_THAT(FinishAndVerify(), IsEmpty()) << FormatReport(report);
+  EXPECT_EQ(report.totals.trained_row_count, 140);
+}
+
+TEST_F(VerifyTest, MergesHistoriesInAnyOrderAndNeverComparesTheClocksOfTwoMachines) {
+  run.AdvanceClock(-500'000);
+  run.StartClient("machine-b");
+  run.Train(2);
+  run.Score(5);
+  run.SampleStatus();
+  std::vector<NamedHistory> histories = run.GetHistories();
+  std::ranges::reverse(histories);
+  EXPECT_THAT(Verify(histories), IsEmpty()) << FormatReport(report);
+  histories[0].content.set_machine_id("machine-a");
+  EXPECT_THAT(Verify(histories), ElementsAre("version order"));
+}
+
+TEST_F(VerifyTest, ReportsThatAnEarlierHistoryIsMissing) {
+  run.StartClient("machine-a");
+  run.Score(5);
+  EXPECT_THAT(Verify({run.GetHistories().back()}), ElementsAre("initial state"));
+  EXPECT_THAT(FormatReport(report), HasSubstr("do not start at the cluster's initial version"));
+}
+
+TEST_F(VerifyTest, FailsOnABatchThatIsAppliedTwice) {
+  run.Commit({run.GetHistory().mutable_batches(0)});
+  run.Score(5);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("applied rows", "scores", "digests"));
+  EXPECT_THAT(report.applied_rows.first_failure, HasSubstr("applied twice"));
+}
+
+TEST_F(VerifyTest, FailsOnALostBatch) {
+  run.Commit({});
+  run.Acknowledge(run.AddBatch(), run.GetVersion());
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("applied rows", "digests"));
+  EXPECT_THAT(report.applied_rows.first_failure, HasSubstr("is lost"));
+}
+
+TEST_F(VerifyTest, FailsOnABatchThatIsAppliedInAnotherStepThanAcknowledged) {
+  history::TrainingBatch& first = run.AddBatch();
+  history::TrainingBatch& second = run.AddBatch();
+  run.Commit({&first});
+  run.Commit({&second});
+  const int64_t send_time_us = run.Acknowledge(first, 5).send_time_us();
+  run.Acknowledge(second, 5).set_send_time_us(send_time_us);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("digests"));
+}
+
+TEST_F(VerifyTest, FailsOnTwoOriginalAcknowledgements) {
+  run.Acknowledge(ResendFirstBatch(), 1);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("exactly once", "version order"));
+  EXPECT_THAT(report.exactly_once.first_failure, HasSubstr("batch 1 of producer \"producer-1\""));
+}
+
+TEST_F(VerifyTest, FailsOnTwoAppliedVersions) {
+  run.Acknowledge(ResendFirstBatch(), 2).set_duplicate(true);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("exactly once"));
+}
+
+TEST_F(VerifyTest, FailsOnOneIdThatIsAcknowledgedForOtherRows) {
+  history::TrainingBatch& batch = ResendFirstBatch();
+  batch.set_first_row(9000);
+  run.Acknowledge(batch, 1).set_duplicate(true);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("exactly once"));
+}
+
+TEST_F(VerifyTest, FailsOnARefusedBatchThatIsApplied) {
+  history::TrainingBatch& batch = run.AddBatch();
+  run.AddAttempt(batch, 429);
+  run.Commit({&batch});
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("applied rows", "digests"));
+  run.Acknowledge(batch, run.GetVersion()).set_duplicate(true);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("exactly once"));
+}
+
+TEST_F(VerifyTest, FailsOnAnUnresolvedBatch) {
+  history::TrainingBatch& batch = run.AddBatch();
+  run.AddAttempt(batch, 0);
+  run.AddAttempt(batch, 429);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("resolved batches"));
+}
+
+TEST_F(VerifyTest, FailsOnAScoreFromMixedVersions) {
+  history::ScoredVersion& scored = run.Score(100);
+  history::TrainingBatch& batch = run.AddBatch();
+  run.Commit({&batch});
+  run.AddScores(scored, 1);
+  run.Acknowledge(batch, run.GetVersion());
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("scores"));
+  EXPECT_THAT(report.scores.first_failure, HasSubstr("version 3"));
+}
+
+TEST_F(VerifyTest, FailsOnAWrongScoreBeforeLearning) {
+  run.GetHistory().mutable_batches(1)->mutable_attempts(0)->set_score_checksum(1);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("training scores"));
+}
+
+TEST_F(VerifyTest, FailsOnAVersionThatGoesBackward) {
+  history::ScoredVersion& scored = run.Score(5);
+  run.Train(0);
+  const int64_t reply_time_us = run.Score(5).first_reply_time_us();
+  scored.set_last_send_time_us(reply_time_us - 1);
+  EXPECT_THAT(FinishAndVerify(), IsEmpty());
+  scored.set_last_send_time_us(reply_time_us);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("version order"));
+  EXPECT_THAT(report.version_order.first_failure, HasSubstr("got version 3 after"));
+}
+
+TEST_F(VerifyTest, FailsOnAVersionThatGoesBackwardOnAConnection) {
+  run.GetHistory().set_connection_regression_count(1);
+  run.GetHistory().add_connection_regressions()->set_row(17);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("connection order"));
+  EXPECT_THAT(report.connection_order.first_failure, HasSubstr("row 17"));
+}
+
+TEST_F(VerifyTest, FailsOnAStaleScore) {
+  run.Train(0);
+  history::ScoredVersion& scored = run.Score(5);
+  run.AdvanceClock(2'000'000);
+  run.AddScores(scored, 1);
+  EXPECT_THAT(FinishAndVerify(), IsEmpty());
+  run.AddScores(scored, 1);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("freshness"));
+}
+
+TEST_F(VerifyTest, FailsOnAStatedAgeOverTheLimit) {
+  run.Score(5).set_max_version_age_ms(2001);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("freshness"));
+}
+
+TEST_F(VerifyTest, FailsWithoutADigestAfterTheLastBatch) {
+  EXPECT_THAT(Verify(run.GetHistories()), ElementsAre("final digest"));
+}
+
+TEST_F(VerifyTest, ComparesWithLogisticRegressionOnRequestAndInLongRuns) {
+  options.require_learning = true;
+  FinishAndVerify();
+  EXPECT_EQ(report.learning.case_count, 1);
+  EXPECT_NE(report.totals.model_loss_sum, report.totals.baseline_loss_sum);
+  EXPECT_EQ(report.HasPassed(), report.totals.model_loss_sum < report.totals.baseline_loss_sum);
+
+  options.require_learning = false;
+  run.GetHistory().mutable_settings()->set_duration_seconds(300);
+  FinishAndVerify();
+  EXPECT_EQ(report.learning.case_count, 1);
+
+  options.require_learning = true;
+  EXPECT_THAT(Verify(RecordedRun().GetHistories()), ElementsAre("learning"));
+}
+
+TEST_F(VerifyTest, RefusesHistoriesThatCannotBeInterpreted) {
+  const auto get_error = [&](const std::vector<NamedHistory>& histories) {
+    return std::string(GetMessage(VerifyHistories(histories, options).status()));
+  };
+  const NamedHistory original = run.GetHistories()[0];
+  EXPECT_THAT(get_error({}), HasSubstr("no history"));
+  EXPECT_THAT(get_error({original, original}), HasSubstr("the same history"));
+  NamedHistory modified = original;
+  modified.content.set_model_toml("[");
+  EXPECT_THAT(get_error({original, modified}), HasSubstr("different models"));
+  EXPECT_THAT(get_error({modified}), HasSubstr("the model in client-0"));
+  modified = original;
+  modified.content.mutable_batches(0)->set_row_count(UINT32_MAX);
+  EXPECT_THAT(get_error({modified}), HasSubstr("the limit is 10000"));
+  modified = original;
+  modified.content.mutable_scored_versions(0)->set_row_ranges(1, UINT64_MAX);
+  EXPECT_THAT(get_error({modified}), HasSubstr("scored rows"));
+}
+
+}  // namespace
+}  // namespace neurocut
