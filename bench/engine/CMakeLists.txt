@@ -1,0 +1,3 @@
+add_executable(engine_benchmark main.cc)
+target_link_libraries(engine_benchmark PRIVATE neurocut_engine_test_support neurocut_traffic
+                                               CLI11::CLI11)
