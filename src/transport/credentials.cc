@@ -1,0 +1,192 @@
+#include "transport/credentials.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <utility>
+#include <vector>
+
+#include "transport/address.h"
+#include "transport/openssl.h"
+
+namespace neurocut {
+namespace {
+
+using Bio = OpenSslPointer<BIO, BIO_free>;
+using Certificate = OpenSslPointer<X509, X509_free>;
+using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+constexpr char kValidFrom[] = "20000101000000Z";
+constexpr int kValidDayCount = 3653;
+constexpr char kCipherSuites[] =
+    "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
+
+struct Signer {
+  Certificate certificate;
+  Key key;
+};
+
+// Makes an encrypted key an error instead of a terminal prompt.
+int RefusePassword(char*, int, int, void*) { return -1; }
+
+StatusOr<Signer> ParseAuthority(const Credential& authority) {
+  const Bio certificate(BIO_new_mem_buf(authority.certificate_pem.c_str(), -1));
+  const Bio key(BIO_new_mem_buf(authority.key_pem.c_str(), -1));
+  Signer signer{Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr)),
+                Key(PEM_read_bio_PrivateKey(key.get(), nullptr, RefusePassword, nullptr))};
+  if (!signer.certificate || !signer.key ||
+      X509_check_private_key(signer.certificate.get(), signer.key.get()) != 1) {
+    return TakeOpenSslError(StatusCode::kInvalidArgument, "invalid certificate authority");
+  }
+  return signer;
+}
+
+bool SetSubjectAndValidity(X509* certificate, const std::string& name) {
+  uint64_t serial_number = 0;
+  return RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number | 1) == 1 &&
+         X509_set_version(certificate, X509_VERSION_3) == 1 &&
+         ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidFrom) == 1 &&
+         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDayCount, 0, nullptr) != nullptr &&
+         X509_NAME_add_entry_by_NID(
+             X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+             reinterpret_cast<const unsigned char*>(name.data()), name.size(), -1, 0) == 1;
+}
+
+bool AddExtensions(X509* certificate, X509* issuer, const Extensions& extensions) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  for (const auto& [identifier, value] : extensions) {
+    const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
+    if (!extension || X509_add_ext(certificate, extension.get(), -1) != 1) return false;
+  }
+  return true;
+}
+
+std::string CopyContent(const Bio& memory) {
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(memory.get(), &data);
+  return {data, size};
+}
+
+// The certificate is self-signed if `signer` is null.
+StatusOr<Credential> CreateCredential(const std::string& name, const Extensions& extensions,
+                                      const Signer* signer) {
+  const Key key(EVP_EC_gen("P-256"));
+  const Certificate certificate(X509_new());
+  const Bio certificate_pem(BIO_new(BIO_s_mem()));
+  const Bio key_pem(BIO_new(BIO_s_mem()));
+  X509* issuer = signer != nullptr ? signer->certificate.get() : certificate.get();
+  EVP_PKEY* signing_key = signer != nullptr ? signer->key.get() : key.get();
+  if (!key || !certificate || !SetSubjectAndValidity(certificate.get(), name) ||
+      X509_set_pubkey(certificate.get(), key.get()) != 1 ||
+      X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer)) != 1 ||
+      !AddExtensions(certificate.get(), issuer, extensions) ||
+      X509_sign(certificate.get(), signing_key, EVP_sha256()) <= 0 ||
+      PEM_write_bio_X509(certificate_pem.get(), certificate.get()) != 1 ||
+      PEM_write_bio_PrivateKey(key_pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) !=
+          1) {
+    return TakeOpenSslError(StatusCode::kInvalidArgument,
+                            fmt::format("cannot create a certificate for \"{}\"", name));
+  }
+  return Credential{CopyContent(certificate_pem), CopyContent(key_pem)};
+}
+
+StatusOr<std::shared_ptr<SSL_CTX>> CreateContext(int verify_mode) {
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context.get(), kCipherSuites) != 1 ||
+      SSL_CTX_set_num_tickets(context.get(), 0) != 1) {
+    return TakeOpenSslError(StatusCode::kInternal, "cannot create a TLS context");
+  }
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  // An idle connection then holds no record buffers, and a handshake omits the root certificate.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_default_passwd_cb(context.get(), RefusePassword);
+  SSL_CTX_set_verify(context.get(), verify_mode, nullptr);
+  return context;
+}
+
+Status CheckLoaded(int result, std::string_view kind, const std::filesystem::path& path) {
+  if (result == 1) return OkStatus();
+  return TakeOpenSslError(StatusCode::kInvalidArgument,
+                          fmt::format("cannot load the TLS {} \"{}\"", kind, path.string()));
+}
+
+Status LoadAuthority(SSL_CTX* context, const std::filesystem::path& path) {
+  return CheckLoaded(SSL_CTX_load_verify_file(context, path.c_str()), "authority", path);
+}
+
+Status LoadIdentity(SSL_CTX* context, const TlsFiles& files) {
+  RETURN_IF_ERROR(CheckLoaded(SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()),
+                              "certificate", files.certificate));
+  RETURN_IF_ERROR(CheckLoaded(
+      SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM), "key", files.key));
+  return CheckLoaded(SSL_CTX_check_private_key(context), "key", files.key);
+}
+
+}  // namespace
+
+StatusOr<Credential> CreateCertificateAuthority(const std::string& name) {
+  return CreateCredential(name,
+                          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                           {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                           {NID_subject_key_identifier, "hash"}},
+                          nullptr);
+}
+
+StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std::string& node_name,
+                                          std::span<const std::string> hosts) {
+  ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
+  std::string alternative_names = "DNS:localhost,IP:127.0.0.1";
+  for (const std::string& host : hosts) {
+    RETURN_IF_ERROR(ValidateHost(host));
+    alternative_names += (IsIpAddress(host) ? ",IP:" : ",DNS:") + host;
+  }
+  return CreateCredential(node_name,
+                          {{NID_basic_constraints, "critical,CA:FALSE"},
+                           {NID_key_usage, "critical,digitalSignature"},
+                           {NID_ext_key_usage, "serverAuth,clientAuth"},
+                           {NID_subject_key_identifier, "hash"},
+                           {NID_authority_key_identifier, "keyid"},
+                           {NID_subject_alt_name, alternative_names}},
+                          &signer);
+}
+
+StatusOr<std::string> GenerateBearerToken() {
+  std::array<char, 32> bytes{};
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) != 1) {
+    return TakeOpenSslError(StatusCode::kInternal, "cannot generate a bearer token");
+  }
+  return absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+StatusOr<TlsContext> TlsContext::CreateMutual(const TlsFiles& files) {
+  ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT));
+  RETURN_IF_ERROR(LoadAuthority(context.get(), files.authority));
+  RETURN_IF_ERROR(LoadIdentity(context.get(), files));
+  return TlsContext(std::move(context));
+}
+
+StatusOr<TlsContext> TlsContext::CreateServer(const TlsFiles& files) {
+  ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_NONE));
+  RETURN_IF_ERROR(LoadIdentity(context.get(), files));
+  return TlsContext(std::move(context));
+}
+
+StatusOr<TlsContext> TlsContext::CreateClient(const std::filesystem::path& authority) {
+  ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_PEER));
+  RETURN_IF_ERROR(authority.empty() ? CheckLoaded(SSL_CTX_set_default_verify_paths(context.get()),
+                                                  "authority", X509_get_default_cert_dir())
+                                    : LoadAuthority(context.get(), authority));
+  return TlsContext(std::move(context));
+}
+
+}  // namespace neurocut

@@ -1,0 +1,369 @@
+#include "transport/stream.h"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <vector>
+
+#include "transport/byte_queue.h"
+#include "transport/tls_session.h"
+
+namespace neurocut {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr size_t kReceiveBytes = 256 << 10;
+
+Status MakeSocketError(std::string_view operation, int error_number) {
+  return MakeError(StatusCode::kUnavailable, "cannot {}: {}", operation,
+                   std::generic_category().message(error_number));
+}
+
+// The state of a stream. Pending operations share ownership, so it outlives a handler that destroys
+// the Stream.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(asio::io_context& io_context, Address address, ConnectOptions options)
+      : io_context_(io_context), peer_address_(std::move(address)), options_(std::move(options)) {}
+
+  void AdoptDescriptor(int descriptor) {
+    is_accepted_ = true;
+    tcp::endpoint peer;
+    auto size = static_cast<socklen_t>(peer.capacity());
+    getpeername(descriptor, peer.data(), &size);
+    peer_address_ = {peer.address().to_string(), peer.port()};
+    RegisterDescriptor(descriptor, peer.protocol());
+  }
+
+  void Start(StreamHandlers handlers, StreamCounters* counters) {
+    handlers_ = std::move(handlers);
+    if (counters != nullptr) counters_ = counters;
+    if (!is_accepted_) return Dial();
+    asio::post(io_context_, Guard([this] { HandleConnected(); }));
+  }
+
+  void Append(std::string_view bytes) {
+    if (!is_closed_ && !is_closing_) (options_.tls ? plaintext_output_ : output_).Append(bytes);
+  }
+
+  void Flush() {
+    if (is_closed_) return;
+    is_drain_pending_ = true;
+    if (is_open_ && !is_waiting_for_output_) SendOutput();
+    if (GetQueuedByteCount() == 0) is_drain_pending_ = false;
+  }
+
+  size_t GetQueuedByteCount() const { return plaintext_output_.size() + output_.size(); }
+
+  void PauseReading() { is_paused_ = !is_closing_; }
+
+  void ResumeReading() {
+    if (!std::exchange(is_paused_, false)) return;
+    asio::post(io_context_, Guard([this] { DeliverInput(); }));
+  }
+
+  void CloseAfterFlush() {
+    if (std::exchange(is_closing_, true)) return;
+    ResumeReading();
+    Flush();
+  }
+
+  std::string GetPeerName() const { return tls_ && is_open_ ? tls_->GetPeerName() : ""; }
+  const Address& peer_address() const { return peer_address_; }
+
+  TransmitState GetTransmitState() {
+    int pending_bytes = 0;
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (!is_connected_ || ioctl(socket_.native_handle(), SIOCOUTQ, &pending_bytes) != 0 ||
+        pending_bytes == 0 ||
+        getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+      return {};
+    }
+    return {.has_pending_bytes = true,
+            .is_awaiting_acknowledgement = info.tcpi_unacked > 0 || info.tcpi_probes > 0,
+            .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+  }
+
+  void Abandon() {
+    is_abandoned_ = true;
+    CloseSocket();
+  }
+
+ private:
+  struct Dialer {
+    explicit Dialer(asio::io_context& io_context) : resolver(io_context), timer(io_context) {}
+    tcp::resolver resolver;
+    asio::steady_timer timer;
+  };
+
+  // Returns a completion handler that keeps this object alive and is skipped after the close.
+  template <typename Handler>
+  struct GuardedHandler {
+    void operator()(const auto&... arguments) {
+      if (!connection->is_closed_) handler(arguments...);
+    }
+    std::shared_ptr<Connection> connection;
+    Handler handler;
+  };
+  template <typename Handler>
+  GuardedHandler<Handler> Guard(Handler handler) {
+    return {shared_from_this(), std::move(handler)};
+  }
+
+  void Dial() {
+    dialer_ = std::make_unique<Dialer>(io_context_);
+    dialer_->timer.expires_after(options_.timeout);
+    dialer_->timer.async_wait(Guard([this](error_code) {
+      if (dialer_) Close(MakeSocketError("connect", ETIMEDOUT));
+    }));
+    error_code is_name;
+    const auto ip_address = asio::ip::make_address(peer_address_.host, is_name);
+    if (!is_name) return ConnectToAny(std::vector{tcp::endpoint(ip_address, peer_address_.port)});
+    dialer_->resolver.async_resolve(
+        peer_address_.host, std::to_string(peer_address_.port), tcp::resolver::numeric_service,
+        Guard([this](error_code error, const tcp::resolver::results_type& endpoints) {
+          if (!error) return ConnectToAny(endpoints);
+          Close(MakeError(StatusCode::kUnavailable, "cannot resolve {}: {}", peer_address_.host,
+                          error.message()));
+        }));
+  }
+
+  template <typename Endpoints>
+  void ConnectToAny(const Endpoints& endpoints) {
+    asio::async_connect(socket_, endpoints, Guard([this](error_code error, tcp::endpoint peer) {
+                          dialer_.reset();
+                          // With nothing listening, TCP can connect an ephemeral port to itself.
+                          if (!error && socket_.local_endpoint(error) == peer) {
+                            socket_.set_option(tcp::socket::linger(true, 0), error);
+                            error = asio::error::connection_refused;
+                          }
+                          if (error) return Close(MakeSocketError("connect", error.value()));
+                          // Asio never clears EPOLLOUT, which would wake each wait for input.
+                          RegisterDescriptor(socket_.release(error), peer.protocol());
+                          HandleConnected();
+                        }));
+  }
+
+  void RegisterDescriptor(int descriptor, const tcp& protocol) {
+    error_code error;
+    socket_.assign(protocol, descriptor, error);
+    if (error) close(descriptor);
+  }
+
+  void HandleConnected() {
+    error_code error;
+    socket_.set_option(tcp::no_delay(true), error);
+    if (error) return Close(MakeSocketError("set TCP_NODELAY", error.value()));
+    is_connected_ = true;
+    if (options_.tls) {
+      using enum TlsSession::Side;
+      tls_.emplace(*options_.tls, is_accepted_ ? kServer : kClient, output_);
+      if (!is_accepted_ && options_.verify_host_name) {
+        if (Status status = tls_->ExpectHost(peer_address_.host); !status.ok()) {
+          return Close(std::move(status));
+        }
+      }
+      if (!is_accepted_) Decrypt({});
+    } else {
+      HandleOpen();
+    }
+    DeliverInput();
+  }
+
+  void HandleOpen() {
+    is_open_ = true;
+    if (handlers_.on_open) handlers_.on_open();
+    if (!is_closed_ && !is_waiting_for_output_) ContinueOutput();
+  }
+
+  void Receive() {
+    ByteQueue ciphertext;
+    ByteQueue& destination = tls_ ? ciphertext : input_;
+    const std::span<char> space = destination.Reserve(kReceiveBytes);
+    const ssize_t count = recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);
+    ++counters_->receive_calls;
+    if (count > 0) {
+      counters_->received_bytes += count;
+      destination.Commit(count);
+      if (tls_ && !is_closing_) Decrypt(ciphertext.view());
+    } else if (count == 0) {
+      is_input_ended_ = true;
+    } else if (errno != EAGAIN && errno != EINTR) {
+      Close(is_output_ended_ ? OkStatus() : MakeSocketError("receive", errno));
+    }
+    ciphertext.Consume(ciphertext.size());
+    DeliverInput();
+  }
+
+  void Decrypt(std::string_view ciphertext) {
+    Status status = tls_->Decrypt(ciphertext, input_);
+    if (status.ok() && !is_open_ && tls_->IsEstablished()) HandleOpen();
+    // Handshake records and alerts.
+    if (!is_closed_ && !is_waiting_for_output_ && !output_.empty()) SendBufferedBytes();
+    if (!status.ok()) return Close(std::move(status));
+    if (tls_->HasReceivedCloseNotify()) is_input_ended_ = true;
+  }
+
+  void DeliverInput() {
+    if (!is_closed_ && !is_paused_ && !is_closing_ && !input_.empty()) {
+      const size_t count = handlers_.on_data(input_.view());
+      NEUROCUT_CHECK(count <= input_.size());
+      input_.Consume(count);
+    }
+    input_.Consume(is_closing_ ? input_.size() : 0);
+    input_.ShrinkToFit();
+    if (is_closed_ || is_paused_) return;
+    if (!is_input_ended_) return WaitForInput();
+    if (!is_open_) {
+      return Close(Status(StatusCode::kUnauthenticated, "the peer closed during the TLS handshake"));
+    }
+    if (!is_closing_ || is_output_ended_) Close(OkStatus());
+  }
+
+  // Unlike async_read_some, a wait makes no speculative recv and needs no buffer.
+  void WaitForInput() {
+    if (!is_connected_ || std::exchange(is_waiting_for_input_, true)) return;
+    socket_.async_wait(tcp::socket::wait_read, Guard([this](error_code error) {
+                         is_waiting_for_input_ = false;
+                         if (error) return Close(MakeSocketError("receive", error.value()));
+                         if (!is_paused_) Receive();
+                       }));
+  }
+
+  void ContinueOutput() {
+    SendOutput();
+    if (is_closed_ || GetQueuedByteCount() > 0) return;
+    if (std::exchange(is_drain_pending_, false) && handlers_.on_drained) handlers_.on_drained();
+  }
+
+  void SendOutput() {
+    if (is_output_ended_) return;
+    if (is_open_ && !plaintext_output_.empty()) {
+      Status status = tls_->Encrypt(plaintext_output_.view());
+      if (!status.ok()) return Close(std::move(status));
+      plaintext_output_.Consume(plaintext_output_.size());
+    }
+    const bool is_final = is_open_ && is_closing_;
+    if (is_final && tls_ && !std::exchange(has_written_close_notify_, true)) {
+      tls_->WriteCloseNotify();
+    }
+    if (!output_.empty()) SendBufferedBytes();
+    if (!is_final || is_closed_ || !output_.empty()) return;
+    is_output_ended_ = true;
+    if (is_input_ended_ || shutdown(socket_.native_handle(), SHUT_WR) != 0) Close(OkStatus());
+  }
+
+  void SendBufferedBytes() {
+    const ssize_t count = send(socket_.native_handle(), output_.view().data(), output_.size(),
+                               MSG_DONTWAIT | MSG_NOSIGNAL);
+    ++counters_->send_calls;
+    if (count >= 0) {
+      counters_->sent_bytes += count;
+      output_.Consume(count);
+    } else if (errno != EAGAIN && errno != EINTR) {
+      return Close(MakeSocketError("send", errno));
+    }
+    if (output_.empty()) return;
+    is_waiting_for_output_ = true;
+    socket_.async_wait(tcp::socket::wait_write, Guard([this](error_code error) {
+                         is_waiting_for_output_ = false;
+                         if (error) return Close(MakeSocketError("send", error.value()));
+                         ContinueOutput();
+                       }));
+  }
+
+  void Close(Status cause) {
+    if (is_closed_) return;
+    CloseSocket();
+    asio::post(io_context_, [self = shared_from_this(), cause = std::move(cause)] {
+      StreamHandlers handlers = std::exchange(self->handlers_, {});
+      if (!self->is_abandoned_ && handlers.on_close) handlers.on_close(cause);
+    });
+  }
+
+  void CloseSocket() {
+    is_closed_ = true;
+    is_connected_ = false;
+    dialer_.reset();
+    error_code ignored;
+    socket_.close(ignored);
+  }
+
+  asio::io_context& io_context_;
+  tcp::socket socket_{io_context_};
+  Address peer_address_;
+  ConnectOptions options_;
+  std::unique_ptr<Dialer> dialer_;  // Only while connecting.
+  StreamHandlers handlers_;
+  StreamCounters unreported_counters_;
+  StreamCounters* counters_ = &unreported_counters_;
+
+  ByteQueue input_;             // Plaintext.
+  ByteQueue plaintext_output_;  // Only with TLS.
+  ByteQueue output_;            // As sent on the wire.
+  std::optional<TlsSession> tls_;
+
+  bool is_accepted_ = false;
+  bool is_connected_ = false;  // TCP.
+  bool is_open_ = false;       // TCP and TLS.
+  bool is_paused_ = false;
+  bool is_waiting_for_input_ = false;
+  bool is_waiting_for_output_ = false;
+  bool is_drain_pending_ = false;
+  bool is_closing_ = false;
+  bool has_written_close_notify_ = false;
+  bool is_input_ended_ = false;
+  bool is_output_ended_ = false;
+  bool is_closed_ = false;
+  bool is_abandoned_ = false;
+};
+
+class SocketStream final : public Stream {
+ public:
+  explicit SocketStream(std::shared_ptr<Connection> connection)
+      : connection_(std::move(connection)) {}
+  ~SocketStream() override { connection_->Abandon(); }
+
+  void Start(StreamHandlers handlers, StreamCounters* counters) override {
+    connection_->Start(std::move(handlers), counters);
+  }
+  void Append(std::string_view bytes) override { connection_->Append(bytes); }
+  void Flush() override { connection_->Flush(); }
+  size_t GetQueuedByteCount() const override { return connection_->GetQueuedByteCount(); }
+  void PauseReading() override { connection_->PauseReading(); }
+  void ResumeReading() override { connection_->ResumeReading(); }
+  void CloseAfterFlush() override { connection_->CloseAfterFlush(); }
+  std::string GetPeerName() const override { return connection_->GetPeerName(); }
+  const Address& peer_address() const override { return connection_->peer_address(); }
+  TransmitState GetTransmitState() override { return connection_->GetTransmitState(); }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> Stream::Connect(asio::io_context& io_context, Address address,
+                                        ConnectOptions options) {
+  return std::make_unique<SocketStream>(
+      std::make_shared<Connection>(io_context, std::move(address), std::move(options)));
+}
+
+std::unique_ptr<Stream> Stream::Adopt(asio::io_context& io_context, int descriptor,
+                                      const std::optional<TlsContext>& tls) {
+  auto connection = std::make_shared<Connection>(io_context, Address(), ConnectOptions{.tls = tls});
+  connection->AdoptDescriptor(descriptor);
+  return std::make_unique<SocketStream>(std::move(connection));
+}
+
+}  // namespace neurocut
