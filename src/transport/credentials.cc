@@ -125,8 +125,9 @@ Status LoadAuthority(SSL_CTX* context, const std::filesystem::path& path) {
 }
 
 Status LoadIdentity(SSL_CTX* context, const TlsFiles& files) {
-  RETURN_IF_ERROR(CheckLoaded(SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()),
-                              "certificate", files.certificate));
+  RETURN_IF_ERROR(
+      CheckLoaded(SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()),
+                  "certificate", files.certificate));
   RETURN_IF_ERROR(CheckLoaded(
       SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM), "key", files.key));
   return CheckLoaded(SSL_CTX_check_private_key(context), "key", files.key);

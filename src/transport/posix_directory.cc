@@ -146,6 +146,11 @@ class PosixDirectory final : public Directory {
     return std::make_unique<PosixWritableFile>(std::move(file));
   }
 
+  Status SyncFile(const std::string& name) override {
+    ASSIGN_OR_RETURN(OpenFile file, Open(name, O_RDONLY));
+    return PosixWritableFile(std::move(file)).Sync();
+  }
+
   Status RenameFile(const std::string& old_name, const std::string& new_name) override {
     ASSIGN_OR_RETURN(const Path old_path, GetPath(old_name));
     ASSIGN_OR_RETURN(const Path new_path, GetPath(new_name));

@@ -1,0 +1,258 @@
+#include "transport/event_loop.h"
+
+#include <array>
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <mutex>
+#include <random>
+
+#include "transport/frame.h"
+#include "transport/link_table.h"
+
+namespace neurocut {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+// The longest that ready events are handled before Node::Advance and the flush.
+constexpr Duration kMaxPollDuration = 1ms;
+constexpr Duration kHealthCheckInterval = 250ms;
+constexpr size_t kMaxClusterIdBytes = 128;
+
+uint64_t DrawSystemRandomBits() {
+  std::random_device device;
+  return (uint64_t{device()} << 32) | device();
+}
+
+class AsioEventLoop final : public EventLoop {
+ public:
+  AsioEventLoop(EventLoopOptions options, std::optional<TlsContext> tls)
+      : context_(io_context_, std::move(options), std::move(tls), DrawSystemRandomBits()) {
+    context_.on_frame = [this](NodeId sender, std::string_view payload) {
+      wire::Envelope message;
+      if (!message.ParseFromArray(payload.data(), payload.size())) return false;
+      if (!is_halted_) node_->HandleMessage(sender, message);
+      return true;
+    };
+  }
+
+  ~AsioEventLoop() override { Shutdown(); }
+
+  Status Listen() {
+    ASSIGN_OR_RETURN(auto listener,
+                     Listener::Open(io_context_, context_.options.listen_address, context_.tls));
+    context_.options.listen_address = listener->address();
+    links_.emplace(context_, std::move(listener));
+    return OkStatus();
+  }
+
+  Status Run(Node& node) override {
+    NEUROCUT_CHECK(links_.has_value());
+    node_ = &node;
+    asio::signal_set signals(io_context_);
+    if (context_.options.stop_on_signals) {
+      signals.add(SIGTERM);
+      signals.add(SIGINT);
+      signals.async_wait([this](error_code error, int) {
+        if (!error) Stop();
+      });
+    }
+    ScheduleHealthCheck();
+    for (TimePoint deadline = kDistantPast; !is_stopping_;) {
+      HandleIoEvents(deadline);
+      HandleLocalEvents();
+      if (is_stopping_) break;
+      deadline = node.Advance();
+      if (!is_halted_) links_->FlushLinks();
+    }
+    Shutdown();
+    return result_;
+  }
+
+  void Stop() override {
+    is_stopping_ = true;
+    Post([] {});
+  }
+
+  void Post(Callback callback) override {
+    std::unique_lock lock(mutex_);
+    if (is_shut_down_) return;
+    posted_.push_back(std::move(callback));
+    if (!std::exchange(is_sleeping_, false)) return;
+    lock.unlock();
+    asio::post(io_context_, [] {});
+  }
+
+  void UpdateAddresses(std::vector<Address> addresses) override {
+    Post([this, addresses = std::move(addresses)] { links_->UpdateAddresses(addresses); });
+  }
+
+  asio::io_context& io_context() override { return io_context_; }
+  const Address& listen_address() const override { return context_.options.listen_address; }
+
+  TransportCounters GetCounters() const override {
+    const std::lock_guard lock(mutex_);
+    return published_counters_;
+  }
+
+  NodeId self() const override { return context_.options.self; }
+  const Topology& topology() const override { return context_.options.topology; }
+  TimePoint GetTime() const override { return BootClock::now(); }
+  uint64_t DrawRandomBits() override { return context_.random.DrawBits(); }
+
+  void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override {
+    if (is_halted_ || !links_) return;
+    std::shared_ptr<const std::string> frame;
+    for (const NodeId peer : peers) {
+      if (peer == self()) {
+        local_messages_.push_back(message);
+        continue;
+      }
+      if (!frame) {
+        auto encoded = EncodeFrame(message, context_.has_checksums());
+        if (!encoded.ok()) return Halt(encoded.status());
+        frame = std::make_shared<const std::string>(*std::move(encoded));
+      }
+      links_->GetLink(peer).Enqueue(frame);
+    }
+  }
+
+  void KeepConnected(NodeId peer) override {
+    if (peer != self() && links_) links_->KeepConnected(peer);
+  }
+
+  void RunJob(JobQueue queue, Callback job, Callback on_done) override {
+    if (!links_) return;
+    std::optional<asio::thread_pool>& thread = job_threads_.at(static_cast<size_t>(queue));
+    if (!thread) thread.emplace(1);
+    asio::post(*thread, [this, job = std::move(job), on_done = std::move(on_done)]() mutable {
+      std::exchange(job, nullptr)();
+      Post(std::move(on_done));
+    });
+  }
+
+  void Log(Severity severity, std::string_view message) override {
+    context_.logger.log(severity == Severity::kInfo ? spdlog::level::info : spdlog::level::warn,
+                        message);
+  }
+
+  void Halt(Status error) override {
+    if (!std::exchange(is_halted_, true)) result_ = std::move(error);
+    is_stopping_ = true;
+  }
+
+ private:
+  // Waits until `deadline` at most, and not at all if there is local work.
+  void HandleIoEvents(TimePoint deadline) {
+    const Duration timeout = deadline - GetTime();
+    const bool may_sleep = timeout > 0ns && local_messages_.empty() &&
+                           context_.failed_peers.empty() && context_.unflushed_peers.empty();
+    std::unique_lock lock(mutex_);
+    published_counters_ = context_.counters;
+    const bool sleeps = is_sleeping_ = may_sleep && posted_.empty() && !is_stopping_;
+    lock.unlock();
+    if (sleeps) {
+      // A timer that expires too early costs one Advance, which is cheaper than moving it.
+      if (deadline < timer_deadline_) ArmTimer(deadline, timeout);
+      io_context_.run_one();
+      lock.lock();
+      is_sleeping_ = false;
+      lock.unlock();
+    }
+    const TimePoint poll_deadline = GetTime() + kMaxPollDuration;
+    while (!is_stopping_ && io_context_.poll_one() > 0 && GetTime() < poll_deadline) {
+    }
+  }
+
+  void ArmTimer(TimePoint deadline, Duration timeout) {
+    timer_deadline_ = deadline;
+    timer_.expires_after(timeout);
+    timer_.async_wait([this](error_code error) {
+      if (!error) timer_deadline_ = kDistantFuture;
+    });
+  }
+
+  void HandleLocalEvents() {
+    std::unique_lock lock(mutex_);
+    std::vector<Callback> callbacks = std::exchange(posted_, {});
+    lock.unlock();
+    for (Callback& callback : callbacks) {
+      if (!is_halted_ && callback) callback();
+    }
+    for (const NodeId peer : std::exchange(context_.failed_peers, {})) {
+      if (!is_halted_) node_->HandleLinkFailure(peer);
+    }
+    for (wire::Envelope& message : std::exchange(local_messages_, {})) {
+      if (!is_halted_) node_->HandleMessage(self(), message);
+    }
+  }
+
+  void ScheduleHealthCheck() {
+    health_timer_.expires_after(kHealthCheckInterval);
+    health_timer_.async_wait([this](error_code error) {
+      if (error || !links_) return;
+      links_->CheckHealth(GetTime());
+      ScheduleHealthCheck();
+    });
+  }
+
+  void Shutdown() {
+    links_.reset();
+    for (std::optional<asio::thread_pool>& thread : job_threads_) thread.reset();
+    std::vector<Callback> discarded;  // Destroyed after the unlock: a destructor may call Post.
+    const std::lock_guard lock(mutex_);
+    is_shut_down_ = true;
+    discarded.swap(posted_);
+    published_counters_ = context_.counters;
+  }
+
+  asio::io_context io_context_{1};
+  LinkContext context_;
+  std::optional<LinkTable> links_;  // Empty after Shutdown.
+  Node* node_ = nullptr;
+  std::vector<wire::Envelope> local_messages_;
+  asio::steady_timer timer_{io_context_};
+  TimePoint timer_deadline_ = kDistantFuture;
+  asio::steady_timer health_timer_{io_context_};
+  std::array<std::optional<asio::thread_pool>, 3> job_threads_;  // By JobQueue.
+  bool is_halted_ = false;
+  Status result_;
+
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::vector<Callback> posted_;
+  bool is_sleeping_ = false;
+  bool is_shut_down_ = false;
+  TransportCounters published_counters_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(EventLoopOptions options) {
+  const size_t node_count = options.topology.node_count();
+  if (options.addresses.size() != node_count || options.topology.names.size() != node_count ||
+      options.self.value() >= node_count) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} addresses, {} names and node id {} do not fit a topology of {} nodes",
+                     options.addresses.size(), options.topology.names.size(), options.self.value(),
+                     node_count);
+  }
+  if (options.cluster_id.size() > kMaxClusterIdBytes) {
+    return MakeError(StatusCode::kInvalidArgument, "cluster_id exceeds {} bytes",
+                     kMaxClusterIdBytes);
+  }
+  std::optional<TlsContext> tls;
+  if (options.tls) {
+    ASSIGN_OR_RETURN(tls, TlsContext::CreateMutual(*options.tls));
+  }
+  RaiseOpenFileLimit();
+  auto loop = std::make_unique<AsioEventLoop>(std::move(options), std::move(tls));
+  RETURN_IF_ERROR(loop->Listen());
+  return loop;
+}
+
+}  // namespace neurocut

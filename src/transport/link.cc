@@ -1,0 +1,201 @@
+#include "transport/link.h"
+
+#include <boost/asio/io_context.hpp>
+
+#include "transport/frame.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kMinBackoff = 20ms;
+constexpr Duration kMaxBackoff = 500ms;
+// With checks 250 ms apart, a link is redialled before TCP's retransmission at 3 s.
+constexpr Duration kAcknowledgementTimeout = 2250ms;
+constexpr Duration kMinKeepaliveInterval = 15s;
+constexpr Duration kKeepaliveJitter = 5s;
+
+// A peer that takes nothing for kQueueStallTimeout may have kStalledQueueBytes waiting.
+constexpr Duration kQueueStallTimeout = 500ms;
+constexpr size_t kStalledQueueBytes = 64 << 20;
+constexpr size_t kMaxQueueBytes = kStalledQueueBytes + kMaxFrameBytes;
+// Bounds the copy in the stream, and the time that one Flush takes.
+constexpr size_t kMaxFlushBytes = 1 << 20;
+
+}  // namespace
+
+Link::Link(LinkContext& context, NodeId peer)
+    : context_(context), peer_(peer), backoff_timer_(context.io_context), backoff_(kMinBackoff) {}
+
+void Link::Enqueue(std::shared_ptr<const std::string> frame) {
+  if (queued_bytes_ >= kMaxQueueBytes || (queued_bytes_ >= kStalledQueueBytes &&
+                                          BootClock::now() - progress_time_ > kQueueStallTimeout)) {
+    Fail(MakeError(StatusCode::kResourceExhausted, "{} bytes are queued", queued_bytes_));
+  }
+  if (frames_.empty()) progress_time_ = BootClock::now();
+  queued_bytes_ += frame->size();
+  frames_.push_back(std::move(frame));
+  if (state_ == State::kIdle) Dial();
+  ScheduleFlush();
+}
+
+void Link::ScheduleFlush() {
+  if (state_ != State::kOpen || is_congested_ || frames_.empty()) return;
+  if (!std::exchange(is_flush_scheduled_, true)) context_.unflushed_peers.push_back(peer_);
+}
+
+void Link::Flush() {
+  is_flush_scheduled_ = false;
+  if (state_ != State::kOpen) return;
+  for (size_t space = kMaxFlushBytes; space > 0 && !frames_.empty();) {
+    const std::string_view bytes = std::string_view(*frames_.front()).substr(front_offset_, space);
+    stream_->Append(bytes);
+    space -= bytes.size();
+    queued_bytes_ -= bytes.size();
+    front_offset_ += bytes.size();
+    if (front_offset_ < frames_.front()->size()) break;
+    frames_.pop_front();
+    front_offset_ = 0;
+    ++context_.counters.sent_frames;
+  }
+  stream_->Flush();
+  is_congested_ = stream_->GetQueuedByteCount() > 0;
+  may_have_pending_bytes_ = true;
+  progress_time_ = BootClock::now();
+  keepalive_time_ = progress_time_ + kMinKeepaliveInterval +
+                    Duration(context_.random.DrawBelow(kKeepaliveJitter.count()));
+  ScheduleFlush();
+}
+
+void Link::HandleDrained() {
+  is_congested_ = false;
+  ScheduleFlush();
+}
+
+bool Link::DialIfKeptConnected() {
+  if (!is_kept_connected_ || state_ != State::kIdle) return false;
+  Dial();
+  return true;
+}
+
+void Link::Dial() {
+  state_ = State::kConnecting;
+  dial_time_ = BootClock::now();
+  // The certificate is checked against the node's name, because a node may change its host.
+  stream_ = Stream::Connect(context_.io_context, context_.options.addresses[peer_.value()],
+                            {.tls = context_.tls, .verify_host_name = false});
+  stream_->Start({.on_open =
+                      [this] {
+                        state_ = State::kAwaitingReply;
+                        context_.AppendHandshake(*stream_, peer_);
+                        stream_->Flush();
+                      },
+                  .on_data = [this](std::string_view input) { return HandleData(input); },
+                  .on_drained = [this] { HandleDrained(); },
+                  .on_close = [this](Status cause) { Fail(cause); }},
+                 &context_.counters);
+}
+
+void Link::Offer(std::unique_ptr<Stream>& stream, const wire::Handshake& handshake) {
+  // The peer abandoned this dial when it accepted one from this node.
+  if (handshake.incarnation() == peer_incarnation_ && handshake.sequence() < peer_sequence_) return;
+  // If both handshakes are under way, both sides keep the dial of the lower node id.
+  if (state_ == State::kAwaitingReply && context_.options.self < peer_) return;
+
+  if (state_ == State::kOpen) DropFrames();
+  stream_ = std::move(stream);
+  context_.AppendHandshake(*stream_, peer_);
+  Open(handshake);
+}
+
+void Link::Open(const wire::Handshake& handshake) {
+  state_ = State::kOpen;
+  peer_incarnation_ = handshake.incarnation();
+  peer_sequence_ = handshake.sequence();
+  backoff_ = kMinBackoff;
+  unacknowledged_since_ = kDistantFuture;
+  is_congested_ = false;
+  if (!std::exchange(is_flush_scheduled_, true)) context_.unflushed_peers.push_back(peer_);
+}
+
+size_t Link::HandleData(std::string_view input) {
+  const size_t size = input.size();
+  if (const Status status = ConsumeFrames(input); !status.ok()) Fail(status);
+  return size - input.size();
+}
+
+Status Link::ConsumeFrames(std::string_view& input) {
+  if (state_ == State::kAwaitingReply) {
+    ASSIGN_OR_RETURN(const auto handshake, context_.ParseHandshake(input));
+    if (!handshake) return OkStatus();
+    RETURN_IF_ERROR(context_.VerifyHandshake(*handshake, *stream_));
+    if (handshake->sender() != peer_.value()) {
+      return MakeError(StatusCode::kFailedPrecondition, "node id {} answered", handshake->sender());
+    }
+    Open(*handshake);
+  }
+  // The node's reply to a frame can overflow the queue, which closes the link.
+  while (state_ == State::kOpen) {
+    ASSIGN_OR_RETURN(const auto payload,
+                     ParseFrame(input, kMaxFrameBytes, context_.has_checksums()));
+    if (!payload) break;
+    ++context_.counters.received_frames;
+    if (!payload->empty() && !context_.on_frame(peer_, *payload)) {
+      return Status(StatusCode::kDataLoss, "a message is malformed");
+    }
+  }
+  return OkStatus();
+}
+
+void Link::DropFrames() {
+  frames_.clear();
+  front_offset_ = 0;
+  queued_bytes_ = 0;
+  ++context_.counters.link_failures;
+  context_.failed_peers.push_back(peer_);
+}
+
+void Link::Fail(const Status& cause) {
+  // Peers stop and start in any order, so a clean close and an early failed dial are not logged.
+  const bool is_routine = cause.ok() || (absl::IsUnavailable(cause) && state_ != State::kOpen &&
+                                         backoff_ < kMaxBackoff);
+  if (!is_routine) {
+    context_.LogWarning(
+        fmt::format("link to {} at {} failed: {}", context_.options.topology.GetName(peer_),
+                    context_.options.addresses[peer_.value()].ToString(), GetMessage(cause)));
+  }
+  DropFrames();
+  stream_.reset();
+  state_ = State::kBackingOff;
+  unacknowledged_since_ = kDistantFuture;
+  backoff_timer_.expires_after(std::exchange(backoff_, std::min(2 * backoff_, kMaxBackoff)));
+  backoff_timer_.async_wait([this](boost::system::error_code error) {
+    if (error || state_ != State::kBackingOff) return;
+    state_ = State::kIdle;
+    if (!frames_.empty()) Dial();
+  });
+}
+
+// TCP_USER_TIMEOUT would also close the link to a paused peer whose window is full.
+bool Link::IsStalled(TimePoint now) {
+  if (state_ == State::kOpen && !may_have_pending_bytes_) return false;
+  const TransmitState transmit = stream_->GetTransmitState();
+  may_have_pending_bytes_ = transmit.has_pending_bytes || is_congested_;
+  unacknowledged_since_ =
+      transmit.is_awaiting_acknowledgement ? std::min(unacknowledged_since_, now) : kDistantFuture;
+  return std::min(now - unacknowledged_since_, transmit.time_since_acknowledgement) >=
+         kAcknowledgementTimeout;
+}
+
+void Link::CheckHealth(TimePoint now) {
+  if (!stream_) return;
+  if (IsStalled(now)) {
+    Fail(Status(StatusCode::kUnavailable, "the peer acknowledges no TCP segment"));
+  } else if (state_ != State::kOpen && now - dial_time_ > kHandshakeTimeout) {
+    Fail(Status(StatusCode::kDeadlineExceeded, "the handshake timed out"));
+  } else if (state_ == State::kOpen && now >= keepalive_time_ && frames_.empty()) {
+    Enqueue(
+        std::make_shared<std::string>(*EncodeFrame(wire::Envelope(), context_.has_checksums())));
+  }
+}
+
+}  // namespace neurocut

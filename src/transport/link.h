@@ -1,0 +1,72 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "transport/link_context.h"
+
+namespace neurocut {
+
+// The connection to one peer, used in both directions, and the frames that wait for it. Frames
+// leave only after both handshakes, so a dial can be abandoned without losing any. Not thread-safe.
+class Link {
+ public:
+  Link(LinkContext& context, NodeId peer);
+
+  void Enqueue(std::shared_ptr<const std::string> frame);
+  void Flush();
+
+  // Offers an accepted connection whose handshake was verified. Unless Link takes `stream`, the
+  // caller keeps it until the peer closes it. Input of a taken stream goes to HandleData.
+  void Offer(std::unique_ptr<Stream>& stream, const wire::Handshake& handshake);
+  size_t HandleData(std::string_view input);
+  void HandleDrained();
+  // Closes the connection, drops the queued frames and reports a link failure.
+  void Fail(const Status& cause);
+
+  void KeepConnected() { is_kept_connected_ = true; }
+  // Returns true if it started a dial for KeepConnected.
+  bool DialIfKeptConnected();
+  // Applies timeouts and sends keepalives. Call it a few times a second.
+  void CheckHealth(TimePoint now);
+
+  bool has_connection() const { return stream_ != nullptr; }
+
+ private:
+  enum class State { kIdle, kBackingOff, kConnecting, kAwaitingReply, kOpen };
+
+  void Dial();
+  void Open(const wire::Handshake& handshake);
+  void DropFrames();
+  void ScheduleFlush();
+  Status ConsumeFrames(std::string_view& input);
+  bool IsStalled(TimePoint now);
+
+  LinkContext& context_;
+  const NodeId peer_;
+  State state_ = State::kIdle;
+  std::unique_ptr<Stream> stream_;  // Null in kIdle and kBackingOff.
+  bool is_kept_connected_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_congested_ = false;  // Output waits for on_drained.
+
+  std::deque<std::shared_ptr<const std::string>> frames_;
+  size_t front_offset_ = 0;  // Bytes of the first frame that stream_ has.
+  size_t queued_bytes_ = 0;  // Bytes of frames_ that stream_ does not have.
+  TimePoint progress_time_;  // When frames_ last became non-empty or fed stream_.
+
+  // From the handshake that last opened the link.
+  uint64_t peer_incarnation_ = 0;
+  uint64_t peer_sequence_ = 0;
+
+  boost::asio::steady_timer backoff_timer_;
+  Duration backoff_;
+  TimePoint dial_time_;
+  TimePoint keepalive_time_;
+  bool may_have_pending_bytes_ = false;
+  TimePoint unacknowledged_since_ = kDistantFuture;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,95 @@
+#include "transport/link_context.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include "model/arithmetic.h"
+#include "transport/frame.h"
+#include "wire/protocol_version.h"
+
+namespace neurocut {
+namespace {
+
+std::string DescribeShape(const Topology& topology) {
+  return fmt::format("{} partitions, {} replicas, {} controllers, {} gateways",
+                     topology.partition_count, topology.replica_count, topology.controller_count,
+                     topology.gateway_count);
+}
+
+template <typename T>
+Status ExpectEqual(std::string_view field, const T& actual, const T& expected) {
+  if (actual == expected) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition, "{} is [{}], expected [{}]", field,
+                   absl::CEscape(fmt::format("{:.100}", fmt::format("{}", actual))), expected);
+}
+
+}  // namespace
+
+LinkContext::LinkContext(boost::asio::io_context& io_context, EventLoopOptions options,
+                         std::optional<TlsContext> tls, uint64_t incarnation)
+    : io_context(io_context),
+      options(std::move(options)),
+      tls(std::move(tls)),
+      incarnation(incarnation),
+      logger(this->options.topology.GetName(this->options.self),
+             std::make_shared<spdlog::sinks::stderr_sink_mt>()),
+      random(incarnation) {}
+
+void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status& refusal) {
+  wire::Handshake handshake;
+  handshake.set_protocol_version(kProtocolVersion);
+  handshake.set_arithmetic_version(kArithmeticVersion);
+  handshake.set_cluster_id(options.cluster_id);
+  handshake.set_model_fingerprint(options.model_fingerprint);
+  handshake.set_topology_shape(DescribeShape(options.topology));
+  handshake.set_sender(options.self.value());
+  handshake.set_receiver(receiver.value());
+  handshake.set_incarnation(incarnation);
+  handshake.set_sequence(++handshake_count);
+  handshake.set_refusal(std::string(GetMessage(refusal).substr(0, kMaxHandshakeBytes / 2)));
+  stream.Append(*EncodeFrame(handshake, has_checksums()));
+}
+
+StatusOr<std::optional<wire::Handshake>> LinkContext::ParseHandshake(
+    std::string_view& input) const {
+  const auto payload = ParseFrame(input, kMaxHandshakeBytes, has_checksums());
+  if (!payload.ok()) return AddContext(payload.status(), "the input is not a node's handshake");
+  if (!*payload) return std::nullopt;
+  wire::Handshake handshake;
+  if (!handshake.ParseFromArray((*payload)->data(), (*payload)->size())) {
+    return Status(StatusCode::kInvalidArgument, "the handshake is malformed");
+  }
+  return handshake;
+}
+
+Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stream& stream) const {
+  if (!handshake.refusal().empty()) {
+    return MakeError(StatusCode::kFailedPrecondition, "the peer refused this node: {}",
+                     absl::CEscape(handshake.refusal()));
+  }
+  RETURN_IF_ERROR(ExpectEqual("protocol version", handshake.protocol_version(), kProtocolVersion));
+  RETURN_IF_ERROR(ExpectEqual("cluster id", handshake.cluster_id(), options.cluster_id));
+  RETURN_IF_ERROR(
+      ExpectEqual("arithmetic version", handshake.arithmetic_version(), kArithmeticVersion));
+  RETURN_IF_ERROR(
+      ExpectEqual("model fingerprint", handshake.model_fingerprint(), options.model_fingerprint));
+  RETURN_IF_ERROR(
+      ExpectEqual("topology", handshake.topology_shape(), DescribeShape(options.topology)));
+  RETURN_IF_ERROR(ExpectEqual("receiver id", handshake.receiver(), options.self.value()));
+  const NodeId sender(handshake.sender());
+  if (sender.value() >= options.topology.node_count() || sender == options.self) {
+    return MakeError(StatusCode::kFailedPrecondition, "sender id {} is not another node's id",
+                     sender.value());
+  }
+  if (!tls) return OkStatus();
+  return ExpectEqual("certificate name", stream.GetPeerName(), options.topology.GetName(sender));
+}
+
+void LinkContext::LogWarning(std::string_view message) {
+  const TimePoint now = BootClock::now();
+  if (warning_quota_time >= now) return;
+  warning_quota_time = std::max(warning_quota_time, now - 10s) + 1s;
+  logger.warn(message);
+}
+
+}  // namespace neurocut

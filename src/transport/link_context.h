@@ -1,0 +1,50 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/random.h"
+#include "transport/event_loop.h"
+#include "transport/handshake.pb.h"
+
+namespace neurocut {
+
+inline constexpr Duration kHandshakeTimeout = 10s;
+
+// What the links of one node share. Used only on the node's thread.
+struct LinkContext {
+  LinkContext(boost::asio::io_context& io_context, EventLoopOptions options,
+              std::optional<TlsContext> tls, uint64_t incarnation);
+
+  bool has_checksums() const { return !tls; }
+
+  // Appends this node's handshake to `stream`. A reply may carry a `refusal`.
+  void AppendHandshake(Stream& stream, NodeId receiver, const Status& refusal = OkStatus());
+  // Removes a handshake from `input`; nullopt while it is incomplete.
+  StatusOr<std::optional<wire::Handshake>> ParseHandshake(std::string_view& input) const;
+  // On success, the sender is another node of this cluster and, with TLS, authenticated.
+  Status VerifyHandshake(const wire::Handshake& handshake, const Stream& stream) const;
+  // Logs at most a burst of 10 lines, and then one a second.
+  void LogWarning(std::string_view message);
+
+  boost::asio::io_context& io_context;
+  EventLoopOptions options;
+  const std::optional<TlsContext> tls;
+  const uint64_t incarnation;
+  spdlog::logger logger;  // Writes to stderr, with the node's name.
+  Random random;
+  TransportCounters counters;
+  uint64_t handshake_count = 0;
+  TimePoint warning_quota_time = kDistantPast;
+
+  // Returns false if the payload is malformed.
+  std::move_only_function<bool(NodeId sender, std::string_view payload)> on_frame;
+  std::vector<NodeId> failed_peers;     // Not reported to the node yet.
+  std::vector<NodeId> unflushed_peers;  // Their links have new output.
+};
+
+}  // namespace neurocut

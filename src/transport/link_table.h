@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "transport/link.h"
+
+namespace neurocut {
+
+// All links of one node, and the accepted connections that belong to no link yet. Not thread-safe.
+class LinkTable {
+ public:
+  LinkTable(LinkContext& context, std::unique_ptr<Listener> listener);
+
+  Link& GetLink(NodeId peer);
+  void FlushLinks();
+  void UpdateAddresses(std::vector<Address> addresses);
+  // Applies timeouts and starts some KeepConnected dials. Call it a few times a second.
+  void CheckHealth(TimePoint now);
+  void KeepConnected(NodeId peer);
+
+ private:
+  struct PendingConnection {
+    std::unique_ptr<Stream> stream;
+    TimePoint deadline;
+    bool is_superseded = false;  // Its handshake was valid, but the link kept another connection.
+  };
+
+  void Accept(std::unique_ptr<Stream> stream);
+  // Returns the link that took the stream, or null.
+  Link* HandleHandshakeData(uint64_t id, std::string_view& input);
+  void LogRefusal(const Stream& stream, const Status& cause);
+
+  LinkContext& context_;
+  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Link>> links_;       // By node id; null until first used.
+  std::map<uint64_t, PendingConnection> pending_;  // By id, so the oldest is first.
+  uint64_t accepted_count_ = 0;
+  size_t dial_quota_;  // KeepConnected dials that may start before the next CheckHealth.
+  size_t dial_cursor_;
+};
+
+}  // namespace neurocut
