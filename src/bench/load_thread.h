@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "bench/score_driver.h"
+#include "bench/timeline.h"
+#include "bench/train_driver.h"
+
+namespace neurocut {
+
+struct LoadPlan {
+  uint64_t thread_id = 0;  // Unique among all threads of all processes of the run.
+  uint64_t seed = 0;
+  double score_rate = 0;  // This thread's requests a second.
+  double train_rate = 0;  // This thread's rows a second.
+  std::vector<std::string> producer_ids;
+  TimePoint start_time;
+  TimePoint end_time;
+  Duration drain_timeout{};  // How long requests may still complete after the schedule ends.
+};
+
+// A thread that runs a ScoreDriver and a TrainDriver, from construction until both are finished or
+// the drain timeout ends. The methods may be called from one other thread.
+class LoadThread {
+ public:
+  // `endpoints` and `rows` must outlive the object.
+  LoadThread(const LoadPlan& plan, std::span<const Endpoint> endpoints, const RowSource& rows);
+
+  // Schedules no more requests, and drains briefly.
+  void Interrupt() { is_interrupted_ = true; }
+  bool IsFinished() const { return is_finished_; }
+  Timeline& timeline() { return timeline_; }
+
+  // Waits for the thread to end. Call it once.
+  void MoveToHistory(history::History& history);
+
+ private:
+  DriverContext CreateContext(const LoadPlan& plan, bool is_training,
+                              std::span<const Endpoint> endpoints, const RowSource& rows);
+  void Tick();
+
+  boost::asio::io_context io_context_{1};
+  boost::asio::steady_timer timer_{io_context_};
+  Timeline timeline_;
+  ScoreDriver score_driver_;
+  TrainDriver train_driver_;
+  TimePoint deadline_;
+  std::atomic<bool> is_interrupted_ = false;
+  std::atomic<bool> is_finished_ = false;
+  std::jthread thread_;  // Last, because it uses the other members.
+};
+
+}  // namespace neurocut

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "bench/driver_context.h"
+#include "bench/gateway_pool.h"
+#include "bench/reply_parser.h"
+
+namespace neurocut {
+
+inline constexpr uint32_t kRowsPerBatch = 100;
+
+// Sends one stream of training batches on its schedule, resends each until it is acknowledged or
+// rejected, and records every attempt. Batch i has producer i % producer count and sequence
+// i / producer count. Not thread-safe.
+class TrainDriver {
+ public:
+  // `producer_ids` must not be empty, and must need no JSON escapes.
+  TrainDriver(DriverContext context, std::vector<std::string> producer_ids);
+
+  // Sends the batches that are due, oldest first.
+  void Tick(TimePoint now);
+  void CancelSchedule() { context_.schedule.Cancel(); }
+  // Whether every scheduled batch was acknowledged or rejected.
+  bool IsFinished() const;
+  // Ends the outstanding attempts without a reply. Tick must not be called afterwards.
+  void AbandonRequests() { pool_.AbandonRequests(); }
+
+  // Call it once, after AbandonRequests.
+  void MoveToHistory(history::History& history);
+
+ private:
+  struct Batch {
+    history::TrainingBatch message;
+    TimePoint scheduled_time;
+    std::bitset<kRowsPerBatch> labels;
+  };
+
+  void AddBatch(TimePoint scheduled_time);
+  void SendBatch(uint64_t batch_index, TimePoint now);
+  void HandleOutcome(const PoolOutcome& outcome);
+  void RecordScores(const Batch& batch, const ParsedReply& reply,
+                    history::TrainingAttempt& attempt);
+
+  DriverContext context_;
+  std::vector<std::string> producer_ids_;
+  GatewayPool pool_;
+  ReplyParser parser_;
+  std::string body_;
+  std::deque<Batch> batches_;
+  // An unfinished batch is in exactly one of ready_indices_, delayed_indices_ and pool_.
+  std::set<uint64_t> ready_indices_;
+  std::multimap<TimePoint, uint64_t> delayed_indices_;  // By the time of the next attempt.
+};
+
+}  // namespace neurocut
