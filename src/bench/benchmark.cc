@@ -135,8 +135,9 @@ std::vector<LoadPlan> PlanThreads(const BenchmarkOptions& options, const Feature
   const double estimate =
       std::ceil(width * (score_rate / kScoreRatePerThread + train_rate / kTrainRatePerThread));
   const uint32_t thread_count =
-      options.thread_count > 0 ? options.thread_count
-                               : static_cast<uint32_t>(std::clamp<double>(estimate, 1, kMaxThreadCount));
+      options.thread_count > 0
+          ? options.thread_count
+          : static_cast<uint32_t>(std::clamp<double>(estimate, 1, kMaxThreadCount));
   const uint64_t total_thread_count = uint64_t{thread_count} * settings.process_count();
   const uint64_t producer_count = (kMinProducerCount + total_thread_count - 1) / total_thread_count;
   // Producer ids are new even with a repeated seed, so that no batch is an earlier run's duplicate.

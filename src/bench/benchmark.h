@@ -29,8 +29,8 @@ struct BenchmarkOptions {
   Duration drain_timeout = 30s;
   // Seconds since the Unix epoch. Required with several processes.
   std::optional<double> start_wall_time;
-  std::string rows_path;  // Empty for generated rows.
-  TableOptions table;     // For rows_path. The features are taken from the model.
+  std::string rows_path;             // Empty for generated rows.
+  TableOptions table;                // For rows_path. The features are taken from the model.
   std::string pause_data_directory;  // Empty for no pauses.
   // Gets progress lines and warnings on the calling thread.
   std::function<void(std::string_view line)> on_message = [](std::string_view) {};

@@ -33,7 +33,7 @@ struct PoolOutcome {
   PoolRequest request;
   size_t connection_index = 0;
   TimePoint reply_time;
-  HttpResponse response;  // status_code is 0 if there was no response.
+  HttpResponse response;          // status_code is 0 if there was no response.
   std::string_view failure_code;  // Empty for status 200.
 };
 

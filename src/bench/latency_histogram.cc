@@ -57,7 +57,8 @@ history::Histogram LatencyHistogram::Encode() const {
 
 std::optional<Duration> LatencyHistogram::GetQuantile(double fraction,
                                                       uint64_t infinite_count) const {
-  const double rank = std::max(std::ceil(fraction * static_cast<double>(count_ + infinite_count)), 1.0);
+  const double rank =
+      std::max(std::ceil(fraction * static_cast<double>(count_ + infinite_count)), 1.0);
   uint64_t cumulative_count = 0;
   for (size_t index = 0; index < buckets_.size(); ++index) {
     cumulative_count += buckets_[index];

@@ -161,19 +161,20 @@ Report DescribeTraining(Seconds measured, const TrainingTotals& totals) {
   const LatencyHistogram latencies = MergeSeconds(measured).acknowledgement_latencies;
   const auto backlog = std::span(totals.backlog).last(measured.size() * kBacklogSamplesPerSecond);
   const size_t quarter = backlog.size() / 4;
-  return {{"batch_count", totals.batch_count},
-          {"unacknowledged_count", totals.unacknowledged_count},
-          {"duplicate_count", totals.duplicate_count},
-          {"failed_attempts", totals.failed_attempt_counts},
-          {"acknowledged_rows_per_second", 1.0 * totals.measured_acknowledged_rows / measured.size()},
-          {"latency", DescribeLatencies(latencies, totals.measured_batch_count - latencies.count())},
-          {"backlog_growth_batches",
-           ComputeMedian(backlog.last(quarter)) - ComputeMedian(backlog.first(quarter))},
-          {"backlog_growth_limit",
-           std::max(kMaxBacklogGrowthBatches,
-                    kMaxBacklogGrowthSeconds * totals.measured_batch_count / measured.size())},
-          {"last_quarter_log_loss",
-           ConvertLoss(MergeSeconds(measured.last((measured.size() + 3) / 4)))}};
+  return {
+      {"batch_count", totals.batch_count},
+      {"unacknowledged_count", totals.unacknowledged_count},
+      {"duplicate_count", totals.duplicate_count},
+      {"failed_attempts", totals.failed_attempt_counts},
+      {"acknowledged_rows_per_second", 1.0 * totals.measured_acknowledged_rows / measured.size()},
+      {"latency", DescribeLatencies(latencies, totals.measured_batch_count - latencies.count())},
+      {"backlog_growth_batches",
+       ComputeMedian(backlog.last(quarter)) - ComputeMedian(backlog.first(quarter))},
+      {"backlog_growth_limit",
+       std::max(kMaxBacklogGrowthBatches,
+                kMaxBacklogGrowthSeconds * totals.measured_batch_count / measured.size())},
+      {"last_quarter_log_loss",
+       ConvertLoss(MergeSeconds(measured.last((measured.size() + 3) / 4)))}};
 }
 
 // The longest time after the warm-up in which no client on some machine saw a new version.

@@ -30,7 +30,8 @@ std::string FormatCounts(const Report& counts) {
 template <typename... Arguments>
 void AppendLine(std::string& text, std::string_view label, fmt::format_string<Arguments...> format,
                 Arguments&&... arguments) {
-  text += fmt::format("{:<21}{}\n", label, fmt::format(format, std::forward<Arguments>(arguments)...));
+  text +=
+      fmt::format("{:<21}{}\n", label, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
 void AppendScoring(const Report& scoring, std::string& text) {

@@ -89,14 +89,14 @@ void RunMonitor::ReportProgress(std::span<const std::unique_ptr<LoadThread>> thr
   const double seconds = ToSeconds(now - std::exchange(progress_time_, now));
   const int64_t second = (now - start_time_) / 1s;
   const std::optional<double> loss = recent.GetMeanLoss();
-  on_message_(fmt::format(
-      "{:6}  {:8.0f}  {:>6}  {:>6}  {:6}  {:9.0f}  {:>10}  {:7}  {:>8}{}", second,
-      recent.score_latencies.count() / seconds, FormatLatency(recent.GetScoreQuantile(0.5)),
-      FormatLatency(recent.GetScoreQuantile(0.99)), recent.GetMissCount(),
-      recent.acknowledgement_latencies.count() * kRowsPerBatch / seconds,
-      FormatLatency(recent.acknowledgement_latencies.GetQuantile(0.99)), status_.version,
-      loss ? fmt::format("{:.4f}", *loss) : "-",
-      second <= history_.settings().warmup_seconds() ? "  warm-up" : ""));
+  on_message_(fmt::format("{:6}  {:8.0f}  {:>6}  {:>6}  {:6}  {:9.0f}  {:>10}  {:7}  {:>8}{}",
+                          second, recent.score_latencies.count() / seconds,
+                          FormatLatency(recent.GetScoreQuantile(0.5)),
+                          FormatLatency(recent.GetScoreQuantile(0.99)), recent.GetMissCount(),
+                          recent.acknowledgement_latencies.count() * kRowsPerBatch / seconds,
+                          FormatLatency(recent.acknowledgement_latencies.GetQuantile(0.99)),
+                          status_.version, loss ? fmt::format("{:.4f}", *loss) : "-",
+                          second <= history_.settings().warmup_seconds() ? "  warm-up" : ""));
 }
 
 void RunMonitor::UpdatePauses(TimePoint now) {

@@ -64,7 +64,8 @@ Status PublishReport(std::span<const history::History> histories, const std::str
   std::fputs((json_path == "-" ? report.dump(2) + "\n" : FormatReport(report)).c_str(), stdout);
   std::fflush(stdout);
   if (!json_path.empty() && json_path != "-" &&
-      !(std::ofstream(json_path) << report.dump(2) << '\n' << std::flush)) {
+      !(std::ofstream(json_path) << report.dump(2) << '\n'
+                                 << std::flush)) {
     return MakeError(StatusCode::kInternal, "cannot write {}", json_path);
   }
   if (report.at("passed").get<bool>()) return OkStatus();
@@ -156,8 +157,8 @@ void AddBenchCommand(CLI::App& app) {
   command.add_option("--json", arguments->json_path,
                      "File for the JSON report with the timeline; - is standard output");
   command.add_flag("--quiet", arguments->is_quiet, "Print only the report");
-  CLI::Option* rows = command.add_option("--rows", benchmark.rows_path,
-                                         "CSV or JSON Lines file to send instead of generated rows");
+  CLI::Option* rows = command.add_option(
+      "--rows", benchmark.rows_path, "CSV or JSON Lines file to send instead of generated rows");
   CLI::Option* label =
       command.add_option("--label", benchmark.table.label_column, "Label column of --rows")
           ->needs(rows);

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/bench_command.h"
 #include "cli/command.h"
 #include "cli/verify_command.h"
 
@@ -8,6 +9,7 @@ int main(int argc, char** argv) {
   CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
                "neurocut");
   app.require_subcommand(1);
+  neurocut::AddBenchCommand(app);
   neurocut::AddVerifyCommand(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
