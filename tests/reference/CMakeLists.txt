@@ -1,1 +1,1 @@
-neurocut_add_test(reference neurocut_reference neurocut_test_support)
+neurocut_add_test(reference neurocut_reference neurocut_test_support neurocut_traffic)

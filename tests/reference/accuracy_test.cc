@@ -2,6 +2,7 @@
 
 #include "reference/reference.h"
 #include "tests/reference/dense_model.h"
+#include "tests/reference/generated_network_error.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {
@@ -19,6 +20,12 @@ TEST(ReferenceAccuracyTest, ScoresMatchFloat64OnRandomNetworksAtEveryVersion) {
       ASSERT_LT(dense.MeasureScoreError(reference, batches[0].rows), 1e-5) << "seed " << seed;
       reference.ApplyStep(batches);
     }
+  }
+}
+
+TEST(ReferenceAccuracyTest, ScoresMatchFloat64OnTrainedGeneratedNetworks) {
+  for (const size_t hidden_layer_count : {1, 3, 6}) {
+    EXPECT_LT(MeasureGeneratedNetworkError(hidden_layer_count, 4000, 2000), 1e-5);
   }
 }
 
