@@ -55,7 +55,7 @@ class EventLoop : public Environment {
   // no system call while the loop is awake. Once Run ends, callbacks are destroyed without a call.
   virtual void Post(Callback callback) = 0;
 
-  // Thread-safe. `addresses` has one entry for each node. A link whose address changed is reopened.
+  // Thread-safe. `addresses` has one entry for each node. A dial to an old address is closed.
   virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
 
   // Its handlers run on the node's thread, and Node::Advance follows each group of them.

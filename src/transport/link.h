@@ -32,7 +32,9 @@ class Link {
   // Applies timeouts and sends keepalives. Call it a few times a second.
   void CheckHealth(TimePoint now);
 
-  bool has_connection() const { return stream_ != nullptr; }
+  bool IsDialledTo(const Address& address) const {
+    return stream_ && stream_->peer_address() == address;
+  }
 
  private:
   enum class State { kIdle, kBackingOff, kConnecting, kAwaitingReply, kOpen };

@@ -40,7 +40,7 @@ void LinkTable::UpdateAddresses(std::vector<Address> addresses) {
   std::swap(addresses, context_.options.addresses);
   for (size_t index = 0; index < links_.size(); ++index) {
     if (addresses[index] != context_.options.addresses[index] && links_[index] &&
-        links_[index]->has_connection()) {
+        links_[index]->IsDialledTo(addresses[index])) {
       links_[index]->Fail(OkStatus());
     }
   }

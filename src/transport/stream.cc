@@ -225,8 +225,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (is_closed_ || is_paused_) return;
     if (!is_input_ended_) return WaitForInput();
     if (!is_open_) {
-      return Close(
-          Status(StatusCode::kUnauthenticated, "the peer closed during the TLS handshake"));
+      return Close(Status(StatusCode::kUnavailable, "the peer closed during the TLS handshake"));
     }
     if (!is_closing_ || is_output_ended_) Close(OkStatus());
   }

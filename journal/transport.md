@@ -1,0 +1,39 @@
+# Links between nodes
+
+## Problem
+
+On the target machines a packet costs about 70 microseconds of CPU on each side (a prototype's
+figure), and a process may have over 1,000 links. Sends must be few, and idle links small.
+
+## Choices
+
+The rejected options were judged by reasoning alone; none was built or timed.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| TLS | `asio::ssl::stream`: one send for each 16 KiB record | A custom BIO that appends all records to one buffer, then one send |
+| Reading | `async_read_some`: a speculative `recv`, and a buffer held by each idle link | `async_wait`, then one `recv` of at least 256 KiB into a block cached by the thread |
+| Simultaneous dials | Sending before the reply: the losing connection holds frames | Frames wait for the reply, and the lower node id's dial wins. It costs one round trip for each connection |
+| Network cuts | `TCP_USER_TIMEOUT`: it also closes a paused peer's link once its window is full | `TCP_INFO` every 250 ms on links with pending bytes; a redial after 2.25 s without an ACK |
+| Queue bound | A flat 64 MiB: a probe behind one large frame would close a healthy link | 64 MiB once the peer has taken nothing for 500 ms, and 576 MiB otherwise |
+
+`async_wait` costs one `epoll_ctl` for each readiness event, and each loop iteration ends with an
+empty `epoll_wait`. Neither sends a packet. Removing them needs Asio's private reactor interface.
+The redial after a cut has no test yet.
+
+## Measurements
+
+`build/bin/link_benchmark`: two loops on loopback, three runs of 0.5 s, on a 32-core virtual machine
+that was compiling at the time (load average 18), which makes the first row noisy.
+
+| Payload, messages in flight | Plain, round trips/s | TLS, round trips/s | Sends for each message |
+|---|---|---|---|
+| 100 B, 1 | 19,692; 3,948; 11,688 | 18,770; 4,024; 4,226 | 1.0 (and 1.0 `recv`) |
+| 100 B, 1,000 | 1,282,000; 907,190; 908,000 | 814,000; 744,000; 838,000 | 0.001 |
+| 64 KiB, 64 | 7,020; 8,634; 8,058 | 5,854; 4,262; 7,578 | 0.07 |
+
+## What failed
+
+`UpdateAddresses` first closed any connection to a peer whose address changed. The simultaneous-dial
+test lost a frame: the peer had already connected from its new address. Now only a connection that
+was dialled to the old address is closed.

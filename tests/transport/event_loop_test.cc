@@ -1,0 +1,186 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "base/random.h"
+#include "tests/transport/test_node.h"
+#include "transport/frame.h"
+
+namespace neurocut {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// The parameter selects TLS.
+class LinkTest : public testing::TestWithParam<bool> {
+ protected:
+  EventLoopOptions MakeOptions(uint32_t index) {
+    EventLoopOptions options = MakeLoopOptions(index);
+    if (GetParam()) {
+      options.tls = directory_.WriteTlsFiles(authority_, authority_, options.topology.names[index]);
+    }
+    return options;
+  }
+
+  static void Introduce(TestNode& first, TestNode& second) {
+    first.SetPeerAddress(second.loop().listen_address());
+    second.SetPeerAddress(first.loop().listen_address());
+  }
+
+  void ExpectRefusal(EventLoopOptions dialer_options, const std::string& cause,
+                     uint32_t receiver = 1) {
+    testing::internal::CaptureStderr();
+    {
+      TestNode dialer(std::move(dialer_options));
+      TestNode acceptor(MakeOptions(1));
+      Introduce(dialer, acceptor);
+      dialer.Send(receiver, {"payload"});
+      acceptor.Start();
+      dialer.Start();
+      EXPECT_EQ(dialer.WaitForEvents(1).failure_count, 1);
+      EXPECT_TRUE(acceptor.WaitForEvents(0).payloads.empty());
+    }
+    EXPECT_THAT(testing::internal::GetCapturedStderr(),
+                testing::ContainsRegex("refused a connection[^\n]*" + cause));
+  }
+
+  ScratchDirectory directory_;
+  Credential authority_ = CreateCertificateAuthority("authority").value();
+};
+
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, LinkTest, testing::Bool());
+
+TEST_P(LinkTest, DeliversLargeFramesInOrderInBothDirections) {
+  Random random(1);
+  std::vector<std::string> payloads;
+  for (int index = 0; index < 300; ++index) {
+    payloads.emplace_back(index % 100 == 7 ? 12 << 20 : random.DrawBelow(40'000), '\0');
+    for (char& byte : payloads.back()) byte = static_cast<char>(random.DrawBits());
+  }
+  TestNode first(MakeOptions(0));
+  TestNode second(MakeOptions(1));
+  Introduce(first, second);
+  first.Send(1, payloads);
+  second.Send(0, payloads);
+  first.Start();
+  second.Start();
+  EXPECT_TRUE(first.WaitForEvents(payloads.size()).payloads == payloads);
+  EXPECT_TRUE(second.WaitForEvents(payloads.size()).payloads == payloads);
+}
+
+TEST_P(LinkTest, SimultaneousDialsLoseNothing) {
+  for (int round = 0; round < 200; ++round) {
+    TestNode first(MakeOptions(0));
+    TestNode second(MakeOptions(1));
+    Introduce(first, second);
+    first.Start();
+    second.Start();
+    for (size_t count = 1; count <= 3; ++count) {
+      first.Send(1, {"first"});
+      second.Send(0, {"second"});
+      for (TestNode* node : {&first, &second}) {
+        const TestNode::Events events = node->WaitForEvents(count);
+        ASSERT_EQ(events.payloads.size(), count);
+        ASSERT_EQ(events.failure_count, 0);
+      }
+    }
+  }
+}
+
+TEST_P(LinkTest, ReconnectsToRestartedPeerAtNewAddress) {
+  TestNode sender(MakeOptions(0));
+  sender.Start();
+  for (size_t restart_count = 1; restart_count <= 3; ++restart_count) {
+    {
+      TestNode receiver(MakeOptions(1));
+      receiver.Start();
+      sender.SetPeerAddress({"localhost", receiver.loop().listen_address().port});
+      sender.Send(1, {"payload"});
+      EXPECT_THAT(receiver.WaitForEvents(1).payloads, ElementsAre("payload"));
+    }
+    EXPECT_EQ(sender.WaitForEvents(1, restart_count).failure_count, restart_count);
+  }
+}
+
+TEST_P(LinkTest, DropsLinkToPausedPeerWithFullQueue) {
+  TestNode sender(MakeOptions(0));
+  TestNode receiver(MakeOptions(1));
+  Introduce(sender, receiver);
+  sender.Start();
+  receiver.Start();
+  sender.Send(1, {std::string(70 << 20, 'x'), "behind a frame above the queue limit"});
+  ASSERT_EQ(receiver.WaitForEvents(2).payloads.size(), 2);
+
+  std::promise<void> resume;
+  receiver.loop().Post([resumed = resume.get_future()] { resumed.wait(); });
+  sender.Send(1, {std::string(120 << 20, 'x')});
+  for (int attempt = 0; attempt < 600 && sender.WaitForEvents(1, 1, 100ms).failure_count == 0;
+       ++attempt) {
+    sender.Send(1, {"probe"});
+  }
+  EXPECT_EQ(sender.WaitForEvents(0).failure_count, 1);
+  resume.set_value();
+}
+
+TEST_P(LinkTest, RefusesMismatchedHandshakes) {
+  EventLoopOptions options = MakeOptions(0);
+  options.cluster_id = "other";
+  ExpectRefusal(options, "cluster id");
+  options = MakeOptions(0);
+  options.model_fingerprint = 7;
+  ExpectRefusal(options, "model fingerprint");
+  options = MakeOptions(0);
+  options.topology.controller_count = 2;
+  options.topology.gateway_count = 0;
+  ExpectRefusal(options, "topology");
+  ExpectRefusal(MakeOptions(0), "receiver id", 2);
+}
+
+class TlsLinkTest : public LinkTest {};
+INSTANTIATE_TEST_SUITE_P(Tls, TlsLinkTest, testing::Values(true));
+
+TEST_P(TlsLinkTest, RefusesWrongOrMissingCertificate) {
+  EventLoopOptions options = MakeLoopOptions(0);
+  ExpectRefusal(options, "TLS failed");
+  options.tls = directory_.WriteTlsFiles(authority_, authority_, "node-2");
+  ExpectRefusal(options, "certificate name");
+  options.tls =
+      directory_.WriteTlsFiles(authority_, CreateCertificateAuthority("other").value(), "node-0");
+  ExpectRefusal(options, "certificate is invalid");
+}
+
+TEST(EventLoopTest, RefusesToListenBeyondLoopbackWithoutTls) {
+  EventLoopOptions options = MakeLoopOptions(0);
+  options.listen_address.host = "0.0.0.0";
+  EXPECT_THAT(EventLoop::Create(options).status().ToString(), HasSubstr("requires TLS"));
+}
+
+TEST(EventLoopTest, RunsJobsAndReturnsHaltError) {
+  TestNode node(MakeLoopOptions(0));
+  EventLoop& loop = node.loop();
+  loop.Send(NodeId(0), MakeEnvelope("before"));
+  RunJobWithResult(
+      loop, JobQueue::kCompute, [] { return absl::DataLossError("job"); },
+      [&](Status status) {
+        loop.Halt(status);
+        loop.Send(NodeId(0), MakeEnvelope("after"));
+      });
+  EXPECT_EQ(loop.Run(node), absl::DataLossError("job"));
+  EXPECT_THAT(node.WaitForEvents(0).payloads, testing::Not(testing::Contains("after")));
+}
+
+TEST(FrameTest, WaitsForTruncatedFrameAndDetectsDamage) {
+  const std::string frame = EncodeFrame(MakeEnvelope("payload"), true).value();
+  for (size_t index = 0; index < frame.size(); ++index) {
+    std::string_view input = std::string_view(frame).substr(0, index);
+    EXPECT_EQ(ParseFrame(input, 100, true).value(), std::nullopt);
+    std::string damaged = frame + std::string(100, 'x');
+    damaged[index] ^= 2;
+    input = damaged;
+    EXPECT_FALSE(ParseFrame(input, 100, true).ok());
+  }
+}
+
+}  // namespace
+}  // namespace neurocut

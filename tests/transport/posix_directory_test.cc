@@ -1,0 +1,29 @@
+#include "transport/posix_directory.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/transport/test_node.h"
+
+namespace neurocut {
+namespace {
+
+TEST(PosixDirectoryTest, WritesRenamesReadsAndRemoves) {
+  const ScratchDirectory scratch;
+  const auto directory = OpenPosixDirectory(scratch.path() / "a/b/").value();
+  const auto file = directory->CreateFile("new").value();
+  ASSERT_TRUE(file->Append(std::string(3 << 20, 'x') + "end").ok());
+  ASSERT_TRUE(file->Sync().ok());
+  ASSERT_TRUE(directory->RenameFile("new", "data").ok());
+  EXPECT_TRUE(directory->SyncFile("data").ok());
+  EXPECT_TRUE(directory->Sync().ok());
+  EXPECT_EQ(directory->ListFiles().value(), std::vector<std::string>{"data"});
+  EXPECT_EQ(directory->ReadFile("data", 3 << 20, UINT64_MAX).value(), "end");
+  EXPECT_EQ(directory->ReadFile("data", UINT64_MAX, 1).value(), "");
+  EXPECT_TRUE(directory->RemoveFile("data").ok());
+  EXPECT_TRUE(directory->RemoveFile("data").ok());
+  EXPECT_TRUE(absl::IsNotFound(directory->GetFileSize("data").status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(directory->CreateFile("../data").status()));
+}
+
+}  // namespace
+}  // namespace neurocut

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "transport/event_loop.h"
+
+namespace neurocut {
+
+class ScratchDirectory {
+ public:
+  ScratchDirectory() {
+    std::string pattern = std::filesystem::temp_directory_path() / "transport-XXXXXX";
+    NEUROCUT_CHECK(mkdtemp(pattern.data()) != nullptr);
+    path_ = pattern;
+  }
+  ~ScratchDirectory() { std::filesystem::remove_all(path_); }
+
+  const std::filesystem::path& path() const { return path_; }
+
+  // Writes a certificate for `name` that `issuer` signed, in files that trust `authority`.
+  TlsFiles WriteTlsFiles(const Credential& authority, const Credential& issuer,
+                         const std::string& name) {
+    const Credential node = IssueNodeCertificate(issuer, name, {}).value();
+    return {WriteFile(authority.certificate_pem), WriteFile(node.certificate_pem),
+            WriteFile(node.key_pem)};
+  }
+
+ private:
+  std::filesystem::path WriteFile(const std::string& content) {
+    std::filesystem::path path = path_ / std::to_string(file_count_++);
+    std::ofstream(path) << content;
+    return path;
+  }
+
+  std::filesystem::path path_;
+  int file_count_ = 0;
+};
+
+// For a cluster of three nodes, whose addresses come later through UpdateAddresses.
+inline EventLoopOptions MakeLoopOptions(uint32_t index) {
+  const Address address{"127.0.0.1", 0};
+  return {.self = NodeId(index),
+          .topology = {.names = {"node-0", "node-1", "node-2"}},
+          .addresses = {address, address, address},
+          .listen_address = address,
+          .cluster_id = "test",
+          .stop_on_signals = false};
+}
+
+inline wire::Envelope MakeEnvelope(std::string payload) {
+  wire::Envelope message;
+  message.set_start_gate(std::move(payload));
+  return message;
+}
+
+// Records events, and runs its loop on a thread from Start until its destruction.
+class TestNode : public Node {
+ public:
+  struct Events {
+    std::vector<std::string> payloads;
+    size_t failure_count = 0;
+  };
+
+  explicit TestNode(EventLoopOptions options)
+      : loop_(EventLoop::Create(std::move(options)).value()) {}
+  ~TestNode() override { loop_->Stop(); }
+
+  EventLoop& loop() { return *loop_; }
+  void Start() {
+    thread_ = std::jthread([this] { NEUROCUT_CHECK(loop_->Run(*this).ok()); });
+  }
+  void SetPeerAddress(const Address& address) {
+    loop_->UpdateAddresses({address, address, address});
+  }
+  void Send(uint32_t peer, std::vector<std::string> payloads) {
+    loop_->Post([this, peer, payloads = std::move(payloads)] {
+      for (const std::string& payload : payloads) loop_->Send(NodeId(peer), MakeEnvelope(payload));
+    });
+  }
+
+  // Returns the events once there are this many of either kind, or after `timeout`.
+  Events WaitForEvents(size_t payload_count, size_t failure_count = 1, Duration timeout = 60s) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, timeout, [&] {
+      return events_.payloads.size() >= payload_count || events_.failure_count >= failure_count;
+    });
+    return events_;
+  }
+
+  void HandleMessage(NodeId, wire::Envelope& message) override {
+    const std::lock_guard lock(mutex_);
+    events_.payloads.push_back(message.start_gate());
+    changed_.notify_all();
+  }
+  void HandleLinkFailure(NodeId) override {
+    const std::lock_guard lock(mutex_);
+    ++events_.failure_count;
+    changed_.notify_all();
+  }
+  TimePoint Advance() override { return kDistantFuture; }
+
+ private:
+  std::unique_ptr<EventLoop> loop_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Events events_;
+  std::jthread thread_;
+};
+
+}  // namespace neurocut
