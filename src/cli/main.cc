@@ -2,6 +2,9 @@
 
 #include "cli/bench_command.h"
 #include "cli/command.h"
+#include "cli/score_command.h"
+#include "cli/status_command.h"
+#include "cli/train_command.h"
 #include "cli/verify_command.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
@@ -10,6 +13,9 @@ int main(int argc, char** argv) {
                "neurocut");
   app.require_subcommand(1);
   neurocut::AddBenchCommand(app);
+  neurocut::AddTrainCommand(app);
+  neurocut::AddScoreCommand(app);
+  neurocut::AddStatusCommand(app);
   neurocut::AddVerifyCommand(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -1,13 +1,13 @@
 #include "gateway/json_replies.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <nlohmann/json.hpp>
 #include <span>
 
 #include "http/error_codes.h"
+#include "http/json_text.h"
 #include "model/arithmetic.h"
 
 namespace neurocut {
@@ -18,17 +18,6 @@ using Json = nlohmann::ordered_json;
 void AppendJson(const Json& json, std::string& output) {
   output += json.dump(-1, ' ', false, Json::error_handler_t::replace);
   output += '\n';
-}
-
-// The shortest text that gives `value` again, whether it is parsed as a float32 or as a float64
-// that is then rounded.
-void AppendFloat(float value, std::string& output) {
-  char text[32];
-  // The only float32 whose shortest text changes under the two roundings.
-  const bool needs_more_digits = std::abs(value) == 7.038531e-26F;
-  char* end = needs_more_digits ? fmt::format_to(text, "{:.9g}", value)
-                                : fmt::format_to(text, FMT_COMPILE("{}"), value);
-  output.append(text, end);
 }
 
 void AppendScores(std::span<const float> logits, std::string& output) {

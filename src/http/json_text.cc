@@ -1,5 +1,7 @@
 #include "http/json_text.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <charconv>
 #include <cmath>
@@ -32,6 +34,15 @@ void AppendJsonString(std::string_view text, std::string& output) {
   } else {
     output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
+}
+
+void AppendFloat(float value, std::string& output) {
+  char text[32];
+  // The only float32 whose shortest text changes under the two roundings.
+  const bool needs_more_digits = std::abs(value) == 7.038531e-26F;
+  char* end = needs_more_digits ? fmt::format_to(text, "{:.9g}", value)
+                                : fmt::format_to(text, FMT_COMPILE("{}"), value);
+  output.append(text, end);
 }
 
 std::string QuoteExcerpt(std::string_view text) {

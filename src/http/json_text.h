@@ -10,6 +10,10 @@ namespace neurocut {
 // Appends `text` as a JSON string. Bytes that are not UTF-8 become U+FFFD.
 void AppendJsonString(std::string_view text, std::string& output);
 
+// Appends the shortest text that gives `value` again, whether it is parsed as a float32 or as a
+// float64 that is then rounded. `value` must be finite.
+void AppendFloat(float value, std::string& output);
+
 // Returns the start of `text` as a JSON string, for use in an error message.
 std::string QuoteExcerpt(std::string_view text);
 

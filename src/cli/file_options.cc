@@ -1,0 +1,39 @@
+#include "cli/file_options.h"
+
+#include "cli/client_options.h"
+
+namespace neurocut {
+namespace {
+
+constexpr Duration kRetryNoteInterval = 5s;
+
+}  // namespace
+
+void AddFileOptions(CLI::App& command, FileOptions& options) {
+  command.add_option("FILE", options.path, "CSV or JSON Lines file, or - for standard input")
+      ->required();
+  command.add_flag("--decimal-comma", options.has_decimal_comma,
+                   "Numbers in the file are written like 12,5");
+  command
+      .add_option("--retry-seconds", options.retry_seconds,
+                  "How long to resend a request that is refused or unanswered")
+      ->capture_default_str();
+  AddClientOptions(command, options.client);
+}
+
+StatusOr<ClusterConnection> ConnectToCluster(const FileOptions& options, NoteHandler on_note) {
+  ASSIGN_OR_RETURN(std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
+  BlockingClient probe(endpoints);
+  ASSIGN_OR_RETURN(ModelDescription model, FetchModelDescription(probe));
+  RetryPolicy policy{.retry_timeout = std::chrono::seconds(options.retry_seconds)};
+  policy.on_retry = [on_note = std::move(on_note),
+                     noted_at = kDistantPast](const Status& error) mutable {
+    if (BootClock::now() - noted_at < kRetryNoteInterval) return;
+    noted_at = BootClock::now();
+    on_note(fmt::format("Retrying: {}", GetMessage(error)));
+  };
+  return ClusterConnection{
+      std::move(model), std::make_unique<BlockingClient>(std::move(endpoints), std::move(policy))};
+}
+
+}  // namespace neurocut

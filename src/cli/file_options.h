@@ -1,0 +1,32 @@
+// What `neurocut train` and `neurocut score` share.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <memory>
+#include <string>
+
+#include "client/blocking_client.h"
+#include "client/model_description.h"
+#include "client/request_rows.h"
+
+namespace neurocut {
+
+struct FileOptions {
+  ClientOptions client;
+  std::string path;
+  bool has_decimal_comma = false;
+  uint32_t retry_seconds = 120;
+};
+
+// `options` must outlive the parsing of `command`.
+void AddFileOptions(CLI::App& command, FileOptions& options);
+
+struct ClusterConnection {
+  ModelDescription model;
+  std::unique_ptr<BlockingClient> client;
+};
+
+// Fails at once if no gateway answers. The client then retries, and tells `on_note` why.
+StatusOr<ClusterConnection> ConnectToCluster(const FileOptions& options, NoteHandler on_note);
+
+}  // namespace neurocut

@@ -1,0 +1,51 @@
+// A table's rows in the form that requests carry.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "client/model_description.h"
+#include "client/table_reader.h"
+
+namespace neurocut {
+
+// Gets remarks for the user, such as which columns are left out.
+using NoteHandler = std::function<void(const std::string&)>;
+
+struct RequestRow {
+  std::string json;
+  bool label = false;
+  uint64_t line_number = 0;
+};
+
+// Yields transactions, or raw inputs for a model without features. Not thread-safe.
+class RequestRowReader {
+ public:
+  // Replaces `options.features` with the model's.
+  static StatusOr<RequestRowReader> Open(const std::string& path, const ModelDescription& model,
+                                         TableOptions options);
+
+  // "transactions" or "inputs".
+  std::string_view request_key() const { return request_key_; }
+
+  // Returns false at the end of the input.
+  StatusOr<bool> ReadRow(RequestRow& row);
+
+  // Reports what has been left out so far. Fails if rows were read, but no field of the model.
+  Status ReportOmissions(const NoteHandler& on_note) const;
+
+ private:
+  RequestRowReader(std::unique_ptr<TableReader> table, const FeatureSettings& features,
+                   std::string_view request_key)
+      : table_(std::move(table)), writer_(features), request_key_(request_key) {}
+
+  std::unique_ptr<TableReader> table_;
+  TransactionWriter writer_;
+  std::string_view request_key_;
+  TableRow table_row_;
+};
+
+}  // namespace neurocut

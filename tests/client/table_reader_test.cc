@@ -1,0 +1,97 @@
+#include "client/table_reader.h"
+
+#include "tests/client/temporary_file.h"
+#include "tests/gateway/fake_service.h"
+
+namespace neurocut {
+namespace {
+
+using testing::ElementsAre;
+
+class TableReaderTest : public testing::Test {
+ protected:
+  // Returns each row's JSON followed by its label.
+  StatusOr<std::string> ReadTable(std::string_view content) {
+    const TemporaryFile file(content);
+    ASSIGN_OR_RETURN(reader, TableReader::Open(file.path(), options));
+    std::string text;
+    for (TableRow row;;) {
+      ASSIGN_OR_RETURN(const bool has_row, reader->ReadRow(row));
+      if (!has_row) return text;
+      TransactionWriter(options.features).AppendTransaction(row, text);
+      text += row.label ? '1' : '0';
+    }
+  }
+
+  TableOptions options{*MakeTestSettings().features, "fraud"};
+  std::unique_ptr<TableReader> reader;
+};
+
+TEST_F(TableReaderTest, EveryFormOfAFileGivesTheSameRows) {
+  for (const char* content : {
+           "customer,amount,fraud\nc1,12.5,0\n42,,1\n",
+           "\xef\xbb\xbf\"customer\",\"amount\",\"fraud\"\r\n\"c1\",\"12.5\",\"0\"\r\n42,\"\",1",
+           "customer,amount,fraud\rc1,12.5,0\r42,,1\r",
+           "\n Fraud ; AMOUNT;note,more;Customer\n\nFALSE; 1.25E+01 "
+           ";\"a\nb\";c1\n;;;\ntrue;NA;;42\n\n",
+           "Report of May\ncustomer\tamount\tfraud\t\nc1\t+12.50\t0.0\t\n42\t\t1.0\n",
+           "\xef\xbb\xbf{\"customer\":\"c1\",\"amount\":\"12.5\",\"fraud\":false,\"x\":{\"y\":[]}}"
+           "\r\n\n"
+           "{\"Fraud\":1,\"customer\":42,\"amount\":null}",
+       }) {
+    EXPECT_EQ(ReadTable(content),
+              StatusOr<std::string>(R"({"customer":"c1","amount":12.5}0{"customer":"42"}1)"))
+        << content;
+  }
+}
+
+TEST_F(TableReaderTest, KeepsQuotedTextExactly) {
+  EXPECT_EQ(ReadTable("customer,fraud\n\" \xc3\xa9,\"\"\n\\\",1\n").value(),
+            "{\"customer\":\" \xc3\xa9,\\\"\\n\\\\\"}1");
+}
+
+TEST_F(TableReaderTest, ReportsIgnoredColumnsAndMissingFields) {
+  ASSERT_TRUE(ReadTable("id,customer,amount,fraud\n1,c,2,0\n,,,\n").ok());
+  EXPECT_THAT(reader->ListIgnoredColumns(), ElementsAre("id"));
+  EXPECT_THAT(reader->ListMissingFields(), ElementsAre("terminal"));
+  EXPECT_EQ(reader->GetEmptyRowCount(), 1);
+}
+
+TEST_F(TableReaderTest, AppliesPositiveValueAndDecimalComma) {
+  options.positive_value = "yes";
+  options.has_decimal_comma = true;
+  EXPECT_EQ(ReadTable("amount;fraud\n12,5;Yes\n3;no\n").value(),
+            R"({"amount":12.5}1{"amount":3}0)");
+  EXPECT_FALSE(ReadTable("amount;fraud\n1.234;yes\n").ok());
+}
+
+TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
+  const std::pair<std::string, std::string> cases[] = {
+      {" \n", "is empty"},
+      {"c1,12.5,0\n", "the fields are customer, terminal, amount"},
+      {"customer,label\n", R"(line 1: the label column "fraud" is missing)"},
+      {"amount,Amount,fraud\n", R"(two columns match the name "amount")"},
+      {"amount;fraud\n\n12,5;0\n",
+       R"(line 3: column "amount": "12,5" is not a finite number; use)"},
+      {"amount,fraud\n12,5,0\n", "line 2: the row has 3 cells, but the header has 2"},
+      {"customer,amount,fraud\n\"a\nb\",1,0\nc,1\n", "line 4: the row has 2 cells"},
+      {"amount,fraud\ninf,0\n", "not a finite number"},
+      {"amount,fraud\n1,ok\n", "--positive"},
+      {"amount,fraud\n1,\n", "the label is absent"},
+      {"customer,fraud\n\"a,0\nb,1\n", "line 2: a quoted cell has no closing quote"},
+      {"customer,fraud\na\"b,0\n", "line 2: a cell that contains a quote"},
+      {"customer,fraud\na,0\ncustomer,fraud\n", "line 3: the row repeats the header"},
+      {"customer,fraud\n\xe9,0\n", "line 2: the line is not UTF-8"},
+      {"{\"fraud\":0}\n{\"fraud\":0\n", "line 2: malformed JSON"},
+      {"{\"fraud\":0}\n{\"amount\":1}\n", "line 2: the label column"},
+  };
+  for (const auto& [content, message] : cases) {
+    EXPECT_THAT(ReadTable(content).status(), IsError(StatusCode::kInvalidArgument, message));
+  }
+  options.label_column = "amount";
+  EXPECT_THAT(ReadTable("amount\n1\n").status(),
+              IsError(StatusCode::kInvalidArgument, "also a field"));
+}
+
+}  // namespace
+}  // namespace neurocut

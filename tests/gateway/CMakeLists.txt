@@ -1,0 +1,1 @@
+neurocut_add_test(gateway neurocut_gateway neurocut_client)
