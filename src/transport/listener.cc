@@ -60,7 +60,7 @@ class SocketListener final : public Listener {
       : acceptor_(std::move(acceptor)), address_(std::move(address)) {}
   ~SocketListener() override {
     error_code ignored;
-    acceptor_->socket.close(ignored);
+    std::ignore = acceptor_->socket.close(ignored);
   }
 
   void Start(AcceptHandler on_accept) override {

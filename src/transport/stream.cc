@@ -140,11 +140,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   template <typename Endpoints>
   void ConnectToAny(const Endpoints& endpoints) {
-    asio::async_connect(socket_, endpoints, Guard([this](error_code error, tcp::endpoint peer) {
+    asio::async_connect(socket_, endpoints,
+                        Guard([this](error_code error, const tcp::endpoint& peer) {
                           dialer_.reset();
                           // With nothing listening, TCP can connect an ephemeral port to itself.
                           if (!error && socket_.local_endpoint(error) == peer) {
-                            socket_.set_option(tcp::socket::linger(true, 0), error);
+                            std::ignore = socket_.set_option(tcp::socket::linger(true, 0), error);
                             error = asio::error::connection_refused;
                           }
                           if (error) return Close(MakeSocketError("connect", error.value()));
@@ -156,13 +157,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void RegisterDescriptor(int descriptor, const tcp& protocol) {
     error_code error;
-    socket_.assign(protocol, descriptor, error);
+    std::ignore = socket_.assign(protocol, descriptor, error);
     if (error) close(descriptor);
   }
 
   void HandleConnected() {
     error_code error;
-    socket_.set_option(tcp::no_delay(true), error);
+    std::ignore = socket_.set_option(tcp::no_delay(true), error);
     if (error) return Close(MakeSocketError("set TCP_NODELAY", error.value()));
     is_connected_ = true;
     if (options_.tls) {
@@ -296,7 +297,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_connected_ = false;
     dialer_.reset();
     error_code ignored;
-    socket_.close(ignored);
+    std::ignore = socket_.close(ignored);
   }
 
   asio::io_context& io_context_;

@@ -19,7 +19,7 @@
 #include "transport/credentials.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace neurocut {
