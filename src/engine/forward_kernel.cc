@@ -8,9 +8,9 @@ namespace {
 
 // Estimated costs; see kSliceWork.
 constexpr int64_t kRowWork = 60;
-constexpr int64_t kSourceWork = 10;
-constexpr int64_t kSegmentWork = 30;
-constexpr int64_t kVisitWork = 5;
+constexpr int64_t kSourceWork = 15;
+constexpr int64_t kSegmentWork = 60;
+constexpr int64_t kVisitWork = 13;
 constexpr int64_t kCandidateWork = 40;
 
 // Rows are evaluated in groups of about this many sources. Each kind of dependent memory access

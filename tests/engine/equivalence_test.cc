@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "model/explicit_network.h"
+#include "model/load_network.h"
 #include "reference/reference.h"
 #include "tests/engine/local_cluster.h"
 #include "tests/support/random_network.h"
@@ -92,6 +93,17 @@ TEST_P(EquivalenceTest, MatchesOnLargeNetworks) {
   for (uint64_t seed = 0; seed < 2; ++seed) {
     TrainAndCompare(*MakeRandomNetwork(seed, kLargeNetwork), seed, 40);
   }
+}
+
+TEST_P(EquivalenceTest, MatchesOnAGeneratedNetworkWithDenseNeurons) {
+  const StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(R"(
+      [features]
+      categorical = ["a", "b", "c", "d"]
+      [network]
+      neurons = 5000
+      seed = 1)");
+  ASSERT_TRUE(network.ok()) << network.status();
+  TrainAndCompare(**network, 1, 40);
 }
 
 TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheVisitLimit) {
