@@ -101,22 +101,10 @@ bool MemberMonitor::HasSponsorWork(TimePoint now) const {
 }
 
 void MemberMonitor::ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members) {
-  const ReportList reports = gate_.ListReports(reply_time_);
-  MembershipView view{.controller_count = static_cast<uint32_t>(reports.size()),
+  MembershipView view{
                       .members = std::move(members)};
   std::from_chars(mark.value.data(), mark.value.data() + mark.value.size(), view.marked_member_id);
-  const std::vector<std::string> peer_urls = host_.ListPeerUrls();
-  for (uint32_t index = 0; index < reports.size(); ++index) {
-    const gate::Report* report = reports[index];
-    if (!report) continue;
-    view.live_member_ids.push_back(report->member_id());
-    if (!gate_.IsCandidate(report)) continue;
-    const bool is_admitted = std::ranges::any_of(reports, [&](const gate::Report* sponsor) {
-      return gate_.IsCurrentVoter(sponsor) && sponsor->admission().token() == report->token();
-    });
-    if (is_admitted) return;  // Its next report names the learner.
-    view.candidates.push_back({index, report->token(), peer_urls[index]});
-  }
+  if (!AddReports(gate_, host_.ListPeerUrls(), reply_time_, view)) return;
 
   using enum MembershipChange::Kind;
   const MembershipChange change = PlanMembershipChange(view);

@@ -6,6 +6,21 @@
 
 namespace neurocut {
 
+bool AddReports(const StartGate& gate, const std::vector<std::string>& peer_urls, TimePoint now,
+                MembershipView& view) {
+  const ReportList reports = gate.ListReports(now);
+  view.controller_count = reports.size();
+  for (uint32_t index = 0; index < reports.size(); ++index) {
+    const gate::Report* report = reports[index];
+    if (!report) continue;
+    view.live_member_ids.push_back(report->member_id());
+    if (!gate.IsCandidate(report)) continue;
+    if (gate.FindAdmission(reports, report->token())) return false;
+    view.candidates.push_back({index, report->token(), peer_urls[index]});
+  }
+  return true;
+}
+
 MembershipChange PlanMembershipChange(const MembershipView& view) {
   using enum MembershipChange::Kind;
   const auto& members = view.members;

@@ -1,5 +1,5 @@
 // The sponsor's policy: the next step that brings stopped controllers back into a running etcd
-// cluster. A pure function.
+// cluster. No I/O.
 #pragma once
 
 #include <cstdint>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "consensus/etcd_client.h"
+#include "consensus/start_gate.h"
 
 namespace neurocut {
 
@@ -18,14 +19,20 @@ struct Candidate {
 };
 
 struct MembershipView {
-  uint32_t controller_count = 0;
   // The value of the removal key, and the member list that was read after it.
   uint64_t marked_member_id = 0;
   std::vector<EtcdMember> members;
-  // The members that reachable controllers run, or are about to run.
+  // Set by AddReports.
+  uint32_t controller_count = 0;
+  // The members that reachable controllers run.
   std::vector<uint64_t> live_member_ids;
   std::vector<Candidate> candidates;
 };
+
+// Completes `view` from the gate's reports. Returns false while an admitted controller has not
+// reported its member yet, because that learner would look abandoned.
+bool AddReports(const StartGate& gate, const std::vector<std::string>& peer_urls, TimePoint now,
+                MembershipView& view);
 
 struct MembershipChange {
   enum class Kind { kNone, kMarkForRemoval, kRemove, kAddLearner, kPromote, kColdStart };

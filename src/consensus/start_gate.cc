@@ -143,6 +143,13 @@ bool StartGate::IsFounder(const gate::Report* report) const {
          std::ranges::count(generation_.founder_tokens(), report->token()) > 0;
 }
 
+std::optional<gate::Admission> StartGate::FindAdmission(const ReportList& reports, uint64_t token) const {
+  for (const gate::Report* report : reports) {
+    if (IsCurrentVoter(report) && report->admission().token() == token) return report->admission();
+  }
+  return std::nullopt;
+}
+
 // A write is on a majority of disks. Any majority + 1 disks include two of those, so one is intact.
 uint32_t StartGate::GetColdStartQuorum() const {
   if (options_.accept_bare_majority) return majority();
@@ -172,12 +179,7 @@ void StartGate::StopMember(uint64_t ballot) {
 
 void StartGate::StartMemberIfAdmitted(const ReportList& reports) {
   if (promised_ballot() != generation_.number()) return;
-  std::optional<gate::Admission> admission;
-  for (const gate::Report* report : reports) {
-    if (IsCurrentVoter(report) && report->admission().token() == report_.token()) {
-      admission = report->admission();
-    }
-  }
+  const std::optional<gate::Admission> admission = FindAdmission(reports, report_.token());
   if (!admission && !IsFounder(&report_)) return;
 
   report_.set_phase(admission ? gate::LEARNER : gate::VOTER);

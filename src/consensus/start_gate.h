@@ -73,6 +73,8 @@ class StartGate {
   bool IsCurrentVoter(const gate::Report* report) const;
   // True if `report` comes from a controller that waits to be added as a learner.
   bool IsCandidate(const gate::Report* report) const;
+  std::optional<gate::Admission> FindAdmission(const ReportList& reports, uint64_t token) const;
+  // True if enough controllers are reachable.
   bool CanColdStart(TimePoint now) const;
   // The highest over the reachable controllers.
   Duration GetRoundTripTime(TimePoint now) const;

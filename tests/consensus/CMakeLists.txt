@@ -1,0 +1,2 @@
+neurocut_add_test(consensus neurocut_consensus)
+target_sources(consensus_test PRIVATE test_cluster.cc)

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "consensus/bolt_reader.h"
+#include "consensus/copy_reader.h"
+#include "consensus/etcd_wal.h"
+#include "consensus/naming.h"
+#include "tests/consensus/test_cluster.h"
+
+namespace neurocut {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string ReadFile(const fs::path& path) {
+  return (std::ostringstream() << std::ifstream(path, std::ios::binary).rdbuf()).str();
+}
+
+StatusOr<int> CountEntries(std::string_view content) {
+  int entry_count = 0;
+  RETURN_IF_ERROR(ParseWalFile(content, {[&](auto) { ++entry_count; }, [](const auto&) {}}));
+  return entry_count;
+}
+
+std::string EncodeLongWal() {
+  gate::Generation generation;
+  for (int count = 0; count < 3; ++count) generation.add_peer_urls(std::string(2000, 'u'));
+  return EncodeFounderWal("cluster", generation, 0);
+}
+
+TEST(EtcdWalTest, IgnoresAPartlyWrittenFinalRecord) {
+  std::string content = EncodeLongWal();
+  EXPECT_EQ(CountEntries(content).value_or(-1), 3);
+  content.resize(5120);
+  EXPECT_EQ(CountEntries(content).value_or(-1), 2);
+  content.resize(10'000);
+  EXPECT_EQ(CountEntries(content).value_or(-1), 2);
+}
+
+TEST(EtcdWalTest, DetectsAChangedByte) {
+  std::string content = EncodeLongWal();
+  content[3000] ^= 1;
+  EXPECT_EQ(CountEntries(content).status().code(), StatusCode::kDataLoss);
+}
+
+// 700 values of 100 KB fill more than one WAL file, and need branch and overflow pages.
+TEST(CopyReaderTest, ReadsTheValueFromTheDatabaseAndTheLog) {
+  constexpr int64_t kWriteCount = 700;
+  const auto make_value = [](int64_t revision) {
+    return std::to_string(revision) + std::string(100'000, '.');
+  };
+  TestCluster cluster(1);
+  cluster.Start(0);
+  for (int64_t revision = 0; revision < kWriteCount; ++revision) {
+    ASSERT_TRUE(WaitUntil(
+        [&] { return cluster.CompareAndSwap(0, revision, make_value(revision + 1)).ok(); }));
+  }
+  cluster.Kill(0);
+  gate::StateFile state;
+  ASSERT_TRUE(state.ParseFromString(*StripChecksum(ReadFile(cluster.GetDirectory(0) / "gate"))));
+  const fs::path member = cluster.GetDirectory(0) / state.member_directory();
+  const auto expect_last_value = [&] {
+    const auto copy = ReadCopy(member, state.generation());
+    ASSERT_TRUE(copy.ok()) << copy.status();
+    EXPECT_EQ(copy->value().revision(), kWriteCount);
+    EXPECT_TRUE(copy->value().content() == make_value(kWriteCount));
+  };
+  expect_last_value();
+
+  const fs::path database = member / "member/snap/db";
+  std::string content = ReadFile(database);
+  const auto visit = [](std::string_view bytes) {
+    return VisitBoltBucket(bytes, "key", [](auto, auto) {}).code();
+  };
+  EXPECT_EQ(visit(content), StatusCode::kOk);
+  EXPECT_EQ(visit(content.substr(0, content.size() / 4)), StatusCode::kDataLoss);
+  content[40] ^= 1;  // One meta page is enough.
+  EXPECT_EQ(visit(content), StatusCode::kOk);
+  content[getpagesize() + 40] ^= 1;
+  EXPECT_EQ(visit(content), StatusCode::kDataLoss);
+
+  fs::remove(database);
+  expect_last_value();
+  fs::remove(member / "member/wal" / kFirstWalFileName);
+  EXPECT_EQ(ReadCopy(member, state.generation()).status().code(), StatusCode::kDataLoss);
+}
+
+}  // namespace
+}  // namespace neurocut
