@@ -4,6 +4,7 @@
 #include <bit>
 #include <charconv>
 #include <map>
+#include <span>
 
 #include "base/bytes.h"
 #include "consensus/bolt_reader.h"
@@ -20,6 +21,7 @@ struct AppliedState {
 };
 
 struct LogTail {
+  bool has_entry = false;  // Else the position is that of a snapshot.
   uint64_t last_term = 0;
   uint64_t last_index = 0;
   std::map<uint64_t, etcd::Entry> unapplied_entries;
@@ -67,16 +69,14 @@ uint64_t GetFirstIndex(const std::string& name) {
   return index;
 }
 
-StatusOr<LogTail> ReadLogTail(Directory& directory, uint64_t applied_index) {
-  ASSIGN_OR_RETURN(auto names, directory.ListFiles());
-  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".wal"); });
-  std::ranges::sort(names);
-
+StatusOr<LogTail> ParseWalFiles(Directory& directory, std::span<const std::string> names,
+                                uint64_t applied_index) {
   LogTail tail;
   auto& entries = tail.unapplied_entries;
   const WalVisitor visitor{
       .on_entry =
           [&](etcd::Entry entry) {
+            tail.has_entry = true;
             tail.last_term = entry.term();
             tail.last_index = entry.index();
             entries.erase(entries.lower_bound(entry.index()), entries.end());
@@ -88,14 +88,25 @@ StatusOr<LogTail> ReadLogTail(Directory& directory, uint64_t applied_index) {
             if (snapshot.index() <= tail.last_index && snapshot.term() <= tail.last_term) return;
             tail = {.last_term = snapshot.term(), .last_index = snapshot.index()};
           }};
-  for (size_t index = 0; index < names.size(); ++index) {
-    if (index + 1 < names.size() && GetFirstIndex(names[index + 1]) < applied_index) continue;
-    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory, names[index]));
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory, name));
     if (const Status status = ParseWalFile(content, visitor); !status.ok()) {
-      return AddContext(status, names[index]);
+      return AddContext(status, name);
     }
   }
   return tail;
+}
+
+StatusOr<LogTail> ReadLogTail(Directory& directory, uint64_t applied_index) {
+  ASSIGN_OR_RETURN(auto names, directory.ListFiles());
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".wal"); });
+  std::ranges::sort(names);
+  // Each file has 64 MB, and the last one is usually enough.
+  if (names.size() > 1 && GetFirstIndex(names.back()) <= applied_index) {
+    ASSIGN_OR_RETURN(LogTail tail, ParseWalFiles(directory, {&names.back(), 1}, applied_index));
+    if (tail.has_entry) return tail;
+  }
+  return ParseWalFiles(directory, names, applied_index);
 }
 
 // Applies a transaction of EncodeSwap as etcd would. No other entry changes the register.
@@ -114,6 +125,9 @@ void ApplyEntry(const etcd::Entry& entry, const std::string& register_key, etcd:
 
 StatusOr<gate::Copy> ReadCopy(const std::filesystem::path& member_directory,
                               const gate::Generation& generation) {
+  if (std::error_code error; !std::filesystem::exists(member_directory, error) && !error) {
+    return absl::DataLossError("the directory is missing");
+  }
   const std::string register_key = GetRegisterKey(generation.number());
   ASSIGN_OR_RETURN(const auto snapshots, OpenPosixDirectory(member_directory / "member/snap"));
   ASSIGN_OR_RETURN(const auto wal, OpenPosixDirectory(member_directory / "member/wal"));

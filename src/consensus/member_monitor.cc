@@ -101,8 +101,7 @@ bool MemberMonitor::HasSponsorWork(TimePoint now) const {
 }
 
 void MemberMonitor::ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members) {
-  MembershipView view{
-                      .members = std::move(members)};
+  MembershipView view{.members = std::move(members)};
   std::from_chars(mark.value.data(), mark.value.data() + mark.value.size(), view.marked_member_id);
   if (!AddReports(gate_, host_.ListPeerUrls(), reply_time_, view)) return;
 

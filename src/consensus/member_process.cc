@@ -182,12 +182,15 @@ Status MemberProcess::CheckRunning() {
     return OkStatus();
   }
   pid_ = 0;
-  // On a full disk the log cannot name the cause, so the free space is always included.
-  exit_status_ = MakeError(StatusCode::kUnavailable, "etcd ended with {} {} ({} MB free); {}: {}",
-                           WIFSIGNALED(status) ? "signal" : "exit code",
-                           WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status),
-                           fs::space(log_path_.parent_path(), error).available / 1'000'000,
-                           log_path_.string(), FindFailureLine(log_path_));
+  // On a full disk the log cannot name the cause, so the free space is included.
+  exit_status_ =
+      WIFSIGNALED(status)
+          ? MakeError(StatusCode::kUnavailable, "the member ended with signal {}", WTERMSIG(status))
+          : MakeError(StatusCode::kUnavailable,
+                      "the member ended with exit code {} ({} MB free); {}: {}",
+                      WEXITSTATUS(status),
+                      fs::space(log_path_.parent_path(), error).available / 1'000'000,
+                      log_path_.string(), FindFailureLine(log_path_));
   return exit_status_;
 }
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <system_error>
 
 #include "consensus/copy_reader.h"
@@ -18,7 +19,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr char kStateFileName[] = "gate";
 constexpr char kTemporaryFileName[] = "gate.tmp";
-constexpr std::string_view kMemberPrefix = "member-";
+constexpr std::array kMemberDirectories = {"member-a", "member-b"};
 constexpr uint64_t kMaxStateFileBytes = 16 << 20;
 // etcd's segment size. It preallocates its own WAL files, which keeps metadata out of each fsync.
 constexpr off_t kWalFileBytes = 64'000'000;
@@ -70,9 +71,15 @@ Status MemberStorage::LoadState() {
   damage_ = OkStatus();
   const std::string path = path_ / kStateFileName;
   const auto content = directory_->ReadFile(kStateFileName, 0, kMaxStateFileBytes);
-  if (absl::IsNotFound(content.status())) return OkStatus();
-  RETURN_IF_ERROR(content.status());
-  if (const auto bytes = StripChecksum(*content); !bytes.ok() || !state_.ParseFromString(*bytes)) {
+  if (absl::IsNotFound(content.status())) {
+    // A ballot is promised before the first member is created.
+    state_.set_was_damaged(std::ranges::any_of(kMemberDirectories, [&](const char* name) {
+      return access((path_ / name).c_str(), F_OK) == 0;
+    }));
+  } else if (!content.ok()) {
+    return content.status();
+  } else if (const auto bytes = StripChecksum(*content);
+             !bytes.ok() || !state_.ParseFromString(*bytes)) {
     state_.Clear();
     state_.set_was_damaged(true);
   } else if (state_.format_version() != kFormatVersion) {
@@ -83,7 +90,7 @@ Status MemberStorage::LoadState() {
                      state_.cluster_id(), cluster_id_);
   }
   if (state_.was_damaged()) {
-    damage_ = MakeError(StatusCode::kDataLoss, "{}: checksum mismatch", path);
+    damage_ = MakeError(StatusCode::kDataLoss, "{} was missing or had a checksum mismatch", path);
   }
   return OkStatus();
 }
@@ -137,7 +144,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
   *state.mutable_generation() = generation;
   // Two names alternate, so the old member stays intact until the state file names the new one.
   state.set_member_directory(
-      fmt::format("{}{}", kMemberPrefix, state_.member_directory().ends_with('a') ? 'b' : 'a'));
+      kMemberDirectories[state_.member_directory() == kMemberDirectories[0] ? 1 : 0]);
 
   PreparedMember member{.directory = path_ / state.member_directory()};
   RETURN_IF_ERROR(OpenPosixDirectory(member.directory).status());
@@ -152,8 +159,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
 }
 
 Status MemberStorage::RemoveUnusedMembers() {
-  for (const char suffix : {'a', 'b'}) {
-    const std::string name = fmt::format("{}{}", kMemberPrefix, suffix);
+  for (const char* name : kMemberDirectories) {
     std::error_code error;
     if (name != state_.member_directory()) std::filesystem::remove_all(path_ / name, error);
     if (error) return MakeFileError(path_ / name, error.value());

@@ -143,7 +143,8 @@ bool StartGate::IsFounder(const gate::Report* report) const {
          std::ranges::count(generation_.founder_tokens(), report->token()) > 0;
 }
 
-std::optional<gate::Admission> StartGate::FindAdmission(const ReportList& reports, uint64_t token) const {
+std::optional<gate::Admission> StartGate::FindAdmission(const ReportList& reports,
+                                                        uint64_t token) const {
   for (const gate::Report* report : reports) {
     if (IsCurrentVoter(report) && report->admission().token() == token) return report->admission();
   }

@@ -1,2 +1,8 @@
-neurocut_add_test(consensus neurocut_consensus)
-target_sources(consensus_test PRIVATE test_cluster.cc)
+add_library(consensus_test_cluster STATIC test_cluster.cc)
+target_include_directories(consensus_test_cluster PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(consensus_test_cluster PUBLIC neurocut_consensus GTest::gtest)
+
+neurocut_add_test(consensus consensus_test_cluster)
+
+add_executable(consensus_benchmark consensus_benchmark.cc)
+target_link_libraries(consensus_benchmark PRIVATE consensus_test_cluster)

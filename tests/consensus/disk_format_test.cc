@@ -7,6 +7,7 @@
 #include "consensus/bolt_reader.h"
 #include "consensus/copy_reader.h"
 #include "consensus/etcd_wal.h"
+#include "consensus/member_storage.h"
 #include "consensus/naming.h"
 #include "tests/consensus/test_cluster.h"
 
@@ -82,10 +83,32 @@ TEST(CopyReaderTest, ReadsTheValueFromTheDatabaseAndTheLog) {
   content[getpagesize() + 40] ^= 1;
   EXPECT_EQ(visit(content), StatusCode::kDataLoss);
 
+  // A crash just after etcd starts a new WAL file must not lower the position.
+  const uint64_t last_index = ReadCopy(member, state.generation())->index();
+  std::ofstream(member / "member/wal/0000000000000002-0000000000000001.wal").put('\0');
+  EXPECT_EQ(ReadCopy(member, state.generation())->index(), last_index);
+
   fs::remove(database);
   expect_last_value();
   fs::remove(member / "member/wal" / kFirstWalFileName);
   EXPECT_EQ(ReadCopy(member, state.generation()).status().code(), StatusCode::kDataLoss);
+}
+
+TEST(MemberStorageTest, DistinguishesMissingFilesFromAnEmptyDisk) {
+  TestCluster cluster(1);
+  const fs::path path = cluster.GetDirectory(0);
+  const auto read_disk = [&] {
+    return (*MemberStorage::Open(path, "cluster"))->Promise(1).value();
+  };
+  for (const char* name : {"gate", "member-a"}) {
+    fs::remove_all(path);
+    EXPECT_FALSE(read_disk().is_damaged() || read_disk().has_copy());
+    ASSERT_TRUE((*MemberStorage::Open(path, "cluster"))->ReplaceMember({}, 0).ok());
+    EXPECT_TRUE(read_disk().has_copy());
+    fs::remove_all(path / name);
+    EXPECT_TRUE(read_disk().is_damaged());
+    EXPECT_TRUE(read_disk().is_damaged()) << "the first read stored a promise";
+  }
 }
 
 }  // namespace

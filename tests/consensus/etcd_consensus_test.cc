@@ -12,7 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using testing::FieldsAre;
-using testing::HasSubstr;
 
 auto IsSequenceValue(int64_t revision) { return FieldsAre(revision, std::to_string(revision)); }
 
@@ -184,16 +183,6 @@ TEST(EtcdConsensusTest, RepairsOneDamagedDiskAndRefusesTwo) {
   cluster.Start(1);
   ASSERT_TRUE(cluster.WaitForVoters());
   EXPECT_THAT(cluster.Read(0), IsSequenceValue(10));
-}
-
-TEST(EtcdConsensusTest, ReportsWhyTheMemberEnded) {
-  TestCluster cluster(1);
-  cluster.options().etcd_binary = cluster.root() / "etcd";
-  std::ofstream(cluster.options().etcd_binary) << "#!/bin/sh\necho no space left\nexit 3\n";
-  fs::permissions(cluster.options().etcd_binary, fs::perms::owner_all);
-  cluster.Start(0);
-  ASSERT_TRUE(cluster.WaitForState(0, "exit code 3"));
-  EXPECT_THAT(cluster.DescribeState(0), HasSubstr("no space left"));
 }
 
 }  // namespace

@@ -222,8 +222,7 @@ class Simulation {
 
   // Every voter acts as a sponsor, and its requests are delayed.
   void PlanChange(Machine& sponsor, ModelCluster& cluster) {
-    MembershipView view{cluster.marked_member_id,
-                        cluster.members};
+    MembershipView view{cluster.marked_member_id, cluster.members};
     if (!AddReports(*sponsor.gate, sponsor.ListPeerUrls(), now_, view)) return;
     const MembershipChange change = PlanMembershipChange(view);
     sponsor.status.requests_cold_start = change.kind == MembershipChange::Kind::kColdStart;
