@@ -2,6 +2,10 @@
 
 #include "cli/bench_command.h"
 #include "cli/command.h"
+#include "cli/down_command.h"
+#include "cli/init_command.h"
+#include "cli/node_command.h"
+#include "cli/up_command.h"
 #include "cli/score_command.h"
 #include "cli/status_command.h"
 #include "cli/train_command.h"
@@ -12,6 +16,11 @@ int main(int argc, char** argv) {
   CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
                "neurocut");
   app.require_subcommand(1);
+  neurocut::AddUpCommand(app);
+  neurocut::AddDownCommand(app);
+  neurocut::AddInitCommand(app);
+  neurocut::AddReplaceCommand(app);
+  neurocut::AddNodeCommand(app);
   neurocut::AddBenchCommand(app);
   neurocut::AddTrainCommand(app);
   neurocut::AddScoreCommand(app);

@@ -1,0 +1,37 @@
+#include "cli/node_command.h"
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/command.h"
+#include "cluster/cluster_config.h"
+#include "node/run_node.h"
+
+namespace neurocut {
+
+void AddNodeCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster.");
+  auto options = std::make_shared<NodeOptions>();
+  command.add_option("--cluster", options->cluster_file, "The cluster file of `neurocut init`")
+      ->required();
+  command.add_option("--name", options->name, "This node's name in the cluster file")->required();
+  command.add_option("--data-dir", options->data_directory, "This node's own directory")
+      ->required();
+  command.add_option("--listen", options->listen_host,
+                     "The IP address to listen on (default: the node's host if it is an IP "
+                     "address, else 0.0.0.0)");
+  command
+      .add_option("--threads", options->thread_count,
+                  "Threads (default: from the cluster file, else this node's share of the cores)")
+      ->check(CLI::Range(1U, kMaxThreadCount));
+  AddBareMajorityFlag(command, options->accept_bare_majority);
+  SetCommandAction(command, [options] { return RunNode(*options); });
+}
+
+void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {
+  command.add_flag("--accept-bare-majority", accept_bare_majority,
+                   "Start although only a bare majority of controllers is left. Loses acknowledged "
+                   "training if one of their disks is old");
+}
+
+}  // namespace neurocut

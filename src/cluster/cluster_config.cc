@@ -1,0 +1,205 @@
+#include "cluster/cluster_config.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/random.h"
+#include "consensus/etcd_options.h"
+#include "transport/credentials.h"
+
+namespace neurocut {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+// Names become file names and certificate subjects.
+Status ValidateName(std::string_view key, const std::string& name) {
+  constexpr size_t kMaxNameBytes = 48;
+  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_allowed)) {
+    return OkStatus();
+  }
+  return MakeError(kInvalid, "{} '{}' must have 1 to {} letters, digits, '-' and '_'", key, name,
+                   kMaxNameBytes);
+}
+
+Status ValidateNode(const NodeConfig& node, bool is_secure) {
+  RETURN_IF_ERROR(ValidateName("name", node.name));
+  RETURN_IF_ERROR(ValidateHost(node.host));
+  if (!is_secure && !Address{node.host}.IsLoopback()) {
+    return MakeError(kInvalid, "host '{}' is not loopback, which requires the key 'credentials'",
+                     node.host);
+  }
+  if ((node.http_port != 0) != (node.role == Role::kGateway)) {
+    return MakeError(kInvalid, "gateways, and no other nodes, must have an http_port");
+  }
+  if ((node.etcd_port != 0) != (node.role == Role::kController)) {
+    return MakeError(kInvalid, "controllers, and no other nodes, must have an etcd_port");
+  }
+  if (std::ranges::count(node.ListPorts(), 0) > 0) {
+    return MakeError(kInvalid, "every port must be from 1 to 65535");
+  }
+  return OkStatus();
+}
+
+Status ValidateCounts(const ClusterConfig& config) {
+  if (config.nodes.size() > kMaxNodeCount) {
+    return MakeError(kInvalid, "{} nodes exceed the limit of {}", config.nodes.size(),
+                     kMaxNodeCount);
+  }
+  const uint64_t expected_count = uint64_t{config.partition_count} * config.replica_count;
+  if (expected_count == 0 || config.CountNodes(Role::kServer) != expected_count) {
+    return MakeError(kInvalid, "the {} servers must equal partitions ({}) times replicas ({})",
+                     config.CountNodes(Role::kServer), config.partition_count,
+                     config.replica_count);
+  }
+  if (const uint32_t count = config.CountNodes(Role::kController); count != 3 && count != 5) {
+    return MakeError(kInvalid, "a cluster needs 3 or 5 controllers, not {}", count);
+  }
+  if (config.CountNodes(Role::kGateway) == 0) {
+    return MakeError(kInvalid, "a cluster needs at least one gateway");
+  }
+  if (!std::ranges::is_sorted(config.nodes, {}, &NodeConfig::role)) {
+    return MakeError(kInvalid, "nodes must list the servers, then controllers, then gateways");
+  }
+  return OkStatus();
+}
+
+// Numbers the distinct values of `key` in the order of their first appearance.
+std::vector<uint32_t> NumberDomains(std::span<const NodeConfig> servers,
+                                    std::string NodeConfig::* key) {
+  std::map<std::string, uint32_t> indices;
+  std::vector<uint32_t> domains;
+  for (const NodeConfig& server : servers) {
+    domains.push_back(indices.try_emplace(server.*key, indices.size()).first->second);
+  }
+  return domains;
+}
+
+}  // namespace
+
+std::vector<uint16_t> NodeConfig::ListPorts() const {
+  std::vector<uint16_t> ports = {port};
+  if (role == Role::kGateway) ports.push_back(http_port);
+  if (role == Role::kController) {
+    for (uint16_t offset = 0; offset < kEtcdPortCount; ++offset) ports.push_back(etcd_port + offset);
+  }
+  return ports;
+}
+
+uint32_t ClusterConfig::CountNodes(Role role) const {
+  return std::ranges::count(nodes, role, &NodeConfig::role);
+}
+
+StatusOr<NodeId> ClusterConfig::FindNode(std::string_view name) const {
+  const auto node = std::ranges::find(nodes, name, &NodeConfig::name);
+  if (node == nodes.end()) {
+    return MakeError(StatusCode::kNotFound, "the cluster has no node named '{}'", name);
+  }
+  return NodeId(node - nodes.begin());
+}
+
+std::string ClusterConfig::GetUrl(const NodeConfig& gateway) const {
+  return (is_secure() ? "https://" : "http://") + Address{gateway.host, gateway.http_port}.ToString();
+}
+
+std::vector<std::string> ClusterConfig::ListUrls() const {
+  std::vector<std::string> urls;
+  for (const NodeConfig& node : nodes) {
+    if (node.role == Role::kGateway) urls.push_back(GetUrl(node));
+  }
+  return urls;
+}
+
+std::string_view GetRoleName(Role role) {
+  if (role == Role::kServer) return "server";
+  return role == Role::kController ? "controller" : "gateway";
+}
+
+StatusOr<Role> ParseRole(std::string_view name) {
+  for (const Role role : {Role::kServer, Role::kController, Role::kGateway}) {
+    if (name == GetRoleName(role)) return role;
+  }
+  return MakeError(kInvalid, "role '{}' must be server, controller or gateway", name);
+}
+
+NodeConfig MakeNode(Role role, size_t index, std::string host, std::string zone) {
+  return {.name = fmt::format("{}-{}", GetRoleName(role), index),
+          .role = role,
+          .host = std::move(host),
+          .zone = std::move(zone)};
+}
+
+StatusOr<std::string> GenerateClusterId() {
+  ASSIGN_OR_RETURN(const std::string random_digits, GenerateBearerToken());
+  return random_digits.substr(0, 16);
+}
+
+Status ValidateClusterConfig(const ClusterConfig& config) {
+  RETURN_IF_ERROR(ValidateName("cluster_id", config.cluster_id));
+  if (config.checkpoint_interval_ms == 0) {
+    return MakeError(kInvalid, "checkpoint_interval_ms must be positive");
+  }
+  RETURN_IF_ERROR(ValidateCounts(config));
+  std::set<std::string> names;
+  std::set<std::string> addresses;
+  for (const NodeConfig& node : config.nodes) {
+    if (const Status status = ValidateNode(node, config.is_secure()); !status.ok()) {
+      return AddContext(status, "node " + node.name);
+    }
+    if (!names.insert(node.name).second) {
+      return MakeError(kInvalid, "two nodes are named '{}'", node.name);
+    }
+    for (const uint16_t port : node.ListPorts()) {
+      if (const std::string address = Address{node.host, port}.ToString();
+          !addresses.insert(address).second) {
+        return MakeError(kInvalid, "node {}: {} is used twice", node.name, address);
+      }
+    }
+  }
+  return OkStatus();
+}
+
+Topology BuildTopology(const ClusterConfig& config) {
+  Topology topology{.partition_count = config.partition_count,
+                    .replica_count = config.replica_count,
+                    .controller_count = config.CountNodes(Role::kController),
+                    .gateway_count = config.CountNodes(Role::kGateway)};
+  for (const NodeConfig& node : config.nodes) topology.names.push_back(node.name);
+  for (const auto key : {&NodeConfig::zone, &NodeConfig::host, &NodeConfig::name}) {
+    topology.failure_domains =
+        NumberDomains(std::span(config.nodes).first(topology.server_count()), key);
+    if (std::ranges::max(topology.failure_domains) > 0) break;
+  }
+  return topology;
+}
+
+std::vector<Address> ListNodeAddresses(const ClusterConfig& config) {
+  std::vector<Address> addresses;
+  addresses.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) addresses.push_back({node.host, node.port});
+  return addresses;
+}
+
+std::vector<Address> ListEtcdAddresses(const ClusterConfig& config) {
+  std::vector<Address> addresses;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kController) addresses.push_back({node.host, node.etcd_port});
+  }
+  return addresses;
+}
+
+std::string GetLayoutId(const ClusterConfig& config) {
+  const Topology topology = BuildTopology(config);
+  uint64_t hash = HashBytes(ViewBytes(topology.failure_domains),
+                            CombineHashes(topology.partition_count, topology.controller_count));
+  for (const std::string& name : topology.names) hash = HashBytes(name, hash);
+  return fmt::format("{}/layout-{:016x}", config.cluster_id, hash);
+}
+
+}  // namespace neurocut

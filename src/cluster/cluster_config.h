@@ -1,0 +1,77 @@
+// The description of a cluster that all its nodes share (docs/operations.md).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "runtime/topology.h"
+#include "transport/address.h"
+
+namespace neurocut {
+
+inline constexpr uint32_t kMaxNodeCount = 4096;
+inline constexpr uint32_t kMaxThreadCount = 1024;
+inline constexpr uint16_t kDefaultHttpPort = 8470;
+inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
+
+struct NodeConfig {
+  std::string name;
+  Role role = Role::kServer;
+  std::string host;
+  std::string zone;
+  uint16_t port = 0;          // For links between nodes.
+  uint16_t http_port = 0;     // Gateways only.
+  uint16_t etcd_port = 0;     // Controllers only: the first of kEtcdPortCount ports.
+  uint32_t thread_count = 0;  // 0 divides the available cores among the nodes of the host.
+
+  // The ports that the node listens on.
+  std::vector<uint16_t> ListPorts() const;
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct ClusterConfig {
+  std::string cluster_id;
+  // Paths are relative to the directory of the cluster file.
+  std::string model_path;
+  std::string credentials_path;  // Empty turns off TLS and tokens, which requires loopback.
+  uint32_t partition_count = 1;
+  uint32_t replica_count = 1;
+  uint32_t checkpoint_interval_ms = kDefaultCheckpointIntervalMs;
+  // Whether `neurocut up` may move a gateway whose http_port is taken.
+  bool has_automatic_http_ports = false;
+  // Indexed by NodeId: the servers, model replica by model replica, then controllers and gateways.
+  std::vector<NodeConfig> nodes;
+
+  bool is_secure() const { return !credentials_path.empty(); }
+  uint32_t CountNodes(Role role) const;
+  StatusOr<NodeId> FindNode(std::string_view name) const;
+  std::string GetUrl(const NodeConfig& gateway) const;
+  std::vector<std::string> ListUrls() const;
+
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+std::string_view GetRoleName(Role role);
+StatusOr<Role> ParseRole(std::string_view name);
+
+// Returns a node named "<role>-<index>", without ports.
+NodeConfig MakeNode(Role role, size_t index, std::string host, std::string zone);
+
+StatusOr<std::string> GenerateClusterId();
+
+// Fails with kInvalidArgument, naming the key and the node.
+Status ValidateClusterConfig(const ClusterConfig& config);
+
+// These require a valid `config`.
+Topology BuildTopology(const ClusterConfig& config);
+std::vector<Address> ListNodeAddresses(const ClusterConfig& config);
+std::vector<Address> ListEtcdAddresses(const ClusterConfig& config);
+// The cluster id and a hash of the topology. Nodes can work together only if it is equal.
+std::string GetLayoutId(const ClusterConfig& config);
+
+}  // namespace neurocut

@@ -1,0 +1,102 @@
+#include "cluster/credential_files.h"
+
+#include <absl/strings/str_split.h>
+
+#include <array>
+
+#include "cluster/files.h"
+
+namespace neurocut {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kAuthorityKeyFileName = "ca.key";
+
+struct TokenFile {
+  std::string_view name;
+  Rights rights;
+};
+
+constexpr std::array<TokenFile, 3> kTokenFiles = {{{"score.token", {.can_score = true}},
+                                                   {"train.token", {.can_train = true}},
+                                                   {kAdminTokenFileName, {.is_admin = true}}}};
+
+Status WriteCredential(const Credential& credential, const fs::path& certificate_path,
+                       const fs::path& key_path) {
+  RETURN_IF_ERROR(WriteFileAtomically(key_path, credential.key_pem, FileAccess::kOwnerOnly));
+  return WriteFileAtomically(certificate_path, credential.certificate_pem);
+}
+
+Status CopyCredentialFile(const fs::path& source_directory, std::string_view name,
+                          const fs::path& directory, FileAccess access) {
+  ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(source_directory / name));
+  return WriteFileAtomically(directory / name, content, access);
+}
+
+}  // namespace
+
+Status CreateAuthorityFiles(const fs::path& authority_directory, const std::string& cluster_id) {
+  ASSIGN_OR_RETURN(const Credential authority,
+                   CreateCertificateAuthority("neurocut " + cluster_id));
+  RETURN_IF_ERROR(WriteCredential(authority, authority_directory / kAuthorityFileName,
+                                  authority_directory / kAuthorityKeyFileName));
+  for (const TokenFile& file : kTokenFiles) {
+    ASSIGN_OR_RETURN(const std::string token, GenerateBearerToken());
+    RETURN_IF_ERROR(
+        WriteFileAtomically(authority_directory / file.name, token + "\n", FileAccess::kOwnerOnly));
+  }
+  return OkStatus();
+}
+
+Status WriteNodeCredentials(const fs::path& authority_directory, const NodeConfig& node,
+                            const fs::path& directory) {
+  Credential authority;
+  ASSIGN_OR_RETURN(authority.certificate_pem,
+                   ReadWholeFile(authority_directory / kAuthorityFileName));
+  ASSIGN_OR_RETURN(authority.key_pem, ReadWholeFile(authority_directory / kAuthorityKeyFileName));
+  ASSIGN_OR_RETURN(const Credential credential,
+                   IssueNodeCertificate(authority, node.name, {&node.host, 1}));
+  const TlsFiles files = GetTlsFiles(directory, node.name);
+  RETURN_IF_ERROR(WriteCredential(credential, files.certificate, files.key));
+  if (node.role == Role::kGateway) return WriteClientCredentials(authority_directory, directory);
+  return WriteFileAtomically(files.authority, authority.certificate_pem);
+}
+
+Status WriteClientCredentials(const fs::path& authority_directory, const fs::path& directory) {
+  for (const TokenFile& file : kTokenFiles) {
+    RETURN_IF_ERROR(
+        CopyCredentialFile(authority_directory, file.name, directory, FileAccess::kOwnerOnly));
+  }
+  return CopyCredentialFile(authority_directory, kAuthorityFileName, directory,
+                            FileAccess::kPublic);
+}
+
+TlsFiles GetTlsFiles(const fs::path& directory, const std::string& node_name) {
+  return {.authority = directory / kAuthorityFileName,
+          .certificate = directory / (node_name + ".crt"),
+          .key = directory / (node_name + ".key")};
+}
+
+StatusOr<std::vector<BearerToken>> ReadTokens(const fs::path& directory) {
+  constexpr size_t kMinTokenLength = 32;
+  std::vector<BearerToken> tokens;
+  for (const TokenFile& file : kTokenFiles) {
+    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory / file.name));
+    for (const absl::string_view secret :
+         absl::StrSplit(content, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty())) {
+      if (secret.size() < kMinTokenLength) {
+        return MakeError(StatusCode::kInvalidArgument, "{}: a token has fewer than {} characters",
+                         (directory / file.name).string(), kMinTokenLength);
+      }
+      tokens.push_back({std::string(secret), file.rights});
+    }
+  }
+  if (tokens.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "the token files in {} are all empty",
+                     directory.string());
+  }
+  return tokens;
+}
+
+}  // namespace neurocut

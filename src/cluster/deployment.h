@@ -1,0 +1,27 @@
+// The directory that `neurocut init` writes and the operator keeps:
+//   cluster.toml, the model
+//   authority/      the authority's key and the tokens; it goes to no host
+//   client/         ca.crt, the tokens, and `urls` with the gateways separated by commas
+//   hosts/<host>/   cluster.toml, the model, credentials/ for this host's nodes, and `nodes` with
+//                   their names, one on each line
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/status.h"
+#include "cluster/cluster_config.h"
+
+namespace neurocut {
+
+// Gives `config` a new cluster id, its model path and credentials. Writes all of `directory` or nothing, and
+// refuses a directory that is not empty.
+Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
+                       const std::filesystem::path& directory);
+
+// Moves the nodes of `old_host` to `new_host`, in the same zone and with new certificates, and
+// rewrites every cluster file. If it is interrupted, it can be repeated.
+Status ReplaceHost(const std::filesystem::path& directory, const std::string& old_host,
+                   const std::string& new_host);
+
+}  // namespace neurocut

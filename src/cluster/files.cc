@@ -1,0 +1,129 @@
+#include "cluster/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+#include "transport/posix_directory.h"
+
+namespace neurocut {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status SyncPath(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() || fsync(file.get()) != 0) return MakeSystemError("sync", path);
+  return OkStatus();
+}
+
+// Returns the directory that contains `path`, and first creates it if it is missing.
+StatusOr<fs::path> CreateParent(const fs::path& path) {
+  const fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  RETURN_IF_ERROR(OpenPosixDirectory(parent).status());
+  return parent;
+}
+
+Status CopyOneFile(const fs::path& source, const fs::path& destination, CopyMode mode) {
+  ASSIGN_OR_RETURN(const fs::path parent, CreateParent(destination));
+  if (mode == CopyMode::kCopy || link(source.c_str(), destination.c_str()) != 0) {
+    fs::copy_file(source, destination);
+    RETURN_IF_ERROR(SyncPath(destination));
+  }
+  return SyncPath(parent);
+}
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) close(descriptor_);
+}
+
+Status MakeSystemError(std::string_view action, const std::string& subject) {
+  const int error = errno;
+  return MakeError(error == ENOENT ? StatusCode::kNotFound : StatusCode::kInternal,
+                   "cannot {} {}: {}", action, subject, std::system_category().message(error));
+}
+
+bool PathExists(const fs::path& path) { return access(path.c_str(), F_OK) == 0; }
+
+StatusOr<std::string> ReadWholeFile(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return MakeSystemError("open", path);
+  return ReadToEnd(file, path);
+}
+
+StatusOr<std::string> ReadToEnd(const FileDescriptor& file, const std::string& name) {
+  constexpr size_t kMaxFileBytes = size_t{64} << 20;
+  std::string content;
+  std::array<char, 16384> buffer;
+  while (content.size() <= kMaxFileBytes) {
+    const ssize_t size = read(file.get(), buffer.data(), buffer.size());
+    if (size < 0) return MakeSystemError("read", name);
+    if (size == 0) return content;
+    content.append(buffer.data(), size);
+  }
+  return MakeError(StatusCode::kOutOfRange, "{} exceeds {} bytes", name, kMaxFileBytes);
+}
+
+Status WriteFileAtomically(const fs::path& path, std::string_view content, FileAccess access) {
+  ASSIGN_OR_RETURN(const fs::path parent, CreateParent(path));
+  const std::string temporary_path = path.string() + ".partial";
+  unlink(temporary_path.c_str());
+  const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                 static_cast<mode_t>(access)));
+  if (!file.is_open()) return MakeSystemError("create", temporary_path);
+  while (!content.empty()) {
+    const ssize_t size = write(file.get(), content.data(), content.size());
+    if (size < 0) return MakeSystemError("write", temporary_path);
+    content.remove_prefix(size);
+  }
+  if (fsync(file.get()) != 0) return MakeSystemError("sync", temporary_path);
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);
+  return SyncPath(parent);
+}
+
+Status CreateDirectoryAtomically(const fs::path& path,
+                                 const std::function<Status(const fs::path&)>& populate) {
+  const fs::path destination = path.has_filename() ? path : path.parent_path();
+  ASSIGN_OR_RETURN(const fs::path parent, CreateParent(destination));
+  std::string staging_path = destination.string() + ".partial-XXXXXX";
+  if (mkdtemp(staging_path.data()) == nullptr) return MakeSystemError("create", staging_path);
+  const absl::Cleanup remove_staging = [&] {
+    std::error_code ignored;
+    fs::remove_all(staging_path, ignored);
+  };
+  RETURN_IF_ERROR(populate(staging_path));
+  if (rename(staging_path.c_str(), destination.c_str()) != 0) {
+    return MakeSystemError("create the directory", destination);
+  }
+  return SyncPath(parent);
+}
+
+StatusOr<std::string> CopyModel(const fs::path& model, const fs::path& directory, CopyMode mode) {
+  try {
+    if (!fs::is_directory(model)) {
+      RETURN_IF_ERROR(CopyOneFile(model, directory / "model.toml", mode));
+      return "model.toml";
+    }
+    for (const fs::directory_entry& entry : fs::directory_iterator(model)) {
+      if (!entry.is_regular_file()) continue;
+      RETURN_IF_ERROR(CopyOneFile(entry, directory / "model" / entry.path().filename(), mode));
+    }
+    return "model";
+  } catch (const fs::filesystem_error& error) {
+    return MakeError(StatusCode::kInternal, "cannot copy the model: {}", error.what());
+  }
+}
+
+StatusOr<std::string> ReadModelText(const fs::path& model) {
+  std::error_code ignored;
+  return ReadWholeFile(fs::is_directory(model, ignored) ? model / "model.toml" : model);
+}
+
+}  // namespace neurocut

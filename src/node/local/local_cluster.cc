@@ -1,0 +1,222 @@
+#include "node/local/local_cluster.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "base/bytes.h"
+#include "cluster/credential_files.h"
+#include "base/thread_pool.h"
+#include "consensus/etcd_options.h"
+#include "model/load_network.h"
+#include "node/wait_until.h"
+
+namespace neurocut {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+constexpr uint32_t kControllerCount = 3;
+constexpr Duration kStopTimeout = 30s;
+// An etcd member outlives its killed controller by a moment.
+constexpr Duration kPortReleaseTimeout = 2s;
+
+StatusOr<LocalPaths> GetLocalPaths(const fs::path& data_directory) {
+  std::error_code error;
+  const fs::path root = fs::absolute(data_directory, error);
+  if (error) return MakeError(kInvalid, "--data-dir '{}': {}", root.string(), error.message());
+  return LocalPaths{root.lexically_normal()};
+}
+
+// Each cluster has a loopback address of its own for its internal ports, so they are still free
+// when it recovers, whatever other clusters did in the meantime.
+std::string ChooseInternalHost(const std::string& cluster_id) {
+  const uint64_t hash = HashBytes(cluster_id);
+  return fmt::format("127.{}.{}.{}", 1 + (hash >> 32) % 254, (hash >> 16) % 256, 1 + hash % 254);
+}
+
+StatusOr<ClusterConfig> DesignCluster(const LocalClusterOptions& options) {
+  ASSIGN_OR_RETURN(const auto network, LoadNetwork(*options.model));
+  ASSIGN_OR_RETURN(const uint64_t memory_bytes, GetAvailableMemoryBytes());
+  ASSIGN_OR_RETURN(const ServerLayout layout,
+                   ChooseLocalLayout(GetModelSize(*network), options.server_count, options.layout,
+                                     memory_bytes, CountAvailableCores()));
+  ClusterConfig config{.credentials_path = options.is_secure ? "credentials" : "",
+                       .partition_count = layout.partition_count,
+                       .replica_count = layout.replica_count};
+  ASSIGN_OR_RETURN(config.cluster_id, GenerateClusterId());
+  for (const auto& [role, count] : {std::pair(Role::kServer, layout.server_count()),
+                                    std::pair(Role::kController, kControllerCount),
+                                    std::pair(Role::kGateway, options.gateway_count.value_or(1))}) {
+    const std::string host =
+        role == Role::kGateway ? "127.0.0.1" : ChooseInternalHost(config.cluster_id);
+    for (uint32_t index = 0; index < count; ++index) {
+      config.nodes.push_back(MakeNode(role, index, host, ""));
+    }
+  }
+  return config;
+}
+
+Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster& cluster) {
+  const ClusterConfig& config = cluster.config;
+  const auto make_conflict = [&](std::string_view option, std::string_view stored) {
+    return MakeError(kInvalid,
+                     "{} conflicts with the cluster in {}, which has {}; omit the option to "
+                     "recover that cluster, or choose another --data-dir",
+                     option, cluster.paths.root.string(), stored);
+  };
+  for (const auto& [name, given, stored] :
+       {std::tuple("servers", options.server_count, config.CountNodes(Role::kServer)),
+        std::tuple("partitions", options.layout.partition_count, config.partition_count),
+        std::tuple("replicas", options.layout.replica_count, config.replica_count),
+        std::tuple("gateways", options.gateway_count, config.CountNodes(Role::kGateway))}) {
+    if (given.value_or(stored) == stored) continue;
+    return make_conflict(fmt::format("--{} {}", name, *given), std::to_string(stored));
+  }
+  if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
+  if (!options.model) return OkStatus();
+  ASSIGN_OR_RETURN(const auto given, LoadNetwork(*options.model));
+  ASSIGN_OR_RETURN(const auto stored,
+                   LoadNetwork(cluster.paths.GetConfigDirectory() / config.model_path));
+  if (given->GetFingerprint() == stored->GetFingerprint()) return OkStatus();
+  return make_conflict("--model " + *options.model, "another model");
+}
+
+Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) {
+  ClusterConfig& config = cluster.config;
+  config.checkpoint_interval_ms =
+      options.checkpoint_interval_ms.value_or(config.checkpoint_interval_ms);
+  const bool sets_http_ports = options.http_port || cluster.is_new;
+  uint32_t http_port = options.http_port.value_or(kDefaultHttpPort);
+  if (sets_http_ports) config.has_automatic_http_ports = http_port == 0;
+  for (NodeConfig& node : config.nodes) {
+    node.thread_count = options.thread_count.value_or(node.thread_count);
+    if (node.role != Role::kGateway) continue;
+    node.thread_count = options.gateway_thread_count.value_or(node.thread_count);
+    if (!sets_http_ports || config.has_automatic_http_ports) continue;
+    if (http_port > UINT16_MAX) return MakeError(kInvalid, "the port of {} exceeds 65535", node.name);
+    node.http_port = http_port++;
+  }
+  return OkStatus();
+}
+
+// Keeps each stored port that is free, and chooses the others.
+Status ReserveAllPorts(LocalCluster& cluster) {
+  struct PortUse {
+    const std::string& host;
+    uint16_t& port;
+    uint16_t count = 1;
+    bool is_fixed = false;
+  };
+  std::vector<PortUse> uses;
+  for (NodeConfig& node : cluster.config.nodes) {
+    uses.push_back({node.host, node.port});
+    if (node.role == Role::kController) uses.push_back({node.host, node.etcd_port, kEtcdPortCount});
+    if (node.role == Role::kGateway) {
+      uses.push_back({node.host, node.http_port, 1, !cluster.config.has_automatic_http_ports});
+    }
+  }
+  const TimePoint deadline = BootClock::now() + (cluster.is_new ? 0s : kPortReleaseTimeout);
+  for (const PortUse& use : uses) {
+    if (use.port == 0) continue;
+    Status status;
+    const bool is_reserved = WaitUntil(deadline - BootClock::now(), [&] {
+      status = cluster.ports.ReservePorts({use.host, use.port}, use.count);
+      return status.ok();
+    });
+    if (is_reserved) continue;
+    if (use.is_fixed) {
+      return MakeError(kInvalid, "{}; choose another --port, or 0 for a free one",
+                       GetMessage(status));
+    }
+    use.port = 0;
+  }
+  for (const PortUse& use : uses) {
+    if (use.port != 0) continue;
+    ASSIGN_OR_RETURN(use.port, cluster.ports.AllocatePorts(use.host, use.count));
+  }
+  return OkStatus();
+}
+
+Status WriteNewConfig(const fs::path& model, ClusterConfig& config, const fs::path& directory) {
+  ASSIGN_OR_RETURN(config.model_path, CopyModel(model, directory, CopyMode::kCopy));
+  if (config.is_secure()) {
+    const fs::path authority = directory / "authority";
+    RETURN_IF_ERROR(CreateAuthorityFiles(authority, config.cluster_id));
+    RETURN_IF_ERROR(WriteClientCredentials(authority, directory / "client"));
+    for (const NodeConfig& node : config.nodes) {
+      RETURN_IF_ERROR(WriteNodeCredentials(authority, node, directory / config.credentials_path));
+    }
+  }
+  return WriteClusterFile(directory / kClusterFileName, config);
+}
+
+// Nodes end with their supervisor, but one with much memory takes seconds to do so.
+Status KillRemainingNodes(const LocalPaths& paths, const ClusterConfig& config) {
+  for (const NodeConfig& node : config.nodes) {
+    RETURN_IF_ERROR(
+        DirectoryLock::StopHolder(paths.GetNodeDirectory(node.name), SIGKILL, kStopTimeout));
+  }
+  return OkStatus();
+}
+
+// Each reserved port takes a file descriptor.
+void RaiseOpenFileLimit() {
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace
+
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options) {
+  RaiseOpenFileLimit();
+  ASSIGN_OR_RETURN(const LocalPaths paths, GetLocalPaths(options.data_directory));
+  if (!options.model && !PathExists(paths.GetClusterFile())) {
+    return MakeError(kInvalid, "{} holds no cluster, so --model is required", paths.root.string());
+  }
+  ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(paths.root));
+  LocalCluster cluster{paths, std::move(lock)};
+  cluster.is_new = !PathExists(paths.GetClusterFile());
+  if (cluster.is_new) {
+    ASSIGN_OR_RETURN(cluster.config, DesignCluster(options));
+  } else {
+    ASSIGN_OR_RETURN(cluster.config, ReadClusterFile(paths.GetClusterFile()));
+    RETURN_IF_ERROR(CheckCompatibility(options, cluster));
+    RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
+  }
+  const ClusterConfig stored_config = cluster.config;
+  RETURN_IF_ERROR(ApplySettings(options, cluster));
+  RETURN_IF_ERROR(ReserveAllPorts(cluster));
+  if (cluster.is_new) {
+    RETURN_IF_ERROR(
+        CreateDirectoryAtomically(paths.GetConfigDirectory(), [&](const fs::path& staging) {
+          return WriteNewConfig(*options.model, cluster.config, staging);
+        }));
+  } else if (cluster.config != stored_config) {
+    RETURN_IF_ERROR(WriteClusterFile(paths.GetClusterFile(), cluster.config));
+  }
+  return cluster;
+}
+
+StatusOr<bool> StopLocalCluster(const fs::path& data_directory) {
+  ASSIGN_OR_RETURN(const LocalPaths paths, GetLocalPaths(data_directory));
+  ASSIGN_OR_RETURN(const auto supervisor, DirectoryLock::FindHolder(paths.root));
+  if (!PathExists(paths.GetClusterFile())) {
+    return MakeError(kInvalid, "{} holds no cluster of `neurocut up`", paths.root.string());
+  }
+  Status status = DirectoryLock::StopHolder(paths.root, SIGTERM, kStopTimeout);
+  if (absl::IsDeadlineExceeded(status)) {
+    status = DirectoryLock::StopHolder(paths.root, SIGKILL, kStopTimeout);
+  }
+  RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(const ClusterConfig config, ReadClusterFile(paths.GetClusterFile()));
+  RETURN_IF_ERROR(KillRemainingNodes(paths, config));
+  std::error_code ignored;
+  fs::remove(paths.GetNodeList(), ignored);
+  return supervisor.has_value();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,48 @@
+// Creation and recovery of the configuration of a cluster on one machine.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "base/status.h"
+#include "cluster/cluster_config.h"
+#include "cluster/sizing.h"
+#include "node/directory_lock.h"
+#include "node/local/local_paths.h"
+#include "node/local/port_reservations.h"
+
+namespace neurocut {
+
+// An absent value selects the default for a new cluster, and the stored value for an existing one.
+struct LocalClusterOptions {
+  std::filesystem::path data_directory;
+  // These must match an existing cluster.
+  std::optional<std::string> model;
+  std::optional<uint32_t> server_count;
+  LayoutRequest layout;
+  std::optional<uint32_t> gateway_count;
+  bool is_secure = false;
+  // These may change with each start.
+  std::optional<uint16_t> http_port;  // Of the first gateway; 0 picks free ports.
+  std::optional<uint32_t> thread_count;
+  std::optional<uint32_t> gateway_thread_count;
+  std::optional<uint32_t> checkpoint_interval_ms;
+};
+
+// Holds the data directory and the ports until it is destroyed.
+struct LocalCluster {
+  LocalPaths paths;
+  DirectoryLock lock;
+  ClusterConfig config;
+  PortReservations ports;
+  bool is_new = false;
+};
+
+// Locks the data directory, creates or checks its configuration, and reserves its ports.
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options);
+
+// Ends the supervisor and all nodes, and returns whether the supervisor was running.
+StatusOr<bool> StopLocalCluster(const std::filesystem::path& data_directory);
+
+}  // namespace neurocut

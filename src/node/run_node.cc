@@ -1,0 +1,188 @@
+#include "node/run_node.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/thread_pool.h"
+#include "cluster/cluster_file.h"
+#include "cluster/credential_files.h"
+#include "cluster/files.h"
+#include "consensus/etcd_consensus.h"
+#include "gateway/http_server.h"
+#include "model/load_network.h"
+#include "node/cluster_file_watcher.h"
+#include "node/data_directory.h"
+#include "node/posting_gateway_service.h"
+#include "protocol/controller/controller_node.h"
+#include "protocol/gateway/gateway_node.h"
+#include "protocol/server/server_node.h"
+#include "transport/event_loop.h"
+#include "transport/posix_directory.h"
+
+namespace neurocut {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What every role needs.
+struct NodeContext {
+  const NodeOptions& options;
+  const ClusterConfig& config;
+  const NodeConfig& node;
+  const Network& network;
+  EventLoop& loop;
+  fs::path config_directory;
+  std::optional<TlsFiles> tls;
+  size_t thread_count = 1;
+};
+
+// A controller and its etcd member share one event loop.
+class ControllerProcess final : public Node {
+ public:
+  ControllerProcess(Node& controller, Node& consensus)
+      : controller_(controller), consensus_(consensus) {}
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override {
+    (message.has_start_gate() ? consensus_ : controller_).HandleMessage(sender, message);
+  }
+  void HandleLinkFailure(NodeId peer) override {
+    consensus_.HandleLinkFailure(peer);
+    controller_.HandleLinkFailure(peer);
+  }
+  TimePoint Advance() override {
+    const TimePoint consensus_time = consensus_.Advance();
+    const TimePoint controller_time = controller_.Advance();
+    // The controller may have started a write, whose deadline only this second call reports.
+    return std::min({consensus_time, controller_time, consensus_.Advance()});
+  }
+
+ private:
+  Node& controller_;
+  Node& consensus_;
+};
+
+// By default glibc unmaps freed buffers over 128 KiB and trims the heap eagerly, so each pass would
+// fault the pages of its frames in again.
+void RetainFreedMemory() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+}
+
+// A machine's own name often resolves to a loopback address there, so names listen everywhere.
+std::string ChooseListenHost(const NodeOptions& options, const NodeConfig& node) {
+  if (!options.listen_host.empty()) return options.listen_host;
+  return IsIpAddress(node.host) || Address{node.host}.IsLoopback() ? node.host : "0.0.0.0";
+}
+
+Status RunLoop(const NodeContext& context, Node& node, EtcdConsensus* consensus = nullptr) {
+  const ClusterFileWatcher watcher(context.loop, context.options.cluster_file, context.config,
+                                   [&](const ClusterConfig& config) {
+                                     context.loop.UpdateAddresses(ListNodeAddresses(config));
+                                     if (consensus != nullptr) {
+                                       consensus->UpdateAddresses(ListEtcdAddresses(config));
+                                     }
+                                   });
+  context.loop.Log(Severity::kInfo,
+                   fmt::format("started in cluster {} on {} with {} threads",
+                               context.config.cluster_id, context.loop.listen_address().ToString(),
+                               context.thread_count));
+  return context.loop.Run(node);
+}
+
+Status RunServer(const NodeContext& context) {
+  ASSIGN_OR_RETURN(const auto checkpoints,
+                   OpenPosixDirectory(context.options.data_directory / kCheckpointDirectoryName));
+  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count);
+  return RunLoop(context, server);
+}
+
+Status RunController(const NodeContext& context) {
+  const fs::path& data_directory = context.options.data_directory;
+  ASSIGN_OR_RETURN(const auto log, OpenPosixDirectory(data_directory / kLogDirectoryName));
+  EtcdOptions etcd_options{.data_directory = data_directory / kEtcdDirectoryName,
+                           .addresses = ListEtcdAddresses(context.config),
+                           .listen_host = ChooseListenHost(context.options, context.node),
+                           .tls = context.tls,
+                           .cluster_id = context.config.cluster_id,
+                           .accept_bare_majority = context.options.accept_bare_majority};
+  ASSIGN_OR_RETURN(const auto consensus,
+                   EtcdConsensus::Create(context.loop, std::move(etcd_options)));
+  ControllerNode controller(
+      context.loop, context.network.settings(), *log, *consensus,
+      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)});
+  ControllerProcess process(controller, *consensus);
+  return RunLoop(context, process, consensus.get());
+}
+
+std::vector<MetricSample> CollectTransportMetrics(const EventLoop& loop) {
+  const TransportCounters counters = loop.GetCounters();
+  const auto make_counter = [](std::string_view name, std::string help, uint64_t value) {
+    return MetricSample{fmt::format("neurocut_link_{}_total", name), std::move(help),
+                        static_cast<double>(value), true};
+  };
+  return {make_counter("sent_frames", "Frames sent to other nodes.", counters.sent_frames),
+          make_counter("received_frames", "Frames received from other nodes.",
+                       counters.received_frames),
+          make_counter("failures", "Links that closed or did not open.", counters.link_failures)};
+}
+
+Status RunGateway(const NodeContext& context) {
+  HttpServerOptions http_options{
+      .address = {ChooseListenHost(context.options, context.node), context.node.http_port},
+      // The event loop is one of the node's threads.
+      .thread_count = std::max<size_t>(1, context.thread_count - 1),
+      .tls = context.tls,
+      .settings = context.network.settings(),
+      .topology = context.loop.topology(),
+      .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); }};
+  ASSIGN_OR_RETURN(http_options.model_text,
+                   ReadModelText(context.config_directory / context.config.model_path));
+  if (context.config.is_secure()) {
+    ASSIGN_OR_RETURN(http_options.tokens,
+                     ReadTokens(context.config_directory / context.config.credentials_path));
+  }
+  GatewayNode gateway(context.loop, context.network.settings());
+  PostingGatewayService service(context.loop, gateway);
+  ASSIGN_OR_RETURN(const auto http_server, HttpServer::Start(std::move(http_options), service));
+  return RunLoop(context, gateway);
+}
+
+}  // namespace
+
+Status RunNode(const NodeOptions& options) {
+  RetainFreedMemory();
+  std::signal(SIGHUP, SIG_IGN);  // Until the watcher handles it.
+  ASSIGN_OR_RETURN(const ClusterConfig config, ReadClusterFile(options.cluster_file));
+  ASSIGN_OR_RETURN(const NodeId self, config.FindNode(options.name));
+  const NodeConfig& node = config.nodes[self.value()];
+  const fs::path config_directory = options.cluster_file.parent_path();
+  ASSIGN_OR_RETURN(const auto network, LoadNetwork(config_directory / config.model_path));
+  ASSIGN_OR_RETURN(
+      const DirectoryLock lock,
+      ClaimDataDirectory(options.data_directory, config, self, network->GetFingerprint()));
+
+  std::optional<TlsFiles> tls;
+  if (config.is_secure()) tls = GetTlsFiles(config_directory / config.credentials_path, node.name);
+  EventLoopOptions loop_options{.self = self,
+                                .topology = BuildTopology(config),
+                                .addresses = ListNodeAddresses(config),
+                                .listen_address = {ChooseListenHost(options, node), node.port},
+                                .tls = tls,
+                                .cluster_id = GetLayoutId(config),
+                                .model_fingerprint = network->GetFingerprint()};
+  ASSIGN_OR_RETURN(const auto loop, EventLoop::Create(std::move(loop_options)));
+
+  size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
+  if (thread_count == 0) {
+    const size_t host_node_count = std::ranges::count(config.nodes, node.host, &NodeConfig::host);
+    thread_count = std::max<size_t>(1, CountAvailableCores() / host_node_count);
+  }
+  const NodeContext context{options, config,           node, *network,
+                            *loop,   config_directory, tls,  thread_count};
+  if (node.role == Role::kServer) return RunServer(context);
+  return node.role == Role::kController ? RunController(context) : RunGateway(context);
+}
+
+}  // namespace neurocut
