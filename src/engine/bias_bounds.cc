@@ -27,7 +27,7 @@ void BiasBounds::RecordBias(uint32_t layer_index, LocalIndex neuron, float bias)
   }
 }
 
-std::vector<LocalIndex> BiasBounds::FindBiasActivatedNeurons(const VersionReader& reader,
+std::vector<LocalIndex> BiasBounds::FindBiasActivatedNeurons(const ParameterReader& reader,
                                                              uint32_t layer_index,
                                                              float threshold) const {
   const Layer& layer = layers_[layer_index];

@@ -20,7 +20,7 @@ class BiasBounds {
   float GetMaxBias(uint32_t layer_index) const { return layers_[layer_index].max_bias; }
 
   // The neurons of a hidden layer that are active with a sum of 0.
-  std::vector<LocalIndex> FindBiasActivatedNeurons(const VersionReader& reader,
+  std::vector<LocalIndex> FindBiasActivatedNeurons(const ParameterReader& reader,
                                                    uint32_t layer_index, float threshold) const;
 
  private:

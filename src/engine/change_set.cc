@@ -49,8 +49,8 @@ void ChangeSet::BuildIndex() const {
   });
 }
 
-VersionReader::VersionReader(const CellStore& store,
-                             std::span<const std::unique_ptr<const ChangeSet>> later_steps)
+ParameterReader::ParameterReader(const CellStore& store,
+                                 std::span<const std::unique_ptr<const ChangeSet>> later_steps)
     : store_(store), later_steps_(later_steps) {
   for (const auto& step : later_steps_) step->BuildIndex();
 }

@@ -58,11 +58,11 @@ class ChangeSet {
 };
 
 // Reads the cells at one version. It is valid until the partition changes, and is thread-safe.
-class VersionReader {
+class ParameterReader {
  public:
   // `later_steps` lead from that version to the one in `store`, oldest first.
-  VersionReader(const CellStore& store,
-                std::span<const std::unique_ptr<const ChangeSet>> later_steps);
+  ParameterReader(const CellStore& store,
+                  std::span<const std::unique_ptr<const ChangeSet>> later_steps);
 
   const CellStore& store() const { return store_; }
   size_t later_step_count() const { return later_steps_.size(); }

@@ -23,7 +23,7 @@ using Candidate = ForwardScratch::Candidate;
 // Evaluates one layer for the rows of one range.
 class LayerKernel {
  public:
-  LayerKernel(PassState& pass, const VersionReader& reader, RowRange& range,
+  LayerKernel(PassState& pass, const ParameterReader& reader, RowRange& range,
               ForwardScratch& scratch, uint32_t layer_index)
       : pass_(pass),
         reader_(reader),
@@ -336,7 +336,7 @@ class LayerKernel {
   }
 
   PassState& pass_;
-  const VersionReader& reader_;
+  const ParameterReader& reader_;
   const CellStore& store_;
   RowRange& range_;
   ForwardScratch& scratch_;
@@ -350,7 +350,7 @@ class LayerKernel {
 
 }  // namespace
 
-void ComputeForwardSlice(PassState& pass, const VersionReader& reader, RowRange& range,
+void ComputeForwardSlice(PassState& pass, const ParameterReader& reader, RowRange& range,
                          ForwardScratch& scratch) {
   for (int64_t work_budget = kSliceWork; work_budget > 0 && !pass.IsStageComplete(range);) {
     const uint32_t layer_index = pass.layer_begin + range.finished_layer_count;

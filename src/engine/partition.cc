@@ -86,7 +86,7 @@ void Partition::FinishRestore(Version version) {
   newest_version_ = version;
 }
 
-VersionReader Partition::OpenVersion(Version version) const {
+ParameterReader Partition::OpenVersion(Version version) const {
   return {store_, GetStepsAfter(version)};
 }
 

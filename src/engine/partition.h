@@ -63,7 +63,7 @@ class Partition {
   const CellStore& store() const { return store_; }
   const BiasBounds& bias_bounds() const { return bias_bounds_; }
   // `version` must be readable.
-  VersionReader OpenVersion(Version version) const;
+  ParameterReader OpenVersion(Version version) const;
 
  private:
   using Steps = std::vector<std::unique_ptr<const ChangeSet>>;

@@ -73,7 +73,7 @@ void StartStage(PassState& pass, size_t thread_count) {
   }
   pass.is_stage_started = true;
   if (pass.is_backward) return;
-  const VersionReader reader = pass.partition.OpenVersion(pass.version);
+  const ParameterReader reader = pass.partition.OpenVersion(pass.version);
   pass.bias_activated_neurons.resize(pass.layer_end - pass.layer_begin);
   for (uint32_t index = std::max(pass.layer_begin, 1U); index < pass.layer_end; ++index) {
     pass.bias_activated_neurons[index - pass.layer_begin] =
@@ -275,7 +275,7 @@ bool PassEvaluator::ComputeSlice(Workspace& workspace) {
       range.gradients.clear();
     }
   } else {
-    const VersionReader reader = pass.partition.OpenVersion(pass.version);
+    const ParameterReader reader = pass.partition.OpenVersion(pass.version);
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
       ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
     });

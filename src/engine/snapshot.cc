@@ -36,7 +36,7 @@ void DirtyCells::CutIncrement() {
   }
 }
 
-SnapshotChunk EncodeSnapshotChunk(const VersionReader& reader, const DirtyCells& dirty_cells,
+SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
                                   SnapshotScope scope, uint64_t cursor) {
   const HugePageArray<Cell>& cells = reader.store().cells;
   SnapshotChunk chunk;

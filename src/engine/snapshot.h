@@ -64,7 +64,7 @@ class DirtyCells {
 };
 
 // See Partition::ReadSnapshotChunk. A cursor is a word index of `dirty_cells`.
-SnapshotChunk EncodeSnapshotChunk(const VersionReader& reader, const DirtyCells& dirty_cells,
+SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
                                   SnapshotScope scope, uint64_t cursor);
 
 // Fails with kDataLoss if `bytes` is malformed. The caller validates the indices and values.

@@ -105,7 +105,7 @@ void HttpSession::HandleMessage() {
 
 Status HttpSession::CheckAccess(const HttpMessage& message) const {
   ASSIGN_OR_RETURN(const Rights rights, server_.access.Authenticate(message.authorization));
-  const Route& route = GetRoute(operation_);
+  const HttpRoute& route = GetRoute(operation_);
   if (operation_ == Operation::kNone) {
     return MakeError(StatusCode::kNotFound, "unknown path {}", QuoteExcerpt(message.target));
   }

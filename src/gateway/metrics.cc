@@ -80,7 +80,7 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
                         .Register(state_->registry);
   const prometheus::Histogram::BucketBoundaries boundaries = {
       0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5};
-  for (const Route& route : kRoutes) {
+  for (const HttpRoute& route : kRoutes) {
     const std::string name(route.name);
     state_->routes.push_back({state_->responses.Add({{"route", name}, {"code", "ok"}}),
                               rows.Add({{"route", name}}),

@@ -13,7 +13,7 @@ std::string_view GetPath(std::string_view target) { return target.substr(0, targ
 
 Operation FindOperation(std::string_view target) {
   const std::string_view path = GetPath(target);
-  for (const Route& route : kRoutes) {
+  for (const HttpRoute& route : kRoutes) {
     if (route.path.ends_with('/') ? path.starts_with(route.path) : path == route.path) {
       return route.operation;
     }

@@ -12,7 +12,7 @@ namespace neurocut {
 
 enum class Operation { kScore, kTrain, kStatus, kProducer, kModel, kMetrics, kNone };
 
-struct Route {
+struct HttpRoute {
   Operation operation;
   std::string_view name;  // The label in metrics.
   std::string_view method;
@@ -21,7 +21,7 @@ struct Route {
 };
 
 // Indexed by Operation.
-inline constexpr auto kRoutes = std::to_array<Route>({
+inline constexpr auto kRoutes = std::to_array<HttpRoute>({
     {Operation::kScore, "score", "POST", "/v1/score", Right::kScore},
     {Operation::kTrain, "train", "POST", "/v1/train", Right::kTrain},
     {Operation::kStatus, "status", "GET", "/v1/status", Right::kAny},
@@ -31,7 +31,7 @@ inline constexpr auto kRoutes = std::to_array<Route>({
     {Operation::kNone, "none", "", "", Right::kAny},
 });
 
-inline const Route& GetRoute(Operation operation) {
+inline const HttpRoute& GetRoute(Operation operation) {
   return kRoutes[static_cast<size_t>(operation)];
 }
 

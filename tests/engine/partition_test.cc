@@ -84,7 +84,7 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
   }
   std::vector<Cell> buffer;
   for (const auto& [version, expected] : expected_cells) {
-    const VersionReader reader = partition_->OpenVersion(version);
+    const ParameterReader reader = partition_->OpenVersion(version);
     for (size_t begin = 0, end = 0; begin < cells.size(); begin = end) {
       end = std::min(cells.size(), begin + 1 + random_.DrawBelow(100));
       ASSERT_EQ(ViewBytes(reader.ReadCells(begin, end, buffer)),
