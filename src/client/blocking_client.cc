@@ -42,7 +42,7 @@ class BlockingClient::State {
     Duration backoff = kInitialBackoff;
     for (size_t attempt_count = 1;; ++attempt_count) {
       SendRequests();
-      WaitForFirstOutcome();
+      WaitForOutcome(requests_.front());
       if (outcome->ok() || !IsRetryable(outcome->status())) break;
       const TimePoint now = BootClock::now();
       retry_deadline = std::min(retry_deadline, now + policy_.retry_timeout);
@@ -86,8 +86,7 @@ class BlockingClient::State {
     connection_->Flush();
   }
 
-  void WaitForFirstOutcome() {
-    Request& request = requests_.front();
+  void WaitForOutcome(Request& request) {
     const TimePoint deadline = BootClock::now() + policy_.attempt_timeout;
     while (!request.outcome) {
       io_context_.restart();
@@ -105,6 +104,10 @@ class BlockingClient::State {
 
   // All requests that have failed or are unanswered go to the next endpoint, in their order.
   void PrepareRetry() {
+    // After a refusal the connection still works, and later requests may yet succeed on it.
+    for (Request& request : requests_) {
+      if (connection_) WaitForOutcome(request);
+    }
     Disconnect();
     endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
     for (Request& request : requests_) {

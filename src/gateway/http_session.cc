@@ -61,9 +61,6 @@ size_t HttpSession::HandleInput(std::string_view input) {
     } else if (*event == HttpParser::Event::kMessage) {
       HandleMessage();
     } else {
-      if (parser_->IsInMessage()) {
-        receive_deadline_ = std::min(receive_deadline_, BootClock::now() + limits_.receive_timeout);
-      }
       if (!parser_->message().body.empty()) {
         if (Status status = CheckBufferLimit(); !status.ok()) RefuseMessage(std::move(status));
       }
@@ -350,6 +347,9 @@ bool HttpSession::HasExpired(TimePoint now) {
     return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
   }
   if (is_closing_) return now >= written_at_ + kLingerTimeout;
+  if (parser_->IsInMessage() && !is_paused_) {
+    receive_deadline_ = std::min(receive_deadline_, now + limits_.receive_timeout);
+  }
   if (now >= receive_deadline_ && !has_last_request_) {
     Refuse(MakeError(StatusCode::kAborted, "the request did not arrive within {:g} seconds",
                      ToSeconds(limits_.receive_timeout)));

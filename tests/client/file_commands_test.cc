@@ -75,7 +75,9 @@ TEST_F(FileCommandsTest, InterruptedRunResumesWithAnotherBatchSize) {
 TEST_F(FileCommandsTest, ResendsRefusedAndUnacknowledgedBatches) {
   service.SetOutcomes({kDeadlineExceeded, kOk, kResourceExhausted, kOk, kUnavailable});
   const TrainSummary summary = Train(FormatRows(kRowCount), {.max_rows_in_flight = 400}).value();
-  EXPECT_EQ(summary.applied_row_count + summary.skipped_row_count, kRowCount);
+  // Only the batch whose acknowledgement was lost comes back as a duplicate.
+  EXPECT_EQ(summary.skipped_row_count, 100);
+  EXPECT_EQ(summary.applied_row_count, kRowCount - 100);
   ExpectEachRowAppliedOnce();
 }
 

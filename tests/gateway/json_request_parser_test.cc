@@ -49,6 +49,24 @@ TEST_F(JsonRequestParserTest, EquivalentSpellingsGiveEqualRows) {
   }
 }
 
+TEST_F(JsonRequestParserTest, FieldsOnTheSameNeuronAddUpAtEveryRowLength) {
+  constexpr uint32_t kInputCount = 50;
+  FeatureSettings features;
+  nlohmann::json transaction;
+  for (int field_index = 0; field_index < 140; ++field_index) {
+    transaction[features.categorical.emplace_back(fmt::format("f{}", field_index))] = "x";
+    const FeatureEncoder encoder(features, kInputCount);
+    std::vector<Input> inputs;
+    for (const Field& field : encoder.fields()) {
+      inputs.push_back({encoder.EncodeCategorical(field, "x"), 1});
+    }
+    RowBatch expected;
+    ASSERT_TRUE(expected.AppendRow(inputs, kInputCount).ok());
+    parser = JsonRequestParser::Create({.features = features, .layers = {{.end = kInputCount}}});
+    EXPECT_EQ(EncodeTransaction(transaction.dump()), expected.Encode());
+  }
+}
+
 TEST_F(JsonRequestParserTest, ReadsInputsAndParameters) {
   const ScoreRequest score =
       ParseScore(R"({"min_version":7,"inputs":[{"values":[0.5,1,1e-60],"indices":[17,3,5]}],
