@@ -89,8 +89,11 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
   Request& request = found->second;
   const bool is_only_submission = --request.open_submission_count == 0;
   switch (outcome.kind()) {
-    case wire::Outcome::APPLIED:
-    case wire::Outcome::DUPLICATE: {
+    case wire::Outcome::DUPLICATE:
+      // This request's own earlier submission may be what was applied, and its answer lost.
+      if (!is_only_submission) return Answer(found, MakeUnknownOutcome("the coordinator changed"));
+      [[fallthrough]];
+    case wire::Outcome::APPLIED: {
       TrainReply reply{.version = Version(outcome.version()),
                        .is_duplicate = outcome.kind() == wire::Outcome::DUPLICATE,
                        .logits = {outcome.logits().begin(), outcome.logits().end()}};
