@@ -168,7 +168,7 @@ void CollectResults(std::span<const std::unique_ptr<LoadThread>> threads,
                                           history.settings().duration_seconds());
   for (const auto& thread : threads) {
     thread->MoveToHistory(history);
-    const std::vector<IntervalStatistics>& thread_seconds = thread->timeline().seconds();
+    const std::vector<IntervalStatistics>& thread_seconds = thread->recorder().seconds();
     for (size_t second = 0; second < thread_seconds.size(); ++second) {
       seconds[second].Merge(thread_seconds[second]);
     }

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <span>
 
+#include "bench/outcome_recorder.h"
 #include "bench/poisson_schedule.h"
 #include "bench/row_source.h"
-#include "bench/timeline.h"
 #include "client/endpoint.h"
 #include "transport/stream.h"
 
@@ -19,7 +19,7 @@ struct DriverContext {
   boost::asio::io_context& io_context;
   std::span<const Endpoint> endpoints;
   const RowSource& rows;
-  Timeline& timeline;
+  OutcomeRecorder& recorder;
   TrafficStream stream;
   PoissonSchedule schedule;
 };

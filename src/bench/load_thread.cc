@@ -13,7 +13,7 @@ constexpr Duration kInterruptedDrainTimeout = 3s;
 
 LoadThread::LoadThread(const LoadPlan& plan, std::span<const Endpoint> endpoints,
                        const RowSource& rows)
-    : timeline_(plan.start_time),
+    : recorder_(plan.start_time),
       score_driver_(CreateContext(plan, /*is_training=*/false, endpoints, rows)),
       train_driver_(CreateContext(plan, /*is_training=*/true, endpoints, rows), plan.producer_ids),
       deadline_(plan.end_time + plan.drain_timeout),
@@ -33,7 +33,7 @@ DriverContext LoadThread::CreateContext(const LoadPlan& plan, bool is_training,
       .drift_period = static_cast<uint64_t>(std::max(row_rate * kDriftPeriodSeconds, 1.0))};
   const PoissonSchedule schedule(is_training ? row_rate / kRowsPerBatch : row_rate, plan.start_time,
                                  plan.end_time, CombineHashes(plan.seed, stream.id));
-  return {io_context_, endpoints, rows, timeline_, stream, schedule};
+  return {io_context_, endpoints, rows, recorder_, stream, schedule};
 }
 
 void LoadThread::Tick() {

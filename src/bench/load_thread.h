@@ -8,8 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "bench/outcome_recorder.h"
 #include "bench/score_driver.h"
-#include "bench/timeline.h"
 #include "bench/train_driver.h"
 
 namespace neurocut {
@@ -35,7 +35,7 @@ class LoadThread {
   // Schedules no more requests, and drains briefly.
   void Interrupt() { is_interrupted_ = true; }
   bool IsFinished() const { return is_finished_; }
-  Timeline& timeline() { return timeline_; }
+  OutcomeRecorder& recorder() { return recorder_; }
 
   // Waits for the thread to end. Call it once.
   void MoveToHistory(history::History& history);
@@ -47,7 +47,7 @@ class LoadThread {
 
   boost::asio::io_context io_context_{1};
   boost::asio::steady_timer timer_{io_context_};
-  Timeline timeline_;
+  OutcomeRecorder recorder_;
   ScoreDriver score_driver_;
   TrainDriver train_driver_;
   TimePoint deadline_;

@@ -85,7 +85,7 @@ void RunMonitor::ReportProgress(std::span<const std::unique_ptr<LoadThread>> thr
         "second  scores/s  p50 ms  p99 ms  misses  trained/s  ack p99 ms  version  log loss");
   }
   IntervalStatistics recent;
-  for (const auto& thread : threads) recent.Merge(thread->timeline().TakeRecent());
+  for (const auto& thread : threads) recent.Merge(thread->recorder().TakeRecent());
   const double seconds = ToSeconds(now - std::exchange(progress_time_, now));
   const int64_t second = (now - start_time_) / 1s;
   const std::optional<double> loss = recent.GetMeanLoss();

@@ -35,7 +35,7 @@ void ScoreDriver::Tick(TimePoint now) {
     const std::optional<TimePoint> scheduled_time = context_.schedule.TakeDueTime(now);
     if (!scheduled_time) break;
     if (count == 0) {
-      context_.timeline.Record(*scheduled_time, [&](IntervalStatistics& statistics) {
+      context_.recorder.Record(*scheduled_time, [&](IntervalStatistics& statistics) {
         statistics.max_send_delay = std::max(statistics.max_send_delay, now - *scheduled_time);
       });
     }
@@ -65,7 +65,7 @@ void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
   if (reply == nullptr || reply->scores.size() != 1) {
     return RecordFailure(scheduled_time, "invalid_reply");
   }
-  context_.timeline.Record(scheduled_time, [&](IntervalStatistics& statistics) {
+  context_.recorder.Record(scheduled_time, [&](IntervalStatistics& statistics) {
     statistics.AddScore(outcome.reply_time - scheduled_time);
   });
   RecordScore(outcome, *reply);
@@ -97,7 +97,7 @@ void ScoreDriver::RecordScore(const PoolOutcome& outcome, const ParsedReply& rep
 }
 
 void ScoreDriver::RecordFailure(TimePoint scheduled_time, std::string_view code) {
-  context_.timeline.Record(
+  context_.recorder.Record(
       scheduled_time, [code](IntervalStatistics& statistics) { statistics.AddScoreFailure(code); });
 }
 

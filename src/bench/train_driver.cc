@@ -116,7 +116,7 @@ void TrainDriver::HandleOutcome(const PoolOutcome& outcome) {
   attempt.set_version(reply->version);
   attempt.set_applied_version(reply->applied_version);
   attempt.set_duplicate(reply->is_duplicate);
-  context_.timeline.Record(batch.scheduled_time, [&](IntervalStatistics& statistics) {
+  context_.recorder.Record(batch.scheduled_time, [&](IntervalStatistics& statistics) {
     statistics.acknowledgement_latencies.Add(outcome.reply_time - batch.scheduled_time);
   });
   if (!reply->scores.empty()) RecordScores(batch, *reply, attempt);
@@ -131,7 +131,7 @@ void TrainDriver::RecordScores(const Batch& batch, const ParsedReply& reply,
     loss_sum += ComputeLogLoss(reply.logits[offset], batch.labels[offset]);
   }
   attempt.set_score_checksum(checksum);
-  context_.timeline.Record(batch.scheduled_time, [loss_sum](IntervalStatistics& statistics) {
+  context_.recorder.Record(batch.scheduled_time, [loss_sum](IntervalStatistics& statistics) {
     statistics.loss_sum += loss_sum;
     statistics.loss_row_count += kRowsPerBatch;
   });

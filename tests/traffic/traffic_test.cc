@@ -87,6 +87,18 @@ TEST(TrafficGeneratorTest, JsonEncodesToTheSameRowsAndLabels) {
   EXPECT_EQ(rows, expected.rows);
 }
 
+// Recorded histories depend on these rows, on every CPU. If they change, raise kTrafficVersion.
+TEST(TrafficGeneratorTest, OutputOfThisTrafficVersionIsFixed) {
+  const TrafficGenerator generator(MakeFeatures(48, 2), kInputCount, 1);
+  std::string text;
+  for (uint64_t row = 0; row < 2000; ++row) {
+    const bool label = generator.AppendLabelledJson({.id = 1, .drift_period = 500}, row, text);
+    text += label ? '1' : '0';
+  }
+  EXPECT_EQ(kTrafficVersion, 1);
+  EXPECT_EQ(HashBytes(text), 4229355585606256585U);
+}
+
 TEST(TrafficGeneratorTest, NoRowRepeatsAcrossRowsStreamsAndSeeds) {
   absl::flat_hash_set<uint64_t> hashes;
   for (const uint64_t seed : {1, 2}) {

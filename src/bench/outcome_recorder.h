@@ -15,9 +15,9 @@ inline int64_t CeilMicroseconds(TimePoint time) { return FloorMicroseconds(time 
 
 // One load thread's outcomes: by the second in which each request was scheduled for the report,
 // and since the last progress line for that line.
-class Timeline {
+class OutcomeRecorder {
  public:
-  explicit Timeline(TimePoint start_time) : start_time_(start_time) {}
+  explicit OutcomeRecorder(TimePoint start_time) : start_time_(start_time) {}
 
   // Calls `update` on both IntervalStatistics. Only the load thread may call it.
   template <typename Update>
