@@ -79,12 +79,13 @@ void RunTraining(const Network& network, const Options& options) {
     } while (next_row < options.row_count * interval / options.interval_count);
 
     for (double& count : totals.active_counts) count /= totals.row_count;
-    fmt::print("rows {} loss {:.5f} baseline {:.5f} visits {:.0f} gradients {:.0f} active {:.1f} "
-               "thresholds {:.2f}\n",
-               next_row, totals.loss / totals.row_count, baseline_totals.loss / totals.row_count,
-               totals.visit_count / totals.row_count, totals.gradient_count / totals.row_count,
-               fmt::join(std::span(totals.active_counts).subspan(1), "/"),
-               fmt::join(std::span(model.global_parameters().thresholds).subspan(1), "/"));
+    fmt::print(
+        "rows {} loss {:.5f} baseline {:.5f} visits {:.0f} gradients {:.0f} active {:.1f} "
+        "thresholds {:.2f}\n",
+        next_row, totals.loss / totals.row_count, baseline_totals.loss / totals.row_count,
+        totals.visit_count / totals.row_count, totals.gradient_count / totals.row_count,
+        fmt::join(std::span(totals.active_counts).subspan(1), "/"),
+        fmt::join(std::span(model.global_parameters().thresholds).subspan(1), "/"));
     std::fflush(stdout);
   }
 }

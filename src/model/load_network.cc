@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "model/generated_network.h"
-#include "model/rows.h"
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
 
@@ -17,7 +16,6 @@ namespace {
 constexpr size_t kMaxModelFileBytes = 1 << 20;
 constexpr uint32_t kMaxDenseNeuronCount = 4096;
 constexpr uint32_t kNeuronsPerCommunity = 10'000;
-constexpr uint32_t kInputsPerRowWithoutFeatures = 48;
 constexpr float kDefaultTargetActive = 64;
 // By default at most this share of a small layer is active.
 constexpr float kDefaultMaxActiveShare = 0.125F;
@@ -105,7 +103,6 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_t
   const auto neuron_count =
       reader.ReadInteger("network.neurons", 1, kMaxNeuronCount - generator.dense_neuron_count);
   const auto community_count = reader.ReadInteger("network.communities", 1, kMaxNeuronCount);
-  const auto stated_inputs = reader.ReadInteger("network.inputs_per_row", 1, kMaxInputsPerRow);
   const std::vector<double> shares = reader.ReadNumbers("network.layer_shares", 1e-9, 1e12)
                                          .value_or(std::vector{0.60, 0.28, 0.10, 0.02});
 
@@ -115,10 +112,14 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_t
     const NeuronId begin = model.neuron_count();
     model.layers.push_back({.begin = begin, .end = begin + generator.dense_neuron_count});
   }
-  ReadCommonSettings(reader, generator.dense_neuron_count > 0, model);
+  const uint32_t inputs_per_row =
+      ReadCommonSettings(reader, generator.dense_neuron_count > 0, model);
   RETURN_IF_ERROR(reader.Finish());
 
   if (!neuron_count) return MakeError(StatusCode::kInvalidArgument, "network.neurons is missing");
+  if (shares.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "network.layer_shares has no entries");
+  }
   const auto sparse_layers = std::span(model.layers).first(sparse_layer_count);
   RETURN_IF_ERROR(ValidateSparseLayers(sparse_layers));
   RETURN_IF_ERROR(ValidateSettings(model));
@@ -128,9 +129,6 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_t
       std::clamp<int64_t>(*neuron_count / kNeuronsPerCommunity, 1, smallest_size));
   RETURN_IF_ERROR(CheckRange("network.communities", generator.community_count, 1, smallest_size));
 
-  const uint32_t inputs_per_row = stated_inputs.value_or(
-      model.features ? model.features->categorical.size() + model.features->numeric.size()
-                     : kInputsPerRowWithoutFeatures);
   const double visit_count = EstimateVisitsPerRow(generator, model, inputs_per_row);
   if (visit_count > kMaxVisitLimit) {
     return MakeError(StatusCode::kInvalidArgument,

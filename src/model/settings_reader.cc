@@ -1,11 +1,16 @@
 #include "model/settings_reader.h"
 
+#include <algorithm>
+#include <cmath>
 #include <span>
 
+#include "model/rows.h"
 #include "model/settings_checks.h"
 
 namespace neurocut {
 namespace {
+
+constexpr uint32_t kInputsPerRowWithoutFeatures = 48;
 
 struct LearningRates {
   float connection_rate;
@@ -15,12 +20,24 @@ struct LearningRates {
 };
 
 // journal/default-rates.md has the measurements behind these defaults.
-constexpr float kDefaultInputOutputRate = 0.05F;
 constexpr float kDefaultOutputBiasRate = 0.05F;
 constexpr LearningRates kDefaultHiddenRates = {
     .connection_rate = 0.3F, .bias_rate = 0.1F, .clip = 0.1F, .output_rate = 0.01F};
-constexpr LearningRates kDefaultDenseRates = {
-    .connection_rate = 0.01F, .bias_rate = 0.01F, .clip = 0.02F, .output_rate = 0.05F};
+
+// A sum over a row's inputs moves by the rate times their number, so these defaults fall with it.
+constexpr uint32_t kMinScaledInputCount = 6;
+
+float GetDefaultInputOutputRate(uint32_t inputs_per_row) {
+  return static_cast<float>(2.4 / std::max(inputs_per_row, kMinScaledInputCount));
+}
+
+LearningRates GetDefaultDenseRates(uint32_t inputs_per_row) {
+  const double input_count = std::max(inputs_per_row, kMinScaledInputCount);
+  return {.connection_rate = static_cast<float>(1.2 / input_count),
+          .bias_rate = 0.01F,
+          .clip = static_cast<float>(0.125 / std::sqrt(input_count)),
+          .output_rate = 0.05F};
+}
 
 // Sets `member` of each layer from the key `path`, or else to `default_value` if there is one.
 void ReadLayerValues(TomlReader& reader, const std::string& path, double maximum,
@@ -47,13 +64,18 @@ void ReadRates(TomlReader& reader, const std::string& table, const LearningRates
 
 }  // namespace
 
-void ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings) {
+uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings) {
   if (reader.HasKey("features")) {
     const std::vector<std::string> no_fields;
     settings.features = {
         .categorical = reader.ReadStrings("features.categorical").value_or(no_fields),
         .numeric = reader.ReadStrings("features.numeric").value_or(no_fields)};
   }
+  const uint32_t inputs_per_row =
+      reader.ReadInteger("network.inputs_per_row", 1, kMaxInputsPerRow)
+          .value_or(settings.features
+                        ? settings.features->categorical.size() + settings.features->numeric.size()
+                        : kInputsPerRowWithoutFeatures);
   settings.activation_cap =
       reader.ReadNumber("network.activation_cap", kMinActivationCap, kMaxActivationCap)
           .value_or(settings.activation_cap);
@@ -66,11 +88,13 @@ void ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings&
   const size_t dense_count = has_dense_layer ? 1 : 0;
   const std::span hidden_layers = layers.subspan(1, layers.size() - 1 - dense_count);
   layers[0].output_rate = reader.ReadNumber("training.input.output_rate", 0, kMaxRate)
-                              .value_or(kDefaultInputOutputRate);
+                              .value_or(GetDefaultInputOutputRate(inputs_per_row));
   ReadRates(reader, "training.hidden", kDefaultHiddenRates, hidden_layers);
   ReadLayerValues(reader, "training.hidden.target_active", kMaxHiddenMass, std::nullopt,
                   &LayerSettings::target_active, hidden_layers);
-  ReadRates(reader, "training.dense", kDefaultDenseRates, layers.last(dense_count));
+  ReadRates(reader, "training.dense", GetDefaultDenseRates(inputs_per_row),
+            layers.last(dense_count));
+  return inputs_per_row;
 }
 
 }  // namespace neurocut

@@ -10,6 +10,8 @@ namespace neurocut {
 // `settings`, whose layers must have their id ranges. Every rate and clip that is absent gets its
 // default; target_active keeps its value. If `has_dense_layer`, the last layer takes its settings
 // from [training.dense] and not from [training.hidden]. Errors are reported by reader.Finish().
-void ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings);
+//
+// Returns network.inputs_per_row, on which some defaults depend.
+uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings);
 
 }  // namespace neurocut
