@@ -41,8 +41,10 @@ Lineup BuildLineup(const Topology& topology, const ServerSet& usable, uint32_t r
 
 wire::Routing ChooseRouting(uint32_t partition_count, bool /*is_training*/, uint32_t rotation) {
   constexpr uint32_t kMaxDirectPartitionCount = 6;
+  constexpr uint32_t kMaxGridPartitionCount = 16;
   wire::Routing routing;
   routing.set_rotation(rotation);
+  routing.set_uses_relays(partition_count > kMaxGridPartitionCount);
   routing.set_group_count(partition_count <= kMaxDirectPartitionCount
                               ? partition_count
                               : static_cast<uint32_t>(std::sqrt(partition_count * 0.75)));

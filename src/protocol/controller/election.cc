@@ -1,10 +1,16 @@
 #include "protocol/controller/election.h"
 
+#include <algorithm>
+
 namespace neurocut {
 namespace {
 
 constexpr uint32_t kDecisionFormatVersion = 1;
 constexpr Duration kCoordinatorTimeout = 150ms;
+// Frequent epochs mean that the timeout is too short for these machines. From the third epoch
+// within the window on, each doubles it.
+constexpr Duration kChurnWindow = 10s;
+constexpr size_t kMaxCountedEpochs = 5;
 // Controllers become candidates in turn, starting after the last coordinator.
 constexpr Duration kCandidacyStagger = 50ms;
 constexpr Duration kLaggingCandidateDelay = 300ms;
@@ -24,13 +30,28 @@ Election::Election(Environment& environment, ConsensusRegister& consensus, LogRe
       last_coordinator_activity_time_(environment.GetTime()) {}
 
 void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
-  const bool is_new_epoch = locator_.Observe(heartbeat.hint());
+  const bool is_new_epoch =
+      ObserveEpoch(Epoch(heartbeat.hint().epoch()), NodeId(heartbeat.hint().coordinator()));
   if (is_new_epoch) is_coordinator_ = false;
   if (is_new_epoch ||
       (heartbeat.is_coordinator() && Epoch(heartbeat.hint().epoch()) == locator_.epoch())) {
     last_coordinator_activity_time_ =
         std::max(last_coordinator_activity_time_, environment_.GetTime());
   }
+}
+
+bool Election::ObserveEpoch(Epoch epoch, NodeId coordinator) {
+  if (!locator_.Observe(epoch, coordinator)) return false;
+  epoch_start_times_.push_back(environment_.GetTime());
+  if (epoch_start_times_.size() > kMaxCountedEpochs) epoch_start_times_.pop_front();
+  return true;
+}
+
+Duration Election::GetCoordinatorTimeout() const {
+  const auto recent_count = std::ranges::count_if(epoch_start_times_, [this](TimePoint time) {
+    return environment_.GetTime() - time < kChurnWindow;
+  });
+  return kCoordinatorTimeout * (1 << std::max<int64_t>(0, recent_count - 2));
 }
 
 void Election::Commit(const wire::Record& record) {
@@ -67,7 +88,7 @@ TimePoint Election::GetCandidacyTime() const {
       topology.controller_count;
   const bool is_lagging =
       log_.head() != nullptr && log_.ledger().version().GetNext() < Version(log_.head()->version());
-  return last_coordinator_activity_time_ + kCoordinatorTimeout + rank * kCandidacyStagger +
+  return last_coordinator_activity_time_ + GetCoordinatorTimeout() + rank * kCandidacyStagger +
          (is_lagging ? kLaggingCandidateDelay : 0ms);
 }
 
@@ -113,7 +134,7 @@ void Election::FinishOperation(const RegisterValue& value) {
   const bool has_news = record != nullptr && log_.FindRecord(Version(record->version())) == nullptr;
   if (record != nullptr) log_.AddRecord(*record);
   const Epoch epoch(decision.epoch());
-  const bool is_new_epoch = locator_.Observe(epoch, NodeId(decision.coordinator()));
+  const bool is_new_epoch = ObserveEpoch(epoch, NodeId(decision.coordinator()));
 
   const TimePoint now = environment_.GetTime();
   const bool is_read = operation.bytes.empty();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 
@@ -49,6 +50,8 @@ class Election {
   void Write(const wire::Record* record, Epoch epoch);
   void StartOperation(int64_t expected_revision, std::string bytes);
   void FinishOperation(const RegisterValue& value);
+  bool ObserveEpoch(Epoch epoch, NodeId coordinator);
+  Duration GetCoordinatorTimeout() const;
   TimePoint GetCandidacyTime() const;
 
   Environment& environment_;
@@ -61,6 +64,7 @@ class Election {
   bool is_coordinator_ = false;
   int64_t revision_ = 0;
   TimePoint last_coordinator_activity_time_;
+  std::deque<TimePoint> epoch_start_times_;
 
   std::optional<Operation> operation_;
   bool is_call_outstanding_ = false;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 120ms;
 constexpr Duration kProbeTimeoutPerServer = 100us;
+constexpr Duration kWholePartitionTimeout = 1500ms;
 constexpr Duration kRoundInterval = 50ms;
 constexpr Duration kIdleTimeout = 400ms;
 constexpr Duration kStragglerTimeout = 400ms;
@@ -41,7 +42,7 @@ StallDetector::StallDetector(Environment& environment, std::vector<NodeId> serve
       last_event_time_(environment.GetTime()) {}
 
 void StallDetector::StartRound() {
-  round_ = {.probe_id = environment_.DrawRandomBits()};
+  round_ = {.probe_id = environment_.DrawRandomBits(), .start_time = environment_.GetTime()};
   for (const NodeId server : servers_) round_->awaited[server] = false;
   wire::Envelope message;
   message.mutable_probe()->set_id(round_->probe_id);
@@ -74,6 +75,15 @@ void StallDetector::HandleLinkFailure(NodeId server) {
   }
 }
 
+bool StallDetector::IsWholePartitionSilent() const {
+  const Topology& topology = environment_.topology();
+  std::vector<bool> is_silent(topology.partition_count, true);
+  for (const NodeId server : servers_) {
+    if (!round_->awaited.contains(server)) is_silent[topology.GetPartition(server).value()] = false;
+  }
+  return std::ranges::count(is_silent, true) != 0;
+}
+
 std::optional<StallVerdict> StallDetector::Advance() {
   const TimePoint now = environment_.GetTime();
   if (!round_) {
@@ -81,6 +91,12 @@ std::optional<StallVerdict> StallDetector::Advance() {
     return std::nullopt;
   }
   if (now < deadline_ && round_->awaited.size() > round_->link_failure_count) return std::nullopt;
+  // Removing every server of a partition cannot help the step, so those get much longer to answer.
+  if (round_->awaited.size() > round_->link_failure_count && IsWholePartitionSilent() &&
+      now < round_->start_time + kWholePartitionTimeout) {
+    deadline_ = now + kRoundInterval;
+    return std::nullopt;
+  }
   deadline_ = now + kRoundInterval;
   return JudgeRound(*std::exchange(round_, std::nullopt));
 }

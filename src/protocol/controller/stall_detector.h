@@ -32,6 +32,7 @@ class StallDetector {
  private:
   struct Round {
     uint64_t probe_id = 0;
+    TimePoint start_time;
     std::map<NodeId, bool> awaited;  // The value says whether the server's link has failed.
     std::vector<NodeId> busy_servers;
     std::vector<std::pair<NodeId, NodeId>> broken_links;
@@ -40,6 +41,7 @@ class StallDetector {
   };
 
   void StartRound();
+  bool IsWholePartitionSilent() const;
   std::optional<StallVerdict> JudgeRound(const Round& round);
 
   Environment& environment_;

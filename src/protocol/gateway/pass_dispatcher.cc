@@ -83,8 +83,10 @@ void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result)
   } else if (!pass.call.is_complete()) {
     return;
   } else {
-    if (pass.is_live && pass.row_count <= kMaxOrdinaryRowCount) {
-      latencies_.Add(environment_.GetTime() - pass.call.start_time());
+    if (pass.row_count <= kMaxOrdinaryRowCount) {
+      // The bound keeps the passes that a paused server finally answers from inflating the delays.
+      latencies_.Add(std::min(environment_.GetTime() - pass.call.start_time(),
+                              2 * (pass.late_time - pass.call.start_time())));
     }
     if (const std::shared_ptr<ScoringWork> work = std::exchange(pass.job->work, {}).lock()) {
       work->version = pass.version;
@@ -107,12 +109,13 @@ TimePoint PassDispatcher::CheckPasses() {
     const Duration delay = pass.late_time - pass.call.start_time();
     // Most late passes complete soon, so probes wait for a second delay.
     const TimePoint probe_time = pass.late_time + delay;
-    if (!monitor_.IsUsable(pass.call.lineup()) ||
+    // Without another lineup, a pass on a suspect is still the best chance.
+    if ((!monitor_.IsUsable(pass.call.lineup()) && !monitor_.usable_replicas().empty()) ||
         now > probe_time + (delay + kLostPassMargin) * pass.job->pass_count) {
       MarkDead(pass);
       continue;
     }
-    if (now >= probe_time) monitor_.Investigate(pass.call.lineup());
+    if (now >= probe_time) monitor_.Investigate(pass.call.lineup(), delay);
     deadline = std::min(deadline, std::max(probe_time, now + kCheckInterval));
   }
   return deadline;

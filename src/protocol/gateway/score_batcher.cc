@@ -14,6 +14,10 @@ namespace {
 // A request with more rows never shares a pass with small ones, which it would delay.
 constexpr uint32_t kMaxSmallRequestRows = 64;
 constexpr uint32_t kMaxMicroBatchRows = 1000;
+// When passes take longer than this, micro-batches grow instead of piling up, so that a slow
+// cluster spends less on messages and not more.
+constexpr Duration kPipelineDuration = 40ms;
+constexpr Duration kMaxCutDelay = 500ms;
 
 // A pass costs each server a number of messages however few rows it has, so the passes a second on
 // each model replica are capped. The cost grows with the width of the pass.
@@ -32,7 +36,8 @@ ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settin
       settings_(settings),
       versions_(versions),
       dispatcher_(dispatcher),
-      batch_interval_(ChooseBatchInterval(environment.topology())) {}
+      batch_interval_(ChooseBatchInterval(environment.topology())),
+      max_batch_count_(1 + kPipelineDuration / batch_interval_) {}
 
 void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
   if (!admission_.Admit(request.row_count)) {
@@ -51,6 +56,10 @@ TimePoint ScoreBatcher::Advance() {
     }
   }
   if (waiting_.empty()) return deadline;
+  if (std::ranges::count_if(batches_, &MicroBatch::has_small_requests) >= max_batch_count_ &&
+      environment_.GetTime() < waiting_.front().arrival_time + kMaxCutDelay) {
+    return std::min(deadline, waiting_.front().arrival_time + kMaxCutDelay);
+  }
   if (environment_.GetTime() >= next_cut_time_) CutMicroBatches();
   return std::min(deadline, next_cut_time_);
 }
@@ -61,9 +70,10 @@ void ScoreBatcher::CutMicroBatches() {
   std::array<MicroBatch*, 2> open_batches = {};  // For small and for large requests.
   for (Request& request : waiting_) {
     const uint32_t row_count = request.content.row_count;
-    MicroBatch*& batch = open_batches[row_count > kMaxSmallRequestRows ? 1 : 0];
+    const bool is_small = row_count <= kMaxSmallRequestRows;
+    MicroBatch*& batch = open_batches[is_small ? 0 : 1];
     if (batch == nullptr || batch->row_count + row_count > kMaxMicroBatchRows) {
-      batch = &batches_.emplace_back(MicroBatch{.ticket = ticket});
+      batch = &batches_.emplace_back(MicroBatch{.has_small_requests = is_small, .ticket = ticket});
     }
     batch->row_count += row_count;
     batch->next_deadline = std::min(batch->next_deadline, request.GetDeadline());
@@ -155,7 +165,7 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
   const Status status =
       results.ok() ? CheckFreshness(current) : absl::UnavailableError(results.status().message());
   const Request& first = batch.requests.front();
-  if (first.content.row_count <= kMaxSmallRequestRows && first.content.min_version == Version()) {
+  if (batch.has_small_requests && first.content.min_version == Version()) {
     admission_.ObserveLatency(now, now - first.arrival_time);
   }
 

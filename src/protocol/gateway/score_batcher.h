@@ -34,6 +34,7 @@ class ScoreBatcher {
   struct MicroBatch {
     std::vector<Request> requests;
     uint32_t row_count = 0;
+    bool has_small_requests = false;
     ReadTicket ticket;
     TimePoint next_deadline = kDistantFuture;
     std::shared_ptr<ScoringWork> work;  // Null until the read has completed.
@@ -54,6 +55,7 @@ class ScoreBatcher {
   PassDispatcher& dispatcher_;
   AdmissionController admission_;
   const Duration batch_interval_;
+  const int64_t max_batch_count_;  // In flight, of those with small requests.
   std::vector<Request> waiting_;
   TimePoint next_cut_time_ = kDistantPast;
   std::list<MicroBatch> batches_;

@@ -5,9 +5,8 @@
 namespace neurocut {
 namespace {
 
+// A server gets one probe in each timeout, so an overloaded cluster is not flooded with them.
 constexpr Duration kProbeTimeout = 100ms;
-// No server is probed more often, so an overloaded cluster is not also flooded with probes.
-constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kCheckInterval = 20ms;
 
 }  // namespace
@@ -29,16 +28,18 @@ void ServerMonitor::UpdateUsable() {
   next_check_time_ = std::min(next_check_time_, environment_.GetTime() + kCheckInterval);
 }
 
-void ServerMonitor::Investigate(const Lineup& lineup) { SendProbes(lineup); }
+void ServerMonitor::Investigate(const Lineup& lineup, Duration pass_duration) {
+  SendProbes(lineup, std::max(kProbeTimeout, pass_duration));
+}
 
-void ServerMonitor::SendProbes(const std::vector<NodeId>& servers) {
+void ServerMonitor::SendProbes(const std::vector<NodeId>& servers, Duration timeout) {
   const TimePoint now = environment_.GetTime();
   std::vector<NodeId> receivers;
   for (const NodeId server : servers) {
     TimePoint& last_probe_time = last_probe_times_.try_emplace(server, kDistantPast).first->second;
-    if (now - last_probe_time < kProbeInterval) continue;
+    if (now - last_probe_time < timeout) continue;
     last_probe_time = now;
-    probe_deadlines_.try_emplace(server, now + kProbeTimeout);
+    probe_deadlines_.try_emplace(server, now + timeout);
     receivers.push_back(server);
   }
   if (receivers.empty()) return;
@@ -73,7 +74,7 @@ TimePoint ServerMonitor::Advance() {
   });
   std::vector<NodeId> suspects = suspects_.ListServers();
   std::erase_if(suspects, [this](NodeId server) { return !view_.Contains(server); });
-  SendProbes(suspects);
+  SendProbes(suspects, kProbeTimeout);
   next_check_time_ =
       suspects.empty() && probe_deadlines_.empty() ? kDistantFuture : now + kCheckInterval;
   return next_check_time_;

@@ -23,15 +23,16 @@ class ServerMonitor {
   bool IsUsable(const Lineup& lineup) const;
 
   void SetView(const std::string& view);
-  // Probes the servers of a late pass. Those that stay silent become suspects.
-  void Investigate(const Lineup& lineup);
+  // Probes the servers of a late pass. Those that stay silent for longer than a whole pass
+  // normally takes, `pass_duration`, become suspects.
+  void Investigate(const Lineup& lineup, Duration pass_duration);
   // A suspect is used again once it answers a probe.
   void Suspect(NodeId server);
   void HandleReply(NodeId server, const wire::ProbeReply& reply);
   TimePoint Advance();
 
  private:
-  void SendProbes(const std::vector<NodeId>& servers);
+  void SendProbes(const std::vector<NodeId>& servers, Duration timeout);
   void UpdateUsable();
 
   Environment& environment_;
