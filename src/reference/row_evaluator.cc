@@ -5,7 +5,8 @@
 namespace neurocut {
 namespace {
 
-void PrefetchConnections(std::span<const Connection> connections) {
+// Unless it is inlined, g++ infers that the function has no effect and removes its calls.
+[[gnu::always_inline]] inline void PrefetchConnections(std::span<const Connection> connections) {
   constexpr size_t kConnectionsPerCacheLine = 64 / sizeof(Connection);
   // The hardware prefetcher takes over in longer lists.
   const size_t count = std::min<size_t>(connections.size(), 128);
