@@ -1,6 +1,7 @@
 #include "reference/row_evaluator.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace neurocut {
 namespace {
@@ -33,6 +34,7 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
       const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
       logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, neuron.activation));
       neuron.connections = state_.store.GetConnections(neuron.id);
+      neuron.layer_connections = neuron.connections.first(0);
       PrefetchConnections(neuron.connections);
       result_.visit_count += neuron.connections.size();
     }
@@ -47,38 +49,51 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
 }
 
 void RowEvaluator::ActivateLayer(uint32_t layer_index) {
-  const LayerSettings& layer = state_.settings.layers[layer_index];
   const BiasSummary& biases = state_.bias_summaries[layer_index];
-  size_t term_count = biases.spontaneous_neurons.size();
-  for (const ActiveNeuron& source : active_neurons_) {
-    term_count += source.connections.size() - source.next_connection_index;
-  }
-  sums_.Reserve(std::min<size_t>(term_count, layer.size()));
-
-  for (const NeuronId neuron : biases.spontaneous_neurons) sums_.Add(neuron, 0);
-  for (ActiveNeuron& source : active_neurons_) {
-    size_t index = source.next_connection_index;
-    for (const Connection& connection : source.connections.subspan(index)) {
-      if (connection.target >= layer.end) break;
-      sums_.Add(connection.target, ComputeTerm(connection.weight, source.activation));
-      ++index;
-    }
-    source.next_connection_index = index;
-  }
-
   const float threshold = state_.global_parameters.thresholds[layer_index];
-  const float activation_cap = state_.settings.activation_cap;
   const Fixed largest_inactive_sum = ToFixed(threshold) - ToFixed(biases.upper_bound);
+  sums_.erase(sums_.begin(), sums_.end());  // Unlike clear(), this keeps the capacity.
+  for (const NeuronId neuron : biases.spontaneous_neurons) sums_[neuron] = 0;
+  SumConnections(state_.settings.layers[layer_index], largest_inactive_sum);
+
   candidates_.clear();
-  sums_.Drain([&](NeuronId neuron, Fixed sum) {
-    if (sum <= largest_inactive_sum) return;
+  for (const auto& [neuron, sum] : sums_) {
+    if (sum <= largest_inactive_sum) continue;
     state_.store.PrefetchNeuron(neuron);
     candidates_.emplace_back(neuron, sum);
-  });
+  }
+  const float activation_cap = state_.settings.activation_cap;
   for (const auto& [neuron, sum] : candidates_) {
     const float bias = state_.store.GetNeuron(neuron).bias;
     const float activation = ComputeActivation(sum, bias, threshold, activation_cap);
     if (activation > 0) active_neurons_.push_back({neuron, layer_index, activation});
+  }
+}
+
+// Few targets become active, so a first loop adds the positive terms into buckets that several
+// targets share. A bucket is an upper bound of its targets' sums, and the second loop skips those
+// that it proves inactive.
+void RowEvaluator::SumConnections(const LayerSettings& layer, Fixed largest_inactive_sum) {
+  size_t term_count = 0;
+  for (ActiveNeuron& source : active_neurons_) {
+    const auto begin = source.layer_connections.end();
+    const auto end = std::ranges::lower_bound(begin, source.connections.end(), layer.end, {},
+                                              &Connection::target);
+    source.layer_connections = {begin, end};
+    term_count += source.layer_connections.size();
+  }
+  bounds_.assign(std::bit_ceil(std::min<size_t>(2 * term_count, layer.size())), 0);
+  const size_t mask = bounds_.size() - 1;
+  for (const ActiveNeuron& source : active_neurons_) {
+    for (const auto [target, weight] : source.layer_connections) {
+      bounds_[target & mask] += std::max<Fixed>(ComputeTerm(weight, source.activation), 0);
+    }
+  }
+  for (const ActiveNeuron& source : active_neurons_) {
+    for (const auto [target, weight] : source.layer_connections) {
+      if (bounds_[target & mask] <= largest_inactive_sum) continue;
+      sums_[target] += ComputeTerm(weight, source.activation);
+    }
   }
 }
 

@@ -13,7 +13,6 @@
 #include "model/global_parameters.h"
 #include "model/rows.h"
 #include "reference/parameter_store.h"
-#include "reference/sum_table.h"
 
 namespace neurocut {
 
@@ -82,16 +81,20 @@ class RowEvaluator {
     uint32_t layer_index = 0;
     float activation = 0;
     std::span<const Connection> connections;
-    size_t next_connection_index = 0;  // The first connection that is not summed yet.
+    std::span<const Connection> layer_connections;  // Those into the layer that was summed last.
   };
 
   // Appends the layer's active neurons to active_neurons_.
   void ActivateLayer(uint32_t layer_index);
+  // Adds the layer's terms to sums_. It may leave out a neuron whose sum is at most
+  // `largest_inactive_sum`.
+  void SumConnections(const LayerSettings& layer, Fixed largest_inactive_sum);
 
   ReferenceState& state_;
   ReferenceRowResult result_;
   std::vector<ActiveNeuron> active_neurons_;  // By ascending layer, inputs included.
-  SumTable sums_;
+  std::vector<Fixed> bounds_;
+  absl::flat_hash_map<NeuronId, Fixed> sums_;
   std::vector<std::pair<NeuronId, Fixed>> candidates_;  // Active, unless their bias is too low.
   // The errors of the neurons in the linear range, and a Bloom filter of their ids.
   absl::flat_hash_map<NeuronId, float> errors_;
