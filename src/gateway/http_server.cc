@@ -140,10 +140,10 @@ class ThreadedServer final : public HttpServer {
     const auto endpoints = Tcp::resolver(acceptor_.get_executor())
                                .resolve(address_.host, std::to_string(address_.port),
                                         Tcp::resolver::numeric_service, error);
-    if (!error) acceptor_.open(endpoints.begin()->endpoint().protocol(), error);
-    if (!error) acceptor_.set_option(Tcp::acceptor::reuse_address(true), error);
-    if (!error) acceptor_.bind(endpoints.begin()->endpoint(), error);
-    if (!error) acceptor_.listen(Tcp::acceptor::max_listen_connections, error);
+    if (!error) error = acceptor_.open(endpoints.begin()->endpoint().protocol(), error);
+    if (!error) error = acceptor_.set_option(Tcp::acceptor::reuse_address(true), error);
+    if (!error) error = acceptor_.bind(endpoints.begin()->endpoint(), error);
+    if (!error) error = acceptor_.listen(Tcp::acceptor::max_listen_connections, error);
     if (error) {
       return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address_.ToString(),
                        error.message());

@@ -29,7 +29,8 @@ StatusOr<std::string> ParseProducerId(std::string_view target) {
     encoded.remove_prefix(1);
     if (byte == '%') {
       if (encoded.size() < 2 ||
-          std::from_chars(encoded.data(), encoded.data() + 2, byte, 16).ptr != encoded.data() + 2) {
+          std::from_chars(encoded.begin(), encoded.begin() + 2, byte, 16).ptr !=
+              encoded.begin() + 2) {
         return MakeError(StatusCode::kInvalidArgument,
                          "'%' in the producer_id must be followed by two hexadecimal digits");
       }

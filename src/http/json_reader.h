@@ -99,7 +99,7 @@ Status ReadDocument(simdjson::ondemand::parser& parser, std::string& text, Reade
   if (const auto error = parser.iterate(text.data(), text.size(), text.capacity()).get(document)) {
     return MakeSyntaxError(error);
   }
-  RETURN_IF_ERROR(ReadObject(document, read_member));
+  RETURN_IF_ERROR(ReadObject(document, std::move(read_member)));
   if (document.current_location().error() != simdjson::OUT_OF_BOUNDS) {
     return MakeError(StatusCode::kInvalidArgument, "malformed JSON: text follows the object");
   }

@@ -1,0 +1,60 @@
+# The HTTP server
+
+## Problem
+
+Four times the base load is 100,000 single-row scoring requests a second with 48 named fields, plus
+1,600 batches of 100 rows. A prototype with Beast's message classes and JSON reached 47,000 requests a
+second on a core, and on the test network a packet costs about 70 microseconds of CPU. So the number of
+packets matters most, and parsing second.
+
+## Design
+
+- One `io_context` for each thread. A new connection goes to the thread with the fewest.
+- Pipelined requests run concurrently. Replies come back through an inbox that wakes the thread once
+  for each burst; the thread stores them all, and then writes once to each connection.
+- Beast's `basic_parser` fills reused strings. Its header limit does not cover the sum of many fields
+  that arrive in pieces, chunk lines or trailers, so the wrapper counts those.
+- simdjson's On Demand parser validates only what is visited. Every value goes through a strict
+  reader, and a test compares 200,000 mutated requests with a second parser.
+- The parser remembers which field followed each field, and compares the raw key with that guess. Any
+  fixed order then needs no lookup of names, not only the model's order. Its gain was not measured alone.
+
+## Keeping versions in order on a connection
+
+Passes finish out of order, so a reply can be older than the one before it. Scoring only that request
+again does not converge: it gets the newest version, which makes its successors too old, and under steady
+load each repair causes the next. So one repair submits every unanswered score of the connection again,
+in order, and drops the replies of the superseded calls. This was reasoned, not measured;
+`neurocut_http_rescores_total` shows how often it happens.
+
+## Measurements
+
+`build/bin/http_benchmark`: one HTTP thread, plain TCP on loopback, 48 fields (656 bytes a request), no
+cluster. The machine was an AMD EPYC with 32 virtual cores and a load average of 20 to 25 from other
+work. Figures are the thread's CPU time for each request, in microseconds, over alternating runs.
+
+| Variant | Score, 8 connections x 128 in flight | Batch of 100 rows |
+|---|---|---|
+| `std::sort` of each row's inputs | 7.74, 7.92, 7.37 | 390, 384, 417 |
+| Rank sort with vector types first (chosen) | 6.65, 7.41, 6.89 | 301, 291, 276 |
+
+Sorting 48 hashed neurons was the largest item in the profile. A first rank sort in plain loops took 333,
+346 and 369 for a batch (against 416, 372 and 378), and was itself the largest item. It needed explicit vector
+types.
+
+The chosen variant served 119,000 to 142,000 scores a second on one thread. Without pipelining (256
+connections, one request each) a score took 26.8, 28.3 and 27.0 microseconds.
+
+Adding the figures up, four times the base load needs about 1.2 cores for HTTP on loopback when
+clients pipeline. TLS and a real network were not measured.
+
+## Printing float32
+
+The shortest text of a float32 is only promised to parse back as a float32, and most clients parse a
+float64 and then round it. That changes 7.038531e-26, so it gets nine digits. With that exception
+handled, all 2,139,095,040 non-negative finite values were checked to survive the two roundings.
+
+## Left open
+
+- A request is parsed in one piece, so a body of many megabytes delays the other connections of its thread.
+- Encoding a row, hashing and `malloc` are the largest remaining items, each under 8% of the profile.
