@@ -53,5 +53,9 @@ server with no model behind it:
 Resends are limited to about four times the offered batch rate. Each one generates its 100 rows
 again, and without a limit an overloaded cluster's refusals would delay the scoring schedule.
 
+The first report counted a batch in the training rate whenever it was acknowledged. An overloaded
+cluster that trained under 2,000 rows a second then showed 8,222, because it caught up during the
+drain. The rate now counts only acknowledgements inside the measured seconds.
+
 A score is never resent or hedged, and a refusal does not move the load to another gateway, because
 either would hide failures from gate 1.

@@ -14,8 +14,8 @@ namespace neurocut {
 // resumes them. Not thread-safe.
 class NodePauser {
  public:
-  explicit NodePauser(std::filesystem::path data_directory)
-      : nodes_path_(std::move(data_directory) / "nodes.json") {}
+  explicit NodePauser(const std::filesystem::path& data_directory)
+      : nodes_path_(data_directory / "nodes.json") {}
   NodePauser(const NodePauser&) = delete;
   NodePauser& operator=(const NodePauser&) = delete;
   ~NodePauser() { Resume(); }

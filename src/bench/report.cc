@@ -31,9 +31,8 @@ struct TrainingTotals {
   std::map<std::string, uint64_t> failed_attempt_counts;
   // The batches that are scheduled and not acknowledged, at the end of each sampling interval.
   std::vector<int64_t> backlog;
-  // These exclude the warm-up.
-  uint64_t measured_batch_count = 0;
-  uint64_t measured_acknowledged_rows = 0;
+  uint64_t measured_batch_count = 0;        // Scheduled after the warm-up.
+  uint64_t measured_acknowledged_rows = 0;  // Acknowledged after the warm-up and before the drain.
 };
 
 Status ValidateHistories(Histories histories) {
@@ -109,9 +108,13 @@ TrainingTotals SumTraining(Histories histories, std::span<IntervalStatistics> se
         continue;
       }
       const history::TrainingAttempt& last = *batch.attempts().rbegin();
-      --totals.backlog[get_sample_index(last.reply_time_us(), sample_count)];
+      const int64_t reply_index = get_sample_index(last.reply_time_us(), sample_count);
+      --totals.backlog[reply_index];
       if (last.duplicate()) ++totals.duplicate_count;
-      if (is_measured) totals.measured_acknowledged_rows += batch.row_count();
+      if (reply_index < sample_count &&
+          reply_index / kBacklogSamplesPerSecond >= history.settings().warmup_seconds()) {
+        totals.measured_acknowledged_rows += batch.row_count();
+      }
       seconds[second].acknowledgement_latencies.Add(
           1us * (last.reply_time_us() - batch.scheduled_time_us()));
     }

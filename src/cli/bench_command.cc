@@ -5,6 +5,7 @@
 #include <CLI/Validators.hpp>
 #include <bit>
 #include <csignal>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -105,7 +106,7 @@ Status RunBench(const BenchArguments& arguments) {
   }
   const std::string history_path =
       arguments.history_path.empty()
-          ? fmt::format("bench-{:016x}-{}.history", settings.seed(), arguments.process_index)
+          ? fmt::format("bench-{}-{}.history", std::time(nullptr), getpid())
           : arguments.history_path;
   RETURN_IF_ERROR(CheckWritable(history_path));
   if (!arguments.json_path.empty() && arguments.json_path != "-") {
@@ -153,7 +154,7 @@ void AddBenchCommand(CLI::App& app) {
   command.add_option("--threads", benchmark.thread_count, "Load threads (default: from the rates)");
   command.add_option("--seed", arguments->seed, "Seed of the traffic (default: a new one)");
   command.add_option("--history", arguments->history_path,
-                     "History file (default: bench-SEED-PROCESS.history)");
+                     "History file (default: bench-TIME-PID.history)");
   command.add_option("--json", arguments->json_path,
                      "File for the JSON report with the timeline; - is standard output");
   command.add_flag("--quiet", arguments->is_quiet, "Print only the report");

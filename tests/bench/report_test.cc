@@ -90,6 +90,12 @@ TEST(ReportTest, GrowingBacklogFailsGate2) {
   EXPECT_EQ(report["gate_2_passed"], false);
 }
 
+TEST(ReportTest, TrainingRateExcludesAcknowledgementsDuringTheDrain) {
+  const Report report =
+      BuildSingleReport(MakeHistory({}, [](int index) { return index * 10'000; }));
+  EXPECT_EQ(report["training"]["acknowledged_rows_per_second"], 5000);
+}
+
 TEST(ReportTest, LongStallFailsGate2AndShowsAsAVersionGap) {
   const Report report = BuildSingleReport(MakeHistory(
       {}, [](int index) { return index > 2000 && index < 2300 ? (2300 - index) * 10'000 : 0; }));
