@@ -1,7 +1,7 @@
 BUILD_DIRECTORY ?= build
 JOBS ?= $(shell nproc)
 
-.PHONY: all everything configure dependencies demo test lint format clean
+.PHONY: all everything configure dependencies demo test lint package format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target neurocut
@@ -27,6 +27,10 @@ lint:
 	scripts/install-dependencies --lint
 	$(MAKE) everything
 	scripts/lint $(BUILD_DIRECTORY)
+
+package: dependencies
+	$(MAKE) all
+	packaging/build-packages $(BUILD_DIRECTORY) dist
 
 format:
 	git ls-files -co --exclude-standard '*.cc' '*.h' | xargs clang-format-19 -i

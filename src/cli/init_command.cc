@@ -104,7 +104,8 @@ void AddInitCommand(CLI::App& app) {
       ->check(CLI::Range(1U, kMaxNodeCount));
   command.add_option("--port", placement.first_http_port, "The first HTTPS port of each host")
       ->capture_default_str();
-  command.add_option("--internal-port", placement.first_port, "The first internal port of each host")
+  command
+      .add_option("--internal-port", placement.first_port, "The first internal port of each host")
       ->capture_default_str();
   command
       .add_option("--checkpoint-interval-ms", options->checkpoint_interval_ms,

@@ -87,7 +87,8 @@ std::vector<uint16_t> NodeConfig::ListPorts() const {
   std::vector<uint16_t> ports = {port};
   if (role == Role::kGateway) ports.push_back(http_port);
   if (role == Role::kController) {
-    for (uint16_t offset = 0; offset < kEtcdPortCount; ++offset) ports.push_back(etcd_port + offset);
+    for (uint16_t offset = 0; offset < kEtcdPortCount; ++offset)
+      ports.push_back(etcd_port + offset);
   }
   return ports;
 }
@@ -105,7 +106,8 @@ StatusOr<NodeId> ClusterConfig::FindNode(std::string_view name) const {
 }
 
 std::string ClusterConfig::GetUrl(const NodeConfig& gateway) const {
-  return (is_secure() ? "https://" : "http://") + Address{gateway.host, gateway.http_port}.ToString();
+  return (is_secure() ? "https://" : "http://") +
+         Address{gateway.host, gateway.http_port}.ToString();
 }
 
 std::vector<std::string> ClusterConfig::ListUrls() const {

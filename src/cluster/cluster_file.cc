@@ -39,7 +39,8 @@ class KeyReader {
       }
     } else if (!node->is_integer() || !node->value<T>()) {
       return RecordError(
-          *node, key, fmt::format("must be an integer from 0 to {}", std::numeric_limits<T>::max()));
+          *node, key,
+          fmt::format("must be an integer from 0 to {}", std::numeric_limits<T>::max()));
     }
     value = *node->value<T>();
   }

@@ -52,7 +52,8 @@ Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory
 Status WriteClusterFiles(const ClusterConfig& config, const fs::path& directory) {
   ASSIGN_OR_RETURN(const std::string text, FormatClusterFile(config));
   for (const std::string& host : ListHosts(config)) {
-    RETURN_IF_ERROR(WriteFileAtomically(GetHostDirectory(directory, host) / kClusterFileName, text));
+    RETURN_IF_ERROR(
+        WriteFileAtomically(GetHostDirectory(directory, host) / kClusterFileName, text));
   }
   RETURN_IF_ERROR(WriteFileAtomically(directory / "client" / "urls",
                                       absl::StrJoin(config.ListUrls(), ",") + "\n"));

@@ -14,8 +14,8 @@
 
 namespace neurocut {
 
-// Gives `config` a new cluster id, its model path and credentials. Writes all of `directory` or nothing, and
-// refuses a directory that is not empty.
+// Gives `config` a new cluster id, its model path and credentials. Writes all of `directory` or
+// nothing, and refuses a directory that is not empty.
 Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
                        const std::filesystem::path& directory);
 

@@ -28,9 +28,9 @@ uint32_t GetMinPartitionCount(ModelSize model) {
 
 Status CheckPartitionCount(ModelSize model, uint32_t partition_count) {
   if (partition_count >= GetMinPartitionCount(model)) return OkStatus();
-  return MakeError(kInvalid,
-                   "the model needs at least {} partitions, not {}: one holds at most {} parameters",
-                   GetMinPartitionCount(model), partition_count, kMaxParametersPerPartition);
+  return MakeError(
+      kInvalid, "the model needs at least {} partitions, not {}: one holds at most {} parameters",
+      GetMinPartitionCount(model), partition_count, kMaxParametersPerPartition);
 }
 
 // Returns the number that follows `prefix` in a file.

@@ -84,10 +84,10 @@ Status RunLoop(const NodeContext& context, Node& node, EtcdConsensus* consensus 
                                        consensus->UpdateAddresses(ListEtcdAddresses(config));
                                      }
                                    });
-  context.loop.Log(Severity::kInfo,
-                   fmt::format("started in cluster {} on {} with {} threads",
-                               context.config.cluster_id, context.loop.listen_address().ToString(),
-                               context.thread_count));
+  context.loop.Log(
+      Severity::kInfo,
+      fmt::format("started in cluster {} on {} with {} threads", context.config.cluster_id,
+                  context.loop.listen_address().ToString(), context.thread_count));
   return context.loop.Run(node);
 }
 
@@ -159,9 +159,8 @@ Status RunNode(const NodeOptions& options) {
   const NodeConfig& node = config.nodes[self.value()];
   const fs::path config_directory = options.cluster_file.parent_path();
   ASSIGN_OR_RETURN(const auto network, LoadNetwork(config_directory / config.model_path));
-  ASSIGN_OR_RETURN(
-      const DirectoryLock lock,
-      ClaimDataDirectory(options.data_directory, config, self, network->GetFingerprint()));
+  ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
+                                                                self, network->GetFingerprint()));
 
   std::optional<TlsFiles> tls;
   if (config.is_secure()) tls = GetTlsFiles(config_directory / config.credentials_path, node.name);

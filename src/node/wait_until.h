@@ -6,7 +6,8 @@
 
 namespace neurocut {
 
-// Polls for a state of other processes. Returns false if `condition` is still false after `timeout`.
+// Polls for a state of other processes. Returns false if `condition` is still false after
+// `timeout`.
 template <typename Condition>
 bool WaitUntil(Duration timeout, Condition condition) {
   const TimePoint deadline = BootClock::now() + timeout;

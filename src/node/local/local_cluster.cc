@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "base/bytes.h"
-#include "cluster/credential_files.h"
 #include "base/thread_pool.h"
+#include "cluster/credential_files.h"
 #include "consensus/etcd_options.h"
 #include "model/load_network.h"
 #include "node/wait_until.h"
@@ -95,7 +95,8 @@ Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) 
     if (node.role != Role::kGateway) continue;
     node.thread_count = options.gateway_thread_count.value_or(node.thread_count);
     if (!sets_http_ports || config.has_automatic_http_ports) continue;
-    if (http_port > UINT16_MAX) return MakeError(kInvalid, "the port of {} exceeds 65535", node.name);
+    if (http_port > UINT16_MAX)
+      return MakeError(kInvalid, "the port of {} exceeds 65535", node.name);
     node.http_port = http_port++;
   }
   return OkStatus();

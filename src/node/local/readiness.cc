@@ -16,7 +16,8 @@ Readiness SummarizeStatus(const nlohmann::json& status, uint32_t server_count) {
     if (node.at("role") == "controller" && !is_healthy) are_controllers_healthy = false;
   }
   const auto detail = status.at("detail").get<std::string>();
-  return {.are_nodes_healthy = healthy_server_count == server_count && are_controllers_healthy,
+  return {.serves_scores = status.at("is_fresh").get<bool>(),
+          .are_nodes_healthy = healthy_server_count == server_count && are_controllers_healthy,
           .detail = fmt::format("{} of {} servers are healthy; phase {}{}{}", healthy_server_count,
                                 server_count, status.at("phase").get<std::string>(),
                                 detail.empty() ? "" : ": ", detail)};
@@ -41,13 +42,13 @@ Readiness CheckReadiness(const std::vector<Endpoint>& gateways, uint32_t server_
   if (!summary.ok()) return {.detail = std::string(GetMessage(summary.status()))};
   Readiness readiness = *summary;
   for (const Endpoint& gateway : gateways) {
+    if (!readiness.serves_scores) break;
     const StatusOr<std::string> reply =
         BlockingClient({gateway}, policy)
             .Post("/v1/score", R"({"inputs":[{"indices":[],"values":[]}],"timeout_ms":1000})");
     // A row over the model's work limit was evaluated too.
-    if (!reply.ok() && !absl::IsOutOfRange(reply.status())) return readiness;
+    readiness.serves_scores = reply.ok() || absl::IsOutOfRange(reply.status());
   }
-  readiness.serves_scores = true;
   return readiness;
 }
 

@@ -19,8 +19,8 @@ struct Readiness {
 // Returns one endpoint for each gateway, with the admin token if the cluster is secure.
 StatusOr<std::vector<Endpoint>> ListGatewayEndpoints(const LocalCluster& cluster);
 
-// Scores a row through each of `gateways`, and reads the status. Blocks for up to 2 seconds for each
-// request that gets no response.
+// Scores a row through each of `gateways`, and reads the status. Blocks for up to 2 seconds for
+// each request that gets no response.
 Readiness CheckReadiness(const std::vector<Endpoint>& gateways, uint32_t server_count);
 
 }  // namespace neurocut

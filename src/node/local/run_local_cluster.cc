@@ -69,7 +69,8 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
     RETURN_IF_ERROR(CheckFailingNodes(cluster, failing_nodes));
     std::vector<Endpoint> gateways;
     for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-      if (!supervisor.IsFailing(topology.GetGateway(index))) gateways.push_back(all_gateways[index]);
+      if (!supervisor.IsFailing(topology.GetGateway(index)))
+        gateways.push_back(all_gateways[index]);
     }
     const Readiness readiness = CheckReadiness(gateways, topology.server_count());
     const TimePoint now = BootClock::now();
@@ -126,12 +127,12 @@ void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
 Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
   ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster));
   const ClusterConfig& config = cluster.config;
-  PrintLine(fmt::format("{} the cluster in {}: servers {} (partitions {} x replicas {}), "
-                        "controllers {}, gateways {}",
-                        cluster.is_new ? "Starting" : "Recovering", cluster.paths.root.string(),
-                        config.CountNodes(Role::kServer), config.partition_count,
-                        config.replica_count, config.CountNodes(Role::kController),
-                        config.CountNodes(Role::kGateway)));
+  PrintLine(
+      fmt::format("{} the cluster in {}: servers {} (partitions {} x replicas {}), "
+                  "controllers {}, gateways {}",
+                  cluster.is_new ? "Starting" : "Recovering", cluster.paths.root.string(),
+                  config.CountNodes(Role::kServer), config.partition_count, config.replica_count,
+                  config.CountNodes(Role::kController), config.CountNodes(Role::kGateway)));
   std::vector<std::string> node_arguments;
   if (options.accept_bare_majority) node_arguments.emplace_back("--accept-bare-majority");
   Supervisor supervisor(cluster, std::move(node_arguments));

@@ -111,7 +111,8 @@ StatusOr<pid_t> Supervisor::SpawnNode(const NodeConfig& node) const {
                                         "--threads",  std::to_string(thread_count)};
   arguments.insert(arguments.end(), node_arguments_.begin(), node_arguments_.end());
   std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](std::string& text) { return text.data(); });
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](std::string& text) { return text.data(); });
   ASSIGN_OR_RETURN(const FileDescriptor log, OpenLogFile(cluster_.paths.GetLogFile(node.name)));
   const pid_t parent = getpid();
   const pid_t pid = fork();
@@ -159,8 +160,9 @@ void Supervisor::ReapChildren() {
 void Supervisor::ScheduleRestart(size_t index, const std::string& cause, bool is_failure) {
   Child& child = children_[index];
   if (is_failure) ++child.failure_count;
-  const Duration delay =
-      std::min(kMaxRestartDelay, kMinRestartDelay * (1 << std::min(child.failure_count, 10U)));
+  const Duration backoff = kMinRestartDelay * (1 << std::min(child.failure_count, 10U));
+  // A node that was killed from outside restarts at once, and so stays in nodes.json.
+  const Duration delay = is_failure ? std::min(kMaxRestartDelay, backoff) : 0s;
   child.restart_time = BootClock::now() + delay;
   const std::string& name = cluster_.config.nodes[index].name;
   if (is_failure && child.failure_count == kFailingCount) {

@@ -1,0 +1,82 @@
+#include "cluster/cluster_file.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+namespace neurocut {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr char kClusterFile[] = R"(format_version = 1
+cluster_id = "c1"
+model = "model.toml"
+credentials = "credentials"
+partitions = 1
+replicas = 3
+nodes = [
+  {name = "s0", role = "server", host = "a", zone = "east", port = 1, threads = 4},
+  {name = "s1", role = "server", host = "b", zone = "west", port = 1},
+  {name = "s2", role = "server", host = "b", zone = "west", port = 2},
+  {name = "c0", role = "controller", host = "a", port = 10, etcd_port = 11},
+  {name = "c1", role = "controller", host = "b", port = 10, etcd_port = 11},
+  {name = "c2", role = "controller", host = "c", port = 10, etcd_port = 21},
+  {name = "g0", role = "gateway", host = "::1", port = 1, http_port = 80},
+])";
+
+StatusOr<ClusterConfig> ParseWithChange(const char* old_text, const char* new_text) {
+  return ParseClusterFile(absl::StrReplaceAll(kClusterFile, {{old_text, new_text}}));
+}
+
+TEST(ClusterFileTest, FormatIsTheInverseOfParse) {
+  ClusterConfig config = ParseClusterFile(kClusterFile).value();
+  EXPECT_EQ(config.nodes[0].thread_count, 4);
+  EXPECT_THAT(config.ListUrls(), ElementsAre("https://[::1]:80"));
+  config.nodes[0].zone = "quote \" backslash \\ line\nfeed é";
+  config.checkpoint_interval_ms = 250;
+  config.has_automatic_http_ports = true;
+  EXPECT_EQ(ParseClusterFile(FormatClusterFile(config).value()).value(), config);
+}
+
+TEST(ClusterFileTest, ErrorsNameTheCause) {
+  for (const auto& [old_text, new_text, cause] : std::vector<std::array<const char*, 3>>{
+           {"format_version = 1", "format_version = 2", "format_version is 2"},
+           {"format_version = 1", "", "'format_version' is missing"},
+           {"replicas = 3", "replicas = 3 3", "line 6"},
+           {"replicas = 3", "replicas = 2", "partitions (1) times replicas (2)"},
+           {"replicas = 3", "replicas = -3", "'replicas' must be an integer"},
+           {"threads", "treads", "line 8: key 'treads' is unknown"},
+           {"http_port = 80", "http_port = 65536", "from 0 to 65535"},
+           {", http_port = 80", "", "node g0: gateways"},
+           {"etcd_port = 21", "etcd_port = 65535", "node c2: every port"},
+           {"etcd_port = 21", "etcd_port = 9", "c:10 is used twice"},
+           {"\"s1\"", "\"s0\"", "two nodes are named 's0'"},
+           {"\"s1\"", "\"../s1\"", "name '../s1'"},
+           {"\"gateway\"", "\"controller\"", "3 or 5 controllers, not 4"},
+           {"\"gateway\"", "\"proxy\"", "role 'proxy'"},
+           {"credentials = \"credentials\"", "", "host 'a' is not loopback"}}) {
+    EXPECT_THAT(std::string(GetMessage(ParseWithChange(old_text, new_text).status())),
+                HasSubstr(cause));
+  }
+}
+
+TEST(ClusterFileTest, FailureDomainsAreZonesThenHostsThenServers) {
+  ClusterConfig config = ParseClusterFile(kClusterFile).value();
+  config.nodes[2].zone = "east";
+  EXPECT_THAT(BuildTopology(config).failure_domains, ElementsAre(0, 1, 0));
+  config.nodes[1].zone = "east";
+  EXPECT_THAT(BuildTopology(config).failure_domains, ElementsAre(0, 1, 1));
+  config.nodes[0].host = "b";
+  EXPECT_THAT(BuildTopology(config).failure_domains, ElementsAre(0, 1, 2));
+}
+
+TEST(ClusterFileTest, LayoutIdIgnoresAddressesOnly) {
+  const std::string layout_id = GetLayoutId(ParseClusterFile(kClusterFile).value());
+  EXPECT_EQ(GetLayoutId(ParseWithChange("\"b\"", "\"d\"").value()), layout_id);
+  EXPECT_NE(GetLayoutId(ParseWithChange("\"s1\"", "\"s9\"").value()), layout_id);
+  EXPECT_NE(GetLayoutId(ParseWithChange("1\nreplicas = 3", "3\nreplicas = 1").value()), layout_id);
+}
+
+}  // namespace
+}  // namespace neurocut

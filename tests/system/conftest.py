@@ -1,0 +1,60 @@
+import contextlib
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster, Deployment  # noqa: E402
+from harness.workload import BENCH_MODEL, PAYMENT_MODEL  # noqa: E402
+
+
+@pytest.fixture
+def payment_model(tmp_path):
+    path = tmp_path / "payment.toml"
+    path.write_text(PAYMENT_MODEL)
+    return path
+
+
+@pytest.fixture
+def bench_model(tmp_path):
+    path = tmp_path / "bench.toml"
+    path.write_text(BENCH_MODEL)
+    return path
+
+
+@pytest.fixture
+def manage_cluster():
+    """Stops each given cluster after the test, and prints its logs for a failure report."""
+    with contextlib.ExitStack() as stack:
+
+        def register_cluster(cluster):
+            stack.callback(cluster.print_logs)
+            stack.callback(cluster.stop)
+            return cluster
+
+        yield register_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, manage_cluster, payment_model):
+    """Takes the options of `neurocut up`, and returns a running Cluster."""
+
+    def start_new_cluster(**options):
+        cluster = manage_cluster(Cluster(tmp_path_factory.mktemp("cluster") / "data"))
+        defaults = {"model": payment_model, "servers": 6, "port": 0, "threads": 1}
+        cluster.start(**defaults | options)
+        return cluster
+
+    return start_new_cluster
+
+
+@pytest.fixture
+def create_deployment(tmp_path_factory, manage_cluster, payment_model):
+    """Takes a host count and the options of `neurocut init`. Starts no node."""
+
+    def create_new_deployment(host_count=3, model=payment_model, **options):
+        deployment = manage_cluster(Deployment(tmp_path_factory.mktemp("hosts") / "cluster"))
+        deployment.initialize(model, host_count, **options)
+        return deployment
+
+    return create_new_deployment

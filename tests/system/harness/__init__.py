@@ -1,0 +1,1 @@
+"""Runs the real neurocut binary, named by NEUROCUT_BINARY, as users do."""

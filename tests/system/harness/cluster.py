@@ -1,0 +1,222 @@
+"""Clusters of real processes: from `neurocut up`, and from `neurocut init` and `neurocut node`."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import tomllib
+
+from harness.gateway import Gateway
+from harness.processes import (
+    BINARY,
+    TIMEOUT_SECONDS,
+    build_command,
+    list_descendants,
+    read_process_state,
+    run_neurocut,
+    wait_for_exit,
+    wait_until,
+)
+
+
+class BaseCluster:
+    """The client side. A subclass sets the three paths and has list_urls and list_log_files."""
+
+    def __init__(self, directory, cluster_file, client_directory, binary=BINARY):
+        self.directory = directory
+        self.cluster_file = cluster_file
+        self.client_directory = client_directory
+        self.binary = binary
+        self.history_files = []
+
+    def read_config(self):
+        return tomllib.loads(self.cluster_file.read_text())
+
+    def list_node_configs(self, role=None):
+        return [node for node in self.read_config()["nodes"] if role in (None, node["role"])]
+
+    def get_gateway(self, index=0, right="admin"):
+        url = self.list_urls()[index]
+        if not self.client_directory.exists():
+            return Gateway(url)
+        token = (self.client_directory / f"{right}.token").read_text().strip()
+        return Gateway(url, self.client_directory / "ca.crt", token)
+
+    def run_client(self, *arguments, **options):
+        """Runs a client command against every gateway."""
+        if self.client_directory.exists():
+            options["ca_file"] = self.client_directory / "ca.crt"
+            options["token_file"] = self.client_directory / "admin.token"
+        urls = [f"--url={url}" for url in self.list_urls()]
+        return run_neurocut(*arguments, *urls, binary=self.binary, **options)
+
+    def run_bench(self, **options):
+        """Records a history for verify_histories. Missing a latency gate is not an error."""
+        history_file = self.directory.with_name(
+            f"{self.directory.name}-{len(self.history_files)}.history"
+        )
+        self.history_files.append(history_file)
+        defaults = {"score_rate": 200, "train_rate": 1000, "warmup": 0, "duration": 3}
+        result = self.run_client("bench", check=False, history=history_file, **defaults | options)
+        assert history_file.exists(), result.stderr
+        return result
+
+    def verify_histories(self):
+        """Requires that all training of this cluster came from run_bench."""
+        return run_neurocut("verify", *self.history_files, binary=self.binary, threads=2)
+
+    def print_logs(self):
+        for path in sorted(self.list_log_files()):
+            print(f"--- {path}", *path.read_text(errors="replace").splitlines()[-15:], sep="\n")
+
+
+class Cluster(BaseCluster):
+    """A cluster of `neurocut up`, whose supervisor restarts the nodes that end."""
+
+    def __init__(self, directory, binary=BINARY):
+        super().__init__(
+            directory, directory / "cluster/cluster.toml", directory / "cluster/client", binary
+        )
+
+    def start(self, **options):
+        """Creates the cluster, or recovers it, and returns once it serves scores."""
+        return run_neurocut(
+            "up",
+            binary=self.binary,
+            data_dir=self.directory,
+            detach=True,
+            start_timeout=TIMEOUT_SECONDS,
+            **options,
+        )
+
+    def stop(self):
+        if self.cluster_file.exists():
+            run_neurocut("down", binary=self.binary, data_dir=self.directory)
+
+    def list_nodes(self, role=None):
+        nodes = json.loads((self.directory / "nodes.json").read_text())
+        return [node for node in nodes if role in (None, node["role"])]
+
+    def list_urls(self):
+        return [node["url"] for node in self.list_nodes("gateway")]
+
+    def list_log_files(self):
+        return self.directory.glob("logs/*.log")
+
+    def get_pid(self, name):
+        """Returns None while the node awaits its restart."""
+        return next((node["pid"] for node in self.list_nodes() if node["name"] == name), None)
+
+    def get_supervisor_pid(self):
+        return read_process_state(self.list_nodes()[0]["pid"])[1]
+
+    def list_pids(self):
+        """The supervisor, and then the nodes and etcd members."""
+        supervisor_pid = self.get_supervisor_pid()
+        return [supervisor_pid, *list_descendants(supervisor_pid)]
+
+    def signal_node(self, name, signal_number):
+        os.kill(self.get_pid(name), signal_number)
+
+    @contextlib.contextmanager
+    def pause_node(self, name):
+        pid = self.get_pid(name)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+    def kill_node(self, name):
+        """Returns once the supervisor has started the node again."""
+        old_pid = self.get_pid(name)
+        os.kill(old_pid, signal.SIGKILL)
+        wait_until(lambda: self.get_pid(name) not in (old_pid, None), f"{name} has restarted")
+
+    def kill_all_processes(self):
+        pids = self.list_pids()
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        wait_for_exit(pids)
+
+
+class Deployment(BaseCluster):
+    """A cluster of `neurocut init`. Each host is a loopback address, and nothing restarts nodes."""
+
+    def __init__(self, directory):
+        self.output_directory = directory / "deployment"
+        super().__init__(
+            directory, self.output_directory / "cluster.toml", self.output_directory / "client"
+        )
+        # Clusters of concurrent tests use the same ports on different addresses.
+        generator = random.SystemRandom()
+        self.subnet = f"127.{generator.randrange(1, 255)}.{generator.randrange(256)}"
+        self.processes = {}
+
+    def get_host(self, index):
+        return f"{self.subnet}.{index + 1}"
+
+    def initialize(self, model, host_count, **options):
+        self.directory.mkdir()
+        hosts_file = self.directory / "hosts.txt"
+        lines = (f"{self.get_host(i)} zone-{i % 3} cores=1\n" for i in range(host_count))
+        hosts_file.write_text("".join(lines))
+        return run_neurocut(
+            "init", model=model, hosts=hosts_file, output=self.output_directory, **options
+        )
+
+    def get_host_directory(self, host):
+        return self.output_directory / "hosts" / host
+
+    def get_node_options(self, name):
+        host = next(node["host"] for node in self.list_node_configs() if node["name"] == name)
+        return {
+            "cluster": self.get_host_directory(host) / "cluster.toml",
+            "name": name,
+            "data_dir": self.directory / "data" / host / name,
+        }
+
+    def start_node(self, name):
+        """Returns once the node listens."""
+        log_file = self.directory / f"{name}.log"
+        with log_file.open("w") as log:
+            command = build_command("node", **self.get_node_options(name))
+            process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+
+        def has_started():
+            assert process.poll() is None, log_file.read_text()
+            return "started in cluster" in log_file.read_text()
+
+        wait_until(has_started, f"{name} has started")
+
+    def start(self):
+        for node in self.list_node_configs():
+            self.start_node(node["name"])
+        self.get_gateway().wait_until_healthy()
+
+    def wait_until_voting(self, controller_name):
+        log_file = self.directory / f"{controller_name}.log"
+        wait_until(lambda: "etcd: voting" in log_file.read_text(), f"{controller_name} votes")
+
+    def stop_node(self, name, signal_number=signal.SIGKILL):
+        """Returns the node's exit status."""
+        process = self.processes.pop(name)
+        descendants = list_descendants(process.pid)
+        process.send_signal(signal_number)
+        exit_status = process.wait(TIMEOUT_SECONDS)
+        wait_for_exit(descendants)
+        return exit_status
+
+    def stop(self):
+        for name in list(self.processes):
+            self.stop_node(name)
+
+    def list_urls(self):
+        return (self.client_directory / "urls").read_text().strip().split(",")
+
+    def list_log_files(self):
+        return self.directory.glob("*.log")

@@ -1,0 +1,97 @@
+"""An HTTP client for one gateway."""
+
+import http.client
+import json
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from harness.processes import TIMEOUT_SECONDS, wait_until
+
+RETRYABLE_STATUS_CODES = (429, 503, 504)
+
+
+@dataclass(frozen=True)
+class Response:
+    status_code: int
+    text: str
+
+    @property
+    def body(self):
+        return json.loads(self.text)
+
+
+@dataclass(frozen=True)
+class Gateway:
+    url: str
+    ca_file: Path | None = None
+    token: str | None = None
+
+    def send_request(self, path, body=None):
+        """Sends one GET, or one POST of `body`, which is bytes or a JSON value."""
+        address = urlsplit(self.url).netloc
+        if self.url.startswith("https:"):
+            context = ssl.create_default_context(cafile=self.ca_file)
+            connection = http.client.HTTPSConnection(
+                address, timeout=TIMEOUT_SECONDS, context=context
+            )
+        else:
+            connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+        if body is not None and not isinstance(body, bytes):
+            body = json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        try:
+            connection.request("GET" if body is None else "POST", path, body, headers)
+            response = connection.getresponse()
+            return Response(response.status, response.read().decode())
+        finally:
+            connection.close()
+
+    def send_until_decided(self, path, body=None):
+        """Resends after each response that asks for it, as the interface tells clients to."""
+        responses = []
+
+        def is_decided():
+            responses.append(self.send_request(path, body))
+            return responses[-1].status_code not in RETRYABLE_STATUS_CODES
+
+        wait_until(is_decided, f"{path} gets a final response")
+        return responses[-1]
+
+    def fetch_json(self, path, body=None):
+        response = self.send_until_decided(path, body)
+        assert response.status_code == 200, response
+        return response.body
+
+    def score_rows(self, transactions, **parameters):
+        return self.fetch_json("/v1/score", {"transactions": transactions, **parameters})
+
+    def train_batch(self, batch):
+        return self.fetch_json("/v1/train", batch)
+
+    def get_status(self):
+        """Waits for a status that has a version."""
+
+        def fetch_known_status():
+            status = self.fetch_json("/v1/status")
+            return status if status["version"] is not None else None
+
+        return wait_until(fetch_known_status, "the status has a version")
+
+    def get_model_state(self):
+        status = self.get_status()
+        return status["digest"], status["applied_rows"]
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            status = self.get_status()
+            return status["is_fresh"] and {n["health"] for n in status["nodes"]} == {"healthy"}
+
+        wait_until(is_healthy, "every node is healthy")
+
+    def wait_for_checkpoint(self, version):
+        wait_until(
+            lambda: self.get_status().get("checkpoint_version", 0) >= version,
+            f"a checkpoint covers version {version}",
+        )

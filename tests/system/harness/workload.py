@@ -1,0 +1,50 @@
+"""Small models, and seeded transactions for them."""
+
+import random
+
+PAYMENT_MODEL = """
+[features]
+categorical = ["customer", "terminal"]
+numeric = ["amount"]
+
+[network]
+neurons = 5_000
+seed = 1
+"""
+
+# The fields of the rows that `neurocut bench` generates.
+BENCH_MODEL = f"""
+[features]
+categorical = {[f"f{index:02}" for index in range(48)]}
+
+[network]
+neurons = 5_000
+seed = 1
+"""
+
+FRAUDULENT_TERMINAL = "t0"
+
+
+def make_transactions(seed, row_count):
+    generator = random.Random(seed)
+    return [
+        {
+            "customer": f"c{generator.randrange(200)}",
+            "terminal": f"t{generator.randrange(8)}",
+            "amount": round(generator.lognormvariate(3, 1), 2),
+        }
+        for _ in range(row_count)
+    ]
+
+
+def make_batch(sequence, row_count=50, producer_id="ledger"):
+    transactions = make_transactions(sequence, row_count)
+    return {
+        "producer_id": producer_id,
+        "sequence": sequence,
+        "transactions": transactions,
+        "labels": [int(row["terminal"] == FRAUDULENT_TERMINAL) for row in transactions],
+    }
+
+
+PROBE_ROWS = make_transactions("probe", 40)
