@@ -12,12 +12,12 @@ namespace {
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 constexpr uint64_t kBytesPerConnection = 10;
-constexpr uint64_t kBytesPerNeuron = 16;
+constexpr uint64_t kBytesPerNeuron = 24;
 constexpr uint64_t kBytesPerProcess = 10'000'000;
 // For old versions, buffers, uneven partitions and the operating system.
 constexpr double kSlackFactor = 1.3;
 // The engine indexes a partition's parameters with 32 bits, and partitions differ in size.
-constexpr uint64_t kMaxParametersPerPartition = 3'900'000'000;
+constexpr uint64_t kMaxParametersPerPartition = 4'000'000'000;
 // Every member of a replica group exchanges deltas with every other in each step.
 constexpr uint32_t kMaxAutomaticReplicaCount = 24;
 constexpr uint32_t kLocalReplicaCount = 3;
@@ -52,8 +52,8 @@ ModelSize GetModelSize(const Network& network) {
 uint64_t EstimateServerBytes(ModelSize model, uint32_t partition_count) {
   const uint64_t model_bytes =
       model.connection_count * kBytesPerConnection + model.neuron_count * kBytesPerNeuron;
-  // Each server also has two bits for every neuron of the whole network.
-  return model_bytes / partition_count + model.neuron_count / 4 + kBytesPerProcess;
+  // Each server also has four bits for every neuron of the whole network.
+  return model_bytes / partition_count + model.neuron_count / 2 + kBytesPerProcess;
 }
 
 StatusOr<ServerLayout> ChooseClusterLayout(ModelSize model, uint32_t server_count,

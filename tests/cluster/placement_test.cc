@@ -55,7 +55,7 @@ TEST(SizingTest, ClusterTakesTheReplicasThatMemoryHolds) {
   EXPECT_EQ(ChooseClusterLayout(kFullModel, 410, 64 * kGigabyte, {}).value(),
             (ServerLayout{41, 10}));
   EXPECT_EQ(ChooseClusterLayout(kFullModel, 400, 64 * kGigabyte, {}).value(),
-            (ServerLayout{44, 9}));
+            (ServerLayout{40, 10}));
   EXPECT_EQ(ChooseClusterLayout(kStandInModel, 40, 4 * kGigabyte, {}).value(),
             (ServerLayout{6, 6}));
   EXPECT_EQ(ChooseClusterLayout(kSmallModel, 960, 4 * kGigabyte, {}).value(),
@@ -70,7 +70,7 @@ TEST(SizingTest, ClusterRefusesWhatCannotFit) {
   EXPECT_THAT(GetError(ChooseClusterLayout(kStandInModel, 3, 4 * kGigabyte, {})),
               HasSubstr("the smallest has 4.0 GB"));
   EXPECT_THAT(GetError(ChooseClusterLayout(kFullModel, 30, 999 * kGigabyte, {})),
-              HasSubstr("at least 41 partitions"));
+              HasSubstr("at least 40 partitions"));
   EXPECT_THAT(GetError(ChooseClusterLayout(kSmallModel, 5, kGigabyte, {2, 3})),
               HasSubstr("more than the 5 servers"));
 }
