@@ -1,5 +1,5 @@
 add_executable(model_shape model_shape.cc)
-target_link_libraries(model_shape PRIVATE neurocut_model CLI11::CLI11)
+target_link_libraries(model_shape PRIVATE neurocut_reference neurocut_traffic CLI11::CLI11)
 
 add_executable(model_learning model_learning.cc)
 target_link_libraries(model_learning PRIVATE neurocut_reference neurocut_traffic CLI11::CLI11)

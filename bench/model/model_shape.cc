@@ -3,16 +3,20 @@
 //   model_shape examples/stand-in.toml 8 40 400
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "base/time.h"
 #include "model/load_network.h"
 #include "model/slices.h"
+#include "reference/reference.h"
+#include "traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
 
 constexpr uint32_t kSourcesPerRead = 65'536;
+constexpr uint32_t kSampleRowCount = 2000;
 
 void PrintRowTime(const Network& network) {
   const TimePoint start = BootClock::now();
@@ -41,7 +45,53 @@ double MeasureSliceSeconds(const Network& network, uint32_t partition_count) {
   return ToSeconds(BootClock::now() - start);
 }
 
-void PrintPartitioning(const Network& network, uint32_t partition_count) {
+// Records the sources whose connections are read. Not thread-safe.
+class RecordingNetwork final : public Network {
+ public:
+  RecordingNetwork(const Network& network, std::vector<NeuronId>& sources)
+      : network_(network), sources_(sources) {}
+
+  const ModelSettings& settings() const override { return network_.settings(); }
+  uint64_t GetFingerprint() const override { return network_.GetFingerprint(); }
+  uint64_t EstimateConnectionCount() const override { return network_.EstimateConnectionCount(); }
+  NeuronParameters GetNeuron(NeuronId neuron) const override { return network_.GetNeuron(neuron); }
+  void GetConnections(NeuronId source, std::vector<Connection>& connections) const override {
+    sources_.push_back(source);
+    network_.GetConnections(source, connections);
+  }
+  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId partition,
+                                                    uint32_t partition_count) const override {
+    return network_.OpenSlice(partition, partition_count);
+  }
+
+ private:
+  const Network& network_;
+  std::vector<NeuronId>& sources_;
+};
+
+// The active sources of kSampleRowCount generated rows at the initial version, with repetitions.
+std::vector<NeuronId> ListVisitedSources(const Network& network) {
+  const ModelSettings& settings = network.settings();
+  std::vector<NeuronId> sources;
+  if (!settings.features) return sources;
+  const RecordingNetwork recording_network(network, sources);
+  ThreadPool threads(1);
+  // Without a cache, each call reads the connections of every active neuron once.
+  Reference reference(recording_network, threads, 0);
+  const TrafficGenerator traffic(*settings.features, settings.input_count(), 1);
+  uint64_t visit_count = 0;
+  for (uint32_t index = 0; index < kSampleRowCount; ++index) {
+    RowBatch rows;
+    traffic.AppendRows({}, index, 1, rows);
+    visit_count += reference.Score(rows).front().visit_count;
+  }
+  fmt::print("{} visits for each row, from {} active neurons\n", visit_count / kSampleRowCount,
+             sources.size() / kSampleRowCount);
+  return sources;
+}
+
+void PrintCrossingShare(const Network& network, std::string_view name, const auto& sources,
+                        uint32_t partition_count) {
   const ModelSettings& settings = network.settings();
   const auto find_partition = [&](NeuronId id) {
     return FindLayerPart(settings.layers[FindLayerIndex(settings, id)], id, partition_count);
@@ -50,7 +100,7 @@ void PrintPartitioning(const Network& network, uint32_t partition_count) {
   std::vector<Connection> connections;
   uint64_t count = 0;
   uint64_t crossing_count = 0;
-  for (NeuronId source = 0; source < settings.neuron_count(); ++source) {
+  for (const NeuronId source : sources) {
     network.GetConnections(source, connections);
     count += connections.size();
     const uint32_t source_partition = find_partition(source);
@@ -60,10 +110,9 @@ void PrintPartitioning(const Network& network, uint32_t partition_count) {
       crossing_count += partition == source_partition ? 0 : 1;
     }
   }
-  fmt::print("{} partitions: {:.2f}% crossing, largest {:.3f} times the mean, slice in {:.2f} s\n",
-             partition_count, 100.0 * crossing_count / count,
-             1.0 * std::ranges::max(partition_sizes) * partition_count / count,
-             MeasureSliceSeconds(network, partition_count));
+  fmt::print("  {} {}: {:.2f}% crossing, largest partition {:.3f} times the mean\n", count, name,
+             100.0 * crossing_count / count,
+             1.0 * std::ranges::max(partition_sizes) * partition_count / count);
 }
 
 }  // namespace
@@ -71,7 +120,7 @@ void PrintPartitioning(const Network& network, uint32_t partition_count) {
 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   using namespace neurocut;
-  CLI::App app("Measures the stored shape of a generated network");
+  CLI::App app("Measures the shape of a generated network");
   std::string model_path;
   std::vector<uint32_t> partition_counts;
   app.add_option("MODEL", model_path)->required();
@@ -89,6 +138,13 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     fmt::print("layer of {} neurons, threshold {:.3f}\n", layer.size(), layer.initial_threshold);
   }
   PrintRowTime(**network);
-  for (const uint32_t count : partition_counts) PrintPartitioning(**network, count);
+  const std::vector<NeuronId> visited_sources = ListVisitedSources(**network);
+  const auto all_sources = std::views::iota(0U, (*network)->settings().neuron_count());
+  for (const uint32_t count : partition_counts) {
+    fmt::print("{} partitions: one slice in {:.2f} s\n", count,
+               MeasureSliceSeconds(**network, count));
+    PrintCrossingShare(**network, "stored", all_sources, count);
+    PrintCrossingShare(**network, "visited", visited_sources, count);
+  }
   return 0;
 }

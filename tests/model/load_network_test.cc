@@ -22,6 +22,7 @@ seed = 1
 TEST(LoadNetworkTest, ShortestFileGetsDefaults) {
   const ModelSettings settings = ParseGeneratedNetwork(kShortestFile).value()->settings();
   std::vector<uint32_t> sizes;
+  sizes.reserve(settings.layers.size());
   for (const LayerSettings& layer : settings.layers) sizes.push_back(layer.size());
   EXPECT_THAT(sizes, testing::ElementsAre(120'000, 56'000, 20'000, 4'000, 32));
   EXPECT_THAT(settings.features->numeric, testing::ElementsAre("amount"));

@@ -1,0 +1,48 @@
+# Generating a partition without generating the network
+
+**Problem.** Every server generates its partition at every start, on one core. Connections are stored at their
+target and drawn at their source, so a plain generator would draw all 1.5 billion stand-in connections on each
+server to keep a fortieth of them. The reference also needs any one source's row on demand, sorted by target.
+
+## Choice
+
+- One function produces a row for a window of targets. The reference passes whole layers and a server passes its
+  partition, so the two cannot disagree.
+- Local and uniform targets are stratified: k draws take one target from each of k equal strata. Every target is
+  still equally likely, the draws come out sorted, and a server evaluates only the strata that overlap its window.
+  The side effect is that one source's targets are spread more evenly than independent draws would be. That gives
+  fewer duplicates, and lets a source reach slightly more partitions, which makes exchanges no cheaper.
+- Hub draws cannot be skipped, since consecutive ranks are scattered on purpose. Each costs a hash and a division.
+- A weight is a hash of (source, target), computed only for the connections that are kept. It is a sum of four
+  uniform variables, which needs no logarithm, and so ends at 3.46 standard deviations.
+- Fan-outs come from a table of 65,536 quantiles. The largest in the stand-in is therefore 3,303, below the limit of
+  5,000. A mean of 80 draws leaves 1.547 billion distinct connections.
+- A partition is an equal range of each layer, not a whole number of communities. With 960 partitions and 2,000
+  communities, whole communities would make some partitions 44% larger than the mean.
+- Thresholds are calibrated by evaluating about 400,000 connections of random rows. A closed form was not attempted:
+  hubs get several inputs from one row, and later layers depend on the clamped activations of earlier ones.
+
+## Measurements
+
+Single runs on one core of a shared machine, where one 64-bit hash took 1.3 ns.
+
+| Operation on the stand-in | Aim | Measured |
+|---|---|---|
+| Open the model | | 57 to 77 ms |
+| One of 400 partitions | | 3.2 s |
+| One of 40 partitions | 3 s | 2.8 s |
+| One of 8 partitions | 5 s | 7.2 s |
+| Whole rows, for each connection | A few ns | 18 ns |
+
+The time for one of 400 partitions is no lower than for one of 40: it is the pass over 20 million sources and their
+hub draws. It grows with the whole network, so at 2 billion neurons it would be about 5 core-minutes for each server.
+
+Tried on `examples/small.toml`, with the same output:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Resize the row once instead of appending each connection | 17.5 ns | 16.9 ns, within noise | Yes |
+| Sort remote targets by counting smaller elements, to avoid unpredictable branches | 18.8 ns | 21.7 ns | No |
+
+The profile is flat: 39% for hub draws, sorting and merging, 18% for stratified draws and 15% for weights. Vectorized
+hashing is the next thing to try.
