@@ -1,0 +1,126 @@
+#include "tests/simulation/coverage.h"
+
+#include <algorithm>
+
+#include "protocol/identifiers.h"
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr auto kBranchNames = std::to_array<std::string_view>({
+    "hedged pass",
+    "declined pass",
+    "declined prepare",
+    "prepare with a joiner",
+    "silent server removed",
+    "broken link found",
+    "straggler removed",
+    "lost message found",
+    "step split",
+    "rejoin by deltas",
+    "rejoin by snapshot",
+    "restore from own disk",
+    "restore from another disk",
+    "restore from previous checkpoint",
+    "replay",
+    "incremental checkpoint",
+    "checkpoint on a partner",
+    "failed checkpoint write",
+    "damaged checkpoint",
+    "coordinator change",
+    "late commit",
+    "record repair",
+    "segment repair",
+    "ledger transfer",
+    "damaged log",
+    "failed log write",
+    "version write-back",
+    "duplicate batch",
+    "conflicting batch",
+    "rejected batch",
+});
+static_assert(kBranchNames.size() == kBranchCount);
+
+constexpr auto kLogPatterns = std::to_array<std::pair<std::string_view, Branch>>({
+    {"no answer to a probe", Branch::kSilentServerRemoved},
+    {"a link between servers", Branch::kBrokenLinkFound},
+    {"much slower", Branch::kStragglerRemoved},
+    {"a message was lost", Branch::kLostMessageFound},
+    {"splitting a step", Branch::kStepSplit},
+    {"recovered version", Branch::kReplay},
+    {"cannot write a checkpoint", Branch::kFailedCheckpointWrite},
+    {"cannot write the training log", Branch::kFailedLogWrite},
+});
+
+}  // namespace
+
+std::string_view GetBranchName(size_t branch_index) { return kBranchNames[branch_index]; }
+
+void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
+                              const wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kPassStart:
+      if (topology_.GetRole(sender) != Role::kGateway) return;
+      return ObserveScoringPass(sender, message.pass_start());
+    case wire::Envelope::kPassResult:
+      if (auto& last = last_score_rows_[receivers.front().value()];
+          last.first == message.pass_result().pass_id()) {
+        last.second.clear();
+      }
+      return Count(Branch::kDeclinedPass, message.pass_result().is_declined());
+    case wire::Envelope::kPrepare:
+      return Count(Branch::kPrepareWithJoiner, !message.prepare().joiners().empty());
+    case wire::Envelope::kPrepared:
+      return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
+    case wire::Envelope::kDeltaReply:
+      return Count(Branch::kDeltaRejoin, message.delta_reply().has_state());
+    case wire::Envelope::kSnapshotRequest:
+      if (!message.snapshot_request().reads_checkpoint()) return Count(Branch::kSnapshotRejoin);
+      return Count(receivers.front() == sender ? Branch::kRestoreFromOwnDisk
+                                               : Branch::kRestoreFromOtherDisk);
+    case wire::Envelope::kDirective:
+      return Count(Branch::kRestoreFromPreviousCheckpoint,
+                   message.directive().is_restoring() &&
+                       message.directive().state().version() <
+                           decision_.record().checkpoint().state().version());
+    case wire::Envelope::kCheckpointWrite:
+      Count(Branch::kIncrementalCheckpoint, message.checkpoint_write().header().has_parent());
+      return Count(Branch::kPartnerCheckpoint, receivers.size() > 1);
+    case wire::Envelope::kLogReply:
+      Count(Branch::kRecordRepair, !message.log_reply().records().empty());
+      Count(Branch::kSegmentRepair, !message.log_reply().segments().empty());
+      return Count(Branch::kLedgerTransfer, message.log_reply().has_ledger());
+    case wire::Envelope::kVersionRead:
+      return Count(Branch::kVersionWriteBack, message.version_read().has_write_back());
+    case wire::Envelope::kOutcomes:
+      for (const wire::Outcome& outcome : message.outcomes().outcomes()) {
+        Count(Branch::kDuplicateBatch, outcome.kind() == wire::Outcome::DUPLICATE);
+        Count(Branch::kConflictingBatch, outcome.kind() == wire::Outcome::CONFLICT);
+        Count(Branch::kRejectedBatch, outcome.kind() == wire::Outcome::LIMIT_EXCEEDED);
+      }
+      return;
+    default:
+      return;
+  }
+}
+
+void CoverageObserver::ObserveScoringPass(NodeId gateway, const wire::PassStart& start) {
+  auto& last = last_score_rows_[gateway.value()];
+  Count(Branch::kHedgedPass, last.second == start.rows());
+  last = {start.pass_id(), start.rows()};
+}
+
+void CoverageObserver::OnDecision(const wire::Decision& decision, bool is_late) {
+  const bool is_claim = decision.epoch() != decision_.epoch();
+  Count(Branch::kCoordinatorChange, is_claim && decision_.has_record());
+  Count(Branch::kLateCommit, is_late && !is_claim);
+  decision_ = decision;
+}
+
+void CoverageObserver::OnLog(NodeId node, std::string_view message) {
+  for (const auto& [pattern, branch] : kLogPatterns) Count(branch, message.contains(pattern));
+  Count(topology_.GetRole(node) == Role::kServer ? Branch::kDamagedCheckpoint : Branch::kDamagedLog,
+        message.contains("damaged"));
+}
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "runtime/topology.h"
+#include "tests/simulation/observer.h"
+
+namespace neurocut::simulation {
+
+// The rare branches of the protocol that a message, a decision or a log line shows.
+enum class Branch {
+  kHedgedPass,
+  kDeclinedPass,
+  kDeclinedPrepare,
+  kPrepareWithJoiner,
+  kSilentServerRemoved,
+  kBrokenLinkFound,
+  kStragglerRemoved,
+  kLostMessageFound,
+  kStepSplit,
+  kDeltaRejoin,
+  kSnapshotRejoin,
+  kRestoreFromOwnDisk,
+  kRestoreFromOtherDisk,
+  kRestoreFromPreviousCheckpoint,
+  kReplay,
+  kIncrementalCheckpoint,
+  kPartnerCheckpoint,
+  kFailedCheckpointWrite,
+  kDamagedCheckpoint,
+  kCoordinatorChange,
+  kLateCommit,
+  kRecordRepair,
+  kSegmentRepair,
+  kLedgerTransfer,
+  kDamagedLog,
+  kFailedLogWrite,
+  kVersionWriteBack,
+  kDuplicateBatch,
+  kConflictingBatch,
+  kRejectedBatch,
+  kCount,
+};
+
+inline constexpr size_t kBranchCount = static_cast<size_t>(Branch::kCount);
+using BranchCounts = std::array<uint64_t, kBranchCount>;
+
+std::string_view GetBranchName(size_t branch_index);
+
+class CoverageObserver final : public Observer {
+ public:
+  // `topology` must outlive this object.
+  explicit CoverageObserver(const Topology& topology)
+      : topology_(topology), last_score_rows_(topology.node_count()) {}
+
+  const BranchCounts& counts() const { return counts_; }
+  uint64_t GetCount(Branch branch) const { return counts_[static_cast<size_t>(branch)]; }
+
+  void OnSend(NodeId sender, std::span<const NodeId> receivers,
+              const wire::Envelope& message) override;
+  void OnDecision(const wire::Decision& decision, bool is_late) override;
+  void OnLog(NodeId node, std::string_view message) override;
+
+ private:
+  void Count(Branch branch, bool is_reached = true) {
+    counts_[static_cast<size_t>(branch)] += is_reached ? 1 : 0;
+  }
+  void ObserveScoringPass(NodeId gateway, const wire::PassStart& start);
+
+  const Topology& topology_;
+  BranchCounts counts_ = {};
+  wire::Decision decision_;
+  // For each gateway, the id and rows of its last pass, until a result for that pass is sent.
+  std::vector<std::pair<uint64_t, std::string>> last_score_rows_;
+};
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,217 @@
+#include "tests/simulation/history_checker.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr Duration kPromisedVersionAge = 2s;
+
+bool AreBitsEqual(const std::vector<float>& left, const std::vector<float>& right) {
+  return ViewBytes(left) == ViewBytes(right);
+}
+
+}  // namespace
+
+HistoryChecker::HistoryChecker(Scheduler& scheduler, const Network& model, RowBatch score_rows)
+    : scheduler_(scheduler),
+      settings_(model.settings()),
+      reference_(model, threads_),
+      score_rows_(std::move(score_rows)) {}
+
+Duration HistoryChecker::TakeMaxCommitGap() {
+  return std::max(std::exchange(max_commit_gap_, {}), scheduler_.now() - last_commit_time());
+}
+
+void HistoryChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
+                            const wire::Envelope& message) {
+  if (!message.has_segment()) return;
+  proposed_segments_.try_emplace(GetSegmentKey(message.segment()), message.segment());
+}
+
+void HistoryChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
+  const wire::Decision previous = std::exchange(decision_, decision);
+  const wire::Record& record = decision.record();
+  if (decision.epoch() != previous.epoch()) {
+    scheduler_.Trace("register: epoch {}", decision.epoch());
+    scheduler_.Expect(decision.epoch() > previous.epoch() &&
+                          record.SerializeAsString() == previous.record().SerializeAsString(),
+                      "the claim of epoch {} does not keep the last record", decision.epoch());
+    return;
+  }
+  scheduler_.Trace("register: version {}, state {}, {} segments, checkpoints {} and {}",
+                   record.version(), record.state().version(), record.segments_size(),
+                   record.previous_checkpoint().version(), record.checkpoint().version());
+  scheduler_.Expect(decision.incarnation() == previous.incarnation(),
+                    "two processes wrote in epoch {}", decision.epoch());
+  if (!scheduler_.Expect(record.version() == settings_.initial_version.value() + commits_.size(),
+                         "version {} was committed out of order", record.version())) {
+    return;
+  }
+  if (!commits_.empty()) ApplyRecord(record);
+  scheduler_.Expect(
+      record.digest() == reference_.GetDigest() && record.applied_rows() == applied_row_count_,
+      "the digest or row count of version {} differs from the reference", record.version());
+  max_commit_gap_ = std::max(max_commit_gap_, scheduler_.now() - last_commit_time());
+  const bool has_changed = commits_.empty() || commits_.back().digest != record.digest();
+  commits_.push_back({scheduler_.now(), record.digest(), applied_row_count_,
+                      has_changed ? reference_.Score(score_rows_) : commits_.back().scores});
+}
+
+void HistoryChecker::ApplyRecord(const wire::Record& record) {
+  std::vector<std::pair<wire::Batch, bool>> batches;  // With whether the record rejects each.
+  std::vector<LabelledRows> rows;
+  for (const wire::SegmentReference& reference : record.segments()) {
+    auto segment = proposed_segments_.extract(GetSegmentKey(reference));
+    if (!scheduler_.Expect(!segment.empty(), "version {} names a segment that was not proposed",
+                           record.version())) {
+      return;
+    }
+    uint32_t index = 0;
+    for (wire::Batch& batch : *segment.mapped().mutable_batches()) {
+      rows.push_back({.labels = {batch.labels().begin(), batch.labels().end()}});
+      NEUROCUT_CHECK(rows.back().rows.AppendEncoded(batch.rows(), settings_.input_count()).ok());
+      batches.emplace_back(std::move(batch),
+                           std::ranges::count(reference.rejected_batches(), index++) != 0);
+    }
+  }
+  const ReferenceStepResult result = reference_.ApplyStep(rows);
+  for (size_t index = 0; index < batches.size(); ++index) {
+    ApplyBatch(batches[index].first, result.batches[index], batches[index].second);
+  }
+}
+
+void HistoryChecker::ApplyBatch(const wire::Batch& batch, const ReferenceBatchResult& result,
+                                bool is_rejected) {
+  const BatchId id(batch.producer_id(), batch.sequence());
+  Content& content = contents_[{id, batch.rows(), batch.labels()}];
+  scheduler_.Expect(is_rejected == result.is_rejected,
+                    "the reference disagrees on whether batch {}/{} is over the work limit",
+                    id.first, id.second);
+  if (is_rejected) {
+    content.was_rejected = true;
+    return;
+  }
+  scheduler_.Expect(applied_.emplace(id, reference_.version()).second,
+                    "batch {}/{} was applied twice", id.first, id.second);
+  scheduler_.Expect(content.unrefused_request_count != 0,
+                    "batch {}/{} was applied although it was refused or never sent", id.first,
+                    id.second);
+  content.applied_version = reference_.version();
+  for (const ReferenceRowResult& row : result.rows) content.logits.push_back(row.logit);
+  applied_row_count_ += result.rows.size();
+}
+
+const HistoryChecker::Commit* HistoryChecker::CheckVersion(Version version, Version floor) {
+  scheduler_.Expect(version >= floor, "versions went backward, from {} to {}", floor.value(),
+                    version.value());
+  seen_version_ = std::max(seen_version_, version);
+  const uint64_t index = version.value() - settings_.initial_version.value();
+  return scheduler_.Expect(index < commits_.size(), "a reply has the uncommitted version {}",
+                           version.value())
+             ? &commits_[index]
+             : nullptr;
+}
+
+void HistoryChecker::ObserveTrainRequest(const TrainRequest& request) {
+  ++contents_[{{request.producer_id, request.sequence}, request.rows, request.labels}]
+        .unrefused_request_count;
+}
+
+void HistoryChecker::CheckTrainReply(const TrainRequest& request, Version floor,
+                                     const StatusOr<TrainReply>& reply) {
+  const BatchId id(request.producer_id, request.sequence);
+  Content& content = contents_[{id, request.rows, request.labels}];
+  const auto expect = [&](bool condition, std::string_view problem) {
+    scheduler_.Expect(condition, "batch {}/{} {}", id.first, id.second, problem);
+  };
+  if (reply.ok()) {
+    CheckVersion(reply->version, floor);
+    expect(content.applied_version.has_value(), "was acknowledged but not applied");
+    expect(reply->applied_version == content.applied_version &&
+               reply->version >= content.applied_version,
+           "was acknowledged with the wrong applied_version");
+    if (reply->is_duplicate) return;
+    expect(!std::exchange(content.was_reported_as_new, true), "was reported as new twice");
+    expect(!request.return_logits || AreBitsEqual(reply->logits, content.logits),
+           "got logits that differ from the reference");
+    return;
+  }
+  switch (reply.status().code()) {
+    case StatusCode::kDeadlineExceeded:
+      return;
+    case StatusCode::kAlreadyExists:
+      expect(applied_.contains(id) && !content.applied_version, "got a false conflict");
+      break;
+    case StatusCode::kOutOfRange:
+      expect(content.was_rejected, "got limit_exceeded, but no record rejects it");
+      break;
+    default:
+      expect(absl::IsResourceExhausted(reply.status()), GetMessage(reply.status()));
+  }
+  expect(--content.unrefused_request_count != 0 || !content.applied_version,
+         "was refused although it was applied");
+}
+
+void HistoryChecker::CheckScoreReply(const std::vector<uint32_t>& row_indices, Version floor,
+                                     Duration clock_offset, const StatusOr<ScoreReply>& reply) {
+  const auto is_over_work_limit = [&](const Commit& commit) {
+    return std::ranges::any_of(
+        row_indices, [&](uint32_t index) { return commit.scores[index].is_over_work_limit; });
+  };
+  if (absl::IsOutOfRange(reply.status())) {
+    const uint64_t first_index = std::max(floor, settings_.initial_version).value() -
+                                 settings_.initial_version.value();
+    scheduler_.Expect(
+        std::ranges::any_of(std::span(commits_).subspan(first_index), is_over_work_limit),
+        "a score got limit_exceeded, but its rows are within the work limit");
+  }
+  if (!reply.ok()) return;
+  const Version version = reply->current.version;
+  const Commit* commit = CheckVersion(version, floor);
+  if (commit == nullptr) return;
+  std::vector<float> expected;
+  expected.reserve(row_indices.size());
+  for (const uint32_t index : row_indices) expected.push_back(commit->scores[index].logit);
+  scheduler_.Expect(!is_over_work_limit(*commit) && AreBitsEqual(reply->logits, expected),
+                    "a score at version {} differs from the reference", version.value());
+  scheduler_.Expect(scheduler_.now() - commit->time <= kPromisedVersionAge,
+                    "a score used version {}, which is {:.3f} s old", version.value(),
+                    ToSeconds(scheduler_.now() - commit->time));
+  scheduler_.Expect(reply->current.committed_after - clock_offset <= commit->time,
+                    "a score understates the age of version {}", version.value());
+}
+
+void HistoryChecker::CheckStatusReply(Version floor, const StatusReply& reply) {
+  if (!reply.current) return;
+  const Commit* commit = CheckVersion(reply.current->version, floor);
+  scheduler_.Expect(
+      commit != nullptr && reply.digest == commit->digest &&
+          reply.applied_rows == commit->applied_rows,
+      "the status at version {} differs from the reference", reply.current->version.value());
+}
+
+void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version floor,
+                                        const ProducerReply& reply) {
+  CheckVersion(reply.version, floor);
+  uint64_t unmatched_count = 0;
+  for (const wire::SequenceRange& range : reply.ranges) {
+    unmatched_count += range.last() - range.first() + 1;
+  }
+  for (auto entry = applied_.lower_bound({producer_id, 0});
+       entry != applied_.end() && entry->first.first == producer_id; ++entry) {
+    const uint64_t sequence = entry->first.second;
+    const bool is_listed = std::ranges::any_of(reply.ranges, [&](const wire::SequenceRange& range) {
+      return range.first() <= sequence && sequence <= range.last();
+    });
+    unmatched_count -= is_listed ? 1 : 0;
+    scheduler_.Expect(is_listed || entry->second > reply.version,
+                      "the ranges of {} lack the applied sequence {}", producer_id, sequence);
+  }
+  scheduler_.Expect(unmatched_count == 0, "the ranges of {} list a sequence that was not applied",
+                    producer_id);
+}
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "protocol/identifiers.h"
+#include "reference/reference.h"
+#include "runtime/gateway_service.h"
+#include "tests/simulation/observer.h"
+#include "tests/simulation/scheduler.h"
+
+namespace neurocut::simulation {
+
+// Checks the promises to clients as they happen: it replays each record that lands in the register
+// on the reference, and compares each reply with the result and with true time.
+class HistoryChecker final : public Observer {
+ public:
+  // The reference arguments must outlive this object. Clients score only rows of `score_rows`.
+  HistoryChecker(Scheduler& scheduler, const Network& model, RowBatch score_rows);
+
+  const RowBatch& score_rows() const { return score_rows_; }
+  // The newest version in any reply so far. A request that is sent now must get it or a later one.
+  Version seen_version() const { return seen_version_; }
+  size_t applied_batch_count() const { return applied_.size(); }
+  TimePoint last_commit_time() const { return commits_.empty() ? TimePoint() : commits_.back().time; }
+  // The longest time without a commit since the last call.
+  Duration TakeMaxCommitGap();
+
+  void OnSend(NodeId sender, std::span<const NodeId> receivers,
+              const wire::Envelope& message) override;
+  void OnDecision(const wire::Decision& decision, bool is_late) override;
+
+  // Call it for each sending of a batch.
+  void ObserveTrainRequest(const TrainRequest& request);
+  // In these, `floor` is seen_version() at the time of the request, and `clock_offset` that of the
+  // gateway.
+  void CheckTrainReply(const TrainRequest& request, Version floor,
+                       const StatusOr<TrainReply>& reply);
+  void CheckScoreReply(const std::vector<uint32_t>& row_indices, Version floor,
+                       Duration clock_offset, const StatusOr<ScoreReply>& reply);
+  void CheckStatusReply(Version floor, const StatusReply& reply);
+  void CheckProducerReply(const std::string& producer_id, Version floor,
+                          const ProducerReply& reply);
+
+ private:
+  using BatchId = std::pair<std::string, uint64_t>;
+  using ContentKey = std::tuple<BatchId, std::string, std::string>;  // With rows and labels.
+  struct Content {
+    uint32_t unrefused_request_count = 0;
+    bool was_rejected = false;
+    bool was_reported_as_new = false;
+    std::optional<Version> applied_version;
+    std::vector<float> logits;
+  };
+  struct Commit {
+    TimePoint time;
+    Digest digest = 0;
+    uint64_t applied_rows = 0;
+    std::vector<ReferenceRowResult> scores;  // Of score_rows_.
+  };
+
+  void ApplyRecord(const wire::Record& record);
+  void ApplyBatch(const wire::Batch& batch, const ReferenceBatchResult& result, bool is_rejected);
+  // Returns nullptr, after recording a failure, if `version` was not committed.
+  const Commit* CheckVersion(Version version, Version floor);
+
+  Scheduler& scheduler_;
+  const ModelSettings& settings_;
+  ThreadPool threads_{1};
+  Reference reference_;
+  const RowBatch score_rows_;
+
+  std::map<SegmentKey, wire::Segment> proposed_segments_;
+  std::map<ContentKey, Content> contents_;
+  std::map<BatchId, Version> applied_;
+  uint64_t applied_row_count_ = 0;
+  std::vector<Commit> commits_;  // From the initial version on.
+  wire::Decision decision_;
+  Version seen_version_;
+  Duration max_commit_gap_{};
+};
+
+}  // namespace neurocut::simulation

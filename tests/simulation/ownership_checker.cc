@@ -1,0 +1,87 @@
+#include "tests/simulation/ownership_checker.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace neurocut::simulation {
+
+void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers*/,
+                              const wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kPrepare:
+      CheckCommitted(sender, message.prepare().base());
+      return CheckPrepare(message.prepare());
+    case wire::Envelope::kShardDelta:
+      return CheckDelta(sender, message.shard_delta());
+    case wire::Envelope::kPrepared:
+      // Only a server's own report counts, not one that a subtree's leader passes on.
+      for (const wire::Prepared::Entry& entry : message.prepared().entries()) {
+        if (NodeId(entry.server()) != sender) continue;
+        attempts_[message.prepared().attempt()].staged_servers.Insert(sender);
+      }
+      return;
+    case wire::Envelope::kPassStart:
+      return CheckCommitted(sender, message.pass_start().state());
+    case wire::Envelope::kServerStatus:
+      return CheckCommitted(sender, message.server_status().state());
+    case wire::Envelope::kDeltaReply:
+      return CheckCommitted(sender, message.delta_reply().state());
+    case wire::Envelope::kSnapshotReply:
+      return CheckCommitted(sender, message.snapshot_reply().state());
+    case wire::Envelope::kCheckpointWrite:
+      return CheckCommitted(sender, message.checkpoint_write().header().state());
+    default:
+      return;
+  }
+}
+
+void OwnershipChecker::CheckPrepare(const wire::Prepare& prepare) {
+  ServerSet& owners = attempts_[prepare.attempt()].owners;
+  if (owners.bytes().empty()) owners = ServerSet(prepare.owners());
+  scheduler_.Expect(owners.bytes() == prepare.owners(), "attempt {}.{} has two sets of owners",
+                    prepare.attempt().epoch(), prepare.attempt().number());
+}
+
+void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) {
+  Attempt& attempt = attempts_[delta.attempt()];
+  scheduler_.Expect(attempt.owners.Contains(sender) && !attempt.delta_senders.Contains(sender),
+                    "{} sent a delta without owning a shard, or twice", topology_.GetName(sender));
+  attempt.delta_senders.Insert(sender);
+  auto& written = attempt.written_parameters;
+  const std::vector<Change> changes = CopyArray<Change>(delta.changes()).value();
+  for (const Change& change : changes) {
+    const std::pair parameter(topology_.GetPartition(sender), change.index);
+    const auto position = std::ranges::lower_bound(written, parameter);
+    scheduler_.Expect(position == written.end() || *position != parameter,
+                      "two owners computed parameter {} of partition {}", change.index,
+                      parameter.first.value());
+    written.insert(position, parameter);
+  }
+}
+
+void OwnershipChecker::CheckCommitted(NodeId sender, const wire::StateId& state) {
+  if (IsInitialState(state)) return;
+  const auto found = committed_attempts_.find(state.version());
+  scheduler_.Expect(found != committed_attempts_.end() && found->second == state.attempt(),
+                    "{} exposed version {} of an attempt that was not committed",
+                    topology_.GetName(sender), state.version());
+}
+
+void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
+  const wire::StateId& state = decision.record().state();
+  if (IsInitialState(state) ||
+      !committed_attempts_.try_emplace(state.version(), state.attempt()).second) {
+    return;
+  }
+  const Attempt& attempt = attempts_[state.attempt()];
+  for (const ServerSet& servers : {attempt.owners, ServerSet(decision.record().view())}) {
+    for (const NodeId server : servers.ListServers()) {
+      scheduler_.Expect(attempt.staged_servers.Contains(server),
+                        "version {} was committed before {} had staged it", state.version(),
+                        topology_.GetName(server));
+    }
+  }
+}
+
+}  // namespace neurocut::simulation

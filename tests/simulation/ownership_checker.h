@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "engine/change_set.h"
+#include "protocol/identifiers.h"
+#include "protocol/server_set.h"
+#include "tests/simulation/observer.h"
+#include "tests/simulation/scheduler.h"
+
+namespace neurocut::simulation {
+
+// Checks, from the messages and the register, that in each attempt one owner computes each
+// parameter, that an attempt commits only after its whole view has staged it, and that no node
+// names or serves a state that was not committed.
+class OwnershipChecker final : public Observer {
+ public:
+  // The reference arguments must outlive this object.
+  OwnershipChecker(Scheduler& scheduler, const Topology& topology)
+      : scheduler_(scheduler), topology_(topology) {}
+
+  void OnSend(NodeId sender, std::span<const NodeId> receivers,
+              const wire::Envelope& message) override;
+  void OnDecision(const wire::Decision& decision, bool is_late) override;
+
+ private:
+  struct Attempt {
+    ServerSet owners;
+    ServerSet delta_senders;
+    ServerSet staged_servers;
+    std::vector<std::pair<PartitionId, ParameterIndex>> written_parameters;  // Sorted.
+  };
+
+  void CheckPrepare(const wire::Prepare& prepare);
+  void CheckDelta(NodeId sender, const wire::ShardDelta& delta);
+  void CheckCommitted(NodeId sender, const wire::StateId& state);
+
+  Scheduler& scheduler_;
+  const Topology& topology_;
+  std::map<wire::AttemptId, Attempt> attempts_;
+  std::map<uint64_t, wire::AttemptId> committed_attempts_;  // By version.
+};
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,36 @@
+// One whole simulation, in which a seed decides the model, the topology, the load and the faults.
+#pragma once
+
+#include <cstdint>
+#include <cstdio>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "tests/simulation/simulation.h"
+
+namespace neurocut::simulation {
+
+struct RunOptions {
+  std::FILE* trace_file = nullptr;
+  bool traces_messages = false;
+  // Replaces the topology that the seed would draw, as (partition_count, replica_count).
+  std::optional<std::pair<uint32_t, uint32_t>> shape;
+  // Called before the first event.
+  std::function<void(Simulation&)> plant_bug;
+};
+
+struct RunResult {
+  std::string failure;  // Empty if every check passed.
+  std::string description;
+  uint64_t run_hash = 0;
+  uint64_t event_count = 0;
+  Duration simulated_time{};
+  BranchCounts branch_counts = {};
+};
+
+// Runs clients under random faults, and expects progress once the faults stop. Then it cuts all
+// power, and expects progress and bounded disk use again.
+RunResult RunSeed(uint64_t seed, const RunOptions& options = {});
+
+}  // namespace neurocut::simulation

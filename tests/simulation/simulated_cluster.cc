@@ -1,0 +1,176 @@
+#include "tests/simulation/simulated_cluster.h"
+
+#include "protocol/controller/controller_node.h"
+#include "protocol/gateway/gateway_node.h"
+#include "protocol/server/server_node.h"
+
+namespace neurocut::simulation {
+namespace {
+
+Topology BuildTopology(const ClusterOptions& options) {
+  Topology topology{options.partition_count, options.replica_count, options.controller_count,
+                    options.gateway_count};
+  for (uint32_t index = 0; index < topology.server_count(); ++index) {
+    topology.names.push_back(fmt::format("server-{}", index));
+    topology.failure_domains.push_back(options.zone_count == 0 ? index
+                                                               : index % options.zone_count);
+  }
+  for (uint32_t index = 0; index < topology.controller_count; ++index) {
+    topology.names.push_back(fmt::format("controller-{}", index));
+  }
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    topology.names.push_back(fmt::format("gateway-{}", index));
+  }
+  return topology;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const Network& model,
+                                   const ClusterOptions& options)
+    : scheduler_(scheduler),
+      model_(model),
+      checkpoint_interval_(options.checkpoint_interval),
+      topology_(BuildTopology(options)),
+      network_(scheduler),
+      consensus_(scheduler, network_, topology_,
+                 std::bind_front(&SimulatedCluster::HandleWrite, this)),
+      machines_(topology_.node_count()),
+      has_power_(topology_.node_count(), true),
+      processes_(topology_.node_count()) {
+  network_.conditions() = options.links;
+  for (const NodeId node : ListNodes()) {
+    GetMachine(node).slice_duration = options.slice_duration;
+    GetMachine(node).max_disk_job_duration = options.max_disk_job_duration;
+    ResetClock(node);
+    scheduler_.Schedule(scheduler_.DrawDuration(1ms, 200ms), [this, node] { Start(node); });
+  }
+}
+
+std::vector<NodeId> SimulatedCluster::ListNodes() const {
+  std::vector<NodeId> nodes(topology_.node_count());
+  for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index] = NodeId(index);
+  return nodes;
+}
+
+NodeId SimulatedCluster::GetCoordinator() const {
+  return decision_.epoch() == 0 ? topology_.GetController(0) : NodeId(decision_.coordinator());
+}
+
+void SimulatedCluster::ResetClock(NodeId node) {
+  GetMachine(node).clock_offset =
+      scheduler_.DrawDuration(1s, 1'000'000s) - scheduler_.now().time_since_epoch();
+}
+
+void SimulatedCluster::Start(NodeId node) {
+  scheduler_.Trace("fault: {} starts", topology_.GetName(node));
+  Machine& machine = GetMachine(node);
+  const auto process = std::make_shared<SimulatedProcess>(
+      scheduler_, static_cast<ProcessHost&>(*this), machine, node);
+  processes_[node.value()] = process;
+  has_power_[node.value()] = true;
+  switch (topology_.GetRole(node)) {
+    case Role::kServer:
+      return process->Start(std::make_unique<ServerNode>(*process, model_, machine.disk, 1));
+    case Role::kController:
+      return process->Start(std::make_unique<ControllerNode>(
+          *process, model_.settings(), machine.disk, consensus_.Connect(process),
+          ControllerOptions{.checkpoint_interval = checkpoint_interval_}));
+    case Role::kGateway:
+      return process->Start(std::make_unique<GatewayNode>(*process, model_.settings()));
+  }
+}
+
+void SimulatedCluster::Kill(NodeId node, Crash crash, Duration downtime) {
+  scheduler_.Trace("fault: {} {}", topology_.GetName(node),
+                   crash == Crash::kPower ? "loses power" : "is killed");
+  if (const auto process = std::exchange(processes_[node.value()], nullptr)) {
+    process->Kill();
+    scheduler_.Schedule(downtime, [this, node] { Start(node); });
+  }
+  if (crash == Crash::kPower) {
+    GetMachine(node).disk.LosePower(scheduler_.random());
+    has_power_[node.value()] = false;
+    ResetClock(node);
+    return;
+  }
+  scheduler_.Schedule(network_.DrawDelay(), [this, node] {
+    for (const NodeId peer : ListNodes()) {
+      if (peer != node && network_.IsConnected(node, peer)) ReportLinkFailure(peer, node);
+    }
+  });
+}
+
+void SimulatedCluster::Pause(NodeId node, Duration duration) {
+  scheduler_.Trace("fault: {} pauses for {:.3f} s", topology_.GetName(node), ToSeconds(duration));
+  if (IsUp(node)) processes_[node.value()]->Pause(duration);
+}
+
+void SimulatedCluster::CallGateway(NodeId gateway,
+                                   std::move_only_function<void(GatewayService&)> call) {
+  if (!IsUp(gateway)) return;
+  SimulatedProcess& process = *processes_[gateway.value()];
+  process.Post([&process, call = std::move(call)]() mutable {
+    call(static_cast<GatewayNode&>(process.node()));
+  });
+}
+
+void SimulatedCluster::Transmit(NodeId sender, std::span<const NodeId> receivers,
+                                const wire::Envelope& message) {
+  for (Observer* observer : observers_) observer->OnSend(sender, receivers, message);
+  if (!IsUp(sender)) return;
+  for (const NodeId receiver : receivers) {
+    const SimulatedNetwork::Transit transit = network_.DrawTransit(sender, receiver);
+    if (!transit.is_lost) {
+      scheduler_.Schedule(transit.delay, [this, sender, receiver, copy = message]() mutable {
+        HandleArrival(sender, receiver, std::move(copy));
+      });
+    } else if (transit.is_loss_reported) {
+      scheduler_.Schedule(transit.delay,
+                          [this, sender, receiver] { ReportLinkFailure(sender, receiver); });
+    }
+  }
+}
+
+void SimulatedCluster::HandleArrival(NodeId sender, NodeId receiver, wire::Envelope message) {
+  if (!IsUp(receiver) && has_power_[receiver.value()]) {
+    // A refused connection, after the transport's delay between attempts.
+    scheduler_.Schedule(scheduler_.DrawDuration(1ms, 100ms),
+                        [this, sender, receiver] { ReportLinkFailure(sender, receiver); });
+  } else if (!interceptor_ || interceptor_(sender, receiver, message)) {
+    Deliver(sender, receiver, std::move(message));
+  }
+}
+
+void SimulatedCluster::Deliver(NodeId sender, NodeId receiver, wire::Envelope message) {
+  if (!IsUp(receiver)) return;
+  SimulatedProcess& process = *processes_[receiver.value()];
+  process.Post([&process, sender, message = std::move(message)]() mutable {
+    process.node().HandleMessage(sender, message);
+  });
+}
+
+void SimulatedCluster::ReportLinkFailure(NodeId node, NodeId peer) {
+  if (!IsUp(node)) return;
+  SimulatedProcess& process = *processes_[node.value()];
+  process.Post([&process, peer] { process.node().HandleLinkFailure(peer); });
+}
+
+void SimulatedCluster::HandleLog(NodeId node, std::string_view message) {
+  scheduler_.Trace("log: {}: {}", topology_.GetName(node), message);
+  for (Observer* observer : observers_) observer->OnLog(node, message);
+}
+
+void SimulatedCluster::HandleHalt(NodeId node, const Status& error) {
+  HandleLog(node, GetMessage(error));
+  scheduler_.Expect(GetMessage(error).ends_with(SimulatedDisk::kFullMessage), "{} halted: {}",
+                    topology_.GetName(node), GetMessage(error));
+  Kill(node, Crash::kProcess, scheduler_.DrawDuration(200ms, 1s));
+}
+
+void SimulatedCluster::HandleWrite(const std::string& bytes, bool is_late) {
+  scheduler_.Expect(decision_.ParseFromString(bytes), "the register got a malformed decision");
+  for (Observer* observer : observers_) observer->OnDecision(decision_, is_late);
+}
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "model/network.h"
+#include "runtime/gateway_service.h"
+#include "tests/simulation/observer.h"
+#include "tests/simulation/simulated_network.h"
+#include "tests/simulation/simulated_process.h"
+#include "tests/simulation/simulated_register.h"
+
+namespace neurocut::simulation {
+
+struct ClusterOptions {
+  uint32_t partition_count = 2;
+  uint32_t replica_count = 3;
+  uint32_t controller_count = 3;
+  uint32_t gateway_count = 2;
+  uint32_t zone_count = 0;  // Servers are dealt to the zones in turn; 0 gives each its own.
+  Duration checkpoint_interval = 2s;
+  Duration slice_duration = 100us;
+  Duration max_disk_job_duration = 4ms;
+  LinkConditions links;
+};
+
+enum class Crash {
+  kProcess,  // Peers get link failures, and the page cache survives.
+  kPower,    // Peers are told nothing, unsynced writes are lost and the clock starts again.
+};
+
+// The real ServerNode, ControllerNode and GatewayNode on simulated machines. A node that halts is
+// restarted, and fails the simulation unless its disk is full.
+class SimulatedCluster final : private ProcessHost {
+ public:
+  // Plants bugs. It may change a message on arrival, and drops it by returning false.
+  using Interceptor = std::function<bool(NodeId sender, NodeId receiver, wire::Envelope& message)>;
+
+  // The reference arguments must outlive this object. The nodes start once `scheduler` runs.
+  SimulatedCluster(Scheduler& scheduler, const Network& model, const ClusterOptions& options);
+
+  const Topology& topology() const override { return topology_; }
+  SimulatedNetwork& network() { return network_; }
+  SimulatedRegister& consensus() { return consensus_; }
+  Machine& GetMachine(NodeId node) { return machines_[node.value()]; }
+  bool IsUp(NodeId node) const { return processes_[node.value()] != nullptr; }
+  std::vector<NodeId> ListNodes() const;
+  // The register's value.
+  const wire::Decision& decision() const { return decision_; }
+  NodeId GetCoordinator() const;
+
+  // `observer` must outlive every run of the scheduler.
+  void AddObserver(Observer& observer) { observers_.push_back(&observer); }
+  void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
+
+  // The node restarts after `downtime`, or as already planned if it is down.
+  void Kill(NodeId node, Crash crash, Duration downtime);
+  void Pause(NodeId node, Duration duration);
+  // Runs `call` on the gateway's thread. If the gateway is down or dies, handlers are never called.
+  void CallGateway(NodeId gateway, std::move_only_function<void(GatewayService&)> call);
+  // Hands `message` to `receiver` at once, bypassing the network and the interceptor.
+  void Deliver(NodeId sender, NodeId receiver, wire::Envelope message);
+
+ private:
+  void Transmit(NodeId sender, std::span<const NodeId> receivers,
+                const wire::Envelope& message) override;
+  void HandleLog(NodeId node, std::string_view message) override;
+  void HandleHalt(NodeId node, const Status& error) override;
+
+  void Start(NodeId node);
+  void ResetClock(NodeId node);
+  void HandleArrival(NodeId sender, NodeId receiver, wire::Envelope message);
+  void ReportLinkFailure(NodeId node, NodeId peer);
+  void HandleWrite(const std::string& bytes, bool is_late);
+
+  Scheduler& scheduler_;
+  const Network& model_;
+  const Duration checkpoint_interval_;
+  const Topology topology_;
+  SimulatedNetwork network_;
+  SimulatedRegister consensus_;
+  std::vector<Machine> machines_;
+  std::vector<bool> has_power_;
+  std::vector<std::shared_ptr<SimulatedProcess>> processes_;  // Null while the node is down.
+  std::vector<Observer*> observers_;
+  Interceptor interceptor_;
+  wire::Decision decision_;
+};
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,118 @@
+#include "tests/simulation/simulated_process.h"
+
+#include <algorithm>
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr Duration kEventDuration = 2us;
+constexpr uint32_t kMaxWritesBeforeDeath = 10;
+
+}  // namespace
+
+template <typename Function>
+void SimulatedProcess::ScheduleWhileAlive(TimePoint time, Function callback) {
+  scheduler_.ScheduleAt(time, [weak = weak_from_this(), callback]() {
+    if (const auto process = weak.lock(); process && !process->is_dead_) callback(*process);
+  });
+}
+
+void SimulatedProcess::Start(std::unique_ptr<Node> node) {
+  node_ = std::move(node);
+  RequestIteration();
+}
+
+void SimulatedProcess::Post(Callback event) {
+  events_.push_back(std::move(event));
+  RequestIteration();
+}
+
+void SimulatedProcess::Pause(Duration duration) {
+  resume_time_ = std::max(resume_time_, scheduler_.now() + duration);
+}
+
+void SimulatedProcess::Kill() {
+  is_dead_ = true;
+  std::deque<Job>& writes = jobs_[std::to_underlying(JobQueue::kDiskWrite)];
+  if (writes.empty()) return;
+  machine_.disk.set_remaining_write_count(scheduler_.random().DrawBelow(kMaxWritesBeforeDeath));
+  writes.front().job();
+  machine_.disk.set_remaining_write_count(std::nullopt);
+}
+
+void SimulatedProcess::RequestIteration() {
+  if (std::exchange(is_iteration_requested_, true)) return;
+  ScheduleWhileAlive(std::max(idle_time_, resume_time_),
+                     [](SimulatedProcess& process) { process.RunIteration(); });
+}
+
+void SimulatedProcess::RunIteration() {
+  Duration duration = kEventDuration;
+  if (!is_paused()) {
+    for (Callback& event : std::exchange(events_, {})) {
+      if (is_dead_) return;
+      event();
+      duration += kEventDuration;
+    }
+  }
+  if (is_dead_) return;
+  // A pause may begin between the events and Advance.
+  deadline_ = is_paused() ? scheduler_.now() : node_->Advance() - machine_.clock_offset;
+  const bool has_work = deadline_ <= scheduler_.now();
+  if (has_work) duration += machine_.slice_duration;
+  idle_time_ = scheduler_.now() + duration * machine_.cpu_slowdown;
+  is_iteration_requested_ = false;
+  if (has_work || !events_.empty()) return RequestIteration();
+  ArmTimer();
+}
+
+// A timer that fires before the deadline calls nothing, so a missing deadline is never hidden.
+void SimulatedProcess::ArmTimer() {
+  if (deadline_ >= timer_time_) return;
+  timer_time_ = deadline_;
+  ScheduleWhileAlive(deadline_, [](SimulatedProcess& process) {
+    if (process.scheduler_.now() != process.timer_time_) return;
+    process.timer_time_ = kDistantFuture;
+    if (process.deadline_ <= process.scheduler_.now()) return process.RequestIteration();
+    process.ArmTimer();
+  });
+}
+
+void SimulatedProcess::Multicast(std::span<const NodeId> peers, const wire::Envelope& message) {
+  if (!is_dead_) host_.Transmit(self_, peers, message);
+}
+
+void SimulatedProcess::RunJob(JobQueue queue, Callback job, Callback on_done) {
+  std::deque<Job>& jobs = jobs_[std::to_underlying(queue)];
+  jobs.push_back({std::move(job), std::move(on_done)});
+  if (jobs.size() == 1) ScheduleJob(queue);
+}
+
+void SimulatedProcess::ScheduleJob(JobQueue queue) {
+  const Duration duration =
+      queue == JobQueue::kCompute
+          ? scheduler_.DrawDuration(1ms, 300ms)
+          : scheduler_.DrawDuration(100us, machine_.max_disk_job_duration) * machine_.disk_slowdown;
+  ScheduleWhileAlive(std::max(scheduler_.now(), resume_time_) + duration,
+                     [queue](SimulatedProcess& process) { process.FinishJob(queue); });
+}
+
+void SimulatedProcess::FinishJob(JobQueue queue) {
+  if (is_paused()) return ScheduleJob(queue);
+  std::deque<Job>& jobs = jobs_[std::to_underlying(queue)];
+  Job job = std::move(jobs.front());
+  jobs.pop_front();
+  job.job();
+  Post(std::move(job.on_done));
+  if (!jobs.empty()) ScheduleJob(queue);
+}
+
+void SimulatedProcess::Log(Severity /*severity*/, std::string_view message) {
+  if (!is_dead_) host_.HandleLog(self_, message);
+}
+
+void SimulatedProcess::Halt(Status error) {
+  if (!is_dead_) host_.HandleHalt(self_, error);
+}
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "runtime/environment.h"
+#include "tests/simulation/scheduler.h"
+#include "tests/simulation/simulated_disk.h"
+
+namespace neurocut::simulation {
+
+// What outlasts a node's processes.
+struct Machine {
+  SimulatedDisk disk;
+  Duration clock_offset{};
+  Duration slice_duration = 100us;  // Of an Advance call that asks to be called again at once.
+  Duration max_disk_job_duration = 4ms;
+  int cpu_slowdown = 1;
+  int disk_slowdown = 1;
+};
+
+// The effects of a process that reach beyond its machine.
+class ProcessHost {
+ public:
+  virtual ~ProcessHost() = default;
+
+  virtual const Topology& topology() const = 0;
+  virtual void Transmit(NodeId sender, std::span<const NodeId> receivers,
+                        const wire::Envelope& message) = 0;
+  virtual void HandleLog(NodeId node, std::string_view message) = 0;
+  virtual void HandleHalt(NodeId node, const Status& error) = 0;
+};
+
+// One run of one node: its event loop and its job threads. It must be owned by a shared_ptr.
+class SimulatedProcess final : public Environment,
+                               public std::enable_shared_from_this<SimulatedProcess> {
+ public:
+  // The reference arguments must outlive every call of this object.
+  SimulatedProcess(Scheduler& scheduler, ProcessHost& host, Machine& machine, NodeId self)
+      : scheduler_(scheduler), host_(host), machine_(machine), self_(self) {}
+
+  Node& node() { return *node_; }
+  bool is_dead() const { return is_dead_; }
+  bool is_paused() const { return scheduler_.now() < resume_time_; }
+
+  void Start(std::unique_ptr<Node> node);
+  // Runs `event` on the node's thread, followed by Advance.
+  void Post(Callback event);
+  // Stops all threads. Events queue up, and the clock goes on.
+  void Pause(Duration duration);
+  // May be called from within the node. A disk job under way gets part of its writes done.
+  void Kill();
+
+  NodeId self() const override { return self_; }
+  const Topology& topology() const override { return host_.topology(); }
+  TimePoint GetTime() const override { return scheduler_.now() + machine_.clock_offset; }
+  uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }
+  void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
+  void KeepConnected(NodeId /*peer*/) override {}
+  void RunJob(JobQueue queue, Callback job, Callback on_done) override;
+  void Log(Severity severity, std::string_view message) override;
+  void Halt(Status error) override;
+
+ private:
+  struct Job {
+    Callback job;
+    Callback on_done;
+  };
+
+  // `callback` runs only if the process is still alive.
+  template <typename Function>
+  void ScheduleWhileAlive(TimePoint time, Function callback);
+  void RequestIteration();
+  void RunIteration();
+  void ArmTimer();
+  void ScheduleJob(JobQueue queue);
+  void FinishJob(JobQueue queue);
+
+  Scheduler& scheduler_;
+  ProcessHost& host_;
+  Machine& machine_;
+  const NodeId self_;
+  std::unique_ptr<Node> node_;
+  std::vector<Callback> events_;
+  std::array<std::deque<Job>, 3> jobs_;  // By JobQueue. The first of each is under way.
+
+  bool is_dead_ = false;
+  bool is_iteration_requested_ = false;
+  TimePoint resume_time_ = kDistantPast;
+  TimePoint idle_time_ = kDistantPast;     // When the last iteration's CPU time ends.
+  TimePoint deadline_ = kDistantFuture;    // What Advance last returned, in true time.
+  TimePoint timer_time_ = kDistantFuture;  // Of the earliest scheduled timer event.
+};
+
+}  // namespace neurocut::simulation
