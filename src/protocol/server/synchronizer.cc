@@ -63,7 +63,12 @@ void Synchronizer::ChooseRequest() {
     }
     return;
   }
-  if (replica_.is_open() && replica_.newest()->id == directive.state()) return;
+  if (directive.is_in_view() ||
+      (replica_.is_open() && replica_.newest()->id == directive.state())) {
+    // The replay may advance the replica before the next directive, and this one must not undo it.
+    directive_.reset();
+    return;
+  }
   const auto& holders = directive.checkpoint_holders();
   if (IsInitialState(directive.state())) {
     LoadInitialNetwork();
