@@ -12,8 +12,12 @@ constexpr Duration kRetryNoteInterval = 5s;
 void AddFileOptions(CLI::App& command, FileOptions& options) {
   command.add_option("FILE", options.path, "CSV or JSON Lines file, or - for standard input")
       ->required();
-  command.add_flag("--decimal-comma", options.has_decimal_comma,
-                   "Numbers in the file are written like 12,5");
+  CLI::Option* decimal_comma = command.add_flag("--decimal-comma", options.table.has_decimal_comma,
+                                                "Numbers in the file are written like 12,5");
+  command
+      .add_flag("--decimal-point", options.table.has_decimal_point,
+                "In a file with semicolons, 1.234 is a fraction and not 1234")
+      ->excludes(decimal_comma);
   command
       .add_option("--retry-seconds", options.retry_seconds,
                   "How long to resend a request that is refused or unanswered")

@@ -14,7 +14,7 @@ namespace neurocut {
 struct FileOptions {
   ClientOptions client;
   std::string path;
-  bool has_decimal_comma = false;
+  TableOptions table;
   uint32_t retry_seconds = 120;
 };
 

@@ -21,8 +21,7 @@ Status WriteOutput(std::string& text) {
 }
 
 Status RunScore(const FileOptions& file) {
-  ScoreFileOptions options{.path = file.path,
-                           .table = {.has_decimal_comma = file.has_decimal_comma}};
+  ScoreFileOptions options{.path = file.path, .table = file.table};
   options.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
   std::string text = "score,version\n";
   options.on_scores = [&](std::span<const float> scores, uint64_t version) {

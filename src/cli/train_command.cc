@@ -75,7 +75,7 @@ void PrintSummary(const TrainSummary& summary, double seconds) {
 Status RunTrain(const FileOptions& file, TrainFileOptions options) {
   ProgressDisplay display;
   options.path = file.path;
-  options.table.has_decimal_comma = file.has_decimal_comma;
+  options.table = file.table;
   options.on_note = [&](const std::string& note) { display.PrintNote(note); };
   std::optional<uint64_t> done_count;
   options.on_progress = [&](const TrainSummary& summary) {
@@ -101,9 +101,9 @@ void AddTrainCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("train", "Train on the labelled rows of a file");
   const auto file = std::make_shared<FileOptions>();
   const auto options = std::make_shared<TrainFileOptions>();
-  command.add_option("--label", options->table.label_column, "Column that holds the label")
+  command.add_option("--label", file->table.label_column, "Column that holds the label")
       ->required();
-  command.add_option("--positive", options->table.positive_value,
+  command.add_option("--positive", file->table.positive_value,
                      "Label value that means 1 (default: labels are 0, 1, false or true)");
   command.add_option("--producer-id", options->producer_id,
                      "Producer id (default: a hash of the rows)");

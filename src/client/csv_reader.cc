@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "client/column_map.h"
+#include "http/json_text.h"
 
 namespace neurocut {
 namespace {
@@ -81,10 +82,20 @@ std::optional<char> FindDelimiter(std::string_view line, const ColumnMap& column
   return best_delimiter;
 }
 
+// True for a number such as 1.234 or -12.500.
+bool MayHaveThousandsPoint(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  const size_t point = text.find('.');
+  return point <= 3 && text.size() == point + 4 && text.front() != '0' && IsJsonNumber(text);
+}
+
 class CsvReader final : public TableReader {
  public:
   CsvReader(LineReader lines, ColumnMap columns, char delimiter)
-      : lines_(std::move(lines)), columns_(std::move(columns)), parser_(delimiter) {}
+      : lines_(std::move(lines)),
+        columns_(std::move(columns)),
+        parser_(delimiter),
+        is_point_ambiguous_(delimiter == ';' && !columns_.options().has_decimal_point) {}
 
   // lines_ is at the header, whose record FindDelimiter has seen.
   Status ReadHeader() {
@@ -160,7 +171,15 @@ class CsvReader final : public TableReader {
     row.values.assign(columns_.field_count(), "");
     row.line_number = record.line_number;
     for (size_t index = 0; index < slots_.size(); ++index) {
-      if (slots_[index]) RETURN_IF_ERROR(columns_.SetCell(*slots_[index], cells[index], row));
+      if (!slots_[index]) continue;
+      const size_t slot = *slots_[index];
+      RETURN_IF_ERROR(columns_.SetCell(slot, cells[index], row));
+      if (is_point_ambiguous_ && columns_.IsNumeric(slot) && MayHaveThousandsPoint(cells[index])) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "column {}: {} is ambiguous in a file with semicolons; use "
+                         "--decimal-point, or remove thousands separators",
+                         QuoteExcerpt(columns_.GetName(slot)), cells[index]);
+      }
     }
     return OkStatus();
   }
@@ -168,6 +187,7 @@ class CsvReader final : public TableReader {
   LineReader lines_;
   ColumnMap columns_;
   RecordParser parser_;
+  const bool is_point_ambiguous_;
   std::vector<std::string> header_;           // Without trailing empty cells.
   std::vector<std::optional<size_t>> slots_;  // One for each column.
   uint64_t empty_row_count_ = 0;

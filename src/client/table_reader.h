@@ -19,8 +19,10 @@ struct TableOptions {
   std::string label_column;
   // The label value that means 1. If absent, labels must be 0, 1, false or true.
   std::optional<std::string> positive_value;
-  // The decimal separator of CSV numbers.
+  // The decimal separator of numbers. If neither is set it is a point, except that a number like
+  // 1.234 is an error in a file with semicolons, where the point may separate thousands.
   bool has_decimal_comma = false;
+  bool has_decimal_point = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
 };

@@ -65,6 +65,11 @@ TEST_F(TableReaderTest, AppliesPositiveValueAndDecimalComma) {
   EXPECT_FALSE(ReadTable("amount;fraud\n1.234;yes\n").ok());
 }
 
+TEST_F(TableReaderTest, DecimalPointResolvesAnAmbiguousNumber) {
+  options.has_decimal_point = true;
+  EXPECT_EQ(ReadTable("amount;fraud\n1.666;1\n").value(), R"({"amount":1.666}1)");
+}
+
 TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
   const std::pair<std::string, std::string> cases[] = {
       {" \n", "is empty"},
@@ -75,6 +80,7 @@ TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
        R"(line 3: column "amount": "12,5" is not a finite number; use)"},
       {"amount,fraud\n12,5,0\n", "line 2: the row has 3 cells, but the header has 2"},
       {"customer,amount,fraud\n\"a\nb\",1,0\nc,1\n", "line 4: the row has 2 cells"},
+      {"amount;fraud\n0.125;0\n1.666;0\n", R"(line 3: column "amount": 1.666 is ambiguous)"},
       {"amount,fraud\ninf,0\n", "not a finite number"},
       {"amount,fraud\n1,ok\n", "--positive"},
       {"amount,fraud\n1,\n", "the label is absent"},
