@@ -24,7 +24,7 @@ Status SyncPath(const fs::path& path) {
 
 // Returns the directory that contains `path`, and first creates it if it is missing.
 StatusOr<fs::path> CreateParent(const fs::path& path) {
-  const fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
   RETURN_IF_ERROR(OpenPosixDirectory(parent).status());
   return parent;
 }
