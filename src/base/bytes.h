@@ -67,6 +67,7 @@ class ByteReader {
   T ReadValue() {
     if (sizeof(T) > remaining_.size()) return Fail<T>();
     T value;
+    // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the size is checked above.
     std::memcpy(&value, remaining_.data(), sizeof(T));
     remaining_.remove_prefix(sizeof(T));
     return value;
