@@ -44,7 +44,11 @@ Status WriteFirstWalFile(const std::filesystem::path& wal_directory, std::string
   if (descriptor < 0) return MakeFileError(wal_directory / name, errno);
   const int error_number = posix_fallocate(descriptor, 0, kWalFileBytes);
   close(descriptor);
-  if (error_number != 0) return MakeFileError(wal_directory / name, error_number);
+  if (error_number != 0) {
+    // A partial allocation would leave the disk full for the training log.
+    directory->RemoveFile(name).IgnoreError();
+    return MakeFileError(wal_directory / name, error_number);
+  }
   return directory->Sync();
 }
 

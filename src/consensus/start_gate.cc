@@ -285,7 +285,7 @@ std::string StartGate::DescribeState(TimePoint now) const {
     return fmt::format("waiting for admission to generation {}", generation_.number());
   }
   const bool has_data = count_reports([](auto& each) {
-                          return each.phase() != gate::STOPPED || each.disk().has_copy();
+                          return each.member_id() != 0 || each.disk().has_copy();
                         }) > 0;
   return fmt::format(
       "waiting for a {} start, which needs {} of {} controllers ({} reachable, {} damaged)",
