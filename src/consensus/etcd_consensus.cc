@@ -121,7 +121,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   bool IsMemberVoting() const override { return gate_.report().is_serving(); }
 
   std::string DescribeState() const override {
-    const std::string state = gate_.DescribeState(loop_.GetTime());
+    std::string state = gate_.DescribeState(loop_.GetTime());
     if (last_error_.ok()) return state;
     return fmt::format("{}; last error: {}", state, GetMessage(last_error_));
   }

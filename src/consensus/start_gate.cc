@@ -284,9 +284,8 @@ std::string StartGate::DescribeState(TimePoint now) const {
   if (count_reports([&](auto& each) { return IsCurrentVoter(&each); }) >= majority()) {
     return fmt::format("waiting for admission to generation {}", generation_.number());
   }
-  const bool has_data = count_reports([](auto& each) {
-                          return each.member_id() != 0 || each.disk().has_copy();
-                        }) > 0;
+  const bool has_data =
+      count_reports([](auto& each) { return each.member_id() != 0 || each.disk().has_copy(); }) > 0;
   return fmt::format(
       "waiting for a {} start, which needs {} of {} controllers ({} reachable, {} damaged)",
       has_data ? "cold" : "first", has_data ? GetColdStartQuorum() : options_.controller_count,

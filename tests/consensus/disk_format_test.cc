@@ -22,7 +22,7 @@ std::string ReadFile(const fs::path& path) {
 
 StatusOr<int> CountEntries(std::string_view content) {
   int entry_count = 0;
-  RETURN_IF_ERROR(ParseWalFile(content, {[&](auto) { ++entry_count; }, [](const auto&) {}}));
+  RETURN_IF_ERROR(ParseWalFile(content, {[&](const auto&) { ++entry_count; }, [](const auto&) {}}));
   return entry_count;
 }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "tests/consensus/test_cluster.h"
 
@@ -107,6 +108,31 @@ TEST(EtcdConsensusTest, ColdStartSurvivesARolledBackDiskAndALaggingMember) {
   EXPECT_FALSE(cluster.CompareAndSwap(1, 10, "x").ok());
   cluster.Start(0);
   EXPECT_THAT(cluster.Read(2), IsSequenceValue(110));
+}
+
+// After 6,000 entries the leader has dropped the start of its log, and sends a snapshot instead.
+TEST(EtcdConsensusTest, ColdStartsFromAMemberThatJoinedBySnapshot) {
+  TestCluster cluster(3);
+  cluster.StartAll();
+  ASSERT_TRUE(cluster.WaitForVoters());
+  cluster.Kill(2);
+  cluster.WriteSequence(0, 10);
+  std::vector<std::jthread> readers(14);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      for (int count = 0; count < 450; ++count) cluster.Read(0);
+    });
+  }
+  readers.clear();
+  cluster.Start(2);
+  ASSERT_TRUE(cluster.WaitForVoters());
+  ASSERT_FALSE(FindFile(cluster.GetDirectory(2), ".snap").empty());
+  cluster.Kill(1);
+  cluster.WriteSequence(0, 5);
+  cluster.KillAll();
+  cluster.WipeDisk(0);
+  cluster.StartAll();
+  EXPECT_THAT(cluster.Read(1), IsSequenceValue(15));
 }
 
 TEST(EtcdConsensusTest, ColdStartsWithFourOfFiveWhileAMinorityStillRuns) {

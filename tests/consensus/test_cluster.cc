@@ -75,7 +75,8 @@ class TestCluster::Controller : private Node {
     return result.get();
   }
 
-  std::future<StatusOr<RegisterValue>> StartSwap(int64_t expected_revision, std::string bytes) {
+  std::future<StatusOr<RegisterValue>> StartSwap(int64_t expected_revision,
+                                                 const std::string& bytes) {
     std::promise<StatusOr<RegisterValue>> promise;
     auto result = promise.get_future();
     loop_->Post([=, this, promise = std::move(promise)]() mutable {
@@ -231,10 +232,10 @@ bool TestCluster::WaitForState(uint32_t index, const std::string& text) {
 }
 
 StatusOr<RegisterValue> TestCluster::CompareAndSwap(uint32_t index, int64_t expected_revision,
-                                                    std::string bytes) {
+                                                    const std::string& bytes) {
   std::unique_lock lock(mutex_);
   if (!IsRunning(index)) return absl::UnavailableError("the controller is not running");
-  auto result = controllers_[index]->StartSwap(expected_revision, std::move(bytes));
+  auto result = controllers_[index]->StartSwap(expected_revision, bytes);
   lock.unlock();
   try {
     return result.get();

@@ -55,7 +55,7 @@ class TestCluster {
   bool WaitForState(uint32_t index, const std::string& text);
 
   StatusOr<RegisterValue> CompareAndSwap(uint32_t index, int64_t expected_revision,
-                                         std::string bytes);
+                                         const std::string& bytes);
   // Retries until the outcome is known. Reports a test failure after a timeout.
   RegisterValue Read(uint32_t index);
   // Writes `count` values, each of which is its revision as text, and returns the last revision.
