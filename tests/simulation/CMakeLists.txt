@@ -2,3 +2,5 @@ neurocut_add_library(simulation neurocut_protocol neurocut_reference neurocut_te
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE neurocut_simulation CLI11::CLI11)
+
+neurocut_add_test(simulation neurocut_simulation)

@@ -13,7 +13,8 @@ constexpr Duration kStatusPollInterval = 200ms;
 
 RowBatch MakeHeavyRow(const ModelSettings& settings) {
   std::vector<Input> inputs;
-  for (NeuronId neuron = 0; neuron < settings.input_count(); ++neuron) inputs.push_back({neuron, 1});
+  for (NeuronId neuron = 0; neuron < settings.input_count(); ++neuron)
+    inputs.push_back({neuron, 1});
   RowBatch rows;
   NEUROCUT_CHECK(rows.AppendRow(inputs, settings.input_count()).ok());
   return rows;

@@ -11,14 +11,14 @@ namespace {
 using Envelope = wire::Envelope;
 
 constexpr std::array kStageMessages = {
-    Envelope::kSubmissions,     Envelope::kSegment,       Envelope::kSegmentStored,
-    Envelope::kPassStart,       Envelope::kPassFrame,     Envelope::kPassResult,
+    Envelope::kSubmissions,     Envelope::kSegment,        Envelope::kSegmentStored,
+    Envelope::kPassStart,       Envelope::kPassFrame,      Envelope::kPassResult,
     Envelope::kPrepare,         Envelope::kShardGradients, Envelope::kShardDelta,
-    Envelope::kPrepared,        Envelope::kOutcomes,      Envelope::kProbe,
-    Envelope::kCoordinatorHint, Envelope::kDeltaRequest,  Envelope::kDeltaReply,
-    Envelope::kSnapshotRequest, Envelope::kSnapshotReply, Envelope::kCheckpointWrite,
-    Envelope::kCheckpointAck,   Envelope::kLogRequest,    Envelope::kLogReply,
-    Envelope::kVersionReply,    Envelope::kDirective,     Envelope::kHeartbeat};
+    Envelope::kPrepared,        Envelope::kOutcomes,       Envelope::kProbe,
+    Envelope::kCoordinatorHint, Envelope::kDeltaRequest,   Envelope::kDeltaReply,
+    Envelope::kSnapshotRequest, Envelope::kSnapshotReply,  Envelope::kCheckpointWrite,
+    Envelope::kCheckpointAck,   Envelope::kLogRequest,     Envelope::kLogReply,
+    Envelope::kVersionReply,    Envelope::kDirective,      Envelope::kHeartbeat};
 
 constexpr std::array kCutKinds = {CutKind::kDelay, CutKind::kDrop, CutKind::kReset};
 
@@ -150,7 +150,8 @@ void FaultInjector::OnSend(NodeId sender, std::span<const NodeId> receivers,
   const auto trigger = std::ranges::find(message_triggers_, message.body_case());
   if (trigger == message_triggers_.end() || receivers.empty() || random_.DrawBool(0.6)) return;
   message_triggers_.erase(trigger);
-  scheduler_.Trace("fault: triggered by a message of type {}", static_cast<int>(message.body_case()));
+  scheduler_.Trace("fault: triggered by a message of type {}",
+                   static_cast<int>(message.body_case()));
   FireTrigger(random_.DrawBool(0.5) ? sender : scheduler_.DrawElement(receivers));
 }
 
@@ -196,7 +197,8 @@ void FaultInjector::DamageDisk() {
                                                   : topology_.controller_count;
   if (role == Role::kGateway || copy_count == 1) return;
   SimulatedDisk& disk = cluster_.GetMachine(node).disk;
-  const SimulatedDisk::Image& old_image = old_images_.try_emplace(node, disk.CopyImage()).first->second;
+  const SimulatedDisk::Image& old_image =
+      old_images_.try_emplace(node, disk.CopyImage()).first->second;
   if (!simulation_.clients.IsHealthySince(damage_visible_time_) ||
       std::ranges::count(roles_with_latent_damage_, role) != 0) {
     return;
@@ -204,9 +206,11 @@ void FaultInjector::DamageDisk() {
 
   const double fraction = random_.DrawFraction();
   const bool is_corruption = fraction < 0.3;
-  // A controller reads its whole log when it starts. A server reads a checkpoint only to restore it.
+  // A controller reads its whole log when it starts. A server reads a checkpoint only to restore
+  // it.
   const bool restarts = !is_corruption || random_.DrawBool(0.5);
-  if (is_corruption && (role == Role::kServer || !restarts)) roles_with_latent_damage_.push_back(role);
+  if (is_corruption && (role == Role::kServer || !restarts))
+    roles_with_latent_damage_.push_back(role);
   const Duration downtime = scheduler_.DrawDuration(10ms, 2s);
   if (restarts) cluster_.Kill(node, Crash::kPower, downtime);
   damage_visible_time_ = scheduler_.now() + downtime + GetStatusTimeout(topology_);

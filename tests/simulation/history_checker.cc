@@ -162,8 +162,8 @@ void HistoryChecker::CheckScoreReply(const std::vector<uint32_t>& row_indices, V
         row_indices, [&](uint32_t index) { return commit.scores[index].is_over_work_limit; });
   };
   if (absl::IsOutOfRange(reply.status())) {
-    const uint64_t first_index = std::max(floor, settings_.initial_version).value() -
-                                 settings_.initial_version.value();
+    const uint64_t first_index =
+        std::max(floor, settings_.initial_version).value() - settings_.initial_version.value();
     scheduler_.Expect(
         std::ranges::any_of(std::span(commits_).subspan(first_index), is_over_work_limit),
         "a score got limit_exceeded, but its rows are within the work limit");
@@ -187,10 +187,10 @@ void HistoryChecker::CheckScoreReply(const std::vector<uint32_t>& row_indices, V
 void HistoryChecker::CheckStatusReply(Version floor, const StatusReply& reply) {
   if (!reply.current) return;
   const Commit* commit = CheckVersion(reply.current->version, floor);
-  scheduler_.Expect(
-      commit != nullptr && reply.digest == commit->digest &&
-          reply.applied_rows == commit->applied_rows,
-      "the status at version {} differs from the reference", reply.current->version.value());
+  scheduler_.Expect(commit != nullptr && reply.digest == commit->digest &&
+                        reply.applied_rows == commit->applied_rows,
+                    "the status at version {} differs from the reference",
+                    reply.current->version.value());
 }
 
 void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version floor,

@@ -27,7 +27,9 @@ class HistoryChecker final : public Observer {
   // The newest version in any reply so far. A request that is sent now must get it or a later one.
   Version seen_version() const { return seen_version_; }
   size_t applied_batch_count() const { return applied_.size(); }
-  TimePoint last_commit_time() const { return commits_.empty() ? TimePoint() : commits_.back().time; }
+  TimePoint last_commit_time() const {
+    return commits_.empty() ? TimePoint() : commits_.back().time;
+  }
   // The longest time without a commit since the last call.
   Duration TakeMaxCommitGap();
 

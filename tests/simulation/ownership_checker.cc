@@ -1,7 +1,5 @@
 #include "tests/simulation/ownership_checker.h"
 
-#include <algorithm>
-
 #include "base/bytes.h"
 
 namespace neurocut::simulation {
@@ -48,15 +46,12 @@ void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) 
   scheduler_.Expect(attempt.owners.Contains(sender) && !attempt.delta_senders.Contains(sender),
                     "{} sent a delta without owning a shard, or twice", topology_.GetName(sender));
   attempt.delta_senders.Insert(sender);
-  auto& written = attempt.written_parameters;
+  const PartitionId partition = topology_.GetPartition(sender);
   const std::vector<Change> changes = CopyArray<Change>(delta.changes()).value();
   for (const Change& change : changes) {
-    const std::pair parameter(topology_.GetPartition(sender), change.index);
-    const auto position = std::ranges::lower_bound(written, parameter);
-    scheduler_.Expect(position == written.end() || *position != parameter,
+    scheduler_.Expect(attempt.written_parameters.emplace(partition, change.index).second,
                       "two owners computed parameter {} of partition {}", change.index,
-                      parameter.first.value());
-    written.insert(position, parameter);
+                      partition.value());
   }
 }
 

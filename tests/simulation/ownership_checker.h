@@ -1,8 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
-#include <set>
-#include <string>
 
 #include "engine/change_set.h"
 #include "protocol/identifiers.h"
@@ -30,7 +30,7 @@ class OwnershipChecker final : public Observer {
     ServerSet owners;
     ServerSet delta_senders;
     ServerSet staged_servers;
-    std::vector<std::pair<PartitionId, ParameterIndex>> written_parameters;  // Sorted.
+    absl::flat_hash_set<std::pair<PartitionId, ParameterIndex>> written_parameters;
   };
 
   void CheckPrepare(const wire::Prepare& prepare);

@@ -26,7 +26,8 @@ ClusterOptions DrawClusterOptions(Scheduler& source) {
   ClusterOptions options;
   // More than 6 partitions use routing in groups.
   const uint32_t max_partition_count = random.DrawBool(0.88) ? 4 : random.DrawBool(0.8) ? 10 : 24;
-  options.partition_count = max_partition_count - random.DrawBelow(std::max(4U, max_partition_count / 2));
+  options.partition_count =
+      max_partition_count - random.DrawBelow(std::max(4U, max_partition_count / 2));
   options.replica_count = 1 + random.DrawBelow(3);
   options.controller_count = source.DrawElement(std::array{1, 3, 3, 3, 5});
   options.gateway_count = source.DrawElement(std::array{1, 2, 2, 3});
@@ -78,10 +79,9 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   Simulation simulation(seed, MakeModel(seed, source.random().DrawBool(0.4)), cluster,
                         options.trace_file);
   Scheduler& scheduler = simulation.scheduler;
-  const std::string description =
-      fmt::format("{} partitions x {} replicas, {} controllers, {} gateways, {} zones",
-                  cluster.partition_count, cluster.replica_count, cluster.controller_count,
-                  cluster.gateway_count, cluster.zone_count);
+  const std::string description = fmt::format(
+      "{} partitions x {} replicas, {} controllers, {} gateways, {} zones", cluster.partition_count,
+      cluster.replica_count, cluster.controller_count, cluster.gateway_count, cluster.zone_count);
   scheduler.Trace("seed {}: {}", seed, description);
   MessageTracer tracer(simulation);
   if (options.traces_messages) simulation.cluster.AddObserver(tracer);

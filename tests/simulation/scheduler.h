@@ -35,7 +35,9 @@ class Scheduler {
 
   // Events of equal time run in the order in which they were scheduled.
   void ScheduleAt(TimePoint time, Callback callback);
-  void Schedule(Duration delay, Callback callback) { ScheduleAt(now_ + delay, std::move(callback)); }
+  void Schedule(Duration delay, Callback callback) {
+    ScheduleAt(now_ + delay, std::move(callback));
+  }
 
   // Both return early after a failure. RunUntil returns whether `condition` became true.
   void RunFor(Duration duration);

@@ -51,8 +51,9 @@ class SimulatedCluster final : private ProcessHost {
   const wire::Decision& decision() const { return decision_; }
   NodeId GetCoordinator() const;
 
-  // `observer` must outlive every run of the scheduler.
+  // `observer` must outlive every run of the scheduler until it is removed.
   void AddObserver(Observer& observer) { observers_.push_back(&observer); }
+  void RemoveObserver(Observer& observer) { std::erase(observers_, &observer); }
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
   // The node restarts after `downtime`, or as already planned if it is down.

@@ -1,0 +1,174 @@
+// Faults that interrupt service or destroy copies, and from which the cluster must recover unaided.
+#include "protocol/timing.h"
+#include "storage/checkpoint_files.h"
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+void ExpectBranch(Simulation& run, Branch branch) {
+  run.scheduler.Expect(run.coverage.GetCount(branch) != 0, "the branch \"{}\" was not reached",
+                       GetBranchName(static_cast<size_t>(branch)));
+}
+
+void WipeDisk(Simulation& run, NodeId node) {
+  run.cluster.Kill(node, Crash::kPower, 100ms);
+  run.cluster.GetMachine(node).disk.RestoreImage({});
+}
+
+// Returns as soon as an operator who polls the status would take the next node.
+void WaitUntilHealthy(Simulation& run) {
+  const TimePoint time = run.scheduler.now() + GetStatusTimeout(run.cluster.topology());
+  run.scheduler.Expect(
+      run.scheduler.RunUntil([&] { return run.clients.IsHealthySince(time); }, 60s),
+      "the cluster is not healthy: {}", run.clients.DescribeStatus());
+}
+
+// (partition_count, replica_count, whether training goes on).
+class WipeTest : public testing::TestWithParam<std::tuple<uint32_t, uint32_t, bool>> {};
+
+TEST_P(WipeTest, EveryDiskInTurnAndThenAllPower) {
+  const auto [partition_count, replica_count, is_training] = GetParam();
+  const ClusterOptions options{
+      .partition_count = partition_count, .replica_count = replica_count, .zone_count = 2};
+  RunScenario(options, [&](Simulation& run) {
+    run.clients.set_producing(is_training);
+    run.scheduler.RunFor(7s);
+    std::vector<NodeId> nodes = run.cluster.ListNodes();
+    nodes.resize(nodes.size() - options.gateway_count);
+    for (size_t count = 0; count < 2 * nodes.size(); ++count) {
+      WipeDisk(run, count < nodes.size() ? nodes[count] : run.scheduler.DrawElement(nodes));
+      WaitUntilHealthy(run);
+    }
+    ExpectBranch(run, Branch::kLedgerTransfer);
+    run.LoseAllPower(100ms);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, WipeTest,
+                         testing::Combine(testing::Values(2U, 3U), testing::Values(1U, 2U),
+                                          testing::Bool()));
+
+TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
+  RunScenario({}, [](Simulation& run) {
+    run.scheduler.RunFor(6s);
+    run.LoseAllPower(100ms);
+    wire::CheckpointHeader header;
+    *header.mutable_state() = run.cluster.decision().record().checkpoint().state();
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      SimulatedDisk& disk = run.cluster.GetMachine(server).disk;
+      const std::string name = GetCheckpointName(header);
+      disk.FlipBit(name, disk.GetFileSize(name).value() - 1);
+    }
+    run.ExpectProgress();
+    ExpectBranch(run, Branch::kRestoreFromPreviousCheckpoint);
+  });
+}
+
+TEST(RecoveryTest, ReplaysASegmentThatIsCorruptOnTheCoordinator) {
+  RunScenario({.checkpoint_interval = 20s}, [](Simulation& run) {
+    SimulatedDisk& disk = run.cluster.GetMachine(run.cluster.GetCoordinator()).disk;
+    for (const auto& [name, content] : disk.CopyImage()) {
+      for (size_t offset = 20; offset < content.size(); offset += 40) disk.FlipBit(name, offset);
+    }
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      run.cluster.Kill(server, Crash::kProcess, 100ms);
+    }
+    run.ExpectProgress();
+    ExpectBranch(run, Branch::kDamagedLog);
+    ExpectBranch(run, Branch::kReplay);
+  });
+}
+
+TEST(RecoveryTest, PowerFailsAgainAndAgainDuringRecovery) {
+  RunScenario({.checkpoint_interval = 5s}, [](Simulation& run) {
+    for (int count = 0; count < 10; ++count) {
+      run.LoseAllPower(100ms);
+      run.scheduler.RunFor(run.scheduler.DrawDuration(500ms, 3s));
+    }
+  });
+}
+
+TEST(RecoveryTest, ScoresAreRefusedWhileAMajorityOfControllersIsCutOff) {
+  RunScenario({}, [](Simulation& run) {
+    std::vector<NodeId> majority = run.cluster.topology().ListControllers();
+    std::erase(majority, run.cluster.GetCoordinator());
+    run.cluster.network().AddCut(majority, run.cluster.ListNodes(), CutKind::kDelay, 6s);
+    run.scheduler.RunFor(2s);
+    run.clients.TakeCounters();
+    run.scheduler.RunFor(3s);
+    const ClientCounters counters = run.clients.TakeCounters();
+    run.scheduler.Expect(counters.served_score_count == 0 && counters.refused_score_count != 0,
+                         "{} scores were served", counters.served_score_count);
+  });
+}
+
+TEST(RecoveryTest, DiskUseIsBounded) {
+  RunScenario({.partition_count = 2, .replica_count = 1, .checkpoint_interval = 500ms},
+              [](Simulation& run) {
+                // Each window covers several whole chains of increments.
+                const auto measure_peak_bytes = [&run] {
+                  uint64_t peak_byte_count = 0;
+                  for (int second = 0; second < 60; ++second) {
+                    run.scheduler.RunFor(1s);
+                    uint64_t byte_count = 0;
+                    for (const NodeId node : run.cluster.ListNodes()) {
+                      SimulatedDisk& disk = run.cluster.GetMachine(node).disk;
+                      // Receipts expire only beyond 65,536 batches; see LedgerTest.
+                      byte_count += disk.CountBytes() - disk.GetFileSize("ledger").value_or(0);
+                    }
+                    peak_byte_count = std::max(peak_byte_count, byte_count);
+                  }
+                  return peak_byte_count;
+                };
+                const uint64_t early_byte_count = measure_peak_bytes();
+                run.scheduler.RunFor(60s);
+                const uint64_t late_byte_count = measure_peak_bytes();
+                run.scheduler.Expect(late_byte_count < early_byte_count * 3 / 2,
+                                     "disk use grew from {} to {} bytes", early_byte_count,
+                                     late_byte_count);
+              });
+}
+
+// Kills each server with probability 0.5 once half of them have staged a step.
+class StagingKiller final : public Observer {
+ public:
+  explicit StagingKiller(Simulation& run) : run_(run) {}
+
+  bool has_fired() const { return has_fired_; }
+
+  void OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
+              const wire::Envelope& message) override {
+    const Topology& topology = run_.cluster.topology();
+    if (has_fired_ || !message.has_prepared() ||
+        ++report_counts_[message.prepared().attempt()] < topology.server_count() / 2) {
+      return;
+    }
+    has_fired_ = true;
+    for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+      if (run_.scheduler.random().DrawBool(0.5)) run_.cluster.Kill(server, Crash::kProcess, 1s);
+    }
+  }
+
+ private:
+  Simulation& run_;
+  std::map<wire::AttemptId, uint32_t> report_counts_;
+  bool has_fired_ = false;
+};
+
+TEST(RecoveryTest, HalfOfAThousandServersDieAfterStagingAStep) {
+  const ClusterOptions options{.partition_count = 100, .replica_count = 10, .controller_count = 5};
+  RunScenario(
+      options,
+      [](Simulation& run) {
+        StagingKiller killer(run);
+        run.cluster.AddObserver(killer);
+        run.scheduler.Expect(run.scheduler.RunUntil([&] { return killer.has_fired(); }, 10s),
+                             "no step was staged");
+        run.cluster.RemoveObserver(killer);
+      },
+      1);
+}
+
+}  // namespace
+}  // namespace neurocut::simulation

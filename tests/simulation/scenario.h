@@ -1,0 +1,42 @@
+// What the targeted scenarios share.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "tests/simulation/simulation.h"
+
+namespace neurocut::simulation {
+
+// Runs `scenario` on a healthy cluster under load, once for each of a few seeds, and then expects
+// progress. SCENARIO_SEED_COUNT sets the number of seeds, and SCENARIO_TRACE_SEED traces one.
+inline void RunScenario(const ClusterOptions& options,
+                        absl::FunctionRef<void(Simulation&)> scenario,
+                        uint64_t default_seed_count = 3) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
+  const char* seed_count = std::getenv("SCENARIO_SEED_COUNT");
+  const char* trace_seed = std::getenv("SCENARIO_TRACE_SEED");
+  // NOLINTEND(concurrency-mt-unsafe)
+  uint64_t last_seed = seed_count != nullptr ? std::stoull(seed_count) : default_seed_count;
+  if (trace_seed != nullptr) last_seed = std::stoull(trace_seed);
+  for (uint64_t seed = trace_seed != nullptr ? last_seed : 1; seed <= last_seed; ++seed) {
+    Simulation simulation(seed, MakeModel(seed, true), options,
+                          trace_seed != nullptr ? stdout : nullptr);
+    const int scale = 1 + static_cast<int>(options.partition_count) / 8;
+    simulation.clients.AddScorer(scale * 20ms);
+    for (int index = 0; index < 2; ++index) {
+      simulation.clients.AddProducer({.interval = scale * 60ms});
+    }
+    simulation.ExpectProgress();
+    simulation.scheduler.RunFor(simulation.scheduler.DrawDuration(1s, 2s));
+    simulation.clients.TakeCounters();
+    simulation.history.TakeMaxCommitGap();
+    simulation.scheduler.Trace("phase: the scenario starts");
+    scenario(simulation);
+    simulation.ExpectProgress();
+    EXPECT_EQ(simulation.scheduler.failure(), "") << "SCENARIO_TRACE_SEED=" << seed;
+  }
+}
+
+}  // namespace neurocut::simulation
