@@ -124,8 +124,10 @@ void ControllerNode::SendHeartbeatIfDue() {
   wire::Heartbeat& heartbeat = *heartbeat_.mutable_heartbeat();
   const wire::Record* head = log_.head();
   const std::optional<Version> durable_version = log_.durable_version();
+  // A coordinator that hears no majority cannot commit, so it must not keep the others from trying.
+  const bool is_coordinator = election_.is_coordinator() && peers_.IsMajorityAlive();
   const bool has_news =
-      heartbeat.is_coordinator() != election_.is_coordinator() ||
+      heartbeat.is_coordinator() != is_coordinator ||
       (coordinator_ && head != nullptr &&
        (!heartbeat.has_head() || heartbeat.head().version() != head->version())) ||
       (durable_version && durable_version->value() != heartbeat.durable_version());
@@ -135,7 +137,7 @@ void ControllerNode::SendHeartbeatIfDue() {
   heartbeat.Clear();
   *heartbeat.mutable_stamp() = clock_.TakeStamp();
   *heartbeat.mutable_hint() = election_.locator().MakeHint();
-  heartbeat.set_is_coordinator(election_.is_coordinator());
+  heartbeat.set_is_coordinator(is_coordinator);
   heartbeat.set_is_caught_up(election_.is_caught_up());
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
