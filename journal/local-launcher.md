@@ -35,3 +35,4 @@ lose the lines written during one copy.
 
 On a shared 32-core machine, single runs: `up --detach` of `examples/small.toml` on 12 servers took
 0.8 s, and `down` 0.15 s.
+With 400 servers they took 7.4 s and 0.8 s, and with 1,000 servers 10.3 s and 1.2 s.

@@ -5,7 +5,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.processes import wait_until
+from harness.processes import get_error_output, wait_until
 from harness.workload import PROBE_ROWS, make_batch
 
 
@@ -76,3 +76,15 @@ def test_recovery_goes_on_without_a_failing_server(start_cluster):
     assert "server-0 keeps failing" in output
     assert 'node = "server-1"' in output
     assert cluster.get_gateway().score_rows(PROBE_ROWS)["logits"] == logits
+
+
+def test_bare_majority_of_controllers_starts_only_on_request(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster.get_gateway().train_batch(make_batch(0))
+    state = cluster.get_gateway().get_model_state()
+    cluster.stop()
+    (cluster.directory / "nodes/controller-2/identity").write_text("format_version = 99\n")
+    options = {"data_dir": cluster.directory, "detach": True, "start_timeout": 4}
+    assert "not ready" in get_error_output("up", **options)
+    cluster.start(accept_bare_majority=True)
+    assert cluster.get_gateway().get_model_state() == state
