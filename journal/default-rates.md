@@ -55,4 +55,16 @@ Three mantissa bits instead of two lowered the handbook's AUC by 0.001 to 0.004 
 
 ## The stand-in
 
-`docs/model.md` has the results with the sparse layers' rates unchanged from the prototype.
+`docs/model.md` has the results with the sparse layers' rates unchanged from the prototype. With steps of
+20,000 rows the lead over the baseline narrowed steadily, and so did the connections that carry a gradient:
+
+| Rows, in millions | Lead in log loss | Connections with a gradient | Visits |
+|---|---|---|---|
+| 2 | 0.0027 | 183 | 13236 |
+| 4 | 0.0019 | 169 | 13015 |
+| 6 | 0.0016 | 158 | 13170 |
+| 8 | 0.0012 | 156 | 13475 |
+| 10 | 0.0010 | 147 | 13117 |
+| 12 | 0.0008 | 144 | 13269 |
+
+Whether a lead remains at 48 million rows is open: the reference trained about 10,000 rows a second on four cores.

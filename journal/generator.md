@@ -24,17 +24,17 @@ server to keep a fortieth of them. The reference also needs any one source's row
 
 ## Measurements
 
-Single runs on one core of a shared machine, where one 64-bit hash took 1.3 ns.
+On one core of a shared machine, where one 64-bit hash took 1.3 ns.
 
 | Operation on the stand-in | Aim | Measured |
 |---|---|---|
 | Open the model | | 57 to 77 ms |
-| One of 400 partitions | | 3.2 s |
-| One of 40 partitions | 3 s | 2.8 s |
-| One of 8 partitions | 5 s | 7.2 s |
+| One of 400 partitions | | 3.2 s; 2.5 s in a second run |
+| One of 40 partitions | 3 s | 2.8 s; 3.6 s |
+| One of 8 partitions | 5 s | 7.2 s; 5.8 s |
 | Whole rows, for each connection | A few ns | 18 ns |
 
-The time for one of 400 partitions is no lower than for one of 40: it is the pass over 20 million sources and their
+The time for one of 400 partitions is little lower than for one of 40: it is the pass over 20 million sources and their
 hub draws. It grows with the whole network, so at 2 billion neurons it would be about 5 core-minutes for each server.
 
 Tried on `examples/small.toml`, with the same output:
