@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include <cstdio>
+#include <ctime>
 
 #include "base/time.h"
 #include "model/load_network.h"
@@ -13,9 +14,28 @@ namespace {
 
 constexpr uint64_t kRowsPerStep = 4000;
 constexpr uint64_t kStepsPerRound = 20;
-constexpr int kRoundCount = 4;
 
-Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_mib) {
+// The time of all threads, and the elapsed time.
+struct Cost {
+  void Measure(const auto& function) {
+    const std::clock_t start_clock = std::clock();
+    const TimePoint start_time = BootClock::now();
+    function();
+    cpu_seconds += static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC;
+    elapsed_seconds += ToSeconds(BootClock::now() - start_time);
+  }
+
+  std::string Format(uint64_t row_count) const {
+    return fmt::format("{:.1f} CPU us/row, {:.0f} rows/s", 1e6 * cpu_seconds / row_count,
+                       row_count / elapsed_seconds);
+  }
+
+  double cpu_seconds = 0;
+  double elapsed_seconds = 0;
+};
+
+Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_mib,
+                    int round_count) {
   ASSIGN_OR_RETURN(const auto network, LoadNetwork(model_path));
   const ModelSettings& settings = network->settings();
   if (!settings.features) {
@@ -25,30 +45,30 @@ Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_
   ThreadPool thread_pool(thread_count);
   Reference reference(*network, thread_pool, cache_mib << 20);
   uint64_t first_row = 0;
-  for (int round = 0; round < kRoundCount; ++round) {
-    Duration training_time{};
-    Duration scoring_time{};
+  uint64_t checksum = 0;
+  for (int round = 0; round < round_count; ++round) {
+    Cost training;
+    Cost scoring;
     uint64_t visit_count = 0;
     for (uint64_t step = 0; step < kStepsPerRound; ++step, first_row += kRowsPerStep) {
       LabelledRows training_rows;
       RowBatch scoring_rows;
       traffic.AppendLabelledRows({.id = 0}, first_row, kRowsPerStep, training_rows);
       traffic.AppendRows({.id = 1}, first_row, kRowsPerStep, scoring_rows);
-      const TimePoint start_time = BootClock::now();
-      visit_count += reference.ApplyStep({&training_rows, 1}).totals.visit_count;
-      const TimePoint step_end_time = BootClock::now();
-      reference.Score(scoring_rows);
-      training_time += step_end_time - start_time;
-      scoring_time += BootClock::now() - step_end_time;
+      training.Measure(
+          [&] { visit_count += reference.ApplyStep({&training_rows, 1}).totals.visit_count; });
+      scoring.Measure([&] {
+        for (const ReferenceRowResult& row : reference.Score(scoring_rows)) {
+          checksum = CombineHashes(checksum, std::bit_cast<uint32_t>(row.logit));
+        }
+      });
     }
     const uint64_t row_count = kRowsPerStep * kStepsPerRound;
-    fmt::print("{:.0f} trained rows/s, {:.0f} scored rows/s, {} visits/row, {} MiB cached\n",
-               row_count / ToSeconds(training_time), row_count / ToSeconds(scoring_time),
-               visit_count / row_count, reference.GetCachedBytes() >> 20);
+    fmt::print("training: {}; scoring: {}; {} visits/row; {} MiB cached; checksum {:016x}\n",
+               training.Format(row_count), scoring.Format(row_count), visit_count / row_count,
+               reference.GetCachedBytes() >> 20, checksum);
+    std::fflush(stdout);
   }
-  const TimePoint start_time = BootClock::now();
-  const Digest digest = reference.GetDigest();
-  fmt::print("digest {:016x} in {:.1f} s\n", digest, ToSeconds(BootClock::now() - start_time));
   return OkStatus();
 }
 
@@ -59,12 +79,14 @@ Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_
 int main(int argc, char** argv) {
   size_t thread_count = 0;
   uint64_t cache_mib = 0;
-  if (argc != 4 || !absl::SimpleAtoi(argv[2], &thread_count) ||
-      !absl::SimpleAtoi(argv[3], &cache_mib)) {
-    fmt::print(stderr, "usage: reference_throughput MODEL THREAD_COUNT CACHE_MIB\n");
+  int round_count = 0;
+  if (argc != 5 || !absl::SimpleAtoi(argv[2], &thread_count) ||
+      !absl::SimpleAtoi(argv[3], &cache_mib) || !absl::SimpleAtoi(argv[4], &round_count)) {
+    fmt::print(stderr, "usage: reference_throughput MODEL THREAD_COUNT CACHE_MIB ROUND_COUNT\n");
     return 2;
   }
-  const neurocut::Status status = neurocut::RunBenchmark(argv[1], thread_count, cache_mib);
+  const neurocut::Status status =
+      neurocut::RunBenchmark(argv[1], thread_count, cache_mib, round_count);
   if (!status.ok()) fmt::print(stderr, "{}\n", neurocut::GetMessage(status));
   return status.ok() ? 0 : 1;
 }

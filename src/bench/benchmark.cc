@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <random>
 
+#include "bench/machine_id.h"
 #include "bench/run_monitor.h"
 #include "client/blocking_client.h"
 #include "client/model_description.h"
@@ -107,13 +107,6 @@ StatusOr<ParsedStatus> SampleStatus(BlockingClient& client, history::History& hi
   return *status;
 }
 
-StatusOr<std::string> ReadMachineId() {
-  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
-  std::string machine_id;
-  if (std::ifstream(kPath) >> machine_id) return machine_id;
-  return MakeError(StatusCode::kInternal, "cannot read {}", kPath);
-}
-
 StatusOr<TimePoint> ChooseStartTime(std::optional<double> start_wall_time) {
   if (!start_wall_time) return BootClock::now() + kConnectTime;
   const double delay =
@@ -188,6 +181,7 @@ StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
   BlockingClient client({endpoints.begin(), endpoints.end()}, {.attempt_timeout = 3s});
   ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
   history.set_model_toml(model.toml_text);
+  history.set_model_fingerprint(model.fingerprint);
   ASSIGN_OR_RETURN(const std::unique_ptr<RowSource> rows, OpenRowSource(options, model, history));
   ASSIGN_OR_RETURN(const ParsedStatus initial_status, SampleStatus(client, history));
 

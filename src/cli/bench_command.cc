@@ -75,7 +75,8 @@ Status PublishReport(std::span<const history::History> histories, const std::str
 
 Status MergeHistories(const BenchArguments& arguments) {
   std::vector<history::History> histories;
-  for (const std::string& path : arguments.merge_paths) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListHistoryFiles(arguments.merge_paths));
+  for (const std::string& path : paths) {
     ASSIGN_OR_RETURN(histories.emplace_back(), ReadHistory(path));
   }
   const uint32_t process_count = histories.front().settings().process_count();
@@ -177,7 +178,8 @@ void AddBenchCommand(CLI::App& app) {
                   "coordinator, for 2 s each")
       ->check(CLI::ExistingDirectory);
   command.add_option("--merge", arguments->merge_paths,
-                     "Send no load; report on the histories of all processes of one run");
+                     "Send no load; report on the histories of all processes of one run: files, "
+                     "or directories of *.history files");
   SetCommandAction(command, [arguments] { return RunBench(*arguments); });
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "cli/command.h"
+#include "model/load_network.h"
 #include "verify/verify.h"
 
 namespace neurocut {
@@ -17,28 +18,46 @@ constexpr Duration kProgressInterval = 10s;
 
 struct VerifyArguments {
   std::vector<std::string> history_paths;
+  std::string model_path;
   uint64_t cache_gib = Reference::kDefaultCacheLimitBytes >> 30;
   VerifyOptions options;
 };
 
+// The rate and the remaining time are those of the last interval.
+auto CreateProgressPrinter() {
+  return [previous_time = BootClock::now(), previous_row_count = uint64_t{0}](
+             uint64_t replayed_row_count, uint64_t total_row_count) mutable {
+    const TimePoint now = BootClock::now();
+    if (now - previous_time < kProgressInterval || replayed_row_count == previous_row_count) return;
+    const double rate = (replayed_row_count - previous_row_count) / ToSeconds(now - previous_time);
+    fmt::print(stderr, "Replayed {} of {} rows ({}%) at {:.0f} rows/s; about {:.0f} s left\n",
+               replayed_row_count, total_row_count, 100 * replayed_row_count / total_row_count,
+               rate, (total_row_count - replayed_row_count) / rate);
+    previous_time = now;
+    previous_row_count = replayed_row_count;
+  };
+}
+
 Status RunVerify(const VerifyArguments& arguments) {
   std::vector<NamedHistory> histories;
-  for (const std::string& path : arguments.history_paths) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListHistoryFiles(arguments.history_paths));
+  for (const std::string& path : paths) {
     ASSIGN_OR_RETURN(history::History content, ReadHistory(path));
     histories.push_back({path, std::move(content)});
   }
   VerifyOptions options = arguments.options;
   options.replay.cache_limit_bytes = arguments.cache_gib << 30;
-  TimePoint last_progress_time = BootClock::now();
-  options.replay.report_progress = [&](uint64_t replayed_row_count, uint64_t total_row_count) {
-    if (BootClock::now() - last_progress_time < kProgressInterval) return;
-    last_progress_time = BootClock::now();
-    fmt::print(stderr, "Replayed {} of {} rows\n", replayed_row_count, total_row_count);
-  };
+  options.replay.report_progress = CreateProgressPrinter();
+  std::unique_ptr<Network> network;
+  if (!arguments.model_path.empty()) {
+    ASSIGN_OR_RETURN(network, LoadNetwork(arguments.model_path));
+    options.network = network.get();
+  }
   ASSIGN_OR_RETURN(const VerificationReport report, VerifyHistories(histories, options));
   fmt::print("{}", FormatReport(report));
   if (report.HasPassed()) {
-    fmt::print("Verification passed.\n");
+    fmt::print("Verification passed{}.\n",
+               report.totals.skipped_score_row_count > 0 ? " on a sample of the scores" : "");
     return OkStatus();
   }
   std::fflush(stdout);
@@ -53,8 +72,21 @@ void AddVerifyCommand(CLI::App& app) {
       "verify", "Check recorded histories against the reference. Needs no running cluster.");
   command
       .add_option("HISTORY", arguments->history_paths,
-                  "The history of every `neurocut bench` process since the cluster was created")
+                  "The history of every `neurocut bench` process since the cluster was created: "
+                  "files, or directories of *.history files")
       ->required();
+  command.add_option(
+      "--model", arguments->model_path,
+      "The model that the cluster was created from; required for a network directory");
+  ScoreSample& sample = arguments->options.replay.score_sample;
+  CLI::Option* fraction = command
+                              .add_option("--sample-scores", sample.version_fraction,
+                                          "Check the scores of only this fraction of the versions; "
+                                          "all training and digests are still checked")
+                              ->check(CLI::Range(0.0, 1.0));
+  command.add_option("--sample-seed", sample.seed, "Seed that selects those versions")
+      ->needs(fraction)
+      ->capture_default_str();
   command.add_flag("--require-learning", arguments->options.require_learning,
                    "Fail unless the log loss is below that of logistic regression, also if the run "
                    "is shorter than 5 minutes");

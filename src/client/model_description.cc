@@ -8,6 +8,7 @@ StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
   return ConvertResponse(client.Get("/v1/model"), [](const nlohmann::json& json) {
     ModelDescription description;
     json.at("toml").get_to(description.toml_text);
+    json.at("fingerprint").get_to(description.fingerprint);
     json.at("input_count").get_to(description.input_count);
     if (const nlohmann::json& features = json.at("features"); !features.is_null()) {
       description.features.emplace();

@@ -15,6 +15,7 @@ struct ModelDescription {
   std::string toml_text;
   std::optional<FeatureSettings> features;  // Absent for a network that takes raw inputs only.
   uint32_t input_count = 0;
+  std::string fingerprint;  // Network::GetFingerprint as 16 hexadecimal digits.
 };
 
 StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client);

@@ -31,6 +31,8 @@ struct HttpServerOptions {
   Topology topology;
   // The TOML text that GET /v1/model returns.
   std::string model_text;
+  // Network::GetFingerprint, which GET /v1/model returns.
+  uint64_t model_fingerprint = 0;
   // Optional. Called for each GET /metrics, on any of the server's threads.
   std::function<std::vector<MetricSample>()> collect_extra_metrics;
   HttpLimits limits;

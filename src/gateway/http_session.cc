@@ -303,7 +303,7 @@ void HttpSession::AppendBody(Request& request, TimePoint now) {
                        static_cast<double>(server_.buffered_bytes)});
     body = server_.metrics.Serialize(std::get<StatusReply>(request.reply), now, std::move(samples));
   } else {
-    AppendModelReply(options.settings, options.model_text, body);
+    AppendModelReply(options.settings, options.model_text, options.model_fingerprint, body);
   }
 }
 

@@ -152,7 +152,7 @@ void AppendProducerReply(const ProducerReply& reply, std::string& output) {
 }
 
 void AppendModelReply(const ModelSettings& settings, std::string_view model_text,
-                      std::string& output) {
+                      uint64_t fingerprint, std::string& output) {
   Json features;
   if (settings.features) {
     features = {{"categorical", settings.features->categorical},
@@ -161,6 +161,7 @@ void AppendModelReply(const ModelSettings& settings, std::string_view model_text
   AppendJson({{"features", std::move(features)},
               {"input_count", settings.input_count()},
               {"neuron_count", settings.neuron_count()},
+              {"fingerprint", fmt::format("{:016x}", fingerprint)},
               {"toml", model_text}},
              output);
 }

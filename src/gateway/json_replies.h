@@ -16,7 +16,7 @@ void AppendStatusReply(const StatusReply& reply, const Topology& topology, TimeP
                        std::string& output);
 void AppendProducerReply(const ProducerReply& reply, std::string& output);
 void AppendModelReply(const ModelSettings& settings, std::string_view model_text,
-                      std::string& output);
+                      uint64_t fingerprint, std::string& output);
 void AppendErrorReply(const Status& error, std::string& output);
 
 }  // namespace neurocut

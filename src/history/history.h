@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "base/random.h"
@@ -24,6 +26,10 @@ Status WriteHistory(const std::filesystem::path& path, history::History history)
 // Fails with kDataLoss if the file is damaged. In the result, every stream_index and producer_index
 // is in range, every drift_period is above 0, and every row_ranges has an even size.
 StatusOr<history::History> ReadHistory(const std::filesystem::path& path);
+
+// Replaces each directory in `paths` with the *.history files in it and its subdirectories, sorted
+// by path. Fails with kNotFound if a directory cannot be read or has no such file.
+StatusOr<std::vector<std::string>> ListHistoryFiles(std::span<const std::string> paths);
 
 // One term of ScoredVersion.checksum.
 inline uint64_t HashScore(uint64_t row_index, float logit, float score) {

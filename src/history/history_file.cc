@@ -1,5 +1,6 @@
 #include <zstd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <fstream>
 #include <memory>
@@ -152,6 +153,28 @@ StatusOr<history::History> ReadHistory(const std::filesystem::path& path) {
   StatusOr<history::History> history = ParseHistory(bytes.view());
   if (!history.ok()) return AddContext(history.status(), path.string());
   return history;
+}
+
+StatusOr<std::vector<std::string>> ListHistoryFiles(std::span<const std::string> paths) {
+  std::vector<std::string> files;
+  for (const std::string& path : paths) {
+    std::error_code error;
+    if (!std::filesystem::is_directory(path, error)) {
+      files.push_back(path);
+      continue;
+    }
+    const size_t old_count = files.size();
+    for (std::filesystem::recursive_directory_iterator entry(path, error), end;
+         !error && entry != end; entry.increment(error)) {
+      if (entry->path().extension() == ".history") files.push_back(entry->path());
+    }
+    if (error) return MakeError(StatusCode::kNotFound, "cannot list {}: {}", path, error.message());
+    if (files.size() == old_count) {
+      return MakeError(StatusCode::kNotFound, "the directory {} has no *.history file", path);
+    }
+    std::sort(files.begin() + old_count, files.end());
+  }
+  return files;
 }
 
 }  // namespace neurocut

@@ -165,7 +165,9 @@ void ReplayTimeline(const Timeline& timeline, const Network& network, const Repl
   uint64_t scored_row_count = 0;
   for (const auto& [version, records] : timeline.versions) {
     training_row_count += records.batch_row_count;
-    scored_row_count += records.scored_row_count;
+    (options.score_sample.Includes(version) ? scored_row_count
+                                            : report.totals.skipped_score_row_count) +=
+        records.scored_row_count;
   }
   Replayer replayer(timeline, network, options, report);
   const ReplayTotals& totals = report.totals;
@@ -175,7 +177,7 @@ void ReplayTimeline(const Timeline& timeline, const Network& network, const Repl
       const uint64_t end_row = totals.trained_row_count + records.batch_row_count;
       replayer.ApplyStep(records.batches, 4 * end_row > 3 * training_row_count);
     }
-    replayer.CheckScores(records.scores);
+    if (options.score_sample.Includes(version)) replayer.CheckScores(records.scores);
     for (const SampleRef sample : records.samples) replayer.CheckDigest(sample);
     if (options.report_progress) {
       options.report_progress(totals.trained_row_count + totals.scored_row_count,

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/random.h"
 #include "base/thread_pool.h"
 #include "model/network.h"
 #include "reference/reference.h"
@@ -12,7 +13,20 @@
 
 namespace neurocut {
 
+// Selects the versions whose scoring requests are replayed.
+struct ScoreSample {
+  bool Includes(Version version) const {
+    return Random(CombineHashes(seed, version.value())).DrawBool(version_fraction);
+  }
+
+  // A fraction near 0 saves about a third of the time at the benchmark's mix of rows, but can miss
+  // a wrong score. Lower it for exploratory runs only; see journal/verification.md.
+  double version_fraction = 1;
+  uint64_t seed = 1;
+};
+
 struct ReplayOptions {
+  ScoreSample score_sample;
   size_t thread_count = CountAvailableCores();
   uint64_t cache_limit_bytes = Reference::kDefaultCacheLimitBytes;
   // If set, it is called after each version with the scored and trained rows so far and in all.

@@ -7,10 +7,11 @@
 namespace neurocut {
 namespace {
 
-std::string FormatCheck(const Check& check) {
+std::string FormatCheck(const Check& check, bool is_sample) {
   if (check.case_count == 0) return fmt::format("{:<18}not checked\n", check.name);
   if (check.failure_count == 0) {
-    return fmt::format("{:<18}{:<13}{}: {}\n", check.name, "passed", check.unit, check.case_count);
+    return fmt::format("{:<18}{:<13}{}: {}\n", check.name, is_sample ? "sample only" : "passed",
+                       check.unit, check.case_count);
   }
   return fmt::format("{:<18}{:<13}{}: {} of {}\n", check.name, "FAILED", check.unit,
                      check.failure_count, check.case_count);
@@ -20,6 +21,11 @@ std::string FormatTotals(const ReplayTotals& totals) {
   std::string text =
       fmt::format("Replayed {} scored rows, and {} training rows in {} steps.\n",
                   totals.scored_row_count, totals.trained_row_count, totals.step_count);
+  if (totals.skipped_score_row_count > 0) {
+    text += fmt::format("The scores are a SAMPLE: {} of {} scored rows were not checked.\n",
+                        totals.skipped_score_row_count,
+                        totals.skipped_score_row_count + totals.scored_row_count);
+  }
   if (totals.loss_row_count == 0) return text;
   const auto row_count = static_cast<double>(totals.trained_row_count);
   text += fmt::format(
@@ -47,7 +53,10 @@ bool VerificationReport::HasPassed() const {
 
 std::string FormatReport(const VerificationReport& report) {
   std::string text;
-  for (const Check* check : report.GetChecks()) text += FormatCheck(*check);
+  for (const Check* check : report.GetChecks()) {
+    text +=
+        FormatCheck(*check, check == &report.scores && report.totals.skipped_score_row_count > 0);
+  }
   text += "\n" + FormatTotals(report.totals);
   for (const Check* check : report.GetChecks()) {
     if (check->failure_count == 0) continue;

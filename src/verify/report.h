@@ -25,7 +25,8 @@ struct Check {
 // Sums over the rows that the reference replayed.
 struct ReplayTotals {
   uint64_t scored_row_count = 0;
-  uint64_t step_count = 0;  // Without empty steps.
+  uint64_t skipped_score_row_count = 0;  // Not replayed, because they are outside the sample.
+  uint64_t step_count = 0;               // Without empty steps.
   uint64_t trained_row_count = 0;
   uint64_t training_visit_count = 0;
   uint64_t gradient_connection_count = 0;

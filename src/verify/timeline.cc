@@ -194,6 +194,15 @@ StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
     RETURN_IF_ERROR(CheckBatchSizes(source));
     RETURN_IF_ERROR(AddScoresAndSamples(source, timeline));
   }
+  if (!timeline.versions.empty() && timeline.versions.begin()->first < settings.initial_version) {
+    const VersionRecords& records = timeline.versions.begin()->second;
+    report.version_order.Expect(false, [&] {
+      return fmt::format("the model starts at version {}, after {}",
+                         settings.initial_version.value(),
+                         records.samples.empty() ? DescribeRequest(records.scores.front())
+                                                 : DescribeRequest(records.samples.front()));
+    });
+  }
   AddBatches(histories, settings.initial_version, timeline, report);
   for (const auto& [version, records] : timeline.versions) {
     if (records.batch_row_count <= kMaxRowsPerStep) continue;

@@ -31,6 +31,7 @@ struct Timeline {
 };
 
 // Fills in the checks resolved_batches, exactly_once, initial_state, applied_rows and final_digest.
+// A version below settings.initial_version fails version_order.
 // Fails if the rows of a history cannot be reproduced, or a row count exceeds its limit.
 StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
                                  const ModelSettings& settings, VerificationReport& report);

@@ -36,6 +36,28 @@ Status CheckCompatible(std::span<const NamedHistory> histories) {
   return OkStatus();
 }
 
+Status CheckFingerprints(std::span<const NamedHistory> histories, const Network& network,
+                         std::string_view cause) {
+  const std::string fingerprint = fmt::format("{:016x}", network.GetFingerprint());
+  for (const auto& [name, content] : histories) {
+    if (content.model_fingerprint().empty() || content.model_fingerprint() == fingerprint) continue;
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{} was recorded on a network with fingerprint {}, but the verifier's has {}: {}", name,
+        content.model_fingerprint(), fingerprint, cause);
+  }
+  return OkStatus();
+}
+
+StatusOr<std::unique_ptr<Network>> GenerateNetwork(const NamedHistory& source) {
+  StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(source.content.model_toml());
+  if (network.ok()) return network;
+  return MakeError(network.status().code(),
+                   "the model in {} does not generate a network ({}). If the cluster was created "
+                   "from a network directory, pass that with --model",
+                   source.name, GetMessage(network.status()));
+}
+
 bool IsLongRun(const NamedHistory& source) {
   return source.content.settings().duration_seconds() >= kLearningCheckSeconds;
 }
@@ -54,16 +76,23 @@ void CheckLearning(const ReplayTotals& totals, Check& check) {
 StatusOr<VerificationReport> VerifyHistories(std::span<const NamedHistory> histories,
                                              const VerifyOptions& options) {
   RETURN_IF_ERROR(CheckCompatible(histories));
-  const StatusOr<std::unique_ptr<Network>> network =
-      ParseGeneratedNetwork(histories.front().content.model_toml());
-  if (!network.ok()) return AddContext(network.status(), "the model in " + histories.front().name);
+  std::unique_ptr<Network> generated_network;
+  if (options.network == nullptr) {
+    ASSIGN_OR_RETURN(generated_network, GenerateNetwork(histories.front()));
+  }
+  const Network& network = generated_network ? *generated_network : *options.network;
+  RETURN_IF_ERROR(CheckFingerprints(
+      histories, network,
+      generated_network
+          ? "this program has another generator or other default settings than the cluster's"
+          : "--model is not the model that the cluster was created from, or this program has "
+            "other default settings"));
 
   VerificationReport report;
-  ASSIGN_OR_RETURN(const Timeline timeline,
-                   BuildTimeline(histories, (*network)->settings(), report));
+  ASSIGN_OR_RETURN(const Timeline timeline, BuildTimeline(histories, network.settings(), report));
   CheckVersionOrder(histories, report);
   if (report.initial_state.failure_count > 0) return report;
-  ReplayTimeline(timeline, **network, options.replay, report);
+  ReplayTimeline(timeline, network, options.replay, report);
   if (options.require_learning ||
       (report.totals.loss_row_count > 0 && std::ranges::any_of(histories, IsLongRun))) {
     CheckLearning(report.totals, report.learning);

@@ -104,6 +104,19 @@ RC_GTEST_PROP(RowRangesTest, RoundTripMergesAdjacentRanges, (const std::set<uint
   RC_ASSERT(decoded_rows == rows);
 }
 
+TEST(ListHistoryFilesTest, ExpandsDirectoriesAndRefusesOneWithoutHistories) {
+  const std::string directory = fmt::format("{}histories-{}", testing::TempDir(), getpid());
+  std::filesystem::create_directories(directory + "/a");
+  std::ofstream(directory + "/report.json").close();
+  const std::vector<std::string> paths = {"file", directory};
+  EXPECT_THAT(GetMessage(ListHistoryFiles(paths).status()), testing::HasSubstr("no *.history"));
+  std::ofstream(directory + "/b.history").close();
+  std::ofstream(directory + "/a/c.history").close();
+  EXPECT_THAT(ListHistoryFiles(paths).value(),
+              testing::ElementsAre("file", directory + "/a/c.history", directory + "/b.history"));
+  std::filesystem::remove_all(directory);
+}
+
 TEST(HistoryRowsTest, RefusesAnotherTrafficVersionAndInconsistentFileRows) {
   const ModelSettings settings = {.features = FeatureSettings{{"customer"}, {}},
                                   .layers = {{.begin = 0, .end = 10}}};

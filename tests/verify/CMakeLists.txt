@@ -1,1 +1,1 @@
-neurocut_add_test(verify neurocut_verify)
+neurocut_add_test(verify neurocut_verify neurocut_test_support)

@@ -27,13 +27,19 @@ class RecordedRun {
  public:
   static constexpr uint32_t kBatchRowCount = 20;
 
-  RecordedRun() { StartClient("machine-a"); }
+  explicit RecordedRun(std::unique_ptr<Network> network = ParseGeneratedNetwork(kTestModel).value())
+      : network_(std::move(network)) {
+    StartClient("machine-a");
+  }
+
+  const Network& network() const { return *network_; }
 
   // Later requests go to a new history.
   void StartClient(const std::string& machine_id) {
     histories_.push_back({"client-" + std::to_string(histories_.size())});
     history::History& content = GetHistory();
     content.set_model_toml(kTestModel);
+    content.set_model_fingerprint(fmt::format("{:016x}", network_->GetFingerprint()));
     content.set_machine_id(machine_id);
     content.set_start_time_us(time_us_);
     content.mutable_generated()->set_traffic_version(kTrafficVersion);
@@ -140,7 +146,7 @@ class RecordedRun {
   }
 
  private:
-  std::unique_ptr<Network> network_ = ParseGeneratedNetwork(kTestModel).value();
+  std::unique_ptr<Network> network_;
   ThreadPool thread_pool_{1};
   Reference reference_{*network_, thread_pool_};
   std::deque<NamedHistory> histories_;

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "model/explicit_network.h"
+#include "tests/support/random_network.h"
 #include "tests/verify/recorded_run.h"
 
 namespace neurocut {
@@ -229,6 +231,39 @@ TEST_F(VerifyTest, ComparesWithLogisticRegressionOnRequestAndInLongRuns) {
   EXPECT_THAT(Verify(RecordedRun().GetHistories()), ElementsAre("learning"));
 }
 
+TEST_F(VerifyTest, SampleChecksAllTrainingAndTheScoresOfTheSelectedVersions) {
+  ScoreSample& sample = options.replay.score_sample;
+  sample.version_fraction = 0.5;
+  run.GetHistory().mutable_scored_versions(1)->set_checksum(0);  // Version 1.
+  while (!sample.Includes(Version(0)) || sample.Includes(Version(1))) ++sample.seed;
+  EXPECT_THAT(FinishAndVerify(), IsEmpty());
+  EXPECT_EQ(report.totals.scored_row_count, 10);
+  EXPECT_EQ(report.training_scores.case_count, 5);
+  EXPECT_EQ(report.digests.case_count, 2);
+  EXPECT_THAT(FormatReport(report), HasSubstr("scores            sample only"));
+  EXPECT_THAT(FormatReport(report), HasSubstr("155 of 165 scored rows were not checked"));
+  while (!sample.Includes(Version(1))) ++sample.seed;
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("scores"));
+}
+
+TEST_F(VerifyTest, ReplaysAGivenNetworkFromItsInitialVersion) {
+  ExplicitNetworkData data = MakeRandomNetworkData(1, {.min_layer_count = 3});
+  data.settings.features = FeatureSettings{{"a", "b"}, {}};
+  data.settings.initial_version = Version(40);
+  RecordedRun resumed_run(CreateExplicitNetwork(data).value());
+  resumed_run.Score(10);
+  resumed_run.Train(2);
+  resumed_run.Score(10);
+  resumed_run.SampleStatus();
+  options.network = &resumed_run.network();
+  EXPECT_THAT(Verify(resumed_run.GetHistories()), IsEmpty());
+  EXPECT_EQ(report.scores.case_count, 2);
+  resumed_run.GetHistory().mutable_status_samples(0)->set_version(39);
+  EXPECT_THAT(Verify(resumed_run.GetHistories()), ElementsAre("version order"));
+  EXPECT_THAT(GetMessage(VerifyHistories(run.GetHistories(), options).status()),
+              HasSubstr("--model is not the model"));
+}
+
 TEST_F(VerifyTest, RefusesHistoriesThatCannotBeInterpreted) {
   const auto get_error = [&](const std::vector<NamedHistory>& histories) {
     return std::string(GetMessage(VerifyHistories(histories, options).status()));
@@ -240,6 +275,9 @@ TEST_F(VerifyTest, RefusesHistoriesThatCannotBeInterpreted) {
   modified.content.set_model_toml("[");
   EXPECT_THAT(get_error({original, modified}), HasSubstr("different models"));
   EXPECT_THAT(get_error({modified}), HasSubstr("the model in client-0"));
+  modified = original;
+  modified.content.set_model_fingerprint("0000000000000001");
+  EXPECT_THAT(get_error({modified}), HasSubstr("fingerprint 0000000000000001"));
   modified = original;
   modified.content.mutable_batches(0)->set_row_count(UINT32_MAX);
   EXPECT_THAT(get_error({modified}), HasSubstr("the limit is 10000"));
