@@ -11,10 +11,6 @@ namespace {
 // How long a checkpoint with enough copies waits for the remaining ones.
 constexpr Duration kStragglerTimeout = 2s;
 
-void InsertDomain(std::vector<uint32_t>& domains, uint32_t domain) {
-  if (std::ranges::count(domains, domain) == 0) domains.push_back(domain);
-}
-
 }  // namespace
 
 CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership& membership,
@@ -22,36 +18,7 @@ CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership&
     : environment_(environment),
       membership_(membership),
       interval_(interval),
-      target_time_(environment.GetTime()) {
-  const std::vector<uint32_t>& domains = environment.topology().failure_domains;
-  required_domain_count_ = std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
-}
-
-std::vector<std::vector<uint32_t>> CheckpointPlanner::ListHoldingDomains(
-    const wire::StateId& state) const {
-  const Topology& topology = environment_.topology();
-  std::vector<std::vector<uint32_t>> domains(topology.partition_count);
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
-    if (status == nullptr) continue;
-    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
-      if (checkpoint.state() == state && checkpoint.partition() < domains.size()) {
-        InsertDomain(domains[checkpoint.partition()], topology.failure_domains[server.value()]);
-      }
-    }
-  }
-  return domains;
-}
-
-std::vector<PartitionId> CheckpointPlanner::ListUnderReplicated(const wire::StateId& state) const {
-  std::vector<PartitionId> partitions;
-  if (IsInitialState(state)) return partitions;
-  const std::vector<std::vector<uint32_t>> domains = ListHoldingDomains(state);
-  for (uint32_t index = 0; index < domains.size(); ++index) {
-    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
-  }
-  return partitions;
-}
+      target_time_(environment.GetTime()) {}
 
 bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
   return !IsInitialState(state) &&
@@ -82,7 +49,8 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
     if (has_settled || now - target_time_ >= interval_) StartCheckpoint(head);
     return;
   }
-  const std::vector<PartitionId> under_replicated = ListUnderReplicated(target_->state());
+  const std::vector<PartitionId> under_replicated =
+      membership_.ListUnderReplicated(target_->state());
   if (is_target_committed_) {
     // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
     if (now - target_time_ >= interval_ ||
@@ -127,17 +95,16 @@ void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive)
   const std::vector<NodeId> members = membership_.view().ListGroupMembers(topology, partition);
   if (members.empty() || members.front() != server) return;
 
-  std::vector<uint32_t> domains;
+  std::set<uint32_t> domains;
   const auto adds_domain = [&](NodeId holder) {
     const wire::ServerStatus* status = membership_.FindStatus(holder);
-    if (status == nullptr || status->has_disk_error()) return false;
-    const size_t old_count = domains.size();
-    InsertDomain(domains, topology.failure_domains[holder.value()]);
-    return domains.size() > old_count;
+    return status != nullptr && !status->has_disk_error() &&
+           domains.insert(topology.failure_domains[holder.value()]).second;
   };
   std::ranges::for_each(members, adds_domain);
   for (uint32_t offset = 1;
-       offset < topology.server_count() && domains.size() < required_domain_count_; ++offset) {
+       offset < topology.server_count() && domains.size() < membership_.required_domain_count();
+       ++offset) {
     const NodeId partner((server.value() + offset) % topology.server_count());
     if (std::ranges::count(members, partner) != 0 || !adds_domain(partner)) continue;
     directive.add_checkpoint_partners(partner.value());

@@ -22,9 +22,6 @@ class CheckpointPlanner {
   void FillRecord(wire::Record& record);
 
  private:
-  // The failure domains that hold `state`, for each partition.
-  std::vector<std::vector<uint32_t>> ListHoldingDomains(const wire::StateId& state) const;
-  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
   bool IsMissingOnHealthyServer(const wire::StateId& state) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
   void StartCheckpoint(const wire::Record& head);
@@ -32,7 +29,6 @@ class CheckpointPlanner {
   Environment& environment_;
   const Membership& membership_;
   const Duration interval_;
-  size_t required_domain_count_;
   std::optional<wire::Checkpoint> target_;
   TimePoint target_time_;
   std::optional<TimePoint> sufficient_time_;  // When the target first had enough copies.

@@ -1,6 +1,7 @@
 #include "protocol/controller/membership.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/timing.h"
 
@@ -12,11 +13,17 @@ constexpr Duration kMinAdmissionDelay = 200ms;
 constexpr Duration kMaxAdmissionDelay = 10s;
 constexpr Duration kFlappingWindow = 10s;
 
+size_t CountRequiredDomains(const Topology& topology) {
+  const std::vector<uint32_t>& domains = topology.failure_domains;
+  return std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
+}
+
 }  // namespace
 
 Membership::Membership(Environment& environment)
     : environment_(environment),
       start_time_(environment.GetTime()),
+      required_domain_count_(CountRequiredDomains(environment.topology())),
       servers_(environment.topology().server_count()),
       member_counts_(environment.topology().partition_count),
       uncovered_partition_count_(environment.topology().partition_count) {}
@@ -42,6 +49,26 @@ bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
          std::ranges::any_of(status->checkpoints(), [&](const wire::HeldCheckpoint& checkpoint) {
            return PartitionId(checkpoint.partition()) == partition && checkpoint.state() == state;
          });
+}
+
+std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
+  if (IsInitialState(state)) return {};
+  const Topology& topology = environment_.topology();
+  std::vector<std::set<uint32_t>> domains(topology.partition_count);
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    const wire::ServerStatus* status = FindStatus(server);
+    if (status == nullptr) continue;
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      if (checkpoint.state() == state && checkpoint.partition() < domains.size()) {
+        domains[checkpoint.partition()].insert(topology.failure_domains[server.value()]);
+      }
+    }
+  }
+  std::vector<PartitionId> partitions;
+  for (uint32_t index = 0; index < domains.size(); ++index) {
+    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
+  }
+  return partitions;
 }
 
 void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {

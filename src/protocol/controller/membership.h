@@ -36,6 +36,10 @@ class Membership {
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
   bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
+  // How many failure domains must hold each partition of a checkpoint: two, or the only one.
+  size_t required_domain_count() const { return required_domain_count_; }
+  // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
+  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
 
   void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.
@@ -68,6 +72,7 @@ class Membership {
 
   Environment& environment_;
   const TimePoint start_time_;
+  const size_t required_domain_count_;
   std::vector<Server> servers_;
   wire::StateId state_;
   ServerSet view_;

@@ -27,9 +27,11 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
     report.set_checkpoint_version(head->checkpoint().version());
   }
   AddStepFigures(report);
+  const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(
+      head == nullptr ? wire::StateId() : head->checkpoint().state());
   for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
     if (topology.GetRole(node) == Role::kServer) {
-      AddServer(node, head, report);
+      AddServer(node, head, under_replicated, report);
       continue;
     }
     wire::NodeReport& entry = *report.add_nodes();
@@ -48,6 +50,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
 }
 
 void Reporter::AddServer(NodeId server, const wire::Record* head,
+                         std::span<const PartitionId> under_replicated,
                          wire::ClusterReport& report) const {
   const Topology& topology = environment_.topology();
   wire::NodeReport& entry = *report.add_nodes();
@@ -58,7 +61,8 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
                                     status->scored_rows_per_second() / topology.partition_count);
-  // Healthy includes a copy on disk, so that an operator who waits for it may take the next server.
+  // Healthy includes a copy on this disk and enough copies of the partition elsewhere, so that an
+  // operator who waits for every server to be healthy may take the next one.
   const auto holds = [&](const wire::Checkpoint& checkpoint) {
     return IsInitialState(checkpoint.state()) ||
            membership_.HoldsCheckpoint(server, topology.GetPartition(server), checkpoint.state());
@@ -67,6 +71,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
     entry.set_health(wire::NodeReport::LOADING);
   } else if (head != nullptr && membership_.view().Contains(server) &&
              membership_.state() == head->state() && !status->has_disk_error() &&
+             !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
              (holds(head->checkpoint()) || holds(head->previous_checkpoint()))) {
     entry.set_health(wire::NodeReport::HEALTHY);
     entry.set_version(head->version());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "protocol/controller/membership.h"
 #include "protocol/controller/peer_tracker.h"
@@ -30,7 +31,8 @@ class Reporter {
   };
 
   void AddStepFigures(wire::ClusterReport& report) const;
-  void AddServer(NodeId server, const wire::Record* head, wire::ClusterReport& report) const;
+  void AddServer(NodeId server, const wire::Record* head,
+                 std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;
 
   Environment& environment_;
   const Membership& membership_;
