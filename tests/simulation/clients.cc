@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tests/simulation/models.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut::simulation {
@@ -10,15 +11,6 @@ namespace {
 constexpr Duration kStatusPollInterval = 200ms;
 
 }  // namespace
-
-RowBatch MakeHeavyRow(const ModelSettings& settings) {
-  std::vector<Input> inputs;
-  for (NeuronId neuron = 0; neuron < settings.input_count(); ++neuron)
-    inputs.push_back({neuron, 1});
-  RowBatch rows;
-  NEUROCUT_CHECK(rows.AppendRow(inputs, settings.input_count()).ok());
-  return rows;
-}
 
 Clients::Clients(Scheduler& scheduler, SimulatedCluster& cluster, HistoryChecker& checker,
                  const ModelSettings& settings)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,9 +30,6 @@ struct ClientCounters {
   uint64_t refused_score_count = 0;
   Duration max_score_latency{};
 };
-
-// The row with every input set, which visits more connections than most.
-RowBatch MakeHeavyRow(const ModelSettings& settings);
 
 // The invariant workload. Every reply goes to the HistoryChecker.
 class Clients {

@@ -19,11 +19,13 @@ constexpr auto kBranchNames = std::to_array<std::string_view>({
     "step split",
     "rejoin by deltas",
     "rejoin by snapshot",
+    "snapshot in several chunks",
     "restore from own disk",
     "restore from another disk",
     "restore from previous checkpoint",
     "replay",
     "incremental checkpoint",
+    "checkpoint in several chunks",
     "checkpoint on a partner",
     "failed checkpoint write",
     "damaged checkpoint",
@@ -38,6 +40,7 @@ constexpr auto kBranchNames = std::to_array<std::string_view>({
     "duplicate batch",
     "conflicting batch",
     "rejected batch",
+    "refused batch",
 });
 static_assert(kBranchNames.size() == kBranchCount);
 
@@ -75,7 +78,10 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
     case wire::Envelope::kDeltaReply:
       return Count(Branch::kDeltaRejoin, message.delta_reply().has_state());
     case wire::Envelope::kSnapshotRequest:
-      if (!message.snapshot_request().reads_checkpoint()) return Count(Branch::kSnapshotRejoin);
+      if (!message.snapshot_request().reads_checkpoint()) {
+        return Count(message.snapshot_request().cursor() == 0 ? Branch::kSnapshotRejoin
+                                                              : Branch::kSnapshotInChunks);
+      }
       return Count(receivers.front() == sender ? Branch::kRestoreFromOwnDisk
                                                : Branch::kRestoreFromOtherDisk);
     case wire::Envelope::kDirective:
@@ -85,6 +91,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
                            decision_.record().checkpoint().state().version());
     case wire::Envelope::kCheckpointWrite:
       Count(Branch::kIncrementalCheckpoint, message.checkpoint_write().header().has_parent());
+      Count(Branch::kCheckpointInChunks, !message.checkpoint_write().is_last());
       return Count(Branch::kPartnerCheckpoint, receivers.size() > 1);
     case wire::Envelope::kLogReply:
       Count(Branch::kRecordRepair, !message.log_reply().records().empty());
@@ -96,6 +103,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       for (const wire::Outcome& outcome : message.outcomes().outcomes()) {
         Count(Branch::kDuplicateBatch, outcome.kind() == wire::Outcome::DUPLICATE);
         Count(Branch::kConflictingBatch, outcome.kind() == wire::Outcome::CONFLICT);
+        Count(Branch::kRefusedBatch, outcome.kind() == wire::Outcome::OVERLOADED);
         Count(Branch::kRejectedBatch, outcome.kind() == wire::Outcome::LIMIT_EXCEEDED);
       }
       return;

@@ -24,11 +24,13 @@ enum class Branch {
   kStepSplit,
   kDeltaRejoin,
   kSnapshotRejoin,
+  kSnapshotInChunks,
   kRestoreFromOwnDisk,
   kRestoreFromOtherDisk,
   kRestoreFromPreviousCheckpoint,
   kReplay,
   kIncrementalCheckpoint,
+  kCheckpointInChunks,
   kPartnerCheckpoint,
   kFailedCheckpointWrite,
   kDamagedCheckpoint,
@@ -43,6 +45,7 @@ enum class Branch {
   kDuplicateBatch,
   kConflictingBatch,
   kRejectedBatch,
+  kRefusedBatch,
   kCount,
 };
 

@@ -15,11 +15,10 @@ namespace neurocut::simulation {
 // every node has been HEALTHY, and never one that holds the only copy.
 class FaultInjector final : public Observer {
  public:
-  // No fault outlasts the injection by more.
-  static constexpr Duration kMaxFaultDuration = 8s;
-
   // `simulation` must outlive this object, and this object every run of its scheduler.
   FaultInjector(Simulation& simulation, Duration duration);
+
+  bool has_latent_damage() const { return !roles_with_latent_damage_.empty(); }
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override;

@@ -4,33 +4,11 @@
 #include <map>
 #include <set>
 
-#include "model/explicit_network.h"
 #include "protocol/lineup.h"
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
 namespace {
-
-// Every neuron is active and connects to the whole next layer.
-std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size) {
-  ExplicitNetworkData data;
-  for (uint32_t layer = 0; layer < layer_count; ++layer) {
-    const NeuronId begin = layer * layer_size;
-    data.settings.layers.push_back(
-        {.begin = begin, .end = begin + layer_size, .output_rate = 0.01F});
-    data.neurons.resize(begin + layer_size, {layer == 0 ? 0 : 0.1F, {0.01F}});
-    if (layer == 0) continue;
-    data.settings.layers.back().connection_rate = 0.001F;
-    data.settings.layers.back().bias_rate = 0.001F;
-    data.settings.layers.back().clip = 0.001F;
-    for (NeuronId source = begin - layer_size; source < begin; ++source) {
-      for (NeuronId target = begin; target < begin + layer_size; ++target) {
-        data.edges.push_back({source, target, 0.5F / static_cast<float>(layer_size)});
-      }
-    }
-  }
-  return CreateExplicitNetwork(std::move(data)).value();
-}
 
 struct PassTraffic {
   uint64_t frame_count = 0;

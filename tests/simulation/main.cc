@@ -25,6 +25,7 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
   std::mutex mutex;
   uint64_t failure_count = 0;
   RunResult total;
+  std::pair<Duration, uint64_t> slowest_recovery;  // With its seed.
   BranchCounts seed_counts = {};
   ThreadPool threads(thread_count);
   threads.RunTasks(seed_count, [&](size_t index, size_t /*thread_index*/) {
@@ -37,6 +38,7 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
       fmt::print("seed {} ({}) failed {}\n", seed, result.description, result.failure);
       std::fflush(stdout);
     }
+    slowest_recovery = std::max(slowest_recovery, {result.recovery_time, seed});
     total.run_hash += result.run_hash;
     total.event_count += result.event_count;
     total.simulated_time += result.simulated_time;
@@ -47,6 +49,8 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
   for (size_t branch = 0; branch < kBranchCount; ++branch) {
     fmt::print("{:8} seeds reached: {}\n", seed_counts[branch], GetBranchName(branch));
   }
+  fmt::print("the slowest return to health took {:.1f} s, in seed {}\n",
+             ToSeconds(slowest_recovery.first), slowest_recovery.second);
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} events, hash {:016x}\n",
              failure_count, seed_count, ToSeconds(total.simulated_time), total.event_count,
              total.run_hash);

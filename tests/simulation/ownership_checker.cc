@@ -69,7 +69,8 @@ void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late
       !committed_attempts_.try_emplace(state.version(), state.attempt()).second) {
     return;
   }
-  const Attempt& attempt = attempts_[state.attempt()];
+  Attempt& attempt = attempts_[state.attempt()];
+  attempt.written_parameters = {};
   for (const ServerSet& servers : {attempt.owners, ServerSet(decision.record().view())}) {
     for (const NodeId server : servers.ListServers()) {
       scheduler_.Expect(attempt.staged_servers.Contains(server),

@@ -1,5 +1,5 @@
 // The checks must catch protocol bugs. These are planted from outside the nodes, by a disk that
-// ignores syncs or by rewriting messages. scripts/plant-bugs plants others in the source.
+// ignores syncs or by rewriting messages. plant_bugs.py plants others in the source.
 #include <gmock/gmock.h>
 
 #include "tests/simulation/random_run.h"

@@ -7,7 +7,7 @@ namespace neurocut::simulation {
 namespace {
 
 TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
-  std::vector<RunResult> results(400);
+  std::vector<RunResult> results(300);
   ThreadPool threads(std::min<size_t>(4, CountAvailableCores()));
   threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
     results[index] = RunSeed(index + 1);

@@ -40,18 +40,64 @@ ClusterOptions DrawClusterOptions(Scheduler& source) {
   return options;
 }
 
-void AddClients(Simulation& simulation) {
+// An idle cluster takes other paths: its versions share one state, and so do its checkpoints.
+void ToggleTraining(Simulation& simulation, bool is_producing, TimePoint end_time) {
   Scheduler& scheduler = simulation.scheduler;
-  // A pass costs the simulator more the wider it is.
-  const int scale = 1 + static_cast<int>(simulation.cluster.topology().partition_count) / 4;
+  if (scheduler.now() >= end_time) return;
+  simulation.clients.set_producing(is_producing);
+  scheduler.Schedule(scheduler.DrawDuration(500ms, is_producing ? 4s : 16s),
+                     [=, &simulation] { ToggleTraining(simulation, !is_producing, end_time); });
+}
+
+// The intervals between requests are `scale` times the usual ones.
+void AddClients(Simulation& simulation, int scale) {
+  Scheduler& scheduler = simulation.scheduler;
   const uint64_t producer_count = 1 + scheduler.random().DrawBelow(4);
   for (uint64_t index = 0; index < producer_count; ++index) {
     simulation.clients.AddProducer({.interval = scale * scheduler.DrawDuration(40ms, 1s)});
   }
+  if (scale == 1 && scheduler.random().DrawBool(0.1)) {
+    for (int index = 0; index < 4; ++index) {
+      simulation.clients.AddProducer({.interval = 2s, .max_row_count = 1500});
+    }
+  }
   simulation.clients.AddScorer(scale * scheduler.DrawDuration(30ms, 200ms));
 }
 
-// After three more checkpoints, no controller may keep what was logged before them.
+// As many controllers as the start gate can do without, and the servers of one failure domain,
+// except the last of each group.
+std::vector<NodeId> DrawDispensableNodes(Simulation& simulation, bool needs_cold_start) {
+  const Topology& topology = simulation.cluster.topology();
+  Random& random = simulation.scheduler.random();
+  std::vector<NodeId> nodes = topology.ListControllers();
+  std::ranges::rotate(nodes, nodes.begin() + random.DrawBelow(nodes.size()));
+  nodes.resize(nodes.size() -
+               std::min<size_t>(nodes.size(), topology.majority() + (needs_cold_start ? 1 : 0)));
+  const uint32_t domain = simulation.scheduler.DrawElement(topology.failure_domains);
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(index));
+    std::erase_if(
+        members, [&](NodeId server) { return topology.failure_domains[server.value()] != domain; });
+    if (members.size() == topology.replica_count) members.pop_back();
+    std::ranges::copy(members, std::back_inserter(nodes));
+  }
+  return nodes;
+}
+
+// The cluster must serve without some nodes, also after the others have restarted.
+void ExpectServiceWithoutSomeNodes(Simulation& simulation) {
+  Scheduler& scheduler = simulation.scheduler;
+  scheduler.Trace("phase: some nodes stay down");
+  const bool loses_all_power = scheduler.random().DrawBool(0.5);
+  const std::vector<NodeId> nodes = DrawDispensableNodes(simulation, loses_all_power);
+  for (const NodeId node : nodes) simulation.cluster.Kill(node, Crash::kPower, 1h);
+  scheduler.RunFor(scheduler.DrawDuration(10ms, 8s));
+  if (loses_all_power) simulation.LoseAllPower(100ms);
+  simulation.ExpectService();
+  for (const NodeId node : nodes) simulation.cluster.Start(node);
+}
+
+// Every log file that exists now must soon be deleted.
 void ExpectTrimmedLogs(Simulation& simulation) {
   SimulatedCluster& cluster = simulation.cluster;
   std::vector<std::pair<NodeId, std::string>> old_files;
@@ -75,9 +121,14 @@ void ExpectTrimmedLogs(Simulation& simulation) {
 RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   Scheduler source(~seed, nullptr);
   ClusterOptions cluster = DrawClusterOptions(source);
+  // Only a large model has snapshots of several chunks.
+  const bool is_model_large = source.random().DrawBool(0.04) && !options.shape;
+  if (is_model_large) cluster.partition_count = 1 + source.random().DrawBelow(2);
   if (options.shape) std::tie(cluster.partition_count, cluster.replica_count) = *options.shape;
-  Simulation simulation(seed, MakeModel(seed, source.random().DrawBool(0.4)), cluster,
-                        options.trace_file);
+  Simulation simulation(seed,
+                        is_model_large ? MakeDenseModel(3, 100 + 60 * cluster.partition_count)
+                                       : MakeModel(seed, source.random().DrawBool(0.4)),
+                        cluster, options.trace_file);
   Scheduler& scheduler = simulation.scheduler;
   const std::string description = fmt::format(
       "{} partitions x {} replicas, {} controllers, {} gateways, {} zones", cluster.partition_count,
@@ -87,12 +138,20 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   if (options.traces_messages) simulation.cluster.AddObserver(tracer);
   if (options.plant_bug) options.plant_bug(simulation);
 
-  AddClients(simulation);
-  const Duration fault_duration = scheduler.DrawDuration(8s, 32s);
+  // Wide passes and large models cost the simulator more.
+  AddClients(simulation, is_model_large ? 8 : 1 + static_cast<int>(cluster.partition_count) / 4);
+  const Duration fault_duration = scheduler.DrawDuration(12s, 48s);
+  if (scheduler.random().DrawBool(0.3)) {
+    ToggleTraining(simulation, true, scheduler.now() + fault_duration);
+  }
   FaultInjector faults(simulation, fault_duration);
   scheduler.RunFor(fault_duration);
   scheduler.Trace("phase: no new faults");
   simulation.ExpectProgress();
+  const Duration recovery_time = scheduler.now().time_since_epoch() - fault_duration;
+  if (!faults.has_latent_damage() && scheduler.random().DrawBool(0.5)) {
+    ExpectServiceWithoutSomeNodes(simulation);
+  }
   scheduler.Trace("phase: all power fails");
   simulation.LoseAllPower(100ms);
   simulation.ExpectProgress();
@@ -102,6 +161,7 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
           scheduler.GetRunHash(),
           scheduler.event_count(),
           scheduler.now().time_since_epoch(),
+          recovery_time,
           simulation.coverage.counts()};
 }
 

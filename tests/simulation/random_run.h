@@ -26,11 +26,12 @@ struct RunResult {
   uint64_t run_hash = 0;
   uint64_t event_count = 0;
   Duration simulated_time{};
+  Duration recovery_time{};  // From the start of the last fault at the latest, to full health.
   BranchCounts branch_counts = {};
 };
 
-// Runs clients under random faults, and expects progress once the faults stop. Then it cuts all
-// power, and expects progress and bounded disk use again.
+// Runs clients under random faults, and expects progress once the faults stop. Then it may keep
+// some nodes down, and finally it cuts all power and expects progress and bounded disk use again.
 RunResult RunSeed(uint64_t seed, const RunOptions& options = {});
 
 }  // namespace neurocut::simulation

@@ -1,5 +1,4 @@
 // Faults that interrupt service or destroy copies, and from which the cluster must recover unaided.
-#include "protocol/timing.h"
 #include "storage/checkpoint_files.h"
 #include "tests/simulation/scenario.h"
 
@@ -16,14 +15,6 @@ void WipeDisk(Simulation& run, NodeId node) {
   run.cluster.GetMachine(node).disk.RestoreImage({});
 }
 
-// Returns as soon as an operator who polls the status would take the next node.
-void WaitUntilHealthy(Simulation& run) {
-  const TimePoint time = run.scheduler.now() + GetStatusTimeout(run.cluster.topology());
-  run.scheduler.Expect(
-      run.scheduler.RunUntil([&] { return run.clients.IsHealthySince(time); }, 60s),
-      "the cluster is not healthy: {}", run.clients.DescribeStatus());
-}
-
 // (partition_count, replica_count, whether training goes on).
 class WipeTest : public testing::TestWithParam<std::tuple<uint32_t, uint32_t, bool>> {};
 
@@ -38,7 +29,7 @@ TEST_P(WipeTest, EveryDiskInTurnAndThenAllPower) {
     nodes.resize(nodes.size() - options.gateway_count);
     for (size_t count = 0; count < 2 * nodes.size(); ++count) {
       WipeDisk(run, count < nodes.size() ? nodes[count] : run.scheduler.DrawElement(nodes));
-      WaitUntilHealthy(run);
+      run.ExpectHealth();
     }
     ExpectBranch(run, Branch::kLedgerTransfer);
     run.LoseAllPower(100ms);
@@ -48,6 +39,22 @@ TEST_P(WipeTest, EveryDiskInTurnAndThenAllPower) {
 INSTANTIATE_TEST_SUITE_P(Shapes, WipeTest,
                          testing::Combine(testing::Values(2U, 3U), testing::Values(1U, 2U),
                                           testing::Bool()));
+
+TEST(RecoveryTest, ClusterIsNotHealthyUntilAPartnersCopyIsReplaced) {
+  RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
+    run.scheduler.RunFor(7s);
+    run.cluster.Kill(NodeId(1), Crash::kPower, 100ms);
+    Machine& partner = run.cluster.GetMachine(NodeId(1));
+    SimulatedDisk::Image image = partner.disk.CopyImage();
+    std::erase_if(image,
+                  [](const auto& file) { return file.first.starts_with("checkpoint-00000"); });
+    partner.disk.RestoreImage(image);
+    // The recovery is quick, and the next checkpoint takes seconds.
+    partner.max_disk_job_duration = 1s;
+    run.ExpectHealth();
+    WipeDisk(run, NodeId(0));
+  });
+}
 
 TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
   RunScenario({}, [](Simulation& run) {
@@ -104,30 +111,32 @@ TEST(RecoveryTest, ScoresAreRefusedWhileAMajorityOfControllersIsCutOff) {
 }
 
 TEST(RecoveryTest, DiskUseIsBounded) {
-  RunScenario({.partition_count = 2, .replica_count = 1, .checkpoint_interval = 500ms},
-              [](Simulation& run) {
-                // Each window covers several whole chains of increments.
-                const auto measure_peak_bytes = [&run] {
-                  uint64_t peak_byte_count = 0;
-                  for (int second = 0; second < 60; ++second) {
-                    run.scheduler.RunFor(1s);
-                    uint64_t byte_count = 0;
-                    for (const NodeId node : run.cluster.ListNodes()) {
-                      SimulatedDisk& disk = run.cluster.GetMachine(node).disk;
-                      // Receipts expire only beyond 65,536 batches; see LedgerTest.
-                      byte_count += disk.CountBytes() - disk.GetFileSize("ledger").value_or(0);
-                    }
-                    peak_byte_count = std::max(peak_byte_count, byte_count);
-                  }
-                  return peak_byte_count;
-                };
-                const uint64_t early_byte_count = measure_peak_bytes();
-                run.scheduler.RunFor(60s);
-                const uint64_t late_byte_count = measure_peak_bytes();
-                run.scheduler.Expect(late_byte_count < early_byte_count * 3 / 2,
-                                     "disk use grew from {} to {} bytes", early_byte_count,
-                                     late_byte_count);
-              });
+  RunScenario(
+      {.partition_count = 2, .replica_count = 1, .checkpoint_interval = 500ms},
+      [](Simulation& run) {
+        // Each window covers several whole chains of increments.
+        const auto measure_peak_bytes = [&run] {
+          uint64_t peak_byte_count = 0;
+          for (int second = 0; second < 60; ++second) {
+            run.scheduler.RunFor(1s);
+            uint64_t byte_count = 0;
+            for (const NodeId node : run.cluster.ListNodes()) {
+              SimulatedDisk& disk = run.cluster.GetMachine(node).disk;
+              // Receipts expire only beyond 65,536 batches; see LedgerTest.
+              byte_count += disk.CountBytes() - disk.GetFileSize("ledger").value_or(0);
+            }
+            peak_byte_count = std::max(peak_byte_count, byte_count);
+          }
+          return peak_byte_count;
+        };
+        const uint64_t early_byte_count = measure_peak_bytes();
+        run.scheduler.RunFor(60s);
+        const uint64_t late_byte_count = measure_peak_bytes();
+        run.scheduler.Expect(late_byte_count < early_byte_count * 3 / 2,
+                             "disk use grew from {} to {} bytes", early_byte_count,
+                             late_byte_count);
+      },
+      1);
 }
 
 // Kills each server with probability 0.5 once half of them have staged a step.

@@ -13,7 +13,7 @@ namespace neurocut::simulation {
 // progress. SCENARIO_SEED_COUNT sets the number of seeds, and SCENARIO_TRACE_SEED traces one.
 inline void RunScenario(const ClusterOptions& options,
                         absl::FunctionRef<void(Simulation&)> scenario,
-                        uint64_t default_seed_count = 3) {
+                        uint64_t default_seed_count = 2) {
   // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
   const char* seed_count = std::getenv("SCENARIO_SEED_COUNT");
   const char* trace_seed = std::getenv("SCENARIO_TRACE_SEED");

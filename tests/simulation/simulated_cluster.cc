@@ -63,6 +63,7 @@ void SimulatedCluster::ResetClock(NodeId node) {
 }
 
 void SimulatedCluster::Start(NodeId node) {
+  if (IsUp(node)) return;
   scheduler_.Trace("fault: {} starts", topology_.GetName(node));
   Machine& machine = GetMachine(node);
   const auto process = std::make_shared<SimulatedProcess>(

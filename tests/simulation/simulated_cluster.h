@@ -58,6 +58,8 @@ class SimulatedCluster final : private ProcessHost {
 
   // The node restarts after `downtime`, or as already planned if it is down.
   void Kill(NodeId node, Crash crash, Duration downtime);
+  // Starts a node that is down now, before its downtime has ended.
+  void Start(NodeId node);
   void Pause(NodeId node, Duration duration);
   // Runs `call` on the gateway's thread. If the gateway is down or dies, handlers are never called.
   void CallGateway(NodeId gateway, std::move_only_function<void(GatewayService&)> call);
@@ -70,7 +72,6 @@ class SimulatedCluster final : private ProcessHost {
   void HandleLog(NodeId node, std::string_view message) override;
   void HandleHalt(NodeId node, const Status& error) override;
 
-  void Start(NodeId node);
   void ResetClock(NodeId node);
   void HandleArrival(NodeId sender, NodeId receiver, wire::Envelope message);
   void ReportLinkFailure(NodeId node, NodeId peer);

@@ -7,21 +7,9 @@ namespace neurocut::simulation {
 namespace {
 
 constexpr uint32_t kScoreRowCount = 6;
+constexpr Duration kProgressTimeout = 60s;
 
 }  // namespace
-
-std::unique_ptr<Network> MakeModel(uint64_t seed, bool has_work_limit) {
-  ExplicitNetworkData data = MakeRandomNetworkData(seed, {.max_layer_count = 4});
-  if (seed % 5 == 0) data.settings.initial_version = Version(1000);
-  if (has_work_limit) {
-    const std::unique_ptr<Network> unlimited = CreateExplicitNetwork(data).value();
-    ThreadPool threads(1);
-    const uint64_t visit_count =
-        Reference(*unlimited, threads).Score(MakeHeavyRow(data.settings)).front().visit_count;
-    data.settings.max_visits_per_row = std::max<uint64_t>(1, visit_count * 7 / 8);
-  }
-  return CreateExplicitNetwork(std::move(data)).value();
-}
 
 Simulation::Simulation(uint64_t seed, std::unique_ptr<Network> network,
                        const ClusterOptions& options, std::FILE* trace_file)
@@ -38,21 +26,30 @@ Simulation::Simulation(uint64_t seed, std::unique_ptr<Network> network,
   cluster.AddObserver(coverage);
 }
 
-void Simulation::ExpectProgress(Duration timeout) {
-  // An earlier report may describe a process that has since died.
-  const TimePoint start_time = scheduler.now() + GetStatusTimeout(cluster.topology());
-  const auto is_serving = [&] {
-    return clients.IsHealthySince(start_time) && clients.HasServedScoresSince(start_time);
-  };
-  bool has_progressed = scheduler.RunUntil(is_serving, timeout);
+void Simulation::ExpectService() {
+  const TimePoint start_time = scheduler.now();
+  const bool is_scoring = scheduler.RunUntil(
+      [&] { return clients.HasServedScoresSince(start_time); }, kProgressTimeout);
+  scheduler.Expect(is_scoring, "no progress: scores are refused; {}", clients.DescribeStatus());
   clients.set_producing(false);
-  has_progressed = has_progressed &&
-                   scheduler.RunUntil([this] { return clients.open_batch_count() == 0; }, timeout);
-  clients.set_producing(true);
-  scheduler.Expect(has_progressed, "no progress: {} batches are open, scores are {}, {}",
-                   clients.open_batch_count(),
-                   clients.HasServedScoresSince(start_time) ? "served" : "refused",
+  const bool is_training =
+      scheduler.RunUntil([this] { return clients.open_batch_count() == 0; }, kProgressTimeout);
+  scheduler.Expect(is_training, "no progress: batches are unanswered; {}",
                    clients.DescribeStatus());
+  clients.set_producing(true);
+}
+
+void Simulation::ExpectHealth() {
+  // An earlier report may describe a process that has since died.
+  const TimePoint time = scheduler.now() + GetStatusTimeout(cluster.topology());
+  const bool is_healthy =
+      scheduler.RunUntil([&] { return clients.IsHealthySince(time); }, kProgressTimeout);
+  scheduler.Expect(is_healthy, "no progress: a node is not healthy; {}", clients.DescribeStatus());
+}
+
+void Simulation::ExpectProgress() {
+  ExpectHealth();
+  ExpectService();
 }
 
 void Simulation::LoseAllPower(Duration max_downtime) {

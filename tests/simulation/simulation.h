@@ -6,13 +6,11 @@
 #include "tests/simulation/clients.h"
 #include "tests/simulation/coverage.h"
 #include "tests/simulation/history_checker.h"
+#include "tests/simulation/models.h"
 #include "tests/simulation/ownership_checker.h"
 #include "tests/simulation/simulated_cluster.h"
 
 namespace neurocut::simulation {
-
-// A small random network. If `has_work_limit`, MakeHeavyRow starts out over the limit.
-std::unique_ptr<Network> MakeModel(uint64_t seed, bool has_work_limit);
 
 // A cluster with its clients and checkers. The first violation stops the scheduler, and stays in
 // scheduler.failure().
@@ -21,9 +19,13 @@ struct Simulation {
   Simulation(uint64_t seed, std::unique_ptr<Network> network, const ClusterOptions& options,
              std::FILE* trace_file = nullptr);
 
-  // Runs until every node is HEALTHY, every batch has its answer and every gateway serves scores,
-  // which requires a scorer. Records a failure after `timeout`.
-  void ExpectProgress(Duration timeout = 60s);
+  // Runs until every gateway serves scores, which requires a scorer, and every batch has its
+  // answer. Records a failure if either takes a minute.
+  void ExpectService();
+  // Returns as soon as an operator who polls the status would find every node HEALTHY.
+  void ExpectHealth();
+  // Both of the above.
+  void ExpectProgress();
   // Cuts the power of every node.
   void LoseAllPower(Duration max_downtime);
 

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "model/network.h"
+#include "model/rows.h"
+
+namespace neurocut::simulation {
+
+// A small random network. If `has_work_limit`, MakeHeavyRow starts out over the limit, and about
+// nine in ten of MakeRandomRows within it.
+std::unique_ptr<Network> MakeModel(uint64_t seed, bool has_work_limit);
+
+// Every hidden neuron is active and connects to the whole next layer.
+std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size);
+
+// The row with every input set.
+RowBatch MakeHeavyRow(const ModelSettings& settings);
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,159 @@
+#!/usr/bin/python3
+"""Plants protocol bugs in a copy of the source, one at a time, and runs the simulation on each.
+
+Usage: tests/simulation/plant_bugs.py [SEED_COUNT [NAME_SUBSTRING]]
+
+Fails if a bug goes unnoticed, or if the code that it replaces no longer exists.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+# (name, file under src, original code, replacement)
+MUTATIONS = [
+    (
+        "commit before every server is prepared",
+        "protocol/controller/attempt_driver.cc",
+        "if (prepared_entries_.size() == servers_.size()) SumDigests();",
+        "if (prepared_entries_.size() * 2 > servers_.size()) SumDigests();",
+    ),
+    (
+        "stage before every delta has arrived",
+        "protocol/server/attempt_participant.cc",
+        "return attempt_->delta_count == attempt_->owners.size();",
+        "return attempt_->delta_count > 0;",
+    ),
+    (
+        "prepare without checking the pass count",
+        "protocol/server/attempt_participant.cc",
+        "attempt->work->completed_pass_count != pass_count",
+        "attempt->work->completed_pass_count > pass_count",
+    ),
+    (
+        "promote a staged step by version alone",
+        "protocol/server/replica.cc",
+        "staged_->state.id == id",
+        "staged_->state.id.version() == id.version()",
+    ),
+    (
+        "commit before the segments are synced",
+        "protocol/controller/coordinator.cc",
+        "step_->is_durable() && ",
+        "",
+    ),
+    (
+        "acknowledge before the record is published",
+        "protocol/controller/coordinator.cc",
+        " && peers_.IsPublished(version)",
+        "",
+    ),
+    (
+        "acknowledge before the log is synced",
+        "storage/log_files.cc",
+        "RETURN_IF_ERROR(writer_->Sync());",
+        "",
+    ),
+    (
+        "publish a file before it is synced",
+        "storage/block_file.cc",
+        "RETURN_IF_ERROR(Sync());",
+        "",
+    ),
+    (
+        "read the version from one controller",
+        "protocol/gateway/version_reader.cc",
+        "const Topology& topology = environment_.topology();\n  std::vector<const Controller*>",
+        "Topology topology = environment_.topology();\n  topology.controller_count = 1;\n  std::vector<const Controller*>",
+    ),
+    (
+        "answer version reads before reading the register",
+        "protocol/controller/controller_node.cc",
+        "if (!election_.is_caught_up()) return;",
+        "",
+    ),
+    (
+        "measure age from a reply's arrival",
+        "protocol/gateway/version_reader.cc",
+        "send_time - Duration(reply.age_ns())",
+        "environment_.GetTime() - Duration(reply.age_ns())",
+    ),
+    (
+        "skip the duplicate check",
+        "protocol/controller/batch_queue.cc",
+        "if (!ledger_.IsApplied(batch)) return false;",
+        "if (!waiters.empty()) return false;",
+    ),
+    (
+        "propose a step on a ledger that lags",
+        "protocol/controller/coordinator.cc",
+        "if (log_.ledger().version() != head_version) return kDistantFuture;",
+        "",
+    ),
+    (
+        "take a timed-out write for a successful one",
+        "protocol/controller/election.cc",
+        "if (value.ok()) return FinishOperation(*value);",
+        "if (value.ok()) return FinishOperation(*value);\noperation_.reset();",
+    ),
+    (
+        "keep one copy of a checkpoint",
+        "protocol/controller/membership.cc",
+        "std::min<size_t>(2, ",
+        "std::min<size_t>(1, ",
+    ),
+]
+
+
+def run_seeds(source_directory: Path, seed_count: int) -> list[str]:
+    """Builds the simulation and returns one line for each seed that fails."""
+    build_directory = source_directory / "build"
+    core_count = str(len(os.sched_getaffinity(0)))
+    for command in (
+        ["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja"],
+        ["ninja", "-C", build_directory, "-j", core_count, "simulate"],
+    ):
+        build = subprocess.run(command, capture_output=True, text=True, check=False)
+        if build.returncode != 0:
+            sys.exit(build.stdout + build.stderr)
+    result = subprocess.run(
+        [build_directory / "bin/simulate", "--count", str(seed_count)],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        check=False,
+    )
+    return re.findall(r"^seed \d+ .*", result.stdout, re.MULTILINE)
+
+
+def main() -> int:
+    seed_count = int(sys.argv[1]) if len(sys.argv) > 1 else 300
+    name_substring = sys.argv[2] if len(sys.argv) > 2 else ""
+    repository = Path(__file__).resolve().parents[2]
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        copy = Path(temporary_directory) / "source"
+        shutil.copytree(repository, copy, ignore=shutil.ignore_patterns("build*", ".git"))
+        for name, relative_path, original, replacement in MUTATIONS:
+            if name_substring not in name:
+                continue
+            path = copy / "src" / relative_path
+            source = path.read_text()
+            if source.count(original) != 1:
+                sys.exit(f"{name}: {relative_path} does not contain {original!r} exactly once")
+            path.write_text(source.replace(original, replacement))
+            failures = run_seeds(copy, seed_count)
+            path.write_text(source)
+            missed_count += not failures
+            print(f"{name}: {len(failures)} of {seed_count} seeds fail", flush=True)
+            if failures:
+                print(f"    {failures[0]}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
