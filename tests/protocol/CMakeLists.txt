@@ -1,0 +1,1 @@
+neurocut_add_test(protocol neurocut_protocol neurocut_simulation)

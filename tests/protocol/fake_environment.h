@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "base/random.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// Records messages, and runs jobs and moves its clock only when the test says so.
+class FakeEnvironment final : public Environment {
+ public:
+  struct SentMessage {
+    NodeId receiver;
+    wire::Envelope message;
+  };
+
+  FakeEnvironment(Topology topology, NodeId self) : topology_(std::move(topology)), self_(self) {}
+
+  void AdvanceTime(Duration duration) { time_ += duration; }
+  std::vector<SentMessage> TakeMessages() { return std::exchange(messages_, {}); }
+  void RunAllJobs() {
+    for (; !callbacks_.empty(); callbacks_.pop_front()) callbacks_.front()();
+  }
+  const Status& halt_error() const { return halt_error_; }
+
+  NodeId self() const override { return self_; }
+  const Topology& topology() const override { return topology_; }
+  TimePoint GetTime() const override { return time_; }
+  uint64_t DrawRandomBits() override { return random_.DrawBits(); }
+  void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override {
+    for (const NodeId peer : peers) messages_.push_back({peer, message});
+  }
+  void KeepConnected(NodeId /*peer*/) override {}
+  void RunJob(JobQueue /*queue*/, Callback job, Callback on_done) override {
+    callbacks_.push_back(std::move(job));
+    callbacks_.push_back(std::move(on_done));
+  }
+  void Log(Severity /*severity*/, std::string_view /*message*/) override {}
+  void Halt(Status error) override { halt_error_ = std::move(error); }
+
+ private:
+  const Topology topology_;
+  const NodeId self_;
+  TimePoint time_{1000s};
+  Random random_{1};
+  std::vector<SentMessage> messages_;
+  std::deque<Callback> callbacks_;
+  Status halt_error_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,132 @@
+#include "protocol/gateway/version_reader.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/protocol/fake_environment.h"
+
+namespace neurocut {
+namespace {
+
+class VersionReaderTest : public testing::Test {
+ protected:
+  struct Read {
+    ReadTicket ticket;
+    wire::VersionRead message;
+    TimePoint send_time;
+  };
+
+  Read SendRead() {
+    environment_.TakeMessages();
+    const ReadTicket ticket = reader_.StartRead();
+    reader_.Advance();
+    const auto messages = environment_.TakeMessages();
+    EXPECT_EQ(messages.size(), topology_.controller_count);
+    return {ticket, messages.at(0).message.version_read(), environment_.GetTime()};
+  }
+
+  void Reply(const wire::VersionRead& read, uint32_t controller_index, uint64_t version,
+             std::optional<Duration> age = std::nullopt) {
+    wire::VersionReply reply;
+    *reply.mutable_stamp() = read.stamp();
+    reply.set_sequence(read.sequence());
+    reply.mutable_head()->set_version(version);
+    if (age) reply.set_age_ns(age->count());
+    reader_.HandleReply(topology_.GetController(controller_index), reply);
+  }
+
+  const CurrentVersion& current() const { return reader_.snapshot().current; }
+
+  const Topology topology_{.controller_count = 3};
+  FakeEnvironment environment_{topology_, topology_.GetGateway(0)};
+  VersionReader reader_{environment_};
+};
+
+TEST_F(VersionReaderTest, NeedsAMajorityOfDistinctControllers) {
+  const Read read = SendRead();
+  Reply(read.message, 0, 5);
+  Reply(read.message, 0, 5);
+  EXPECT_FALSE(reader_.IsComplete(read.ticket));
+  Reply(read.message, 2, 5);
+  EXPECT_TRUE(reader_.IsComplete(read.ticket));
+  EXPECT_EQ(current().version, Version(5));
+}
+
+TEST_F(VersionReaderTest, RepliesToAnEarlierReadDoNotCompleteALaterOne) {
+  const Read earlier = SendRead();
+  const Read later = SendRead();
+  Reply(later.message, 0, 5);
+  Reply(earlier.message, 1, 5);
+  Reply(earlier.message, 2, 5);
+  EXPECT_TRUE(reader_.IsComplete(earlier.ticket));
+  EXPECT_FALSE(reader_.IsComplete(later.ticket));
+}
+
+TEST_F(VersionReaderTest, WritesBackAVersionThatOnlyAMinorityHolds) {
+  const Read read = SendRead();
+  Reply(read.message, 0, 6);
+  Reply(read.message, 1, 5);
+  EXPECT_FALSE(reader_.IsComplete(read.ticket));
+  const auto messages = environment_.TakeMessages();
+  ASSERT_EQ(messages.size(), 2);
+  EXPECT_EQ(messages[0].receiver, topology_.GetController(1));
+  EXPECT_EQ(messages[0].message.version_read().write_back().version(), 6);
+  Reply(messages[0].message.version_read(), 1, 6);
+  EXPECT_TRUE(reader_.IsComplete(read.ticket));
+  EXPECT_EQ(current().version, Version(6));
+}
+
+TEST_F(VersionReaderTest, OlderVersionServesIfAMajorityHasNotPassedIt) {
+  const Read read = SendRead();
+  Reply(read.message, 0, 6, 0ms);
+  Reply(read.message, 1, 5, 900ms);
+  Reply(read.message, 2, 5);
+  EXPECT_TRUE(reader_.IsComplete(read.ticket));
+  EXPECT_EQ(current().version, Version(5));
+  // The age of version 6 says nothing about version 5.
+  EXPECT_EQ(current().committed_after, read.send_time - 900ms);
+}
+
+TEST_F(VersionReaderTest, AgeIncludesTheTimeThatAReplyWaited) {
+  const Read read = SendRead();
+  environment_.AdvanceTime(10s);
+  Reply(read.message, 0, 5, 300ms);
+  Reply(read.message, 1, 5, 100ms);
+  EXPECT_EQ(current().committed_after, read.send_time - 100ms);
+}
+
+TEST_F(VersionReaderTest, AgeIsInfiniteWithoutAStamp) {
+  const Read read = SendRead();
+  Reply(read.message, 0, 5);
+  Reply(read.message, 1, 5);
+  EXPECT_EQ(current().committed_after, kDistantPast);
+}
+
+TEST_F(VersionReaderTest, IgnoresRepliesToAnEarlierProcess) {
+  Read read = SendRead();
+  read.message.mutable_stamp()->set_incarnation(read.message.stamp().incarnation() + 1);
+  for (uint32_t index = 0; index < 3; ++index) Reply(read.message, index, 5);
+  EXPECT_FALSE(reader_.IsComplete(read.ticket));
+  EXPECT_EQ(reader_.snapshot().record, nullptr);
+}
+
+TEST_F(VersionReaderTest, ReorderedRepliesNeverLowerTheVersion) {
+  const Read earlier = SendRead();
+  const Read later = SendRead();
+  for (uint32_t index = 0; index < 3; ++index) Reply(later.message, index, 6);
+  for (uint32_t index = 0; index < 3; ++index) Reply(earlier.message, index, 5);
+  EXPECT_TRUE(reader_.IsComplete(later.ticket));
+  EXPECT_EQ(current().version, Version(6));
+}
+
+TEST_F(VersionReaderTest, RepeatsAReadThatWasLost) {
+  const Read lost = SendRead();
+  environment_.AdvanceTime(reader_.Advance() - environment_.GetTime());
+  reader_.Advance();
+  const wire::VersionRead repeated = environment_.TakeMessages().at(0).message.version_read();
+  Reply(repeated, 0, 5);
+  Reply(repeated, 1, 5);
+  EXPECT_TRUE(reader_.IsComplete(lost.ticket));
+}
+
+}  // namespace
+}  // namespace neurocut
