@@ -132,13 +132,18 @@ void Coordinator::Supervise() {
     if (!recovery_.is_active()) checkpoints_.Advance(*head_);
     return;
   }
-  // If most servers are silent, the fault may be this controller's connection to them.
+  // If most servers are silent, the fault may be this controller's connection to them. With a live
+  // server in each partition a recovery will follow, which a new coordinator would only postpone.
   uint32_t live_count = 0;
+  std::vector<bool> has_live_server(topology.partition_count);
   for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    live_count += membership_.FindStatus(server) != nullptr ? 1 : 0;
+    if (membership_.FindStatus(server) == nullptr) continue;
+    ++live_count;
+    has_live_server[topology.GetPartition(server).value()] = true;
   }
-  if (2 * live_count < topology.server_count() && topology.controller_count > 1 &&
-      !recovery_.is_active() && now - last_covered_time_ > GetStatusTimeout(topology)) {
+  if (2 * live_count < topology.server_count() && std::ranges::count(has_live_server, false) != 0 &&
+      topology.controller_count > 1 && !recovery_.is_active() &&
+      now - last_covered_time_ > GetStatusTimeout(topology)) {
     election_.Resign();
   }
 }
