@@ -41,8 +41,14 @@ void CheckpointWriter::HandleDirective(const wire::Directive& directive) {
 
 void CheckpointWriter::HandleAck(NodeId holder, const wire::CheckpointAck& ack) {
   if (!stream_ || stream_->id != ack.stream_id()) return;
+  if (ack.is_failed()) return DropHolder(holder);
   std::erase(stream_->awaited_holders, holder);
-  if (ack.is_failed()) std::erase(stream_->request.holders, holder);
+}
+
+void CheckpointWriter::DropHolder(NodeId holder) {
+  if (!stream_) return;
+  std::erase(stream_->awaited_holders, holder);
+  std::erase(stream_->request.holders, holder);
 }
 
 void CheckpointWriter::Reset() {

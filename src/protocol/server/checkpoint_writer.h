@@ -21,6 +21,8 @@ class CheckpointWriter {
 
   void HandleDirective(const wire::Directive& directive);
   void HandleAck(NodeId holder, const wire::CheckpointAck& ack);
+  // Continues the present stream without `holder`.
+  void DropHolder(NodeId holder);
   TimePoint Advance();
   // Ends the chain of increments. Call before the replica closes.
   void Reset();

@@ -88,7 +88,7 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 }
 
 // Lost frames are the concern of the node that started the pass or the attempt.
-void ServerNode::HandleLinkFailure(NodeId /*peer*/) {}
+void ServerNode::HandleLinkFailure(NodeId peer) { checkpoint_writer_.DropHolder(peer); }
 
 void ServerNode::HandlePassStart(NodeId sender, const wire::Envelope& message) {
   const wire::PassStart& start = message.pass_start();
