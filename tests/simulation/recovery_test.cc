@@ -56,6 +56,36 @@ TEST(RecoveryTest, ClusterIsNotHealthyUntilAPartnersCopyIsReplaced) {
   });
 }
 
+TEST(RecoveryTest, RecoversWhileMostServersStayDown) {
+  RunScenario({.partition_count = 1}, [](Simulation& run) {
+    for (const NodeId server : {NodeId(0), NodeId(2)}) run.cluster.Kill(server, Crash::kPower, 1h);
+    run.LoseAllPower(100ms);
+    run.ExpectService();
+    for (const NodeId server : {NodeId(0), NodeId(2)}) run.cluster.Start(server);
+  });
+}
+
+TEST(RecoveryTest, CheckpointsGoOnAfterAPartnerDiesDuringOne) {
+  RunScenario({.partition_count = 3, .replica_count = 2, .zone_count = 3}, [](Simulation& run) {
+    // Each group lies within one zone, so each needs a partner.
+    bool has_killed = false;
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      if (message.has_checkpoint_write() && sender != receiver &&
+          !std::exchange(has_killed, true)) {
+        run.cluster.Kill(receiver, Crash::kProcess, 100ms);
+      }
+      return true;
+    });
+    const bool has_written = run.scheduler.RunUntil([&] { return has_killed; }, 5s);
+    run.cluster.set_interceptor(nullptr);
+    const wire::Decision& decision = run.cluster.decision();
+    const uint64_t version = decision.record().version();
+    const auto is_complete = [&] { return decision.record().checkpoint().version() > version; };
+    run.scheduler.Expect(has_written && run.scheduler.RunUntil(is_complete, 6s),
+                         "no checkpoint has completed");
+  });
+}
+
 TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
   RunScenario({}, [](Simulation& run) {
     run.scheduler.RunFor(6s);
