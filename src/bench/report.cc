@@ -203,10 +203,12 @@ Duration FindLongestVersionGap(Histories histories) {
   }
   const int64_t begin_us = histories.front().settings().warmup_seconds() * kMicrosecondsPerSecond;
   const int64_t end_us = histories.front().seconds_size() * kMicrosecondsPerSecond;
+  // An interrupted run sends nothing until its scheduled end, which is no gap.
+  const bool was_interrupted = std::ranges::any_of(histories, &history::History::was_interrupted);
   int64_t longest_gap_us = 0;
   for (auto& [machine_id, replies] : machine_replies) {
     std::ranges::sort(replies);
-    replies.emplace_back(end_us, ~uint64_t{0});
+    if (!was_interrupted) replies.emplace_back(end_us, ~uint64_t{0});
     int64_t previous_us = begin_us;
     uint64_t newest_version = 0;
     for (const auto& [time_us, version] : replies) {
