@@ -58,8 +58,16 @@ StatusOr<std::unique_ptr<Network>> GenerateNetwork(const NamedHistory& source) {
                    source.name, GetMessage(network.status()));
 }
 
+// An interrupted run is shorter than its settings say.
 bool IsLongRun(const NamedHistory& source) {
-  return source.content.settings().duration_seconds() >= kLearningCheckSeconds;
+  const history::History& history = source.content;
+  if (!history.was_interrupted()) {
+    return history.settings().duration_seconds() >= kLearningCheckSeconds;
+  }
+  return std::ranges::any_of(history.batches(), [&](const history::TrainingBatch& batch) {
+    return (batch.scheduled_time_us() - history.start_time_us()) / 1'000'000 >=
+           kLearningCheckSeconds;
+  });
 }
 
 void CheckLearning(const ReplayTotals& totals, Check& check) {

@@ -227,6 +227,10 @@ TEST_F(VerifyTest, ComparesWithLogisticRegressionOnRequestAndInLongRuns) {
   FinishAndVerify();
   EXPECT_EQ(report.learning.case_count, 1);
 
+  run.GetHistory().set_was_interrupted(true);
+  FinishAndVerify();
+  EXPECT_EQ(report.learning.case_count, 0);
+
   options.require_learning = true;
   EXPECT_THAT(Verify(RecordedRun().GetHistories()), ElementsAre("learning"));
 }
