@@ -1,4 +1,4 @@
-neurocut_add_library(engine neurocut_model)
+neurocut_add_library(engine neurocut_model hwy::hwy Boost::headers)
 
 # Rank lookups need a population count. Without this flag each one is a call into libgcc.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

@@ -23,12 +23,12 @@ Status CopyConnections(const SourceRows& rows, ParameterIndex first_cell, uint32
                        CellStore& store) {
   Cell* cell = store.cells.data() + first_cell;
   for (const Connection& connection : rows.connections) {
-    if (connection.target >= neuron_count || !store.neurons.Contains(connection.target)) {
+    if (connection.target >= neuron_count || !store.neurons.Find(connection.target).is_member) {
       return MakeError(StatusCode::kDataLoss,
                        "the network slice has a connection to neuron {} of another partition",
                        connection.target);
     }
-    *cell++ = {store.neurons.GetRank(connection.target), connection.weight};
+    *cell++ = {store.neurons.Find(connection.target).rank, connection.weight};
   }
   return OkStatus();
 }

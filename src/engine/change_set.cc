@@ -27,9 +27,10 @@ void SortByIndex(std::vector<Change>& changes, uint32_t index_bit_count) {
 }  // namespace
 
 ChangeSet::ChangeSet(Version previous_version, Version version, std::vector<Change> changes,
-                     std::vector<Change> old_values, uint32_t cell_count)
+                     std::vector<Change> old_values, uint32_t cell_count, float max_weight_change)
     : previous_version_(previous_version),
       version_(version),
+      max_weight_change_(max_weight_change),
       changes_(std::move(changes)),
       // One to two buckets for each change.
       bucket_shift_(std::bit_width(cell_count / (changes_.size() + 1) / 2)),
@@ -53,6 +54,14 @@ ParameterReader::ParameterReader(const CellStore& store,
                                  std::span<const std::unique_ptr<const ChangeSet>> later_steps)
     : store_(store), later_steps_(later_steps) {
   for (const auto& step : later_steps_) step->BuildIndex();
+}
+
+float ParameterReader::GetMaxWeightChange() const {
+  // Covers the rounding of each difference and of the result.
+  constexpr double kMargin = 1 + 0x1p-20;
+  double sum = 0;
+  for (const auto& step : later_steps_) sum += step->max_weight_change();
+  return static_cast<float>(sum * kMargin);
 }
 
 }  // namespace neurocut

@@ -18,11 +18,12 @@ class ChangeSet {
  public:
   // `changes` and `old_values` name the same indices, each once and below `cell_count`.
   ChangeSet(Version previous_version, Version version, std::vector<Change> changes,
-            std::vector<Change> old_values, uint32_t cell_count);
+            std::vector<Change> old_values, uint32_t cell_count, float max_weight_change);
 
   Version previous_version() const { return previous_version_; }
   Version version() const { return version_; }
   const std::vector<Change>& changes() const { return changes_; }
+  float max_weight_change() const { return max_weight_change_; }
   uint64_t GetMemoryBytes() const;
 
   // Must precede the two methods below. Only the first call does any work, so a version that is
@@ -46,6 +47,7 @@ class ChangeSet {
  private:
   Version previous_version_;
   Version version_;
+  float max_weight_change_;
   std::vector<Change> changes_;
   uint32_t bucket_shift_;
   uint32_t bucket_count_;
@@ -67,6 +69,10 @@ class ParameterReader {
   const CellStore& store() const { return store_; }
   size_t later_step_count() const { return later_steps_.size(); }
 
+  bool is_newest() const { return later_steps_.empty(); }
+  // No connection's weight at this version differs from its cell by more.
+  float GetMaxWeightChange() const;
+
   void Prefetch(ParameterIndex index) const {
     __builtin_prefetch(&store_.cells[index]);
     for (const auto& step : later_steps_) step->PrefetchOldValues(index);
@@ -79,21 +85,6 @@ class ParameterReader {
     for (size_t index = later_steps_.size(); index-- > 0;) {
       for (const Change& change : later_steps_[index]->FindOldValues(begin, end)) visit(change);
     }
-  }
-
-  // Returns the non-empty range [begin, end): in place if it has not changed since this version,
-  // and otherwise as a copy in `buffer`.
-  std::span<const Cell> ReadCells(ParameterIndex begin, ParameterIndex end,
-                                  std::vector<Cell>& buffer) const {
-    std::span<const Cell> cells(&store_.cells[begin], end - begin);
-    VisitOldValues(begin, end, [&](Change change) {
-      if (cells.data() != buffer.data()) {
-        buffer.assign(cells.begin(), cells.end());
-        cells = buffer;
-      }
-      buffer[change.index - begin].value = change.value;
-    });
-    return cells;
   }
 
   float ReadValue(ParameterIndex index) const {

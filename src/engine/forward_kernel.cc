@@ -1,22 +1,26 @@
 #include "engine/forward_kernel.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace neurocut::engine {
 namespace {
 
 // Estimated costs; see kSliceWork.
-constexpr int64_t kRowWork = 60;
-constexpr int64_t kSourceWork = 15;
-constexpr int64_t kSegmentWork = 60;
-constexpr int64_t kVisitWork = 13;
-constexpr int64_t kCandidateWork = 40;
+constexpr int64_t kRowWork = 100;
+constexpr int64_t kSourceWork = 4;
+constexpr int64_t kCursorWork = 12;
+constexpr int64_t kLineWork = 10;
+constexpr int64_t kTermWork = 4;
+constexpr int64_t kCandidateWork = 15;
+constexpr int64_t kOldValueWork = 15;
 
 // Rows are evaluated in groups of about this many sources. Each kind of dependent memory access
-// (bitmap word, offset, cells, neuron) is prefetched for the whole group before any is used.
-constexpr size_t kGroupSourceCount = 192;
-constexpr uint32_t kCellsPerCacheLine = 8;
+// (bitmap word, offset, cells, neuron) is prefetched for many sources before any is used.
+constexpr size_t kGroupSourceCount = 512;
+// Bounds the work that a group does after its last check of the budget.
+constexpr size_t kMaxGroupLineCount = 4096;
 
 using Candidate = ForwardScratch::Candidate;
 
@@ -33,7 +37,10 @@ class LayerKernel {
         trace_(range.traces[pass.GetTraceIndex(layer_index)]),
         layer_index_(layer_index),
         target_end_(store_.layer_offsets[layer_index + 1]),
-        threshold_(pass.parameters.thresholds[layer_index]) {}
+        threshold_(pass.parameters.thresholds[layer_index]),
+        sum_bound_(ToFixed(threshold_) -
+                   ToFixed(pass.partition.bias_bounds().GetMaxBias(layer_index))),
+        max_weight_change_(reader.GetMaxWeightChange()) {}
 
   // Advances range.next_row until the range ends or `work_budget` is spent, and returns the rest.
   int64_t ComputeRows(int64_t work_budget) {
@@ -60,7 +67,7 @@ class LayerKernel {
 
   // Calls visit(source) for each neuron that became available to `row` just before this layer.
   template <typename Visitor>
-  void VisitNewSources(uint32_t row, Visitor visit) const {
+  [[gnu::always_inline]] void VisitNewSources(uint32_t row, Visitor visit) const {
     if (pass_.is_stopped[row] != 0) return;
     if (layer_index_ <= 1) {
       for (const Input& input : pass_.rows.GetRow(row)) visit(Source{input.neuron, input.value});
@@ -95,11 +102,13 @@ class LayerKernel {
   uint32_t FindOwnedInputs(uint32_t group_begin) {
     const uint32_t group_end = StartGroup(group_begin, store_.neurons).first;
     for (uint32_t row = group_begin; row < group_end; ++row) {
-      VisitNewSources(row, [&](const Source& input) {
-        if (!store_.neurons.Contains(input.neuron)) return;
-        AddCandidate(
-            {.neuron = store_.neurons.GetRank(input.neuron), .input_value = input.activation});
-      });
+      {
+        Appender candidates(scratch_.candidates.items, pass_.rows.GetRow(row).size());
+        VisitNewSources(row, [&](const Source& input) {
+          const auto [is_member, rank] = store_.neurons.Find(input.neuron);
+          candidates.AppendIf(is_member, {rank, input.activation});
+        });
+      }
       FinishCandidates();
     }
     return group_end;
@@ -107,67 +116,89 @@ class LayerKernel {
 
   // Finds the candidates of the group's rows while work remains, and returns the first row left.
   uint32_t SumGroup(uint32_t group_begin) {
-    const uint32_t group_end = OpenCursors(group_begin);
-    uint32_t row = group_begin;
-    do {
-      const std::span<const Cursor> new_cursors = scratch_.new_cursors.GetRow(row - group_begin);
-      pass_.totals[row].visit_count += CountCells(new_cursors);
-      if (!StopIfOverWorkLimit(row)) SumRow(GetOldCursors(row), new_cursors);
+    const uint32_t group_end = ListLines(group_begin, OpenCursors(group_begin));
+    for (uint32_t row = group_begin; row < group_end; ++row) {
+      if (pass_.is_stopped[row] == 0) {
+        const RowVisits visits = {store_.cells.data(),
+                                  scratch_.cursors.items.data(),
+                                  scratch_.lines,
+                                  scratch_.line_offsets[row - group_begin],
+                                  scratch_.line_offsets[row - group_begin + 1],
+                                  target_end_,
+                                  max_weight_change_,
+                                  sum_bound_};
+        FilterVisits(visits, scratch_.filter);
+        scratch_.visit_count += scratch_.filter.visit_offsets.back();
+        if (HasLaterLayers()) KeepUnfinishedCursors(row, row - group_begin);
+        SumSelectedVisits(visits);
+        AddCandidates();
+        if (pass_.is_training() || !reader_.is_newest()) TraceConnections(visits);
+      }
       range_.next_cursors.FinishRow();
       FinishCandidates();
-    } while (++row < group_end && work_budget_ > 0);
-    return row;
-  }
-
-  // Fills scratch_.new_cursors for a group, and returns the group's end.
-  uint32_t OpenCursors(uint32_t group_begin) {
-    const auto [group_end, source_count] = StartGroup(group_begin, store_.sources);
-    RowLists<Cursor>& cursors = scratch_.new_cursors;
-    cursors.offsets.resize(1);
-    if (cursors.items.size() < source_count) cursors.items.resize(source_count);
-    size_t cursor_count = 0;
-    for (uint32_t row = group_begin; row < group_end; ++row) {
-      // Branch-free, since membership is unpredictable. `begin` holds the rank for now.
-      VisitNewSources(row, [&](const Source& source) {
-        cursors.items[cursor_count] = {.begin = store_.sources.GetRank(source.neuron),
-                                       .source = source};
-        cursor_count += store_.sources.Contains(source.neuron) ? 1 : 0;
-      });
-      cursors.offsets.push_back(cursor_count);
-    }
-    const std::span<Cursor> opened = std::span(cursors.items).first(cursor_count);
-    for (const Cursor& cursor : opened) __builtin_prefetch(&store_.source_offsets[cursor.begin]);
-    for (uint32_t row = group_begin; row < group_end; ++row) {
-      for (const Cursor& cursor : GetOldCursors(row)) {
-        if (cursor.next_target < target_end_) PrefetchEnds(cursor);
-      }
-    }
-    for (Cursor& cursor : opened) {
-      cursor.end = store_.source_offsets[cursor.begin + 1];
-      cursor.begin = store_.source_offsets[cursor.begin];
-      PrefetchEnds(cursor);
     }
     return group_end;
   }
 
-  void PrefetchEnds(const Cursor& cursor) const {
-    reader_.Prefetch(cursor.begin);
-    __builtin_prefetch(&store_.cells[cursor.end - 1]);
-  }
+  bool HasLaterLayers() const { return target_end_ < store_.layer_offsets.back(); }
 
-  // The hardware prefetcher takes over on longer runs.
-  void PrefetchMiddle(const Cursor& cursor) const {
-    constexpr uint32_t kMaxCellCount = 24 * kCellsPerCacheLine;
-    const uint32_t count = std::min(cursor.end - cursor.begin, kMaxCellCount);
-    for (uint32_t offset = kCellsPerCacheLine; offset < count; offset += kCellsPerCacheLine) {
-      __builtin_prefetch(&store_.cells[cursor.begin + offset]);
+  // Fills scratch_.new_cursors for a group, and returns the group's end. Their `begin` holds the
+  // rank of the source.
+  uint32_t OpenCursors(uint32_t group_begin) {
+    const auto [group_end, source_count] = StartGroup(group_begin, store_.sources);
+    scratch_.new_cursors.Clear();
+    Appender cursors(scratch_.new_cursors.items, source_count);
+    const ParameterIndex* const offsets = store_.source_offsets.data();
+    for (uint32_t row = group_begin; row < group_end; ++row) {
+      VisitNewSources(row, [&](const Source& source) {
+        const auto [is_member, rank] = store_.sources.Find(source.neuron);
+        __builtin_prefetch(offsets + (rank & -uint32_t{is_member}));
+        cursors.AppendIf(is_member, {.begin = rank, .source = source});
+      });
+      scratch_.new_cursors.offsets.push_back(cursors.size());
     }
+    return group_end;
   }
 
-  static uint64_t CountCells(std::span<const Cursor> cursors) {
-    uint64_t count = 0;
-    for (const Cursor& cursor : cursors) count += cursor.end - cursor.begin;
-    return count;
+  // Fills scratch_.cursors and scratch_.lines while work remains, and returns the first row left.
+  uint32_t ListLines(uint32_t group_begin, uint32_t group_end) {
+    RowLists<Cursor>& cursors = scratch_.cursors;
+    LineList& lines = scratch_.lines;
+    cursors.Clear();
+    lines.first_cells.clear();
+    scratch_.line_offsets.assign(1, 0);
+    uint32_t row = group_begin;
+    do {
+      const size_t first_cursor = cursors.items.size();
+      AppendCursors(row, scratch_.new_cursors.GetRow(row - group_begin));
+      if (StopIfOverWorkLimit(row)) cursors.items.resize(first_cursor);
+      cursors.FinishRow();
+      AppendLines(store_.cells.data(), cursors.items, first_cursor, target_end_, lines);
+      work_budget_ -=
+          static_cast<int64_t>(cursors.items.size() - first_cursor) * kCursorWork +
+          static_cast<int64_t>(lines.size() - scratch_.line_offsets.back()) * kLineWork;
+      scratch_.line_offsets.push_back(lines.size());
+    } while (++row < group_end && work_budget_ > 0 && lines.size() < kMaxGroupLineCount);
+    return row;
+  }
+
+  // Also counts the connections of `new_cursors` as visits of `row`.
+  void AppendCursors(uint32_t row, std::span<const Cursor> new_cursors) {
+    const std::span<const Cursor> old_cursors = GetOldCursors(row);
+    Appender cursors(scratch_.cursors.items, old_cursors.size() + new_cursors.size());
+    const LocalIndex target_end = target_end_;
+    for (const Cursor& cursor : old_cursors) {
+      cursors.AppendIf(cursor.next_target < target_end, cursor);
+    }
+    const ParameterIndex* const offsets = store_.source_offsets.data();
+    uint64_t visit_count = 0;
+    for (const Cursor& cursor : new_cursors) {
+      const ParameterIndex begin = offsets[cursor.begin];
+      const ParameterIndex end = offsets[cursor.begin + 1];
+      visit_count += end - begin;
+      cursors.Append({.begin = begin, .end = end, .source = cursor.source});
+    }
+    pass_.totals[row].visit_count += visit_count;
   }
 
   // Returns whether `row` is stopped. In training, a row over the limit stops the rows of its batch
@@ -188,151 +219,165 @@ class LayerKernel {
     return true;
   }
 
-  void SumRow(std::span<const Cursor> old_cursors, std::span<const Cursor> new_cursors) {
-    const std::vector<LocalIndex>& bias_activated =
+  // Appends to range_.next_cursors the row's cursors that have targets in later layers.
+  void KeepUnfinishedCursors(uint32_t row, uint32_t row_in_group) {
+    const std::span<const Cursor> old_cursors = GetOldCursors(row);
+    const std::span<const Cursor> cursors = scratch_.cursors.GetRow(row_in_group);
+    Appender next_cursors(range_.next_cursors.items, old_cursors.size() + cursors.size());
+    const LocalIndex target_end = target_end_;
+    for (const Cursor& cursor : old_cursors) {
+      next_cursors.AppendIf(cursor.next_target >= target_end, cursor);
+    }
+    const Cell* const cells = store_.cells.data();
+    const uint32_t* visit_offset = scratch_.filter.visit_offsets.data();
+    for (const Cursor& cursor : cursors) {
+      const uint32_t first_visit = *visit_offset;
+      visit_offset += cursor.line_count;
+      const ParameterIndex begin = cursor.begin + (*visit_offset - first_visit);
+      next_cursors.AppendIf(begin < cursor.end,
+                            {begin, cursor.end, {cells[std::min(begin, cursor.end - 1)].key},
+                             cursor.source});
+    }
+  }
+
+  // The sums are exact at the newest version, and upper bounds at an earlier one.
+  void SumSelectedVisits(const RowVisits& row) {
+    const std::span<const uint32_t> visits = scratch_.filter.selected_visits;
+    const std::span<const LocalIndex> bias_activated =
         pass_.bias_activated_neurons[layer_index_ - pass_.layer_begin];
-    const uint64_t max_visit_count = CountCells(old_cursors) + CountCells(new_cursors);
+    const float max_weight_change = max_weight_change_;
+    const VisitDecoder decoder(row);
+    scratch_.sums.SumTerms(
+        visits.size() + bias_activated.size(), target_end_ - store_.layer_offsets[layer_index_],
+        [=](size_t position) -> SumTable::Term {
+          if (position >= visits.size()) return {bias_activated[position - visits.size()], 0};
+          const float activation = decoder.GetSource(visits[position]).activation;
+          auto [target, weight] = decoder.GetCell(visits[position]);
+          if (max_weight_change != 0) {
+            weight = std::clamp(weight + std::copysign(max_weight_change, activation),
+                                -kMaxParameter, kMaxParameter);
+          }
+          return {target, ComputeTerm(weight, activation)};
+        });
+    work_budget_ -= std::ssize(visits) * kTermWork;
+  }
+
+  // Appends the neurons whose sum exceeds sum_bound_, in ascending order, and tags their slots with
+  // their positions.
+  void AddCandidates() {
     SumTable& sums = scratch_.sums;
-    sums.StartRow(max_visit_count + bias_activated.size(),
-                  target_end_ - store_.layer_offsets[layer_index_]);
-    if (pass_.is_training()) {
-      scratch_.segments.clear();
-      if (scratch_.visited_slots.size() < max_visit_count) {
-        scratch_.visited_slots.resize(max_visit_count);
-      }
-      next_visited_slot_ = scratch_.visited_slots.data();
-    }
-    AdvanceCursors(old_cursors);
-    AdvanceCursors(new_cursors);
-    for (const LocalIndex neuron : bias_activated) {
-      const Cell zero_term = {neuron, 0};
-      sums.AddTerms({&zero_term, 1}, 0, [](uint32_t) {});
-    }
-
-    std::vector<Candidate>& candidates = scratch_.candidates.items;
-    const size_t first_candidate = candidates.size();
-    const float max_bias = pass_.partition.bias_bounds().GetMaxBias(layer_index_);
-    sums.DrainSumsAbove(ToFixed(threshold_) - ToFixed(max_bias),
-                        [&](LocalIndex neuron, Fixed sum, uint32_t slot_index) {
-                          AddCandidate({neuron, slot_index, sum});
-                        });
-    const std::span<Candidate> row_candidates = std::span(candidates).subspan(first_candidate);
-    std::ranges::sort(row_candidates, {}, &Candidate::neuron);
-    if (pass_.is_training() && !row_candidates.empty()) TraceConnections(row_candidates);
-  }
-
-  // Sums the connections into this layer, and keeps the cursors that have more.
-  void AdvanceCursors(std::span<const Cursor> cursors) {
-    constexpr size_t kPrefetchDistance = 3;
-    const Cell* cells = store_.cells.data();
-    size_t prefetched_count = 0;
-    for (size_t index = 0; index < cursors.size(); ++index) {
-      while (prefetched_count < std::min(cursors.size(), index + kPrefetchDistance)) {
-        PrefetchMiddle(cursors[prefetched_count++]);
-      }
-      const Cursor& cursor = cursors[index];
-      if (cursor.next_target >= target_end_) {
-        range_.next_cursors.items.push_back(cursor);
-        continue;
-      }
-      ParameterIndex end = cursor.end;
-      if (cells[end - 1].key >= target_end_) {
-        const Cell* later = std::ranges::lower_bound(cells + cursor.begin, cells + end - 1,
-                                                     target_end_, {}, &Cell::key);
-        end = later - cells;
-        range_.next_cursors.items.push_back({end, cursor.end, later->key, cursor.source});
-      }
-      if (end != cursor.begin) SumSegment({cursor.begin, end, cursor.source});
-    }
-    work_budget_ -= std::ssize(cursors) * kSegmentWork;
-  }
-
-  void SumSegment(const ForwardScratch::Segment& segment) {
-    const std::span<const Cell> cells =
-        reader_.ReadCells(segment.begin, segment.end, scratch_.patched_cells);
-    if (pass_.is_training()) {
-      uint32_t* next_slot = next_visited_slot_;
-      scratch_.sums.AddTerms(cells, segment.source.activation,
-                             [&](uint32_t slot_index) { *next_slot++ = slot_index; });
-      next_visited_slot_ = next_slot;
-      scratch_.segments.push_back(segment);
-    } else {
-      scratch_.sums.AddTerms(cells, segment.source.activation, [](uint32_t) {});
-    }
-    scratch_.visit_count += cells.size();
-    work_budget_ -= std::ssize(cells) * kVisitWork;
-  }
-
-  // Records the row's visited connections that end at one of `candidates`.
-  void TraceConnections(std::span<const Candidate> candidates) {
-    SumTable& sums = scratch_.sums;
-    for (uint32_t position = 0; position < candidates.size(); ++position) {
-      sums.GetTag(candidates[position].slot_index) = position;
-    }
-    const uint32_t* slot_index = scratch_.visited_slots.data();
-    for (const ForwardScratch::Segment& segment : scratch_.segments) {
-      for (ParameterIndex index = segment.begin; index < segment.end; ++index) {
-        const uint32_t position = sums.GetTag(*slot_index++);
-        if (position == SumTable::kNone) [[likely]]
-          continue;
-        scratch_.candidate_connections.items.push_back(
-            {.index = index, .target_position = position, .source = segment.source});
+    scratch_.candidate_slots.clear();
+    scratch_.candidate_neurons.clear();
+    {
+      Appender slots(scratch_.candidate_slots, sums.used_slots().size());
+      Appender neurons(scratch_.candidate_neurons, sums.used_slots().size());
+      for (const uint32_t slot_index : sums.used_slots()) {
+        const SumTable::Slot& slot = sums.GetSlot(slot_index);
+        slots.AppendIf(slot.sum > sum_bound_, slot_index);
+        neurons.AppendIf(slot.sum > sum_bound_, slot.neuron);
       }
     }
-    for (const Candidate& candidate : candidates) {
-      sums.GetTag(candidate.slot_index) = SumTable::kNone;
+    SortNeurons(scratch_.candidate_neurons, scratch_.candidate_order);
+    Appender candidates(scratch_.candidates.items, scratch_.candidate_order.size());
+    for (uint32_t position = 0; position < scratch_.candidate_order.size(); ++position) {
+      SumTable::Slot& slot =
+          sums.GetSlot(scratch_.candidate_slots[scratch_.candidate_order[position]]);
+      slot.tag = position;
+      candidates.Append({.neuron = slot.neuron, .sum = slot.sum});
     }
-    work_budget_ -= slot_index - scratch_.visited_slots.data();
   }
 
-  void AddCandidate(const Candidate& candidate) {
-    reader_.Prefetch(store_.GetNeuronCell(candidate.neuron));
-    scratch_.candidates.items.push_back(candidate);
-    work_budget_ -= kCandidateWork;
+  // Records the row's visited connections that end at a candidate.
+  void TraceConnections(const RowVisits& row) {
+    const std::span<const uint32_t> visits = scratch_.filter.selected_visits;
+    const VisitDecoder decoder(row);
+    Appender connections(scratch_.candidate_connections.items, visits.size());
+    for (size_t position = 0; position < visits.size(); ++position) {
+      const uint32_t visit = visits[position];
+      const uint32_t target_position = scratch_.sums.GetSlotOfTerm(position).tag;
+      connections.AppendIf(target_position != kNoPosition,
+                           {decoder.GetIndex(visit), decoder.GetCell(visit).value, target_position,
+                            decoder.GetSource(visit)});
+    }
+    work_budget_ -= std::ssize(visits) * kTermWork;
   }
 
+  // Ends a row's lists, and prefetches what ActivateCandidates reads.
   void FinishCandidates() {
+    const size_t row_in_group = scratch_.candidates.offsets.size() - 1;
     scratch_.candidates.FinishRow();
     scratch_.candidate_connections.FinishRow();
-    work_budget_ -= kRowWork;
+    const std::span<const Candidate> candidates = scratch_.candidates.GetRow(row_in_group);
+    for (const Candidate& candidate : candidates) {
+      reader_.Prefetch(store_.GetNeuronCell(candidate.neuron));
+    }
+    work_budget_ -= kRowWork + std::ssize(candidates) * kCandidateWork;
+    if (reader_.is_newest()) return;
+    const auto connections = scratch_.candidate_connections.GetRow(row_in_group);
+    for (const TracedConnection& connection : connections) reader_.Prefetch(connection.index);
+    work_budget_ -= static_cast<int64_t>((2 * candidates.size() + connections.size()) *
+                                         reader_.later_step_count()) *
+                    kOldValueWork;
+  }
+
+  // Replaces the newest weights and the upper bounds with the values at the pass's version.
+  void ReadOldWeights(std::span<Candidate> candidates,
+                      std::span<TracedConnection> connections) const {
+    for (Candidate& candidate : candidates) candidate.sum = 0;
+    for (TracedConnection& connection : connections) {
+      connection.weight = reader_.ReadValue(connection.index);
+      Fixed& sum = candidates[connection.target_position].sum;
+      sum = AddFixed(sum, ComputeTerm(connection.weight, connection.source.activation));
+    }
   }
 
   // Reads the candidates' parameters, and appends the row to trace_.
   void ActivateCandidates(uint32_t row, uint32_t row_in_group) {
-    const float cap = pass_.settings.activation_cap;
+    const std::span<Candidate> candidates = scratch_.candidates.GetRow(row_in_group);
+    const auto connections = scratch_.candidate_connections.GetRow(row_in_group);
+    if (!reader_.is_newest()) ReadOldWeights(candidates, connections);
+    const size_t first_neuron = trace_.neurons.items.size();
     RowTotals& totals = pass_.totals[row];
-    std::vector<ActiveNeuron>& neurons = trace_.neurons.items;
-    const size_t first_neuron = neurons.size();
-    scratch_.active_positions.clear();
-    for (const Candidate& candidate : scratch_.candidates.GetRow(row_in_group)) {
-      const ParameterIndex first_cell = store_.GetNeuronCell(candidate.neuron);
-      const std::span<const Cell> cells =
-          reader_.ReadCells(first_cell, first_cell + kSquareSumField, scratch_.patched_cells);
-      const float activation =
-          layer_index_ == 0
-              ? candidate.input_value
-              : ComputeActivation(candidate.sum, cells[kBiasField].value, threshold_, cap);
-      scratch_.active_positions.push_back(
-          IsInLinearRange(activation, cap) ? neurons.size() - first_neuron : SumTable::kNone);
-      if (activation == 0) continue;
-      const float output_weight = cells[kOutputWeightField].value;
-      totals.logit_sum = AddFixed(totals.logit_sum, ComputeTerm(output_weight, activation));
-      neurons.push_back({cells[kBiasField].key, candidate.neuron, activation, output_weight});
-    }
-    if (layer_index_ > 0) totals.active_hidden_count += neurons.size() - first_neuron;
+    totals.logit_sum = AddFixed(totals.logit_sum, AppendActiveNeurons(candidates));
+    if (layer_index_ > 0) totals.active_hidden_count += trace_.neurons.items.size() - first_neuron;
 
     if (StopIfOverWorkLimit(row)) {
-      neurons.resize(first_neuron);
-    } else {
-      for (TracedConnection connection : scratch_.candidate_connections.GetRow(row_in_group)) {
-        connection.target_position = scratch_.active_positions[connection.target_position];
-        if (connection.target_position == SumTable::kNone) continue;
-        connection.weight = reader_.ReadValue(connection.index);
-        trace_.connections.items.push_back(connection);
+      trace_.neurons.items.resize(first_neuron);
+    } else if (pass_.is_training()) {
+      Appender traced(trace_.connections.items, connections.size());
+      for (const TracedConnection& connection : connections) {
+        const uint32_t position = scratch_.active_positions[connection.target_position];
+        traced.AppendIf(position != kNoPosition,
+                        {connection.index, connection.weight, position, connection.source});
       }
     }
     trace_.neurons.FinishRow();
     if (pass_.is_training()) trace_.connections.FinishRow();
+  }
+
+  // Sets scratch_.active_positions for the candidates in the linear range, and returns the sum of
+  // their terms of the logit.
+  Fixed AppendActiveNeurons(std::span<const Candidate> candidates) {
+    const float cap = pass_.settings.activation_cap;
+    Appender neurons(trace_.neurons.items, candidates.size());
+    scratch_.active_positions.resize(candidates.size());
+    uint32_t* active_position = scratch_.active_positions.data();
+    uint32_t active_count = 0;
+    Fixed logit_sum = 0;
+    for (const Candidate& candidate : candidates) {
+      const ParameterIndex bias_cell = store_.GetNeuronCell(candidate.neuron);
+      const float activation =
+          layer_index_ == 0
+              ? candidate.input_value
+              : ComputeActivation(candidate.sum, reader_.ReadValue(bias_cell), threshold_, cap);
+      const float output_weight = reader_.ReadValue(bias_cell + kOutputWeightField);
+      logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, activation));
+      *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
+      active_count += activation != 0 ? 1 : 0;
+      neurons.AppendIf(activation != 0,
+                       {store_.cells[bias_cell].key, candidate.neuron, activation, output_weight});
+    }
+    return logit_sum;
   }
 
   PassState& pass_;
@@ -344,8 +389,9 @@ class LayerKernel {
   const uint32_t layer_index_;
   const LocalIndex target_end_;
   const float threshold_;
+  const Fixed sum_bound_;  // A neuron whose sum does not exceed this is inactive.
+  const float max_weight_change_;
   int64_t work_budget_ = 0;
-  uint32_t* next_visited_slot_ = nullptr;  // In scratch_.visited_slots.
 };
 
 }  // namespace

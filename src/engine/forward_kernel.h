@@ -7,6 +7,7 @@
 #include "engine/change_set.h"
 #include "engine/pass_state.h"
 #include "engine/sum_table.h"
+#include "engine/visit_filter.h"
 
 namespace neurocut::engine {
 
@@ -15,29 +16,25 @@ struct alignas(64) ForwardScratch {
   // A neuron of this partition that is active, unless its bias is too low.
   struct Candidate {
     LocalIndex neuron;
-    uint32_t slot_index;
-    Fixed sum;
     float input_value;
-  };
-
-  // The cells [begin, end) that one row visited from one source.
-  struct Segment {
-    ParameterIndex begin;
-    ParameterIndex end;
-    Source source;
+    Fixed sum;  // At an earlier version than the newest, an upper bound.
   };
 
   // For the present group of rows.
   RowLists<Cursor> new_cursors;
+  RowLists<Cursor> cursors;  // Those that may have a target in the present layer.
+  LineList lines;
+  std::vector<size_t> line_offsets;  // Of each row.
   RowLists<Candidate> candidates;
   RowLists<TracedConnection> candidate_connections;
 
   // For the present row.
+  VisitFilter filter;
   SumTable sums;
-  std::vector<Cell> patched_cells;
-  std::vector<Segment> segments;
-  std::vector<uint32_t> visited_slots;
-  std::vector<uint32_t> active_positions;
+  UninitializedVector<uint32_t> candidate_slots;
+  UninitializedVector<LocalIndex> candidate_neurons;
+  UninitializedVector<uint32_t> candidate_order;
+  UninitializedVector<uint32_t> active_positions;
 
   uint64_t visit_count = 0;
 };

@@ -43,6 +43,7 @@ HugePageBuffer::~HugePageBuffer() {
 
 void HugePageBuffer::Reallocate(size_t byte_count) {
   size_t capacity = std::max(byte_count, 2 * capacity_);
+  capacity += -capacity % kCacheLineBytes;
   if (IsMapped(capacity)) capacity += -capacity % kHugePageBytes;
   void* data = IsMapped(capacity) ? MapAligned(capacity) : std::calloc(capacity, 1);
   bool is_memory_available = data != nullptr;

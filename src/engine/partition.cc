@@ -43,9 +43,15 @@ Digest Partition::ComputeDigest(ThreadPool& threads) const { return store_.Compu
 Status Partition::ApplyChanges(Version version, std::span<const Change> changes) {
   NEUROCUT_CHECK(!is_restoring_ && version > newest_version_);
   ASSIGN_OR_RETURN(std::vector<Change> old_values, WriteCells(changes));
+  float max_weight_change = 0;
+  for (size_t position = 0; position < changes.size(); ++position) {
+    if (!store_.IsConnection(changes[position].index)) continue;
+    max_weight_change =
+        std::max(max_weight_change, std::abs(changes[position].value - old_values[position].value));
+  }
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version,
                                                std::vector(changes.begin(), changes.end()),
-                                               std::move(old_values), store_.cells.size()));
+                                               std::move(old_values), store_.cells.size(), max_weight_change));
   newest_version_ = version;
   return OkStatus();
 }

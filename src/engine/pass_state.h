@@ -10,6 +10,7 @@
 #include "engine/partition.h"
 #include "engine/pass_codec.h"
 #include "engine/pass_evaluator.h"
+#include "engine/uninitialized_vector.h"
 
 namespace neurocut::engine {
 
@@ -32,7 +33,7 @@ struct RowLists {
     offsets.resize(1);
   }
 
-  std::vector<T> items;
+  UninitializedVector<T> items;
   std::vector<size_t> offsets = {0};
 };
 
@@ -47,7 +48,10 @@ struct Source {
 struct Cursor {
   ParameterIndex begin;
   ParameterIndex end;      // Greater than `begin`.
-  LocalIndex next_target;  // A lower bound of their targets.
+  union {
+    LocalIndex next_target;  // Between layers: the lowest of their targets.
+    uint32_t line_count;     // Within a layer: what AppendLines listed.
+  };
   Source source;
 };
 

@@ -14,6 +14,11 @@ class RankBitmap {
  public:
   static constexpr uint32_t kIdsPerWord = 32;
 
+  struct Lookup {
+    bool is_member;
+    uint32_t rank;  // Meaningful only for a member.
+  };
+
   // Every id that is passed to a method must be below `id_count`.
   explicit RankBitmap(uint64_t id_count) : words_((id_count + kIdsPerWord - 1) / kIdsPerWord) {}
 
@@ -29,11 +34,10 @@ class RankBitmap {
   }
 
   void Prefetch(NeuronId id) const { __builtin_prefetch(&words_[id / kIdsPerWord]); }
-  bool Contains(NeuronId id) const { return (words_[id / kIdsPerWord].bits & GetMask(id)) != 0; }
-  // Meaningful only for a member, but safe for any id, so that callers need no branch.
-  uint32_t GetRank(NeuronId id) const {
+  Lookup Find(NeuronId id) const {
     const Word word = words_[id / kIdsPerWord];
-    return word.rank + std::popcount(word.bits & (GetMask(id) - 1));
+    return {(word.bits & GetMask(id)) != 0,
+            word.rank + std::popcount(word.bits & (GetMask(id) - 1))};
   }
 
   // Calls visit(id, rank) for each member in the word, in ascending order.

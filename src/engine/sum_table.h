@@ -8,85 +8,69 @@
 #include <vector>
 
 #include "engine/cell_store.h"
+#include "engine/uninitialized_vector.h"
 
 namespace neurocut::engine {
+
+inline constexpr uint32_t kNoPosition = std::numeric_limits<uint32_t>::max();
 
 // The pre-activation sums of one row in one layer, in a hash table that is sized for each row so
 // that it stays in cache. Not thread-safe.
 class SumTable {
  public:
-  static constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
+  struct Term {
+    LocalIndex neuron;
+    Fixed value;
+  };
 
   struct Slot {
     Fixed sum = 0;
-    LocalIndex neuron = kNone;
-    uint32_t tag = kNone;  // For the caller, who must reset it to kNone before the next row.
+    LocalIndex neuron = kNoPosition;
+    uint32_t tag = kNoPosition;  // For the caller.
   };
 
-  // Prepares for at most `max_term_count` terms, whose neurons lie in a contiguous range of
-  // `neuron_count`. The table must be empty.
-  void StartRow(size_t max_term_count, size_t neuron_count) {
-    const size_t hashed_capacity = std::bit_ceil(2 * max_term_count + 2);
+  // Replaces the contents with the sums of get_term(0) to get_term(term_count - 1), whose neurons
+  // lie in a contiguous range of `neuron_count`.
+  template <typename Function>
+  void SumTerms(size_t term_count, size_t neuron_count, Function get_term) {
+    for (const uint32_t index : used_slots_) slots_[index] = {};
+    used_slots_.clear();
+    const size_t hashed_capacity = std::bit_ceil(3 * term_count + 2);
     const size_t direct_capacity = std::bit_ceil(neuron_count + 2);
     const size_t capacity = std::min(hashed_capacity, direct_capacity);
-    mask_ = capacity - 1;
-    shift_ = 64 - std::countr_zero(capacity);
+    const int shift = 64 - std::countr_zero(capacity);
     // If the whole range fits, the hash is the neuron modulo the capacity, and nothing collides.
-    multiplier_ = capacity == direct_capacity ? uint64_t{1} << shift_ : kGoldenRatio64;
-    if (slots_.size() < capacity) {
-      slots_.resize(capacity);
-      used_slots_.resize(capacity);
-    }
-  }
+    // The multiplier is unrelated to that of FilterVisits, which selects neurons that collide.
+    const uint64_t multiplier = capacity == direct_capacity ? uint64_t{1} << shift : MixBits(1);
+    if (slots_.size() < capacity) slots_.resize(capacity);
+    term_slots_.resize(term_count);
 
-  // Adds ComputeTerm(cell.value, activation) to the sum of neuron cell.key for each cell, and calls
-  // on_term(slot index) after each.
-  template <typename Callback>
-  void AddTerms(std::span<const Cell> cells, float activation, Callback on_term) {
-    // Local copies, which the stores in the loop cannot alias.
     Slot* const slots = slots_.data();
-    uint32_t* used_end = used_slots_.data() + used_count_;
-    const uint64_t multiplier = multiplier_;
-    const uint64_t mask = mask_;
-    const int shift = shift_;
-    for (const Cell cell : cells) {
-      uint64_t index = cell.key * multiplier >> shift;
+    uint32_t* const term_slots = term_slots_.data();
+    Appender used_slots(used_slots_, term_count);
+    for (size_t position = 0; position < term_count; ++position) {
+      const Term term = get_term(position);
+      uint64_t index = term.neuron * multiplier >> shift;
       // One test for "neither this neuron nor empty": which of the two it is cannot be predicted.
-      while (std::min(slots[index].neuron ^ cell.key, ~slots[index].neuron) != 0) [[unlikely]] {
-        index = (index + 1) & mask;
+      while (std::min(slots[index].neuron ^ term.neuron, ~slots[index].neuron) != 0) [[unlikely]] {
+        index = (index + 1) & (capacity - 1);
       }
       Slot& slot = slots[index];
-      *used_end = index;
-      used_end += slot.neuron == kNone ? 1 : 0;
-      slot.neuron = cell.key;
-      slot.sum = AddFixed(slot.sum, ComputeTerm(cell.value, activation));
-      on_term(index);
+      used_slots.AppendIf(slot.neuron == kNoPosition, index);
+      slot.neuron = term.neuron;
+      slot.sum = AddFixed(slot.sum, term.value);
+      term_slots[position] = index;
     }
-    used_count_ = used_end - used_slots_.data();
   }
 
-  // Calls visit(neuron, sum, slot index) for each sum above `bound`, and empties the table.
-  template <typename Visitor>
-  void DrainSumsAbove(Fixed bound, Visitor visit) {
-    Slot* const slots = slots_.data();
-    for (const uint32_t index : std::span(used_slots_).first(used_count_)) {
-      Slot& slot = slots[index];
-      if (slot.sum > bound) [[unlikely]]
-        visit(slot.neuron, slot.sum, index);
-      slot = {};
-    }
-    used_count_ = 0;
-  }
-
-  uint32_t& GetTag(uint32_t slot_index) { return slots_[slot_index].tag; }
+  std::span<const uint32_t> used_slots() const { return used_slots_; }
+  Slot& GetSlot(uint32_t slot_index) { return slots_[slot_index]; }
+  const Slot& GetSlotOfTerm(size_t position) const { return slots_[term_slots_[position]]; }
 
  private:
   std::vector<Slot> slots_;
-  std::vector<uint32_t> used_slots_;
-  size_t used_count_ = 0;
-  uint64_t multiplier_ = 0;
-  uint64_t mask_ = 0;
-  int shift_ = 0;
+  UninitializedVector<uint32_t> used_slots_;
+  UninitializedVector<uint32_t> term_slots_;
 };
 
 }  // namespace neurocut::engine

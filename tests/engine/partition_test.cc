@@ -82,14 +82,12 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
     const std::vector<Change> changes = ApplyRandomChanges(version, count);
     EXPECT_EQ(partition_->GetChanges(version), changes);
   }
-  std::vector<Cell> buffer;
   for (const auto& [version, expected] : expected_cells) {
     const ParameterReader reader = partition_->OpenVersion(version);
-    for (size_t begin = 0, end = 0; begin < cells.size(); begin = end) {
-      end = std::min(cells.size(), begin + 1 + random_.DrawBelow(100));
-      ASSERT_EQ(ViewBytes(reader.ReadCells(begin, end, buffer)),
-                ViewBytes(std::span(expected).subspan(begin, end - begin)));
-      ASSERT_EQ(reader.ReadValue(begin), expected[begin].value);
+    for (ParameterIndex index = 0; index < cells.size(); ++index) {
+      ASSERT_EQ(reader.ReadValue(index), expected[index].value);
+      if (!partition_->store().IsConnection(index)) continue;
+      ASSERT_LE(std::abs(expected[index].value - cells[index].value), reader.GetMaxWeightChange());
     }
   }
 }
