@@ -1,6 +1,7 @@
 // Times the engine on a generated network. All partitions are loaded, and take turns on the same
 // threads, so a figure is the total cost of a row over all partitions, without any network.
 #include <CLI/CLI.hpp>
+#include <ctime>
 #include <exception>
 
 #include "base/time.h"
@@ -12,10 +13,7 @@ namespace neurocut {
 namespace {
 
 constexpr uint32_t kRowsPerBatch = 100;
-constexpr uint32_t kBatchesPerStep = 40;
 constexpr uint32_t kBatchesPerPass = 5;
-constexpr uint32_t kRowsPerScoringPass = 250;
-constexpr uint32_t kScoringPassCount = 16;
 
 struct Options {
   std::string model_path;
@@ -23,29 +21,38 @@ struct Options {
   uint32_t load_thread_count = 8;
   uint32_t warmup_step_count = 10;
   uint32_t round_count = 3;
+  uint32_t rows_per_step = 8000;
+  uint32_t rows_per_scoring_pass = 100;
 };
+
+// With one thread this is its CPU time, which other jobs disturb less than the elapsed time.
+double ReadMilliseconds(uint32_t thread_count) {
+  timespec time{};
+  clock_gettime(thread_count == 1 ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC, &time);
+  return static_cast<double>(time.tv_sec) * 1e3 + static_cast<double>(time.tv_nsec) / 1e6;
+}
 
 class Benchmark {
  public:
   Benchmark(const Network& network, const Options& options)
       : traffic_(*network.settings().features, network.settings().input_count(), 1),
         cluster_(network, options.cluster, options.load_thread_count),
-        partition_count_(options.cluster.partition_count) {}
+        options_(options) {}
 
   void PrintMemory() {
     uint64_t connection_count = 0;
     uint64_t byte_count = 0;
-    for (uint32_t index = 0; index < partition_count_; ++index) {
+    for (uint32_t index = 0; index < options_.cluster.partition_count; ++index) {
       connection_count += cluster_.GetPartition(0, index).connection_count();
       byte_count += cluster_.GetPartition(0, index).GetMemoryBytes();
     }
     fmt::print("{} connections in {} partitions, {:.2f} bytes each\n", connection_count,
-               partition_count_, static_cast<double>(byte_count) / connection_count);
+               options_.cluster.partition_count, static_cast<double>(byte_count) / connection_count);
   }
 
   // Includes the gradient sums, the updates and applying the changes.
   void TimeTrainingStep(bool is_reported) {
-    std::vector<LabelledRows> batches(kBatchesPerStep);
+    std::vector<LabelledRows> batches(options_.rows_per_step / kRowsPerBatch);
     for (LabelledRows& batch : batches) {
       traffic_.AppendLabelledRows({}, TakeRows(kRowsPerBatch), kRowsPerBatch, batch);
     }
@@ -60,10 +67,7 @@ class Benchmark {
   }
 
   void TimeScoring(bool is_one_version_behind) {
-    std::vector<RowBatch> passes(kScoringPassCount);
-    for (RowBatch& rows : passes) {
-      traffic_.AppendRows({}, TakeRows(kRowsPerScoringPass), kRowsPerScoringPass, rows);
-    }
+    const std::vector<RowBatch> passes = MakeScoringPasses();
     uint64_t slice_count = 0;
     uint64_t byte_count = 0;
     StartTimer();
@@ -75,25 +79,67 @@ class Benchmark {
       slice_count += pass.slice_count();
       byte_count += pass.payload_byte_count();
     }
-    constexpr uint32_t kRowCount = kScoringPassCount * kRowsPerScoringPass;
+    const uint64_t row_count = passes.size() * options_.rows_per_scoring_pass;
     const double milliseconds =
-        PrintTime(is_one_version_behind ? "score, 1 behind" : "score", kRowCount);
-    fmt::print("{:6} payload bytes/row {:6.2f} ms/slice\n", byte_count / kRowCount,
+        PrintTime(is_one_version_behind ? "score, 1 behind" : "score", row_count);
+    fmt::print("{:6} payload bytes/row {:6.2f} ms/slice\n", byte_count / row_count,
                milliseconds / slice_count);
   }
 
+  // Replays what partition 0 received, without the other partitions' data in the caches, as on a
+  // server of its own. Includes decoding the rows.
+  void TimeOneServer() {
+    struct Recording {
+      std::string rows;
+      std::vector<std::vector<std::string>> broadcasts;
+    };
+    std::vector<Recording> recordings;
+    for (const RowBatch& rows : MakeScoringPasses()) {
+      LocalPass pass = cluster_.StartScoring(rows, cluster_.version(), cluster_.parameters());
+      pass.Finish(cluster_.workspace());
+      recordings.push_back({rows.Encode(), pass.broadcasts()});
+    }
+    const Partition& partition = cluster_.GetPartition(0, 0);
+    StartTimer();
+    for (const Recording& recording : recordings) {
+      RowBatch rows;
+      NEUROCUT_CHECK(rows.AppendEncoded(recording.rows, partition.settings().input_count()).ok());
+      PassEvaluator pass(partition, cluster_.version(), cluster_.parameters(), std::move(rows));
+      for (size_t stage = 0;; ++stage) {
+        while (!pass.ComputeSlice(cluster_.workspace())) {
+        }
+        if (pass.TakeOutput().kind == StageOutputKind::kResult) break;
+        std::vector<StageInput> inputs;
+        for (const std::string& payload : recording.broadcasts[stage]) {
+          inputs.push_back({PartitionId(inputs.size()), payload});
+        }
+        NEUROCUT_CHECK(pass.AcceptInputs(inputs).ok());
+      }
+    }
+    PrintTime("score, 1 server", recordings.size() * options_.rows_per_scoring_pass);
+    fmt::print("\n");
+  }
+
  private:
+  // As many rows as a step has.
+  std::vector<RowBatch> MakeScoringPasses() {
+    const uint32_t row_count = options_.rows_per_scoring_pass;
+    std::vector<RowBatch> passes((options_.rows_per_step + row_count - 1) / row_count);
+    for (RowBatch& rows : passes) traffic_.AppendRows({}, TakeRows(row_count), row_count, rows);
+    return passes;
+  }
+
   // Returns the index of the first of `count` rows that were not used before.
   uint64_t TakeRows(uint32_t count) { return std::exchange(next_row_, next_row_ + count); }
 
   void StartTimer() {
     start_visit_count_ = cluster_.workspace().visit_count();
-    start_time_ = BootClock::now();
+    start_milliseconds_ = ReadMilliseconds(options_.cluster.thread_count);
   }
 
   // Returns the milliseconds since StartTimer.
   double PrintTime(std::string_view name, uint64_t row_count) {
-    const double milliseconds = ToMilliseconds(BootClock::now() - start_time_);
+    const double milliseconds = ReadMilliseconds(options_.cluster.thread_count) - start_milliseconds_;
     const uint64_t visit_count = cluster_.workspace().visit_count() - start_visit_count_;
     fmt::print("{:16} {:6.2f} ns/visit {:7.1f} us/row {:6} visits/row", name,
                milliseconds * 1e6 / visit_count, milliseconds * 1e3 / row_count,
@@ -103,11 +149,11 @@ class Benchmark {
 
   TrafficGenerator traffic_;
   LocalCluster cluster_;
-  uint32_t partition_count_;
+  Options options_;
   uint64_t next_row_ = 0;
   Version previous_version_;
   GlobalParameters previous_parameters_;
-  TimePoint start_time_;
+  double start_milliseconds_ = 0;
   uint64_t start_visit_count_ = 0;
 };
 
@@ -127,6 +173,7 @@ Status RunBenchmark(const Options& options) {
     benchmark.TimeTrainingStep(true);
     benchmark.TimeScoring(false);
     benchmark.TimeScoring(true);
+    benchmark.TimeOneServer();
   }
   return OkStatus();
 }
@@ -144,6 +191,8 @@ int main(int argc, char** argv) try {
   app.add_option("--load-threads", options.load_thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warmup-steps", options.warmup_step_count);
   app.add_option("--rounds", options.round_count);
+  app.add_option("--step-rows", options.rows_per_step)->check(CLI::Range(neurocut::kRowsPerBatch, 1U << 20));
+  app.add_option("--pass-rows", options.rows_per_scoring_pass)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   const neurocut::Status status = neurocut::RunBenchmark(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", neurocut::GetMessage(status));

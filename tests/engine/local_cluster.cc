@@ -44,6 +44,10 @@ bool LocalPass::Advance(Workspace& workspace) {
     return true;
   }
   DeliverOutputs(outputs);
+  if (outputs.front().kind == StageOutputKind::kBroadcast) {
+    broadcasts_.emplace_back();
+    for (StageOutput& output : outputs) broadcasts_.back().push_back(std::move(output.payloads[0]));
+  }
   return false;
 }
 

@@ -27,6 +27,8 @@ class LocalPass {
 
   const std::string& result() const { return result_; }
   const std::vector<StageOutputKind>& stage_kinds() const { return stage_kinds_; }
+  // By stage and then by partition.
+  const std::vector<std::vector<std::string>>& broadcasts() const { return broadcasts_; }
   uint64_t slice_count() const { return slice_count_; }
   uint64_t payload_byte_count() const { return payload_byte_count_; }
 
@@ -38,6 +40,7 @@ class LocalPass {
   Random random_;
   std::string result_;
   std::vector<StageOutputKind> stage_kinds_;
+  std::vector<std::vector<std::string>> broadcasts_;
   uint64_t slice_count_ = 0;
   uint64_t payload_byte_count_ = 0;
 };
