@@ -31,7 +31,7 @@ class ChangeSet {
   void BuildIndex() const;
 
   void PrefetchOldValues(ParameterIndex begin) const {
-    __builtin_prefetch(&bucket_offsets_[begin >> bucket_shift_]);
+    PrefetchLine(&bucket_offsets_[begin >> bucket_shift_]);
   }
 
   // The values before this step of the changed cells in the non-empty range [begin, end).
@@ -74,7 +74,7 @@ class ParameterReader {
   float GetMaxWeightChange() const;
 
   void Prefetch(ParameterIndex index) const {
-    __builtin_prefetch(&store_.cells[index]);
+    PrefetchLine(&store_.cells[index]);
     for (const auto& step : later_steps_) step->PrefetchOldValues(index);
   }
 

@@ -22,6 +22,7 @@ constexpr size_t kGroupSourceCount = 512;
 // Bounds the work that a group does after its last check of the budget.
 constexpr size_t kMaxGroupLineCount = 4096;
 
+using FoundSource = ForwardScratch::FoundSource;
 using Candidate = ForwardScratch::Candidate;
 
 // Evaluates one layer for the rows of one range.
@@ -106,7 +107,7 @@ class LayerKernel {
         Appender candidates(scratch_.candidates.items, pass_.rows.GetRow(row).size());
         VisitNewSources(row, [&](const Source& input) {
           const auto [is_member, rank] = store_.neurons.Find(input.neuron);
-          candidates.AppendIf(is_member, {rank, input.activation});
+          candidates.AppendIf(is_member, rank, input.activation);
         });
       }
       FinishCandidates();
@@ -116,7 +117,7 @@ class LayerKernel {
 
   // Finds the candidates of the group's rows while work remains, and returns the first row left.
   uint32_t SumGroup(uint32_t group_begin) {
-    const uint32_t group_end = ListLines(group_begin, OpenCursors(group_begin));
+    const uint32_t group_end = ListLines(group_begin, FindSources(group_begin));
     for (uint32_t row = group_begin; row < group_end; ++row) {
       if (pass_.is_stopped[row] == 0) {
         const RowVisits visits = {store_.cells.data(),
@@ -128,7 +129,7 @@ class LayerKernel {
                                   max_weight_change_,
                                   sum_bound_};
         FilterVisits(visits, scratch_.filter);
-        scratch_.visit_count += scratch_.filter.visit_offsets.back();
+        scratch_.visit_count += scratch_.filter.visit_offsets.end()[-1];
         if (HasLaterLayers()) KeepUnfinishedCursors(row, row - group_begin);
         SumSelectedVisits(visits);
         AddCandidates();
@@ -142,20 +143,19 @@ class LayerKernel {
 
   bool HasLaterLayers() const { return target_end_ < store_.layer_offsets.back(); }
 
-  // Fills scratch_.new_cursors for a group, and returns the group's end. Their `begin` holds the
-  // rank of the source.
-  uint32_t OpenCursors(uint32_t group_begin) {
+  // Fills scratch_.found_sources for a group, and returns the group's end.
+  uint32_t FindSources(uint32_t group_begin) {
     const auto [group_end, source_count] = StartGroup(group_begin, store_.sources);
-    scratch_.new_cursors.Clear();
-    Appender cursors(scratch_.new_cursors.items, source_count);
+    scratch_.found_sources.Clear();
+    Appender found_sources(scratch_.found_sources.items, source_count);
     const ParameterIndex* const offsets = store_.source_offsets.data();
     for (uint32_t row = group_begin; row < group_end; ++row) {
       VisitNewSources(row, [&](const Source& source) {
         const auto [is_member, rank] = store_.sources.Find(source.neuron);
-        __builtin_prefetch(offsets + (rank & -uint32_t{is_member}));
-        cursors.AppendIf(is_member, {.begin = rank, .source = source});
+        PrefetchLine(offsets + (rank & -uint32_t{is_member}));
+        found_sources.AppendIf(is_member, rank, source.neuron, source.activation, source.owner);
       });
-      scratch_.new_cursors.offsets.push_back(cursors.size());
+      scratch_.found_sources.offsets.push_back(found_sources.size());
     }
     return group_end;
   }
@@ -170,7 +170,7 @@ class LayerKernel {
     uint32_t row = group_begin;
     do {
       const size_t first_cursor = cursors.items.size();
-      AppendCursors(row, scratch_.new_cursors.GetRow(row - group_begin));
+      AppendCursors(row, scratch_.found_sources.GetRow(row - group_begin));
       if (StopIfOverWorkLimit(row)) cursors.items.resize(first_cursor);
       cursors.FinishRow();
       AppendLines(store_.cells.data(), cursors.items, first_cursor, target_end_, lines);
@@ -182,21 +182,21 @@ class LayerKernel {
     return row;
   }
 
-  // Also counts the connections of `new_cursors` as visits of `row`.
-  void AppendCursors(uint32_t row, std::span<const Cursor> new_cursors) {
+  // Also counts the connections of `found_sources` as visits of `row`.
+  void AppendCursors(uint32_t row, std::span<const FoundSource> found_sources) {
     const std::span<const Cursor> old_cursors = GetOldCursors(row);
-    Appender cursors(scratch_.cursors.items, old_cursors.size() + new_cursors.size());
+    Appender cursors(scratch_.cursors.items, old_cursors.size() + found_sources.size());
     const LocalIndex target_end = target_end_;
     for (const Cursor& cursor : old_cursors) {
       cursors.AppendIf(cursor.next_target < target_end, cursor);
     }
     const ParameterIndex* const offsets = store_.source_offsets.data();
     uint64_t visit_count = 0;
-    for (const Cursor& cursor : new_cursors) {
-      const ParameterIndex begin = offsets[cursor.begin];
-      const ParameterIndex end = offsets[cursor.begin + 1];
+    for (const auto& [rank, source] : found_sources) {
+      const ParameterIndex begin = offsets[rank];
+      const ParameterIndex end = offsets[rank + 1];
       visit_count += end - begin;
-      cursors.Append({.begin = begin, .end = end, .source = cursor.source});
+      cursors.Append(begin, end, LocalIndex{0}, source);
     }
     pass_.totals[row].visit_count += visit_count;
   }
@@ -235,8 +235,7 @@ class LayerKernel {
       visit_offset += cursor.line_count;
       const ParameterIndex begin = cursor.begin + (*visit_offset - first_visit);
       next_cursors.AppendIf(begin < cursor.end,
-                            {begin, cursor.end, {cells[std::min(begin, cursor.end - 1)].key},
-                             cursor.source});
+                            begin, cursor.end, cells[std::min(begin, cursor.end - 1)].key, cursor.source);
     }
   }
 
@@ -283,7 +282,7 @@ class LayerKernel {
       SumTable::Slot& slot =
           sums.GetSlot(scratch_.candidate_slots[scratch_.candidate_order[position]]);
       slot.tag = position;
-      candidates.Append({.neuron = slot.neuron, .sum = slot.sum});
+      candidates.Append(slot.neuron, 0.0F, slot.sum);
     }
   }
 
@@ -296,8 +295,8 @@ class LayerKernel {
       const uint32_t visit = visits[position];
       const uint32_t target_position = scratch_.sums.GetSlotOfTerm(position).tag;
       connections.AppendIf(target_position != kNoPosition,
-                           {decoder.GetIndex(visit), decoder.GetCell(visit).value, target_position,
-                            decoder.GetSource(visit)});
+                           decoder.GetIndex(visit), decoder.GetCell(visit).value, target_position,
+                            decoder.GetSource(visit));
     }
     work_budget_ -= std::ssize(visits) * kTermWork;
   }
@@ -348,7 +347,7 @@ class LayerKernel {
       for (const TracedConnection& connection : connections) {
         const uint32_t position = scratch_.active_positions[connection.target_position];
         traced.AppendIf(position != kNoPosition,
-                        {connection.index, connection.weight, position, connection.source});
+                        connection.index, connection.weight, position, connection.source);
       }
     }
     trace_.neurons.FinishRow();
@@ -375,7 +374,7 @@ class LayerKernel {
       *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
       active_count += activation != 0 ? 1 : 0;
       neurons.AppendIf(activation != 0,
-                       {store_.cells[bias_cell].key, candidate.neuron, activation, output_weight});
+                       store_.cells[bias_cell].key, candidate.neuron, activation, output_weight);
     }
     return logit_sum;
   }

@@ -20,8 +20,14 @@ struct alignas(64) ForwardScratch {
     Fixed sum;  // At an earlier version than the newest, an upper bound.
   };
 
+  // A new source with a connection into this partition.
+  struct FoundSource {
+    uint32_t rank;
+    Source source;
+  };
+
   // For the present group of rows.
-  RowLists<Cursor> new_cursors;
+  RowLists<FoundSource> found_sources;
   RowLists<Cursor> cursors;  // Those that may have a target in the present layer.
   LineList lines;
   std::vector<size_t> line_offsets;  // Of each row.
@@ -31,10 +37,10 @@ struct alignas(64) ForwardScratch {
   // For the present row.
   VisitFilter filter;
   SumTable sums;
-  UninitializedVector<uint32_t> candidate_slots;
-  UninitializedVector<LocalIndex> candidate_neurons;
-  UninitializedVector<uint32_t> candidate_order;
-  UninitializedVector<uint32_t> active_positions;
+  ScratchArray<uint32_t> candidate_slots;
+  ScratchArray<LocalIndex> candidate_neurons;
+  ScratchArray<uint32_t> candidate_order;
+  ScratchArray<uint32_t> active_positions;
 
   uint64_t visit_count = 0;
 };

@@ -10,7 +10,7 @@ void GradientTable::AddGradients(std::span<const Gradient> gradients) {
   Reserve(gradients_.size() + gradients.size());
   for (size_t position = 0; position < gradients.size(); ++position) {
     if (position + kPrefetchDistance < gradients.size()) {
-      __builtin_prefetch(&slots_[GetHomeSlot(gradients[position + kPrefetchDistance].index)], 1);
+      PrefetchLine(&slots_[GetHomeSlot(gradients[position + kPrefetchDistance].index)]);
     }
     const Gradient& gradient = gradients[position];
     Slot& slot = FindSlot(gradient.index);

@@ -69,11 +69,11 @@ StatusOr<bool> ShardUpdater::ComputeSlice() {
   const size_t end = std::min(gradients.size(), updated_count_ + remaining_count);
   for (; updated_count_ < end; ++updated_count_) {
     if (updated_count_ + 2 * kPrefetchDistance < gradients.size()) {
-      __builtin_prefetch(&store.cells[gradients[updated_count_ + 2 * kPrefetchDistance].index]);
+      PrefetchLine(&store.cells[gradients[updated_count_ + 2 * kPrefetchDistance].index]);
       // The digest term of a connection needs the id in its target's cell.
       const ParameterIndex upcoming = gradients[updated_count_ + kPrefetchDistance].index;
       if (store.IsConnection(upcoming)) {
-        __builtin_prefetch(&store.cells[store.GetNeuronCell(store.cells[upcoming].key)]);
+        PrefetchLine(&store.cells[store.GetNeuronCell(store.cells[upcoming].key)]);
       }
     }
     UpdateParameter(gradients[updated_count_]);

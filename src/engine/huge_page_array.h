@@ -10,6 +10,16 @@ namespace neurocut {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+inline constexpr int kFirstLevelCache = 3;
+inline constexpr int kSecondLevelCache = 2;
+
+template <int kCacheLevel = kFirstLevelCache>
+[[gnu::always_inline]] inline void PrefetchLine(const void* address) {
+  __builtin_prefetch(address, 0, kCacheLevel);
+  // Without a side effect, g++ deletes the calls of a function that only prefetches.
+  asm volatile("");
+}
+
 // Zero-initialized memory, in a multiple of kCacheLineBytes. Below one huge page it comes from the heap. Above, it is a mapping of
 // transparent huge pages that grows without copying and is resident only where it was written.
 class HugePageBuffer {

@@ -109,7 +109,7 @@ StatusOr<std::vector<Change>> Partition::WriteCells(std::span<const Change> chan
   for (size_t position = 0; position < changes.size(); ++position) {
     if (position + kPrefetchDistance < changes.size()) {
       const ParameterIndex upcoming = changes[position + kPrefetchDistance].index;
-      __builtin_prefetch(&store_.cells[upcoming], 1);
+      PrefetchLine(&store_.cells[upcoming]);
       dirty_cells_.Prefetch(upcoming);
     }
     const auto [index, value] = changes[position];

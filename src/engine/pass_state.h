@@ -10,7 +10,7 @@
 #include "engine/partition.h"
 #include "engine/pass_codec.h"
 #include "engine/pass_evaluator.h"
-#include "engine/uninitialized_vector.h"
+#include "engine/scratch_array.h"
 
 namespace neurocut::engine {
 
@@ -33,7 +33,7 @@ struct RowLists {
     offsets.resize(1);
   }
 
-  UninitializedVector<T> items;
+  ScratchArray<T> items;
   std::vector<size_t> offsets = {0};
 };
 

@@ -33,7 +33,7 @@ class RankBitmap {
     ++member_count_;
   }
 
-  void Prefetch(NeuronId id) const { __builtin_prefetch(&words_[id / kIdsPerWord]); }
+  void Prefetch(NeuronId id) const { PrefetchLine(&words_[id / kIdsPerWord]); }
   Lookup Find(NeuronId id) const {
     const Word word = words_[id / kIdsPerWord];
     return {(word.bits & GetMask(id)) != 0,

@@ -50,7 +50,7 @@ SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCell
     for (; cursor < block_end; ++cursor) {
       for (uint64_t word = dirty_cells.GetWord(scope, cursor); word != 0; word &= word - 1) {
         indices.push_back(cursor * DirtyCells::kCellsPerWord + std::countr_zero(word));
-        __builtin_prefetch(&cells[indices.back()]);
+        PrefetchLine(&cells[indices.back()]);
       }
     }
     work += kWordsPerBlock * kWordWork;

@@ -44,7 +44,7 @@ class DirtyCells {
   uint64_t GetMemoryBytes() const { return 3 * since_cut_.size_bytes(); }
 
   void Prefetch(ParameterIndex index) const {
-    __builtin_prefetch(&since_cut_[index / kCellsPerWord], 1);
+    PrefetchLine(&since_cut_[index / kCellsPerWord]);
   }
   void Mark(ParameterIndex index) {
     since_cut_[index / kCellsPerWord] |= uint64_t{1} << (index % kCellsPerWord);

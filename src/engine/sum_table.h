@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "engine/cell_store.h"
-#include "engine/uninitialized_vector.h"
+#include "engine/scratch_array.h"
 
 namespace neurocut::engine {
 
@@ -56,7 +56,7 @@ class SumTable {
         index = (index + 1) & (capacity - 1);
       }
       Slot& slot = slots[index];
-      used_slots.AppendIf(slot.neuron == kNoPosition, index);
+      used_slots.AppendIf(slot.neuron == kNoPosition, static_cast<uint32_t>(index));
       slot.neuron = term.neuron;
       slot.sum = AddFixed(slot.sum, term.value);
       term_slots[position] = index;
@@ -69,8 +69,8 @@ class SumTable {
 
  private:
   std::vector<Slot> slots_;
-  UninitializedVector<uint32_t> used_slots_;
-  UninitializedVector<uint32_t> term_slots_;
+  ScratchArray<uint32_t> used_slots_;
+  ScratchArray<uint32_t> term_slots_;
 };
 
 }  // namespace neurocut::engine

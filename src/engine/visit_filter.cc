@@ -105,7 +105,7 @@ void ScanLines(const RowVisits& row, int bucket_bits, VisitFilter& filter) {
   size_t visit_count = 0;
   size_t positive_count = 0;
   for (size_t line = 0; line < line_count; ++line) {
-    __builtin_prefetch(cells + first_cells[std::min(line + kPrefetchDistance, last_line)]);
+    PrefetchLine(cells + first_cells[std::min(line + kPrefetchDistance, last_line)]);
     visit_offsets[line] = visit_count;
     const Cursor& cursor = cursors[cursor_indices[line]];
     const ParameterIndex first_cell = first_cells[line];
@@ -161,7 +161,7 @@ void SelectVisits(const RowVisits& row, VisitFilter& filter) {
   const size_t last_line = row.lines.size() - 1;
   size_t next_line = row.line_end + kPrefetchDistance;
   const auto prefetch_line = [&] {
-    __builtin_prefetch(cells + first_cells[std::min(next_line++, last_line)], 0, 2);
+    PrefetchLine<kSecondLevelCache>(cells + first_cells[std::min(next_line++, last_line)]);
   };
 
   constexpr size_t kTermsPerBlock = 8;
@@ -200,7 +200,7 @@ void FilterVisits(const RowVisits& row, VisitFilter& filter) {
   filter.selected_visits.resize(capacity);
   if (row.line_begin == 0) {
     for (size_t line = 0; line < std::min(kPrefetchDistance, row.lines.size()); ++line) {
-      __builtin_prefetch(row.cells + row.lines.first_cells[line]);
+      PrefetchLine(row.cells + row.lines.first_cells[line]);
     }
   }
   if (row.sum_bound < kMinSumBound) return ScanLines<false>(row, 0, filter);
@@ -214,7 +214,7 @@ void FilterVisits(const RowVisits& row, VisitFilter& filter) {
   SelectVisits(row, filter);
 }
 
-void SortNeurons(UninitializedVector<LocalIndex>& neurons, UninitializedVector<uint32_t>& order) {
+void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order) {
   const hn::RebindToSigned<WideTag> tag;
   const size_t count = neurons.size();
   order.resize(count);
@@ -259,7 +259,7 @@ void FilterVisits(const RowVisits& row, VisitFilter& filter) {
   HWY_DYNAMIC_DISPATCH(FilterVisits)(row, filter);
 }
 
-void SortNeurons(UninitializedVector<LocalIndex>& neurons, UninitializedVector<uint32_t>& order) {
+void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order) {
   HWY_DYNAMIC_DISPATCH(SortNeurons)(neurons, order);
 }
 

@@ -8,7 +8,7 @@
 
 #include "engine/cell_store.h"
 #include "engine/pass_state.h"
-#include "engine/uninitialized_vector.h"
+#include "engine/scratch_array.h"
 
 namespace neurocut::engine {
 
@@ -19,8 +19,8 @@ inline constexpr uint32_t kCellsPerLine = kCacheLineBytes / sizeof(Cell);
 struct LineList {
   size_t size() const { return first_cells.size(); }
 
-  UninitializedVector<ParameterIndex> first_cells;  // Multiples of kCellsPerLine.
-  UninitializedVector<uint32_t> cursor_indices;
+  ScratchArray<ParameterIndex> first_cells;  // Multiples of kCellsPerLine.
+  ScratchArray<uint32_t> cursor_indices;
 };
 
 // Appends the lines of the cursors from `first_cursor` on, and sets their line_count. It may omit
@@ -70,13 +70,13 @@ class VisitDecoder {
 // The results and temporary memory of FilterVisits.
 struct VisitFilter {
   // In ascending order, each as (line - line_begin) * kCellsPerLine + the cell's offset in it.
-  UninitializedVector<uint32_t> selected_visits;
+  ScratchArray<uint32_t> selected_visits;
   // Element i is the number of visits, selected or not, in the row's first i lines.
-  UninitializedVector<uint32_t> visit_offsets;
+  ScratchArray<uint32_t> visit_offsets;
 
-  UninitializedVector<uint32_t> buckets;         // One for each visit.
-  UninitializedVector<uint32_t> positive_terms;  // A bucket and a rounded term in each.
-  UninitializedVector<int32_t> bucket_bounds;
+  ScratchArray<uint32_t> buckets;         // One for each visit.
+  ScratchArray<uint32_t> positive_terms;  // A bucket and a rounded term in each.
+  ScratchArray<int32_t> bucket_bounds;
 };
 
 // Selects every visit to a target whose sum exceeds row.sum_bound, and few others: it adds the
@@ -85,6 +85,6 @@ struct VisitFilter {
 void FilterVisits(const RowVisits& row, VisitFilter& filter);
 
 // Sets `order` to the positions of the distinct `neurons`, by ascending neuron. Overwrites `neurons`.
-void SortNeurons(UninitializedVector<LocalIndex>& neurons, UninitializedVector<uint32_t>& order);
+void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order);
 
 }  // namespace neurocut::engine

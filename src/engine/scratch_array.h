@@ -1,0 +1,87 @@
+// Arrays for inner loops, where the initialization and capacity checks of std::vector dominate.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+#include <type_traits>
+#include <utility>
+
+namespace neurocut {
+
+// A vector whose new elements are uninitialized. Thread safety is that of std::vector.
+template <typename T>
+  requires std::is_trivially_copyable_v<T>
+class ScratchArray {
+ public:
+  ScratchArray() = default;
+  ScratchArray(ScratchArray&& other) noexcept { *this = std::move(other); }
+  ScratchArray& operator=(ScratchArray&& other) noexcept {
+    std::swap(items_, other.items_);
+    std::swap(size_, other.size_);
+    std::swap(capacity_, other.capacity_);
+    return *this;
+  }
+
+  size_t size() const { return size_; }
+  T* data() { return items_.get(); }
+  const T* data() const { return items_.get(); }
+  T* begin() { return data(); }
+  T* end() { return data() + size_; }
+  const T* begin() const { return data(); }
+  const T* end() const { return data() + size_; }
+  T& operator[](size_t index) { return data()[index]; }
+  const T& operator[](size_t index) const { return data()[index]; }
+
+  void clear() { size_ = 0; }
+  void resize(size_t size) {
+    if (size > capacity_) [[unlikely]]
+      Reallocate(std::max(size, 2 * capacity_));
+    size_ = size;
+  }
+
+ private:
+  [[gnu::noinline]] void Reallocate(size_t capacity) {
+    auto items = std::make_unique_for_overwrite<T[]>(capacity);
+    std::copy_n(data(), size_, items.get());
+    items_ = std::move(items);
+    capacity_ = capacity;
+  }
+
+  std::unique_ptr<T[]> items_;
+  size_t size_ = 0;
+  size_t capacity_ = 0;
+};
+
+// Appends at most `max_count` elements with no capacity check and no branch for each. Nothing else
+// may use the array until the destructor has set its size.
+//
+// Elements are built in place from their fields. A temporary would be written field by field and
+// then read as a whole, which the CPU cannot forward from its store buffer.
+template <typename T>
+class Appender {
+ public:
+  Appender(ScratchArray<T>& items, size_t max_count) : items_(items) {
+    items.resize(items.size() + max_count);
+    end_ = items.end() - max_count;
+  }
+  Appender(const Appender&) = delete;
+  Appender& operator=(const Appender&) = delete;
+  ~Appender() { items_.resize(size()); }
+
+  // Includes the elements that the array had before.
+  size_t size() const { return end_ - items_.data(); }
+
+  // Counts toward `max_count` even if `condition` is false.
+  [[gnu::always_inline]] void AppendIf(bool condition, const auto&... fields) {
+    new (end_) T{fields...};
+    end_ += static_cast<size_t>(condition);
+  }
+  [[gnu::always_inline]] void Append(const auto&... fields) { AppendIf(true, fields...); }
+
+ private:
+  ScratchArray<T>& items_;
+  T* end_;
+};
+
+}  // namespace neurocut
