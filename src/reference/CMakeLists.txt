@@ -1,1 +1,1 @@
-neurocut_add_library(reference neurocut_model)
+neurocut_add_library(reference neurocut_model hwy::hwy)

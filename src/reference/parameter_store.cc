@@ -6,20 +6,28 @@
 namespace neurocut {
 namespace {
 
-uint64_t CountAllocatedBytes(uint32_t connection_count) {
-  constexpr uint64_t kAllocatorOverheadBytes = 16;
-  return connection_count * sizeof(Connection) + kAllocatorOverheadBytes;
+// Each segment in use takes at least one huge page, so a small network has few.
+constexpr size_t kMaxSegmentCount = 64;
+constexpr size_t kMinGroupsPerSegment = 16;
+constexpr size_t kConnectionsPerBlock = (32 << 20) / sizeof(Connection);
+
+size_t DivideRoundingUp(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+size_t ChooseSegmentSize(size_t neuron_count) {
+  return kNeuronsPerGroup *
+         std::max(kMinGroupsPerSegment,
+                  DivideRoundingUp(neuron_count, kNeuronsPerGroup * kMaxSegmentCount));
 }
 
 }  // namespace
 
 void RunOverNeurons(ThreadPool& thread_pool, size_t begin, size_t end,
                     absl::FunctionRef<void(NeuronId begin, NeuronId end)> task) {
-  constexpr size_t kNeuronsPerTask = 1024;
-  const size_t task_count = (end - begin + kNeuronsPerTask - 1) / kNeuronsPerTask;
-  thread_pool.RunTasks(task_count, [&](size_t task_index, size_t) {
-    const size_t task_begin = begin + task_index * kNeuronsPerTask;
-    task(task_begin, std::min(task_begin + kNeuronsPerTask, end));
+  thread_pool.RunTasks(DivideRoundingUp(end - begin, kNeuronsPerGroup), [&](size_t index, size_t) {
+    const size_t group_begin = begin + index * kNeuronsPerGroup;
+    task(group_begin, std::min(group_begin + kNeuronsPerGroup, end));
   });
 }
 
@@ -28,69 +36,98 @@ ParameterStore::ParameterStore(const Network& network, ThreadPool& thread_pool,
     : network_(network),
       thread_pool_(thread_pool),
       cache_limit_bytes_(cache_limit_bytes),
-      records_(network.settings().neuron_count()) {
-  RunOverNeurons(thread_pool_, 0, records_.size(), [&](NeuronId begin, NeuronId end) {
-    for (NeuronId neuron = begin; neuron < end; ++neuron) {
-      records_[neuron].parameters = network_.GetNeuron(neuron);
+      records_(network.settings().neuron_count()),
+      segment_size_(ChooseSegmentSize(records_.size())),
+      segments_(DivideRoundingUp(records_.size(), segment_size_)),
+      modified_weights_(DivideRoundingUp(records_.size(), kNeuronsPerGroup)) {
+  // With one task for each segment, the threads fault on different huge pages.
+  thread_pool_.RunTasks(segments_.size(), [&](size_t index, size_t) {
+    const size_t end = std::min((index + 1) * segment_size_, records_.size());
+    for (NeuronId neuron = index * segment_size_; neuron < end; ++neuron) {
+      std::construct_at(&records_[neuron])->parameters = network_.GetNeuron(neuron);
     }
   });
 }
 
-void ParameterStore::Load(NeuronId source) {
-  Record& record = records_[source];
-  Stripe& stripe = stripes_[source % stripes_.size()];
-  const std::lock_guard lock(stripe.mutex);
-  if (record.connection_count != kNotCached) return;
-  network_.GetConnections(source, stripe.buffer);
-  if (const auto found = stripe.modified_weights.find(source);
-      found != stripe.modified_weights.end()) {
-    for (const auto [index, weight] : found->second) stripe.buffer[index].weight = weight;
-  }
-  record.connections = std::make_unique<Connection[]>(stripe.buffer.size());
-  std::ranges::copy(stripe.buffer, record.connections.get());
-  cached_bytes_ += CountAllocatedBytes(stripe.buffer.size());
-  record.connection_count.store(stripe.buffer.size(), std::memory_order_release);
+uint64_t ParameterStore::GetCachedBytes() const {
+  uint64_t cached_bytes = 0;
+  for (const Segment& segment : segments_) cached_bytes += segment.cached_bytes;
+  return cached_bytes;
 }
 
-uint64_t ParameterStore::Evict(NeuronId source) {
+std::span<const ParameterStore::ModifiedWeight> ParameterStore::GetModifiedWeights(
+    NeuronId source) const {
+  const std::span weights = modified_weights_[source / kNeuronsPerGroup];
+  if (weights.empty()) return {};
+  const uint32_t begin =
+      source % kNeuronsPerGroup == 0 ? 0 : records_[source - 1].modified_weights_end;
+  return weights.subspan(begin, records_[source].modified_weights_end - begin);
+}
+
+void ParameterStore::Load(NeuronId source, std::vector<Connection>& buffer) {
+  network_.GetConnections(source, buffer);
+  for (const auto [index, weight] : GetModifiedWeights(source)) buffer[index].weight = weight;
+  const size_t connection_count = buffer.size();
+  buffer.resize(DivideRoundingUp(connection_count, kConnectionsPerChunk) * kConnectionsPerChunk,
+                {.target = UINT32_MAX});
+
   Record& record = records_[source];
-  const uint32_t connection_count = record.connection_count;
-  if (connection_count == kNotCached) return 0;
-  if (record.is_modified) {
-    Stripe& stripe = stripes_[source % stripes_.size()];
-    const std::lock_guard lock(stripe.mutex);
-    network_.GetConnections(source, stripe.buffer);
-    std::vector<ModifiedWeight>& modified_weights = stripe.modified_weights[source];
-    modified_weights.clear();
-    for (uint32_t index = 0; index < connection_count; ++index) {
-      const float weight = record.connections[index].weight;
-      if (std::bit_cast<uint32_t>(weight) != std::bit_cast<uint32_t>(stripe.buffer[index].weight)) {
-        modified_weights.push_back({index, weight});
-      }
-    }
-    modified_weights.shrink_to_fit();
+  Segment& segment = segments_[source / segment_size_];
+  const std::lock_guard lock(segment.mutex);
+  if (record.is_cached) return;
+  if (segment.unused.size() < buffer.size()) {
+    const size_t block_size = std::max(kConnectionsPerBlock, buffer.size());
+    segment.unused = segment.blocks.emplace_back(block_size).GetElements();
   }
-  record.connections.reset();
-  record.connection_count = kNotCached;
-  record.is_modified = false;
-  return CountAllocatedBytes(connection_count);
+  std::ranges::copy(buffer, segment.unused.begin());
+  record.connections = segment.unused.data();
+  record.connection_count = connection_count;
+  record.is_cached.store(true, std::memory_order_release);
+  segment.unused = segment.unused.subspan(buffer.size());
+  segment.cached_bytes += buffer.size() * sizeof(Connection);
+}
+
+void ParameterStore::EvictGroup(NeuronId begin, NeuronId end) {
+  std::vector<ModifiedWeight>& old_weights = modified_weights_[begin / kNeuronsPerGroup];
+  std::vector<ModifiedWeight> weights;
+  std::vector<Connection> initial;
+  uint32_t old_begin = 0;
+  for (NeuronId source = begin; source < end; ++source) {
+    Record& record = records_[source];
+    const uint32_t old_end = record.modified_weights_end;
+    if (record.is_modified) {
+      network_.GetConnections(source, initial);
+      for (uint32_t index = 0; index < initial.size(); ++index) {
+        const float weight = record.connections[index].weight;
+        if (std::bit_cast<uint32_t>(weight) != std::bit_cast<uint32_t>(initial[index].weight)) {
+          weights.push_back({index, weight});
+        }
+      }
+    } else {
+      weights.insert(weights.end(), old_weights.begin() + old_begin, old_weights.begin() + old_end);
+    }
+    NEUROCUT_CHECK(weights.size() <= UINT32_MAX);
+    old_begin = old_end;
+    record.modified_weights_end = weights.size();
+    record.is_cached.store(false, std::memory_order_relaxed);
+    record.is_modified = false;
+  }
+  weights.shrink_to_fit();
+  old_weights = std::move(weights);
 }
 
 // Round-robin eviction needs no bookkeeping on reads, and costs a hot neuron one load per cycle.
 void ParameterStore::TrimCache() {
-  constexpr size_t kSweepsPerCycle = 256;
-  while (cached_bytes_ > cache_limit_bytes_) {
-    const size_t sweep_end =
-        std::min(next_evicted_neuron_ + records_.size() / kSweepsPerCycle + 1, records_.size());
-    RunOverNeurons(thread_pool_, next_evicted_neuron_, sweep_end,
-                   [&](NeuronId begin, NeuronId end) {
-                     uint64_t freed_bytes = 0;
-                     for (NeuronId neuron = begin; neuron < end; ++neuron) {
-                       freed_bytes += Evict(neuron);
-                     }
-                     cached_bytes_ -= freed_bytes;
-                   });
-    next_evicted_neuron_ = sweep_end % records_.size();
+  while (GetCachedBytes() > cache_limit_bytes_) {
+    const size_t first_neuron = next_evicted_segment_ * segment_size_;
+    RunOverNeurons(thread_pool_, first_neuron,
+                   std::min(first_neuron + segment_size_, records_.size()),
+                   [&](NeuronId begin, NeuronId end) { EvictGroup(begin, end); });
+    Segment& segment = segments_[next_evicted_segment_];
+    segment.blocks.clear();
+    segment.unused = {};
+    segment.cached_bytes = 0;
+    next_evicted_segment_ = (next_evicted_segment_ + 1) % segments_.size();
   }
 }
 

@@ -1,20 +1,20 @@
 // The reference's neuron parameters and connections.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <array>
 #include <atomic>
 #include <cstdint>
-#include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
 #include "base/thread_pool.h"
 #include "model/network.h"
+#include "reference/mapped_array.h"
 
 namespace neurocut {
+
+// A cached list of connections is padded to a multiple of this size with the target UINT32_MAX.
+inline constexpr size_t kConnectionsPerChunk = 16;
 
 // Holds 32 bytes for each neuron, and a write-back cache of connections that are read from the
 // Network on first use. Eviction keeps only the weights that differ from the Network's.
@@ -31,59 +31,69 @@ class ParameterStore {
   void PrefetchNeuron(NeuronId neuron) const { __builtin_prefetch(&records_[neuron]); }
 
   // Both return the outgoing connections by ascending target, valid until the next TrimCache.
-  std::span<const Connection> GetConnections(NeuronId source) { return Fetch(source); }
+  // `buffer` is scratch memory of the calling thread.
+  std::span<const Connection> GetConnections(NeuronId source, std::vector<Connection>& buffer) {
+    Record& record = records_[source];
+    if (!record.is_cached.load(std::memory_order_acquire)) Load(source, buffer);
+    return {record.connections, record.connection_count};
+  }
+  // Requires a call of GetConnections(source) since the last TrimCache.
   std::span<Connection> GetMutableConnections(NeuronId source) {
-    records_[source].is_modified = true;
-    return Fetch(source);
+    Record& record = records_[source];
+    record.is_modified = true;
+    return {record.connections, record.connection_count};
   }
 
   // Evicts connections until the cache is within its limit. Not thread-safe.
   void TrimCache();
-  uint64_t GetCachedBytes() const { return cached_bytes_; }
+  // Not thread-safe.
+  uint64_t GetCachedBytes() const;
 
  private:
-  static constexpr uint32_t kNotCached = UINT32_MAX;
-
-  struct alignas(32) Record {
+  struct Record {
     NeuronParameters parameters;
-    // Stored with release order after `connections`.
-    std::atomic<uint32_t> connection_count = kNotCached;
-    std::unique_ptr<Connection[]> connections;
-    bool is_modified = false;  // Since the connections were cached.
+    uint32_t connection_count;
+    Connection* connections;  // Into a block of the neuron's segment.
+    // The neuron's weights in its group's list are those from the previous neuron's end to this.
+    uint32_t modified_weights_end;
+    std::atomic<bool> is_cached;  // Stored with release order after `connections`.
+    bool is_modified;             // Since the connections were cached.
   };
+  static_assert(sizeof(Record) == 32);
 
   struct ModifiedWeight {
     uint32_t connection_index = 0;
     float weight = 0;
   };
 
-  // A neuron belongs to the stripe at index neuron % stripes_.size().
-  struct Stripe {
+  // The cached connections of segment_size_ consecutive neurons, which are evicted together.
+  struct alignas(64) Segment {
     std::mutex mutex;
-    // As of each source's last eviction.
-    absl::flat_hash_map<NeuronId, std::vector<ModifiedWeight>> modified_weights;
-    std::vector<Connection> buffer;
+    std::vector<MappedArray<Connection>> blocks;
+    std::span<Connection> unused;  // The end of the last block.
+    uint64_t cached_bytes = 0;
   };
 
-  std::span<Connection> Fetch(NeuronId source) {
-    Record& record = records_[source];
-    if (record.connection_count.load(std::memory_order_acquire) == kNotCached) Load(source);
-    return {record.connections.get(), record.connection_count.load(std::memory_order_relaxed)};
-  }
-  void Load(NeuronId source);
-  // Returns the number of bytes freed.
-  uint64_t Evict(NeuronId source);
+  void Load(NeuronId source, std::vector<Connection>& buffer);
+  // As of the last eviction of `source`.
+  std::span<const ModifiedWeight> GetModifiedWeights(NeuronId source) const;
+  // [begin, end) is one group.
+  void EvictGroup(NeuronId begin, NeuronId end);
 
   const Network& network_;
   ThreadPool& thread_pool_;
   const uint64_t cache_limit_bytes_;
-  std::vector<Record> records_;
-  std::array<Stripe, 1024> stripes_;
-  std::atomic<uint64_t> cached_bytes_ = 0;
-  size_t next_evicted_neuron_ = 0;
+  MappedArray<Record> records_;
+  const size_t segment_size_;  // A multiple of kNeuronsPerGroup.
+  std::vector<Segment> segments_;
+  std::vector<std::vector<ModifiedWeight>> modified_weights_;  // One list for each group.
+  size_t next_evicted_segment_ = 0;
 };
 
-// Calls task(begin, end) in parallel for short ranges that together cover [begin, end).
+inline constexpr size_t kNeuronsPerGroup = 1024;
+
+// Calls task(begin, end) in parallel for the groups of kNeuronsPerGroup ids that cover [begin,
+// end).
 void RunOverNeurons(ThreadPool& thread_pool, size_t begin, size_t end,
                     absl::FunctionRef<void(NeuronId begin, NeuronId end)> task);
 

@@ -1,7 +1,5 @@
 #include "reference/reference.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <atomic>
 #include <utility>
@@ -9,7 +7,9 @@
 namespace neurocut {
 namespace {
 
-constexpr size_t kShardsPerThread = 8;
+constexpr size_t kShardsPerThread = 4;
+// The number of entries by which a prefetch precedes the entry's update.
+constexpr size_t kPrefetchDistance = 24;
 
 Digest HashNeuron(NeuronId neuron, const NeuronParameters& parameters) {
   const auto [value, square_sum] = parameters.output_weight;
@@ -61,8 +61,9 @@ Reference::Reference(const Network& network, ThreadPool& thread_pool, uint64_t c
 }
 
 std::vector<Connection> Reference::GetConnections(NeuronId source) {
-  const std::span<const Connection> cached = state_.store.GetConnections(source);
-  std::vector<Connection> connections(cached.begin(), cached.end());
+  std::vector<Connection> connections;
+  const std::span<const Connection> cached = state_.store.GetConnections(source, connections);
+  connections.assign(cached.begin(), cached.end());
   state_.store.TrimCache();
   return connections;
 }
@@ -95,7 +96,10 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
   version_ = version_.GetNext();
   ReferenceStepResult result;
   result.batches.resize(batches.size());
-  if (!ComputeGradients(batches, result)) NEUROCUT_CHECK(ComputeGradients(batches, result));
+  if (!ComputeGradients(batches, result)) {
+    for (Worker& worker : workers_) std::ranges::fill(worker.shards, GradientShard());
+    NEUROCUT_CHECK(ComputeGradients(batches, result));
+  }
 
   ReferenceTotals& totals = result.totals;
   totals.active_counts.resize(state_.settings.layers.size());
@@ -110,10 +114,10 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
   }
 
   std::vector<ShardUpdate> updates(totals.row_count > 0 ? workers_.front().shards.size() : 0);
-  thread_pool_.RunTasks(updates.size(), [&](size_t shard_index, size_t) {
+  thread_pool_.RunTasks(updates.size(), [&](size_t shard_index, size_t thread_index) {
     ShardUpdate update;
-    UpdateNeurons(shard_index, update);
-    UpdateConnections(shard_index, update);
+    UpdateNeurons(shard_index, workers_[thread_index].neuron_sums, update);
+    UpdateConnections(shard_index, workers_[thread_index].connection_sums, update);
     updates[shard_index] = std::move(update);
   });
   for (const ShardUpdate& update : updates) {
@@ -131,10 +135,6 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
   for (Worker& worker : workers_) {
     worker.totals = {};
     worker.totals.active_counts.resize(state_.settings.layers.size());
-    for (GradientShard& shard : worker.shards) {
-      shard.neurons.clear();
-      shard.connections.clear();
-    }
   }
   std::vector<std::pair<size_t, uint32_t>> rows;  // The batch's index and the row's.
   for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
@@ -166,19 +166,24 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
   return is_usable;
 }
 
-void Reference::UpdateNeurons(size_t shard_index, ShardUpdate& update) {
+void Reference::UpdateNeurons(size_t shard_index, SumTable<NeuronSums>& sums, ShardUpdate& update) {
   size_t term_count = 0;
   for (const Worker& worker : workers_) term_count += worker.shards[shard_index].neurons.size();
-  absl::flat_hash_map<NeuronId, NeuronGradient> gradients(term_count);
-  for (const Worker& worker : workers_) {
+  sums.Reset(term_count);
+  for (Worker& worker : workers_) {
     for (const NeuronGradient& term : worker.shards[shard_index].neurons) {
-      state_.store.PrefetchNeuron(term.neuron);
-      NeuronGradient& gradient = gradients[term.neuron];
+      NeuronSums& gradient = sums.FindOrAdd(term.neuron);
       gradient.bias += term.bias;
       gradient.output_weight += term.output_weight;
     }
+    worker.shards[shard_index].neurons.clear();
   }
-  for (const auto& [neuron, gradient] : gradients) {
+  const auto entries = sums.GetEntries();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index + kPrefetchDistance < entries.size()) {
+      state_.store.PrefetchNeuron(entries[index + kPrefetchDistance].key);
+    }
+    const auto& [neuron, gradient] = entries[index];
     const size_t layer_index = FindLayerIndex(neuron);
     const LayerSettings& layer = state_.settings.layers[layer_index];
     NeuronParameters& parameters = state_.store.GetMutableNeuron(neuron);
@@ -195,30 +200,31 @@ void Reference::UpdateNeurons(size_t shard_index, ShardUpdate& update) {
   }
 }
 
-void Reference::UpdateConnections(size_t shard_index, ShardUpdate& update) {
+void Reference::UpdateConnections(size_t shard_index, SumTable<Fixed>& sums, ShardUpdate& update) {
   size_t term_count = 0;
   for (const Worker& worker : workers_) term_count += worker.shards[shard_index].connections.size();
-  struct Sum {
-    NeuronId source = 0;
-    Fixed gradient = 0;
-  };
-  absl::flat_hash_map<Connection*, Sum> sums(term_count);
-  for (const Worker& worker : workers_) {
+  sums.Reset(term_count);
+  for (Worker& worker : workers_) {
     for (const ConnectionGradient& term : worker.shards[shard_index].connections) {
-      Connection* connection =
-          &state_.store.GetMutableConnections(term.source)[term.connection_index];
-      __builtin_prefetch(connection);
-      Sum& sum = sums[connection];
-      sum.source = term.source;
-      sum.gradient += term.weight;
+      sums.FindOrAdd(uint64_t{term.source} << 32 | term.connection_index) += term.weight;
     }
+    worker.shards[shard_index].connections.clear();
   }
-  for (const auto& [connection, sum] : sums) {
-    auto& [target, weight] = *connection;
+  const auto get_connection = [&](uint64_t key) -> Connection& {
+    return state_.store.GetMutableConnections(key >> 32)[key & UINT32_MAX];
+  };
+  const auto entries = sums.GetEntries();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index + kPrefetchDistance < entries.size()) {
+      __builtin_prefetch(&get_connection(entries[index + kPrefetchDistance].key));
+    }
+    const auto [key, gradient] = entries[index];
+    const NeuronId source = key >> 32;
+    auto& [target, weight] = get_connection(key);
     const LayerSettings& layer = state_.settings.layers[FindLayerIndex(target)];
-    update.digest_change -= HashConnection(sum.source, target, weight);
-    weight = ApplyClippedSgd(weight, sum.gradient, layer.connection_rate, layer.clip);
-    update.digest_change += HashConnection(sum.source, target, weight);
+    update.digest_change -= HashConnection(source, target, weight);
+    weight = ApplyClippedSgd(weight, gradient, layer.connection_rate, layer.clip);
+    update.digest_change += HashConnection(source, target, weight);
   }
 }
 

@@ -54,10 +54,17 @@ class Reference {
   ReferenceStepResult ApplyStep(std::span<const LabelledRows> batches);
 
  private:
+  struct NeuronSums {
+    Fixed bias = 0;
+    Fixed output_weight = 0;
+  };
+
   struct alignas(64) Worker {
     RowEvaluator evaluator;
-    std::vector<GradientShard> shards;
+    std::vector<GradientShard> shards;  // Empty between steps.
     ReferenceTotals totals;
+    SumTable<NeuronSums> neuron_sums;
+    SumTable<Fixed> connection_sums;
   };
 
   // What the update of one shard changed.
@@ -69,8 +76,9 @@ class Reference {
   // Evaluates the batches that `result` does not mark as rejected, and leaves their gradient terms
   // in the workers. Returns false if it rejected another batch: the terms are then not usable.
   bool ComputeGradients(std::span<const LabelledRows> batches, ReferenceStepResult& result);
-  void UpdateNeurons(size_t shard_index, ShardUpdate& update);
-  void UpdateConnections(size_t shard_index, ShardUpdate& update);
+  // Both consume the shard's terms in all workers. `sums` is scratch memory.
+  void UpdateNeurons(size_t shard_index, SumTable<NeuronSums>& sums, ShardUpdate& update);
+  void UpdateConnections(size_t shard_index, SumTable<Fixed>& sums, ShardUpdate& update);
   void AddToBiasSummary(NeuronId neuron);
   size_t FindLayerIndex(NeuronId neuron) const;
 

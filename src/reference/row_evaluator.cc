@@ -1,19 +1,12 @@
 #include "reference/row_evaluator.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace neurocut {
 namespace {
 
-// Unless it is inlined, g++ infers that the function has no effect and removes its calls.
-[[gnu::always_inline]] inline void PrefetchConnections(std::span<const Connection> connections) {
-  constexpr size_t kConnectionsPerCacheLine = 64 / sizeof(Connection);
-  // The hardware prefetcher takes over in longer lists.
-  const size_t count = std::min<size_t>(connections.size(), 128);
-  for (size_t index = 0; index < count; index += kConnectionsPerCacheLine) {
-    __builtin_prefetch(&connections[index]);
-  }
+GradientShard& FindShard(std::span<GradientShard> shards, NeuronId neuron) {
+  return shards[ScaleToRange(MixBits(neuron), shards.size())];
 }
 
 }  // namespace
@@ -22,78 +15,70 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
   const ModelSettings& settings = state_.settings;
   result_ = {};
   active_neurons_.clear();
+  sources_.clear();
   for (const Input& input : row) {
     state_.store.PrefetchNeuron(input.neuron);
-    active_neurons_.push_back({.id = input.neuron, .activation = input.value});
+    active_neurons_.emplace_back(input.neuron, input.value);
   }
   Fixed logit_sum = 0;
-  size_t layer_begin = 0;
-  for (uint32_t layer_index = 0; layer_index < settings.layers.size(); ++layer_index) {
+  size_t active_begin = 0;
+  for (size_t layer_index = 0; layer_index < settings.layers.size(); ++layer_index) {
     if (layer_index > 0) ActivateLayer(layer_index);
-    for (ActiveNeuron& neuron : std::span(active_neurons_).subspan(layer_begin)) {
+    for (ActiveNeuron& neuron : std::span(active_neurons_).subspan(active_begin)) {
       const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
       logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, neuron.activation));
-      neuron.connections = state_.store.GetConnections(neuron.id);
-      neuron.layer_connections = neuron.connections.first(0);
-      PrefetchConnections(neuron.connections);
+      if (layer_index + 1 == settings.layers.size()) continue;
+      neuron.connections = state_.store.GetConnections(neuron.id, load_buffer_);
+      sources_.emplace_back(neuron.connections, neuron.activation);
+      __builtin_prefetch(neuron.connections.data());
       result_.visit_count += neuron.connections.size();
     }
     result_.is_over_work_limit =
         IsOverWorkLimit(result_.visit_count, active_neurons_.size() - row.size(),
                         settings.max_visits_per_row, settings.activation_cap);
     if (result_.is_over_work_limit) return result_;
-    layer_begin = active_neurons_.size();
+    layers_[layer_index].active_begin = active_begin;
+    layers_[layer_index].active_end = active_begin = active_neurons_.size();
   }
   result_.logit = ComputeLogit(logit_sum, state_.global_parameters.output_bias.value);
   return result_;
 }
 
-void RowEvaluator::ActivateLayer(uint32_t layer_index) {
+void RowEvaluator::ActivateLayer(size_t layer_index) {
   const BiasSummary& biases = state_.bias_summaries[layer_index];
   const float threshold = state_.global_parameters.thresholds[layer_index];
   const Fixed largest_inactive_sum = ToFixed(threshold) - ToFixed(biases.upper_bound);
-  sums_.erase(sums_.begin(), sums_.end());  // Unlike clear(), this keeps the capacity.
-  for (const NeuronId neuron : biases.spontaneous_neurons) sums_[neuron] = 0;
-  SumConnections(state_.settings.layers[layer_index], largest_inactive_sum);
+  LayerTrace& trace = layers_[layer_index];
+  SelectTerms(sources_, state_.settings.layers[layer_index], largest_inactive_sum, filter_buffers_,
+              trace.terms);
 
-  candidates_.clear();
-  for (const auto& [neuron, sum] : sums_) {
-    if (sum <= largest_inactive_sum) continue;
-    state_.store.PrefetchNeuron(neuron);
-    candidates_.emplace_back(neuron, sum);
+  trace.targets.resize(trace.terms.size());
+  trace.candidates.Reset(trace.terms.size() + biases.spontaneous_neurons.size());
+  for (const NeuronId neuron : biases.spontaneous_neurons) trace.candidates.FindOrAdd(neuron);
+  for (size_t index = 0; index < trace.terms.size(); ++index) {
+    const auto [source_index, connection] = trace.terms[index];
+    Candidate& candidate = trace.candidates.FindOrAdd(connection->target);
+    candidate.sum += ComputeTerm(connection->weight, sources_[source_index].activation);
+    trace.targets[index] = &candidate;
   }
-  const float activation_cap = state_.settings.activation_cap;
-  for (const auto& [neuron, sum] : candidates_) {
-    const float bias = state_.store.GetNeuron(neuron).bias;
-    const float activation = ComputeActivation(sum, bias, threshold, activation_cap);
-    if (activation > 0) active_neurons_.push_back({neuron, layer_index, activation});
-  }
-}
 
-// Few targets become active, so a first loop adds the positive terms into buckets that several
-// targets share. A bucket is an upper bound of its targets' sums, and the second loop skips those
-// that it proves inactive.
-void RowEvaluator::SumConnections(const LayerSettings& layer, Fixed largest_inactive_sum) {
-  size_t term_count = 0;
-  for (ActiveNeuron& source : active_neurons_) {
-    const auto begin = source.layer_connections.end();
-    const auto end = std::ranges::lower_bound(begin, source.connections.end(), layer.end, {},
-                                              &Connection::target);
-    source.layer_connections = {begin, end};
-    term_count += source.layer_connections.size();
+  // A bias is read only if it can decide the outcome. Consecutive prefetches overlap their misses.
+  const auto entries = trace.candidates.GetEntries();
+  undecided_indices_.resize(entries.size());
+  size_t undecided_count = 0;
+  for (uint32_t index = 0; index < entries.size(); ++index) {
+    undecided_indices_[undecided_count] = index;
+    undecided_count += entries[index].value.sum > largest_inactive_sum ? 1 : 0;
   }
-  bounds_.assign(std::bit_ceil(std::min<size_t>(2 * term_count, layer.size())), 0);
-  const size_t mask = bounds_.size() - 1;
-  for (const ActiveNeuron& source : active_neurons_) {
-    for (const auto [target, weight] : source.layer_connections) {
-      bounds_[target & mask] += std::max<Fixed>(ComputeTerm(weight, source.activation), 0);
-    }
-  }
-  for (const ActiveNeuron& source : active_neurons_) {
-    for (const auto [target, weight] : source.layer_connections) {
-      if (bounds_[target & mask] <= largest_inactive_sum) continue;
-      sums_[target] += ComputeTerm(weight, source.activation);
-    }
+  undecided_indices_.resize(undecided_count);
+  for (const uint32_t index : undecided_indices_) state_.store.PrefetchNeuron(entries[index].key);
+  for (const uint32_t index : undecided_indices_) {
+    auto& [neuron, candidate] = entries[index];
+    const float activation = ComputeActivation(candidate.sum, state_.store.GetNeuron(neuron).bias,
+                                               threshold, state_.settings.activation_cap);
+    if (activation <= 0) continue;
+    candidate.active_index = active_neurons_.size();
+    active_neurons_.emplace_back(neuron, activation);
   }
 }
 
@@ -104,34 +89,38 @@ void RowEvaluator::RunBackward(bool label, std::span<GradientShard> shards,
   totals.output_bias_gradient += ToFixed(output_error);
   totals.visit_count += result_.visit_count;
 
-  errors_.clear();
-  error_filter_.reset();
-  for (auto neuron = active_neurons_.rbegin(); neuron != active_neurons_.rend(); ++neuron) {
-    ++totals.active_counts[neuron->layer_index];
-    GradientShard& shard = shards[ScaleToRange(MixBits(neuron->id), shards.size())];
-    Fixed error_sum =
-        ComputeErrorTerm(output_error, state_.store.GetNeuron(neuron->id).output_weight.value);
-    const std::span<const Connection> connections = neuron->connections;
-    for (uint32_t index = 0; index < connections.size(); ++index) {
-      const auto [target, weight] = connections[index];
-      if (!error_filter_[target % error_filter_.size()]) continue;
-      const auto target_error = errors_.find(target);
-      if (target_error == errors_.end()) continue;
-      error_sum += ComputeErrorTerm(target_error->second, weight);
-      shard.connections.push_back(
-          {neuron->id, index, ComputeGradientTerm(target_error->second, neuron->activation)});
-      ++totals.gradient_connection_count;
+  for (size_t layer_index = layers_.size(); layer_index-- > 0;) {
+    const LayerTrace& trace = layers_[layer_index];
+    totals.active_counts[layer_index] += trace.active_end - trace.active_begin;
+    for (size_t index = trace.active_begin; index < trace.active_end; ++index) {
+      ActiveNeuron& neuron = active_neurons_[index];
+      if (layer_index > 0 && IsInLinearRange(neuron.activation, state_.settings.activation_cap)) {
+        const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
+        neuron.error =
+            ComputeNeuronError(neuron.error_sum + ComputeErrorTerm(output_error, output_weight));
+      }
+      FindShard(shards, neuron.id)
+          .neurons.emplace_back(neuron.id, ToFixed(neuron.error.value_or(0)),
+                                ComputeGradientTerm(output_error, neuron.activation));
     }
-    NeuronGradient gradient{.neuron = neuron->id,
-                            .output_weight = ComputeGradientTerm(output_error, neuron->activation)};
-    if (neuron->layer_index > 0 &&
-        IsInLinearRange(neuron->activation, state_.settings.activation_cap)) {
-      const float error = ComputeNeuronError(error_sum);
-      errors_.emplace(neuron->id, error);
-      error_filter_[neuron->id % error_filter_.size()] = true;
-      gradient.bias = ToFixed(error);
-    }
-    shard.neurons.push_back(gradient);
+    PropagateErrors(trace, shards, totals);
+  }
+}
+
+void RowEvaluator::PropagateErrors(const LayerTrace& trace, std::span<GradientShard> shards,
+                                   ReferenceTotals& totals) {
+  for (size_t index = 0; index < trace.terms.size(); ++index) {
+    const uint32_t target_index = trace.targets[index]->active_index;
+    if (target_index == kInactive) continue;
+    const std::optional<float> error = active_neurons_[target_index].error;
+    if (!error) continue;
+    const auto [source_index, connection] = trace.terms[index];
+    ActiveNeuron& source = active_neurons_[source_index];
+    source.error_sum += ComputeErrorTerm(*error, connection->weight);
+    FindShard(shards, source.id)
+        .connections.emplace_back(source.id, connection - source.connections.data(),
+                                  ComputeGradientTerm(*error, source.activation));
+    ++totals.gradient_connection_count;
   }
 }
 

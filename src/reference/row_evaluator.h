@@ -1,18 +1,18 @@
 // The reference's forward and backward pass over one row.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <bitset>
 #include <cstdint>
+#include <optional>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "model/global_parameters.h"
 #include "model/rows.h"
 #include "reference/parameter_store.h"
+#include "reference/sum_table.h"
+#include "reference/term_filter.h"
 
 namespace neurocut {
 
@@ -67,7 +67,8 @@ struct ReferenceTotals : StepTotals {
 // Holds one thread's scratch memory. `state` must outlive it, and not change during a call.
 class RowEvaluator {
  public:
-  explicit RowEvaluator(ReferenceState& state) : state_(state) {}
+  explicit RowEvaluator(ReferenceState& state)
+      : state_(state), layers_(state.settings.layers.size()) {}
 
   ReferenceRowResult RunForward(std::span<const Input> row);
 
@@ -78,27 +79,46 @@ class RowEvaluator {
  private:
   struct ActiveNeuron {
     NeuronId id = 0;
-    uint32_t layer_index = 0;
     float activation = 0;
     std::span<const Connection> connections;
-    std::span<const Connection> layer_connections;  // Those into the layer that was summed last.
+    Fixed error_sum = 0;         // Over its outgoing connections.
+    std::optional<float> error;  // Absent outside the linear range.
+  };
+
+  // A neuron that SelectTerms did not prove inactive.
+  struct Candidate {
+    Fixed sum = 0;
+    uint32_t active_index = kInactive;  // Into active_neurons_.
+  };
+  static constexpr uint32_t kInactive = UINT32_MAX;
+
+  // What the backward pass needs from the forward pass over one layer.
+  struct LayerTrace {
+    size_t active_begin = 0;  // The layer's range in active_neurons_.
+    size_t active_end = 0;
+    std::vector<SelectedTerm>
+        terms;  // Includes every connection into an active neuron of the layer.
+    std::vector<const Candidate*> targets;  // One for each term.
+    SumTable<Candidate> candidates;
   };
 
   // Appends the layer's active neurons to active_neurons_.
-  void ActivateLayer(uint32_t layer_index);
-  // Adds the layer's terms to sums_. It may leave out a neuron whose sum is at most
-  // `largest_inactive_sum`.
-  void SumConnections(const LayerSettings& layer, Fixed largest_inactive_sum);
+  void ActivateLayer(size_t layer_index);
+  // Propagates the errors of the layer's neurons to their sources.
+  void PropagateErrors(const LayerTrace& trace, std::span<GradientShard> shards,
+                       ReferenceTotals& totals);
 
   ReferenceState& state_;
   ReferenceRowResult result_;
   std::vector<ActiveNeuron> active_neurons_;  // By ascending layer, inputs included.
-  std::vector<Fixed> bounds_;
-  absl::flat_hash_map<NeuronId, Fixed> sums_;
-  std::vector<std::pair<NeuronId, Fixed>> candidates_;  // Active, unless their bias is too low.
-  // The errors of the neurons in the linear range, and a Bloom filter of their ids.
-  absl::flat_hash_map<NeuronId, float> errors_;
-  std::bitset<1 << 16> error_filter_;
+  // For each of active_neurons_, the connections that later layers need.
+  std::vector<TermSource> sources_;
+  std::vector<LayerTrace> layers_;
+
+  // Scratch memory of single calls.
+  std::vector<Connection> load_buffer_;
+  TermFilterBuffers filter_buffers_;
+  std::vector<uint32_t> undecided_indices_;
 };
 
 }  // namespace neurocut
