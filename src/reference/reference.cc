@@ -11,6 +11,18 @@ constexpr size_t kShardsPerThread = 4;
 // The number of entries by which a prefetch precedes the entry's update.
 constexpr size_t kPrefetchDistance = 24;
 
+// Calls task(row_index, thread_index) in parallel. Claiming one row at a time would make the
+// threads contend for the pool's counter and for the cache lines of the results.
+void RunOverRows(ThreadPool& thread_pool, size_t row_count, ThreadPool::Task task) {
+  constexpr size_t kRowsPerTask = 4;
+  thread_pool.RunTasks((row_count + kRowsPerTask - 1) / kRowsPerTask,
+                       [&](size_t task_index, size_t thread_index) {
+                         const size_t end = std::min((task_index + 1) * kRowsPerTask, row_count);
+                         for (size_t index = task_index * kRowsPerTask; index < end; ++index)
+                           task(index, thread_index);
+                       });
+}
+
 Digest HashNeuron(NeuronId neuron, const NeuronParameters& parameters) {
   const auto [value, square_sum] = parameters.output_weight;
   return HashParameter(ParameterKind::kBias, neuron, parameters.bias) +
@@ -85,7 +97,7 @@ std::vector<ReferenceRowResult> Reference::Score(std::span<const RowBatch> batch
     }
   }
   std::vector<ReferenceRowResult> results(rows.size());
-  thread_pool_.RunTasks(rows.size(), [&](size_t index, size_t thread_index) {
+  RunOverRows(thread_pool_, rows.size(), [&](size_t index, size_t thread_index) {
     results[index] = workers_[thread_index].evaluator.RunForward(rows[index]);
   });
   state_.store.TrimCache();
@@ -146,7 +158,7 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
   }
   NEUROCUT_CHECK(rows.size() <= kMaxRowsPerStep);
 
-  thread_pool_.RunTasks(rows.size(), [&](size_t task_index, size_t thread_index) {
+  RunOverRows(thread_pool_, rows.size(), [&](size_t task_index, size_t thread_index) {
     const auto [batch_index, row_index] = rows[task_index];
     const LabelledRows& batch = batches[batch_index];
     Worker& worker = workers_[thread_index];

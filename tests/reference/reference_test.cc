@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "model/load_network.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {
@@ -57,6 +58,29 @@ TEST(ReferenceTest, VersionsDoNotDependOnBatchOrderThreadCountOrCacheLimit) {
     }
     EXPECT_EQ(actual.GetDigest(), ComputeDigestFromScratch(network->settings(), actual));
   }
+}
+
+TEST(ReferenceTest, EvictionKeepsModifiedWeightsAcrossGroupsAndSegments) {
+  const auto network = ParseGeneratedNetwork("[network]\nneurons = 60_000\nseed = 1\n").value();
+  ThreadPool thread_pool(3);
+  Reference expected(*network, thread_pool);
+  Reference actual(*network, thread_pool, 1 << 20);
+  Random random(1);
+  std::vector<LabelledRows> batches(2);
+  for (int row = 0; row < 40; ++row) {
+    std::vector<Input> inputs(48);
+    const uint32_t input_count = network->settings().input_count();
+    for (Input& input : inputs) input = {static_cast<NeuronId>(random.DrawBelow(input_count)), 1};
+    ASSERT_TRUE(batches[row % 2].rows.AppendRow(inputs, input_count).ok());
+    batches[row % 2].labels.push_back(random.DrawBelow(2));
+  }
+  for (size_t step = 0; step < 8; ++step) {
+    const std::span batch(&batches[step % 2], 1);
+    ASSERT_EQ(actual.ApplyStep(batch).batches[0].rows, expected.ApplyStep(batch).batches[0].rows);
+  }
+  EXPECT_GT(expected.GetCachedBytes(), 2 * actual.GetCachedBytes());
+  EXPECT_EQ(actual.GetDigest(), expected.GetDigest());
+  EXPECT_EQ(expected.GetDigest(), ComputeDigestFromScratch(network->settings(), actual));
 }
 
 TEST(ReferenceTest, StepScoresItsRowsOnThePreviousVersion) {
