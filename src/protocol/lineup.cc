@@ -2,41 +2,51 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace neurocut {
 
-std::vector<uint32_t> ListUsableReplicas(const Topology& topology, const ServerSet& usable) {
-  std::vector<uint32_t> usable_counts(topology.replica_count);
-  for (PartitionId partition; partition.value() < topology.partition_count;
-       partition = partition.GetNext()) {
-    bool has_server = false;
-    for (uint32_t index = 0; index < topology.replica_count; ++index) {
-      if (!usable.Contains(topology.GetServer(partition, index))) continue;
-      has_server = true;
-      ++usable_counts[index];
-    }
-    if (!has_server) return {};
+LineupSet::LineupSet(const Topology& topology, const ServerSet& servers) {
+  std::vector<uint32_t> group_sizes;
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    groups_.push_back(servers.ListGroupMembers(topology, PartitionId(index)));
+    group_sizes.push_back(groups_.back().size());
   }
-  std::vector<uint32_t> replica_indices;
-  for (uint32_t index = 0; index < topology.replica_count; ++index) {
-    if (usable_counts[index] * 2 >= topology.partition_count) replica_indices.push_back(index);
-  }
-  if (replica_indices.empty()) {
-    replica_indices.push_back(std::ranges::max_element(usable_counts) - usable_counts.begin());
-  }
-  return replica_indices;
+  std::ranges::sort(group_sizes);
+  size_ = group_sizes.front() == 0 ? 0 : group_sizes[group_sizes.size() / 2];
 }
 
-Lineup BuildLineup(const Topology& topology, const ServerSet& usable, uint32_t replica_index,
-                   uint32_t rotation) {
-  Lineup lineup(topology.partition_count);
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    lineup[index] = topology.GetServer(PartitionId(index), replica_index);
-    if (usable.Contains(lineup[index])) continue;
-    const std::vector<NodeId> members = usable.ListGroupMembers(topology, PartitionId(index));
-    lineup[index] = members[(rotation + replica_index) % members.size()];
+Lineup LineupSet::BuildLineup(uint32_t index, uint32_t rotation) const {
+  Lineup lineup;
+  lineup.reserve(groups_.size());
+  for (const std::vector<NodeId>& members : groups_) {
+    lineup.push_back(members[index < members.size() ? index : rotation % members.size()]);
   }
   return lineup;
+}
+
+ServerSet ChooseTrainers(const Topology& topology, const ServerSet& view, uint32_t count) {
+  ServerSet trainers;
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    const std::vector<NodeId> members = view.ListGroupMembers(topology, PartitionId(index));
+    for (const NodeId member : members | std::views::reverse | std::views::take(count)) {
+      trainers.Insert(member);
+    }
+  }
+  return trainers;
+}
+
+ServerSet ChooseScorers(const Topology& topology, const ServerSet& usable,
+                        const ServerSet& trainers) {
+  ServerSet scorers = usable;
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    std::vector<NodeId> members = usable.ListGroupMembers(topology, PartitionId(index));
+    const size_t member_count = members.size();
+    std::erase_if(members, [&](NodeId member) { return !trainers.Contains(member); });
+    if (member_count - members.size() < 2) continue;
+    for (const NodeId trainer : members) scorers.Erase(trainer);
+  }
+  return scorers;
 }
 
 wire::Routing ChooseRouting(uint32_t partition_count, bool /*is_training*/, uint32_t rotation) {

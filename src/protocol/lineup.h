@@ -14,15 +14,30 @@ namespace neurocut {
 // The server that evaluates each partition in one pass.
 using Lineup = std::vector<NodeId>;
 
-// The model replicas that have at least half of their servers in `usable`, or else the one that has
-// most. Empty if some partition has no usable server.
-std::vector<uint32_t> ListUsableReplicas(const Topology& topology, const ServerSet& usable);
+// The lineups that a set of servers can form. Lineup i takes member i of each replica group, so
+// with every server present the lineups are the model replicas.
+class LineupSet {
+ public:
+  LineupSet() = default;
+  LineupSet(const Topology& topology, const ServerSet& servers);
 
-// The servers of model replica `replica_index`, which ListUsableReplicas returned. Each unusable
-// one is replaced by a member of its group, and successive rotations spread that load over the
-// group.
-Lineup BuildLineup(const Topology& topology, const ServerSet& usable, uint32_t replica_index,
-                   uint32_t rotation);
+  // The median size of a group, or 0 if some group is empty.
+  uint32_t size() const { return size_; }
+  // A group that has no member `index` lends another, and successive rotations spread that load.
+  Lineup BuildLineup(uint32_t index, uint32_t rotation) const;
+
+ private:
+  std::vector<std::vector<NodeId>> groups_;
+  uint32_t size_ = 0;
+};
+
+// The last `count` members of each group in `view`, or all of a smaller group.
+ServerSet ChooseTrainers(const Topology& topology, const ServerSet& view, uint32_t count);
+
+// The servers of `usable` that do not train, and all those of a group that would be left with fewer
+// than two: a late pass needs somewhere to be repeated.
+ServerSet ChooseScorers(const Topology& topology, const ServerSet& usable,
+                        const ServerSet& trainers);
 
 wire::Routing ChooseRouting(uint32_t partition_count, bool is_training, uint32_t rotation);
 

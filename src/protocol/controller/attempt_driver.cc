@@ -6,8 +6,6 @@
 namespace neurocut {
 namespace {
 
-// A second pass keeps the servers computing while the first is in an exchange.
-constexpr int kPassesInFlightPerReplica = 2;
 constexpr Duration kStallMargin = 50ms;
 
 void UpdateAverage(Duration& average, Duration sample) { average += (sample - average) / 8; }
@@ -22,19 +20,17 @@ AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& sett
       timing_(timing),
       start_time_(environment.GetTime()),
       servers_(plan_.participants.owners.ListServers()),
+      lineups_(environment.topology(), plan_.participants.owners),
       pass_counts_(environment.topology().server_count()) {
   std::ranges::copy(plan_.participants.joiners.ListServers(), std::back_inserter(servers_));
   result_.segments.resize(plan_.segments.size());
-  std::vector<uint32_t> replicas =
-      ListUsableReplicas(environment.topology(), plan_.participants.owners);
-  std::ranges::rotate(replicas, replicas.begin() + plan_.id.number() % replicas.size());
-  for (int round = 0; round < kPassesInFlightPerReplica; ++round) {
-    for (const uint32_t replica_index : replicas) StartPass(replica_index);
+  for (uint32_t index = 0; index < plan_.passes_in_flight * lineups_.size(); ++index) {
+    StartPass((plan_.id.number() + index) % lineups_.size());
   }
 }
 
-// Each model replica gets its next segment when it finishes one, so a slow replica gets fewer.
-void AttemptDriver::StartPass(uint32_t replica_index) {
+// Each lineup gets its next segment when it finishes one, so a slow lineup gets fewer.
+void AttemptDriver::StartPass(uint32_t lineup_index) {
   if (next_segment_index_ == plan_.segments.size()) return;
   const size_t segment_index = next_segment_index_++;
   wire::Envelope message;
@@ -46,14 +42,12 @@ void AttemptDriver::StartPass(uint32_t replica_index) {
     start.add_batch_row_counts(batch.labels().size());
   }
   const auto row_count = static_cast<uint32_t>(start.labels().size());
-  const auto rotation = static_cast<uint32_t>(environment_.DrawRandomBits());
-  PassCall call(
-      environment_, std::move(message), plan_.base,
-      BuildLineup(environment_.topology(), plan_.participants.owners, replica_index, rotation),
-      rotation);
+  const auto rotation = static_cast<uint32_t>(plan_.id.number() + segment_index / lineups_.size());
+  PassCall call(environment_, std::move(message), plan_.base,
+                lineups_.BuildLineup(lineup_index, rotation), rotation);
   for (const NodeId server : call.lineup()) ++pass_counts_[server.value()];
   const uint64_t pass_id = call.id();
-  passes_.emplace(pass_id, Pass{std::move(call), segment_index, replica_index, row_count});
+  passes_.emplace(pass_id, Pass{std::move(call), segment_index, lineup_index, row_count});
 }
 
 void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) {
@@ -90,7 +84,7 @@ void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& resu
     return;
   }
   result_.segments[pass.segment_index] = *std::move(decoded);
-  StartPass(pass.replica_index);
+  StartPass(pass.lineup_index);
   if (passes_.empty()) SendPrepare();
 }
 

@@ -26,6 +26,7 @@ struct AttemptPlan {
   wire::StateId result;
   std::span<const wire::Segment> segments;  // They must outlive the driver.
   Participants participants;                // The owners cover every partition.
+  uint32_t passes_in_flight = 1;            // For each lineup.
 };
 
 struct AttemptResult {
@@ -60,11 +61,11 @@ class AttemptDriver {
   struct Pass {
     PassCall call;
     size_t segment_index = 0;
-    uint32_t replica_index = 0;
+    uint32_t lineup_index = 0;
     uint32_t row_count = 0;
   };
 
-  void StartPass(uint32_t replica_index);
+  void StartPass(uint32_t lineup_index);
   void HandlePassResult(NodeId sender, const wire::PassResult& result);
   void SendPrepare();
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
@@ -77,6 +78,7 @@ class AttemptDriver {
   AttemptTiming& timing_;
   const TimePoint start_time_;
   std::vector<NodeId> servers_;  // The owners and the joiners.
+  const LineupSet lineups_;
 
   size_t next_segment_index_ = 0;
   std::map<uint64_t, Pass> passes_;    // In flight, by id.

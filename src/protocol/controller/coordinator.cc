@@ -39,7 +39,8 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
   } else {
     head_ = *log.head();
     membership_.Reset(head_->state(), ServerSet(head_->view()));
-    pacer_.ResumeFrom(head_->step_row_limit());
+    pacer_.ResumeFrom(head_->step_row_limit(),
+                      LineupSet(environment.topology(), ServerSet(head_->trainers())).size());
   }
   environment.Log(Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
 }
@@ -208,6 +209,8 @@ TimePoint Coordinator::AdvanceAttempt() {
     if (failure->suspects.empty()) {
       environment_.Log(Severity::kWarning, "repeating an attempt: " + failure->reason);
     }
+    // A shorter step ends the gap between commits sooner.
+    if (!recovery_.is_active() && pacer_.ObserveFailure(step_->row_count())) WithdrawStep();
     // The second failure in a row may mean that the timeouts are too short for this cluster.
     if (++failed_attempt_count_ > 1) {
       timing_.timeout_scale = std::min(2 * timing_.timeout_scale, kMaxTimeoutScale);
@@ -220,17 +223,27 @@ TimePoint Coordinator::AdvanceAttempt() {
     environment_.Log(Severity::kWarning, fmt::format("splitting a step of {} rows that is too slow",
                                                      step_->row_count()));
     pacer_.ObserveTimeout(step_->row_count());
-    attempt_.reset();
-    std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
+    WithdrawStep();
   }
   attempt_.reset();
   membership_.AdmitServers();
   return kDistantFuture;
 }
 
+void Coordinator::WithdrawStep() {
+  attempt_.reset();
+  std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
+}
+
 void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
                                const wire::StateId* replayed_state) {
-  AttemptPlan plan{.base = base, .segments = segments, .participants = membership_.BeginAttempt()};
+  // No score is served during a replay, so every server trains.
+  const uint32_t trainer_count =
+      replayed_state != nullptr ? environment_.topology().replica_count : pacer_.trainer_count();
+  AttemptPlan plan{.base = base,
+                   .segments = segments,
+                   .participants = membership_.BeginAttempt(trainer_count),
+                   .passes_in_flight = pacer_.GetPassesInFlight()};
   plan.id.set_epoch(epoch_.value());
   plan.id.set_number(++attempt_count_);
   if (replayed_state != nullptr) {
@@ -298,15 +311,13 @@ TimePoint Coordinator::AdvanceStep() {
 }
 
 void Coordinator::ProposeStep() {
-  std::vector<wire::Batch> batches = queue_.TakeBatches(pacer_.max_step_rows());
+  std::vector<wire::Batch> batches = queue_.TakeBatches(pacer_.GetNextStepRows());
   if (batches.empty()) return;
   step_start_time_ = environment_.GetTime();
   uint64_t row_count = 0;
   for (const wire::Batch& batch : batches) row_count += batch.labels().size();
-  const size_t replica_count =
-      ListUsableReplicas(environment_.topology(), membership_.view()).size();
   step_.emplace(environment_, log_, Version(head_->version()).GetNext(), std::move(batches),
-                pacer_.ChooseSegmentCount(row_count, replica_count), next_segment_key_);
+                pacer_.ChooseSegmentCount(row_count), next_segment_key_);
 }
 
 wire::Record Coordinator::MakeNextRecord() {
@@ -336,6 +347,9 @@ void Coordinator::Commit(wire::Record record) {
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(kArithmeticVersion);
   record.set_view(membership_.GetNextView().bytes());
+  record.set_trainers(
+      ChooseTrainers(environment_.topology(), membership_.GetNextView(), pacer_.trainer_count())
+          .bytes());
   record.set_step_row_limit(pacer_.max_step_rows());
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyStamps(record);

@@ -45,6 +45,7 @@ class Coordinator {
   void CommitFirstRecordIfReady();
 
   TimePoint AdvanceAttempt();
+  void WithdrawStep();
   void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
                     const wire::StateId* replayed_state);
   TimePoint AdvanceReplay();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/lineup.h"
 #include "protocol/timing.h"
 
 namespace neurocut {
@@ -167,7 +168,7 @@ void Membership::AdmitServers() {
                                                 DescribeNodes(environment_.topology(), admitted)));
 }
 
-Participants Membership::BeginAttempt() {
+Participants Membership::BeginAttempt(uint32_t trainer_count) {
   AdmitServers();
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
@@ -175,7 +176,10 @@ Participants Membership::BeginAttempt() {
     }
   }
   is_attempt_intact_ = true;
-  return {view_, joiners_};
+  Participants participants{ChooseTrainers(environment_.topology(), view_, trainer_count),
+                            GetNextView()};
+  for (const NodeId owner : participants.owners.ListServers()) participants.joiners.Erase(owner);
+  return participants;
 }
 
 ServerSet Membership::GetNextView() const {

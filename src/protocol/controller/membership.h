@@ -13,8 +13,10 @@ namespace neurocut {
 
 // The servers of one attempt.
 struct Participants {
-  ServerSet owners;   // They hold the base state.
-  ServerSet joiners;  // They are about to hold it, and join the view if the attempt commits.
+  ServerSet owners;  // They run the passes and compute the new values.
+  // They only stage the new values: the rest of the view, and the servers that are about to hold
+  // the base state and enter the view if the attempt commits.
+  ServerSet joiners;
 };
 
 // The coordinator's knowledge of the servers: their last reports, and the view.
@@ -51,7 +53,8 @@ class Membership {
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
 
-  Participants BeginAttempt();
+  // Each group gets at most `trainer_count` owners.
+  Participants BeginAttempt(uint32_t trainer_count);
   // Whether every participant of the present attempt is still in it.
   bool is_attempt_intact() const { return is_attempt_intact_; }
   // The view after the present attempt has committed.

@@ -8,17 +8,33 @@
 namespace neurocut {
 namespace {
 
+// An attempt should take a few times its fixed cost, within these bounds.
 constexpr Duration kMinTargetDuration = 250ms;
-constexpr Duration kMaxTargetDuration = 700ms;
+constexpr Duration kMaxTargetDuration = 600ms;
+constexpr Duration kMaxRetryDuration = 150ms;
 constexpr Duration kMaxStepInterval = 120ms;
 constexpr Duration kMinStepInterval = 2ms;
 constexpr Duration kIntervalPerServer = 400us;
 // Above 1 / kIntervalPerRow rows a second, the interval grows to its maximum: larger steps cost
 // less for each row. Below that rate steps stay small, and small steps learn better.
 constexpr Duration kIntervalPerRow = 30us;
-constexpr uint64_t kRowsPerSegment = 500;
+constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
+constexpr uint32_t kAttemptsBeforeAddingTrainers = 3;
+constexpr uint32_t kAttemptsBeforeRemovingTrainers = 40;
 
 }  // namespace
+
+StepPacer::StepPacer(const Topology& topology)
+    : topology_(topology),
+      max_trainer_count_(topology.replica_count < kMinReplicasForDedicatedTrainers
+                             ? topology.replica_count
+                             : topology.replica_count / 2),
+      trainer_count_(has_dedicated_trainers() ? (topology.replica_count + 2) / 3
+                                              : max_trainer_count_) {}
+
+uint64_t StepPacer::GetNextStepRows() const {
+  return retry_rows_ != 0 ? std::min(retry_rows_, max_step_rows_) : max_step_rows_;
+}
 
 uint64_t StepPacer::GetMaxWaitingRows() const {
   return std::max<uint64_t>(2 * kMaxRowsPerRequest, 4 * max_step_rows_);
@@ -31,19 +47,33 @@ Duration StepPacer::GetStepInterval() const {
 }
 
 Duration StepPacer::GetAttemptTimeout() const {
-  return std::max<Duration>(1s, 4 * typical_duration_);
+  return std::max<Duration>(1s, 3 * typical_duration_);
 }
 
-size_t StepPacer::ChooseSegmentCount(uint64_t row_count, size_t replica_count) const {
-  const uint64_t rows_per_round = kRowsPerSegment * replica_count;
-  return (row_count + rows_per_round - 1) / rows_per_round * replica_count;
+Duration StepPacer::GetTargetDuration() const {
+  return std::clamp(4 * fixed_duration_, kMinTargetDuration, kMaxTargetDuration);
+}
+
+size_t StepPacer::ChooseSegmentCount(uint64_t row_count) const {
+  const uint64_t rows_per_segment = has_dedicated_trainers() ? 1000 : 500;
+  const uint64_t rows_per_round = rows_per_segment * trainer_count_;
+  return (row_count + rows_per_round - 1) / rows_per_round * trainer_count_;
+}
+
+// Further passes keep the servers computing while one is in an exchange.
+uint32_t StepPacer::GetPassesInFlight() const { return has_dedicated_trainers() ? 16 : 3; }
+
+void StepPacer::ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count) {
+  max_step_rows_ = std::max<uint64_t>(1, max_step_rows);
+  if (has_dedicated_trainers()) trainer_count_ = std::clamp(trainer_count, 1U, max_trainer_count_);
 }
 
 void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
   last_row_count_ = row_count;
+  retry_rows_ = 0;
   typical_duration_ += (duration - typical_duration_) / 4;
-  fixed_duration_ = std::min(duration, fixed_duration_ + fixed_duration_ / 256 + 10us);
-  const Duration target = std::clamp(2 * fixed_duration_, kMinTargetDuration, kMaxTargetDuration);
+  fixed_duration_ = std::min(duration, fixed_duration_ + fixed_duration_ / 1024 + 10us);
+  const Duration target = GetTargetDuration();
   const auto fitting_rows =
       static_cast<uint64_t>(static_cast<double>(row_count) * ToSeconds(target) /
                             ToSeconds(std::max<Duration>(duration, 1ms)));
@@ -56,10 +86,38 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
   }
   // A step may pass its row limit by one batch.
   max_step_rows_ = std::clamp<uint64_t>(max_step_rows_, 1, kMaxRowsPerStep - kMaxRowsPerRequest);
+  if (has_dedicated_trainers()) AdjustTrainerCount();
+}
+
+// Steps run back to back, so the trainers' utilization is the share of an attempt that is not
+// fixed.
+void StepPacer::AdjustTrainerCount() {
+  ++attempts_since_adjustment_;
+  const double utilization = 1 - ToSeconds(fixed_duration_) / ToSeconds(typical_duration_ + 1us);
+  const bool is_slow = typical_duration_ > GetTargetDuration() * 7 / 8;
+  if (is_slow && trainer_count_ < max_trainer_count_ &&
+      attempts_since_adjustment_ >= kAttemptsBeforeAddingTrainers) {
+    trainer_count_ = std::min(max_trainer_count_, trainer_count_ + 1 + trainer_count_ / 8);
+  } else if (!is_slow && utilization * trainer_count_ < 0.6 * (trainer_count_ - 1) &&
+             attempts_since_adjustment_ >= kAttemptsBeforeRemovingTrainers) {
+    --trainer_count_;
+  } else {
+    return;
+  }
+  attempts_since_adjustment_ = 0;
 }
 
 void StepPacer::ObserveTimeout(uint64_t row_count) {
   max_step_rows_ = std::max<uint64_t>(1, row_count / 8);
+}
+
+bool StepPacer::ObserveFailure(uint64_t row_count) {
+  if (retry_rows_ != 0 ||
+      typical_duration_ <= std::max(kMaxRetryDuration, fixed_duration_ * 3 / 2)) {
+    return false;
+  }
+  retry_rows_ = std::max<uint64_t>(1, row_count / 4);
+  return true;
 }
 
 }  // namespace neurocut

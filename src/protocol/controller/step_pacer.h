@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -9,26 +8,44 @@
 
 namespace neurocut {
 
-// The policy for when steps start and how large they are.
+// The policy for when steps start, how large they are, and how many servers of each group train.
+//
+// With few replicas every server both scores and trains. With more, some members of each group only
+// train, at full load and in large passes, and the others only score: a scoring pass waits for the
+// slowest of its servers at every hop, so it must not meet a burst of training on any of them.
 class StepPacer {
  public:
-  explicit StepPacer(const Topology& topology) : topology_(topology) {}
+  explicit StepPacer(const Topology& topology);
 
   uint64_t max_step_rows() const { return max_step_rows_; }
+  uint32_t trainer_count() const { return trainer_count_; }
+  uint64_t GetNextStepRows() const;
   uint64_t GetMaxWaitingRows() const;
   // The least time from the start of one step to the start of the next.
   Duration GetStepInterval() const;
   // An attempt that takes longer endangers freshness, and is retried with fewer batches.
   Duration GetAttemptTimeout() const;
-  size_t ChooseSegmentCount(uint64_t row_count, size_t replica_count) const;
+  size_t ChooseSegmentCount(uint64_t row_count) const;
+  uint32_t GetPassesInFlight() const;
 
-  void ResumeFrom(uint64_t max_step_rows) { max_step_rows_ = std::max<uint64_t>(1, max_step_rows); }
+  // Takes over what an earlier coordinator had learned.
+  void ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count);
   void ObserveAttempt(uint64_t row_count, Duration duration);
   void ObserveTimeout(uint64_t row_count);
+  // Returns whether the step should be replaced by a smaller one.
+  bool ObserveFailure(uint64_t row_count);
 
  private:
+  bool has_dedicated_trainers() const { return max_trainer_count_ < topology_.replica_count; }
+  Duration GetTargetDuration() const;
+  void AdjustTrainerCount();
+
   const Topology& topology_;
+  const uint32_t max_trainer_count_;
+  uint32_t trainer_count_;
+  uint32_t attempts_since_adjustment_ = 0;
   uint64_t max_step_rows_ = 2000;
+  uint64_t retry_rows_ = 0;  // If not 0, the limit until an attempt succeeds.
   uint64_t last_row_count_ = 0;
   Duration typical_duration_{};
   // A slowly rising minimum: the cost of an attempt whatever its size.

@@ -6,25 +6,28 @@ namespace neurocut {
 namespace {
 
 constexpr Duration kInterval = 100ms;
-// The mean to hold while refusing, which leaves room for the tail below 50 ms.
-constexpr Duration kTargetLatency = 28ms;
-// A minimum above this for kSlowIntervalCount intervals in a row starts the refusals.
-constexpr Duration kOverloadLatency = 45ms;
-constexpr uint32_t kSlowIntervalCount = 4;
-// So many intervals without a refusal lift the limit.
+// The mean to hold while refusing, which leaves room for the tail below 50 ms. A cluster that is
+// slower even when idle is judged against its own latency.
+constexpr Duration kTargetLatency = 27ms;
+constexpr double kTargetToBaseRatio = 1.4;
+constexpr double kOverloadToTargetRatio = 1.75;
+constexpr uint32_t kSlowIntervalCount = 5;
 constexpr uint32_t kCalmIntervalCount = 10;
+constexpr double kMaxRowCount = 200'000;
 // Always admitted, so that a few clients with large requests are never refused.
 constexpr uint64_t kMinRequestCount = 32;
 
 }  // namespace
 
 bool AdmissionController::Admit(uint32_t row_count) {
-  if (request_count_ >= kMinRequestCount && row_count_ + row_count > row_limit_) {
-    has_refused_ = true;
+  if (request_count_ >= kMinRequestCount &&
+      static_cast<double>(row_count_ + row_count) > row_limit_.value_or(kMaxRowCount)) {
+    interval_.has_refused = true;
     return false;
   }
   row_count_ += row_count;
   ++request_count_;
+  interval_.peak_row_count = std::max(interval_.peak_row_count, row_count_);
   return true;
 }
 
@@ -34,35 +37,52 @@ void AdmissionController::Release(uint32_t row_count) {
 }
 
 void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
-  min_latency_ = std::min(min_latency_, latency);
-  latency_sum_ += latency;
-  ++sample_count_;
-  if (now < interval_end_time_) return;
+  interval_.min_latency = std::min(interval_.min_latency, latency);
+  interval_.latency_sum += latency;
+  ++interval_.pass_count;
+  if (now < interval_.end_time) return;
 
-  base_latency_ = std::min(min_latency_, base_latency_ + base_latency_ / 1024);
-  // A network that is slow even when idle is judged against its own latency.
-  const Duration target = std::max(kTargetLatency, base_latency_ * 3 / 2);
-  const Duration overload_latency = std::max(kOverloadLatency, base_latency_ * 5 / 2);
-  const double ratio = ToSeconds(target) / ToSeconds(latency_sum_ / sample_count_ + 1us);
-  slow_interval_count_ = min_latency_ > overload_latency ? slow_interval_count_ + 1 : 0;
-  calm_interval_count_ = has_refused_ ? 0 : calm_interval_count_ + 1;
-  if (row_limit_ == kMaxRowLimit) {
-    if (slow_interval_count_ >= kSlowIntervalCount) {
-      // By Little's law, these rows in flight give the target latency at the present throughput.
-      row_limit_ = static_cast<uint64_t>(static_cast<double>(row_count_) * std::min(ratio, 0.9));
-      calm_interval_count_ = 0;
-    }
-  } else if (calm_interval_count_ >= kCalmIntervalCount) {
-    row_limit_ = kMaxRowLimit;
-  } else if (row_count_ <= 2 * row_limit_ + kMinRequestCount) {
-    const double scale = std::clamp((1 + ratio) / 2, 0.7, 1.2);
-    row_limit_ = std::min(kMaxRowLimit, static_cast<uint64_t>(row_limit_ * scale) + 1);
+  const Duration mean_latency = interval_.latency_sum / interval_.pass_count + 1us;
+  base_latency_ = std::min(mean_latency, base_latency_ + base_latency_ / 4096);
+  const Duration target = std::max(
+      kTargetLatency, std::chrono::duration_cast<Duration>(base_latency_ * kTargetToBaseRatio));
+  if (row_limit_) {
+    AdjustLimit(mean_latency, target);
+  } else {
+    WatchForOverload(mean_latency, target);
   }
-  interval_end_time_ = now + kInterval;
-  min_latency_ = Duration::max();
-  latency_sum_ = {};
-  sample_count_ = 0;
-  has_refused_ = false;
+  interval_ = {.end_time = now + kInterval};
+}
+
+void AdmissionController::WatchForOverload(Duration mean_latency, Duration target) {
+  if (mean_latency <= target * 5 / 4) {
+    easy_row_count_ += (static_cast<double>(interval_.peak_row_count) - easy_row_count_) / 8;
+  }
+  const bool is_slow = interval_.min_latency > target * kOverloadToTargetRatio;
+  streak_length_ = is_slow ? streak_length_ + 1 : 0;
+  if (streak_length_ < kSlowIntervalCount) return;
+  // By Little's law, this many rows in flight give the target latency at the present throughput.
+  row_limit_ = std::max(easy_row_count_, static_cast<double>(row_count_) * ToSeconds(target) /
+                                             ToSeconds(mean_latency));
+  streak_length_ = 0;
+}
+
+void AdmissionController::AdjustLimit(Duration mean_latency, Duration target) {
+  streak_length_ = interval_.has_refused ? 0 : streak_length_ + 1;
+  if (streak_length_ >= kCalmIntervalCount) {
+    row_limit_.reset();
+    streak_length_ = 0;
+    return;
+  }
+  // Until the queue has drained, latency says nothing about the limit.
+  if (static_cast<double>(row_count_) > 2 * *row_limit_ + kMinRequestCount) return;
+  const double ratio = ToSeconds(target) / ToSeconds(mean_latency);
+  if (ratio < 1) easy_row_count_ *= 0.99;
+  // With so few requests in flight, the latency is the cluster's own and not a queue's.
+  if (request_count_ <= kMinRequestCount) base_latency_ += (mean_latency - base_latency_) / 8;
+  row_limit_ =
+      std::clamp(*row_limit_ * std::clamp((1 + ratio) / 2, 0.7, 1.2),
+                 std::clamp<double>(easy_row_count_, kMinRequestCount, kMaxRowCount), kMaxRowCount);
 }
 
 }  // namespace neurocut

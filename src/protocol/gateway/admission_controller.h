@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -8,8 +9,9 @@ namespace neurocut {
 
 // Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
 //
-// The limit tightens only when even the fastest requests of a long interval are slow, which means a
-// standing queue. A pause or a burst, which leaves some requests fast, causes no refusal.
+// The limit starts only when even the fastest passes are slow for half a second, which means a
+// standing queue: a pause or a burst leaves some passes fast, and causes no refusal. It then
+// follows the latency, but stays above what the cluster has lately carried with ease.
 class AdmissionController {
  public:
   // If it returns true, Release must follow.
@@ -19,20 +21,26 @@ class AdmissionController {
   void ObserveLatency(TimePoint now, Duration latency);
 
  private:
-  static constexpr uint64_t kMaxRowLimit = 200'000;
+  struct Interval {
+    TimePoint end_time = kDistantPast;
+    Duration min_latency = Duration::max();
+    Duration latency_sum{};
+    int64_t pass_count = 0;
+    uint64_t peak_row_count = 0;
+    bool has_refused = false;
+  };
 
-  uint64_t row_limit_ = kMaxRowLimit;
+  void WatchForOverload(Duration mean_latency, Duration target);
+  void AdjustLimit(Duration mean_latency, Duration target);
+
   uint64_t row_count_ = 0;
   uint64_t request_count_ = 0;
-  bool has_refused_ = false;  // In this interval.
-  TimePoint interval_end_time_ = kDistantPast;
-  Duration min_latency_ = Duration::max();
-  Duration latency_sum_{};
-  int64_t sample_count_ = 0;
-  uint32_t slow_interval_count_ = 0;
-  uint32_t calm_interval_count_ = 0;
-  // A slowly rising minimum: the latency without a queue.
-  Duration base_latency_ = 1s;
+  std::optional<double> row_limit_;
+  Interval interval_;
+  // In a row: slow intervals while there is no limit, and those without a refusal while there is.
+  uint32_t streak_length_ = 0;
+  double easy_row_count_ = 0;  // The usual peak of rows in flight in intervals that met the target.
+  Duration base_latency_ = 1s;  // A slowly rising minimum of the intervals' means.
 };
 
 }  // namespace neurocut

@@ -18,6 +18,12 @@ constexpr Duration kCheckInterval = 10ms;
 
 }  // namespace
 
+PassDispatcher::PassDispatcher(Environment& environment, const VersionReader& versions)
+    : environment_(environment),
+      versions_(versions),
+      monitor_(environment),
+      rotations_(environment.topology().replica_count, environment.self().value()) {}
+
 void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   jobs_.push_back(std::make_shared<Job>(Job{work}));
   hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgeCreditPerPass);
@@ -28,20 +34,20 @@ Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {
          (row_count > kMaxOrdinaryRowCount ? row_count * kExtraDelayPerRow : 0us);
 }
 
-std::optional<uint32_t> PassDispatcher::ChooseReplica(bool is_hedge) {
-  const std::vector<uint32_t>& candidates = monitor_.usable_replicas();
-  if (candidates.empty()) return std::nullopt;
-  // One late pass is enough to avoid a replica. Among the rest, the one with fewest rows wins.
+std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge) {
+  const uint32_t lineup_count = monitor_.lineups().size();
+  if (lineup_count == 0) return std::nullopt;
+  // One late pass is enough to avoid a lineup. Among the rest, the one with fewest rows wins.
   const TimePoint now = environment_.GetTime();
   std::vector<std::pair<uint32_t, uint64_t>> loads(environment_.topology().replica_count);
   for (const auto& [id, pass] : passes_) {
     if (!pass.is_live) continue;
-    loads[pass.replica_index].first += now >= pass.late_time ? 1 : 0;
-    loads[pass.replica_index].second += pass.row_count;
+    loads[pass.lineup_index].first += now >= pass.late_time ? 1 : 0;
+    loads[pass.lineup_index].second += pass.row_count;
   }
-  uint32_t best = candidates[rotation_ % candidates.size()];
-  for (size_t offset = 1; offset < candidates.size(); ++offset) {
-    const uint32_t candidate = candidates[(rotation_ + offset) % candidates.size()];
+  uint32_t best = pass_count_ % lineup_count;
+  for (uint32_t offset = 1; offset < lineup_count; ++offset) {
+    const uint32_t candidate = (pass_count_ + offset) % lineup_count;
     if (loads[candidate] < loads[best]) best = candidate;
   }
   if (is_hedge && loads[best].first != 0) return std::nullopt;
@@ -49,16 +55,16 @@ std::optional<uint32_t> PassDispatcher::ChooseReplica(bool is_hedge) {
 }
 
 bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& work) {
-  const std::optional<uint32_t> replica_index = ChooseReplica(job->live_pass_count != 0);
-  if (!replica_index) return false;
-  ++rotation_;
-  const auto rotation = static_cast<uint32_t>(environment_.DrawRandomBits());
+  const std::optional<uint32_t> lineup_index = ChooseLineup(job->live_pass_count != 0);
+  if (!lineup_index) return false;
+  ++pass_count_;
+  // Taking turns keeps a server from leading several passes at once.
+  const uint32_t rotation = rotations_[*lineup_index]++;
   const VersionSnapshot& version = versions_.snapshot();
   wire::Envelope message;
   message.mutable_pass_start()->set_rows(work.rows);
   PassCall call(environment_, std::move(message), *version.record,
-                BuildLineup(environment_.topology(), monitor_.usable(), *replica_index, rotation),
-                rotation);
+                monitor_.lineups().BuildLineup(*lineup_index, rotation), rotation);
   const Duration delay = GetHedgeDelay(work.row_count);
   job->hedge_time = call.start_time() + delay * (1 << std::min(job->pass_count, 8U));
   ++job->pass_count;
@@ -66,7 +72,7 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
   const uint64_t pass_id = call.id();
   const TimePoint late_time = call.start_time() + delay;
   passes_.emplace(pass_id,
-                  Pass{std::move(call), job, version, *replica_index, work.row_count, late_time});
+                  Pass{std::move(call), job, version, *lineup_index, work.row_count, late_time});
   return true;
 }
 
@@ -110,7 +116,7 @@ TimePoint PassDispatcher::CheckPasses() {
     // Most late passes complete soon, so probes wait for a second delay.
     const TimePoint probe_time = pass.late_time + delay;
     // Without another lineup, a pass on a suspect is still the best chance.
-    if ((!monitor_.IsUsable(pass.call.lineup()) && !monitor_.usable_replicas().empty()) ||
+    if ((!monitor_.IsUsable(pass.call.lineup()) && monitor_.lineups().size() != 0) ||
         now > probe_time + (delay + kLostPassMargin) * pass.job->pass_count) {
       MarkDead(pass);
       continue;
@@ -122,7 +128,7 @@ TimePoint PassDispatcher::CheckPasses() {
 }
 
 TimePoint PassDispatcher::Advance() {
-  if (versions_.snapshot().record) monitor_.SetView(versions_.snapshot().record->view());
+  if (versions_.snapshot().record) monitor_.SetView(*versions_.snapshot().record);
   TimePoint deadline = monitor_.Advance();
   deadline = std::min(deadline, CheckPasses());
   const TimePoint now = environment_.GetTime();

@@ -28,8 +28,7 @@ struct ScoringWork {
 class PassDispatcher {
  public:
   // The arguments must outlive this object.
-  PassDispatcher(Environment& environment, const VersionReader& versions)
-      : environment_(environment), versions_(versions), monitor_(environment) {}
+  PassDispatcher(Environment& environment, const VersionReader& versions);
 
   const ServerMonitor& monitor() const { return monitor_; }
 
@@ -55,7 +54,7 @@ class PassDispatcher {
     PassCall call;
     std::shared_ptr<Job> job;
     VersionSnapshot version;
-    uint32_t replica_index = 0;
+    uint32_t lineup_index = 0;
     uint32_t row_count = 0;
     TimePoint late_time;
     // A pass that is not live is still accepted, but nothing waits for it.
@@ -63,8 +62,8 @@ class PassDispatcher {
   };
 
   Duration GetHedgeDelay(uint32_t row_count) const;
-  // Returns nullopt if there is no replica, or if `is_hedge` and each has a late pass.
-  std::optional<uint32_t> ChooseReplica(bool is_hedge);
+  // Returns nullopt if there is no lineup, or if `is_hedge` and each has a late pass.
+  std::optional<uint32_t> ChooseLineup(bool is_hedge);
   bool StartPass(const std::shared_ptr<Job>& job, ScoringWork& work);
   static void MarkDead(Pass& pass);
   TimePoint CheckPasses();
@@ -75,7 +74,8 @@ class PassDispatcher {
   std::vector<std::shared_ptr<Job>> jobs_;
   std::map<uint64_t, Pass> passes_;  // By id.
   LatencyWindow latencies_{15ms};
-  uint32_t rotation_ = 0;
+  uint32_t pass_count_ = 0;
+  std::vector<uint32_t> rotations_;  // For each lineup.
   // Each pass earns a part of a hedge, which bounds the extra load when every pass is late.
   double hedge_credit_ = 10;
 };

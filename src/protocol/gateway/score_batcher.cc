@@ -19,15 +19,6 @@ constexpr uint32_t kMaxMicroBatchRows = 1000;
 constexpr Duration kPipelineDuration = 40ms;
 constexpr Duration kMaxCutDelay = 500ms;
 
-// A pass costs each server a number of messages however few rows it has, so the passes a second on
-// each model replica are capped. The cost grows with the width of the pass.
-Duration ChooseBatchInterval(const Topology& topology) {
-  const auto replica_interval = std::chrono::duration_cast<Duration>(
-      1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
-  return std::min<Duration>(replica_interval * topology.gateway_count / topology.replica_count,
-                            std::max<Duration>(replica_interval, 10ms));
-}
-
 }  // namespace
 
 ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settings,
@@ -35,9 +26,18 @@ ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settin
     : environment_(environment),
       settings_(settings),
       versions_(versions),
-      dispatcher_(dispatcher),
-      batch_interval_(ChooseBatchInterval(environment.topology())),
-      max_batch_count_(1 + kPipelineDuration / batch_interval_) {}
+      dispatcher_(dispatcher) {}
+
+// A pass costs each server a number of messages however few rows it has, so the passes a second on
+// each lineup are capped. The cost grows with the width of the pass.
+Duration ScoreBatcher::GetBatchInterval() const {
+  const Topology& topology = environment_.topology();
+  const auto lineup_interval = std::chrono::duration_cast<Duration>(
+      1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
+  const uint32_t lineup_count = std::max(1U, dispatcher_.monitor().lineups().size());
+  return std::min<Duration>(lineup_interval * topology.gateway_count / lineup_count,
+                            std::max<Duration>(lineup_interval, 10ms));
+}
 
 void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
   if (!admission_.Admit(request.row_count)) {
@@ -56,7 +56,8 @@ TimePoint ScoreBatcher::Advance() {
     }
   }
   if (waiting_.empty()) return deadline;
-  if (std::ranges::count_if(batches_, &MicroBatch::has_small_requests) >= max_batch_count_ &&
+  if (std::ranges::count_if(batches_, &MicroBatch::has_small_requests) >
+          kPipelineDuration / GetBatchInterval() &&
       environment_.GetTime() < waiting_.front().arrival_time + kMaxCutDelay) {
     return std::min(deadline, waiting_.front().arrival_time + kMaxCutDelay);
   }
@@ -65,7 +66,7 @@ TimePoint ScoreBatcher::Advance() {
 }
 
 void ScoreBatcher::CutMicroBatches() {
-  next_cut_time_ = environment_.GetTime() + batch_interval_;
+  next_cut_time_ = environment_.GetTime() + GetBatchInterval();
   const ReadTicket ticket = versions_.StartRead();
   std::array<MicroBatch*, 2> open_batches = {};  // For small and for large requests.
   for (Request& request : waiting_) {
@@ -80,14 +81,32 @@ void ScoreBatcher::CutMicroBatches() {
     batch->requests.push_back(std::move(request));
   }
   waiting_.clear();
+  for (MicroBatch& batch : batches_) {
+    if (!batch.work && CanStartBeforeRead(batch)) SubmitWork(batch);
+  }
+}
+
+// If so, SubmitWork answers no request, so nothing is decided on a version that the read may
+// overrule.
+bool ScoreBatcher::CanStartBeforeRead(const MicroBatch& batch) const {
+  const CurrentVersion& current = versions_.snapshot().current;
+  return CheckFreshness(current).ok() &&
+         std::ranges::all_of(batch.requests, [&](const Request& request) {
+           return request.content.min_version <= current.version;
+         });
 }
 
 bool ScoreBatcher::AdvanceMicroBatch(MicroBatch& batch) {
-  if (batch.work && batch.work->sum) {
+  if (!batch.read_result && versions_.IsComplete(batch.ticket)) {
+    const VersionSnapshot& snapshot = versions_.snapshot();
+    batch.read_result = snapshot.current;
+    if ((!batch.work || batch.work_state != snapshot.record->state()) && SubmitWork(batch))
+      return true;
+  }
+  if (batch.read_result && batch.work->sum) {
     AnswerRequests(batch);
     return true;
   }
-  if (!batch.work && versions_.IsComplete(batch.ticket) && SubmitWork(batch)) return true;
   return environment_.GetTime() >= batch.next_deadline && ExpireRequests(batch);
 }
 
@@ -112,7 +131,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
       work->rows += request.content.rows;
       work->row_count += request.content.row_count;
       included.push_back(std::move(request));
-    } else if (environment_.GetTime() + 2 * batch_interval_ < request.GetDeadline()) {
+    } else if (environment_.GetTime() + 2 * GetBatchInterval() < request.GetDeadline()) {
       waiting_.push_back(std::move(request));
     } else {
       Answer(request, MakeError(StatusCode::kFailedPrecondition,
@@ -123,6 +142,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
   batch.requests = std::move(included);
   if (batch.requests.empty()) return true;
   batch.work = std::move(work);
+  batch.work_state = versions_.snapshot().record->state();
   dispatcher_.Submit(batch.work);
   return false;
 }
@@ -130,9 +150,9 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
 bool ScoreBatcher::ExpireRequests(MicroBatch& batch) {
   const TimePoint now = environment_.GetTime();
   const char* cause = "no pass completed within the timeout";
-  if (!batch.work) {
+  if (!batch.read_result) {
     cause = "no majority of controllers reported a committed version within the timeout";
-  } else if (dispatcher_.monitor().usable_replicas().empty()) {
+  } else if (dispatcher_.monitor().lineups().size() == 0) {
     cause = "some partition has no reachable server that holds the newest version";
   }
   batch.next_deadline = kDistantFuture;
@@ -157,9 +177,10 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
   const TimePoint now = environment_.GetTime();
   // Empty steps may have been committed meanwhile. They prove the same parameters to be fresher.
   const VersionSnapshot& newest = versions_.snapshot();
-  const CurrentVersion& current = newest.record->state() == work.version.record->state()
-                                      ? newest.current
-                                      : work.version.current;
+  const CurrentVersion current = newest.record->state() == work.version.record->state()
+                                     ? newest.current
+                                     : std::ranges::max(work.version.current, *batch.read_result,
+                                                        {}, &CurrentVersion::version);
   const StatusOr<std::vector<RowResult>> results =
       DecodeScoringResult(settings_, work.version.record->output_bias(), work.row_count, *work.sum);
   const Status status =

@@ -13,7 +13,8 @@
 namespace neurocut {
 
 // Collects scoring requests into micro-batches. Each micro-batch gets one version read, which
-// begins after its last request has arrived, and then one pass.
+// begins after its last request has arrived. Its pass starts at the same time, on the newest known
+// version, and is repeated in the rare case that the read finds newer parameters.
 class ScoreBatcher {
  public:
   // The arguments must outlive this object.
@@ -37,10 +38,14 @@ class ScoreBatcher {
     bool has_small_requests = false;
     ReadTicket ticket;
     TimePoint next_deadline = kDistantFuture;
-    std::shared_ptr<ScoringWork> work;  // Null until the read has completed.
+    std::optional<CurrentVersion> read_result;
+    std::shared_ptr<ScoringWork> work;
+    wire::StateId work_state;  // The work's passes read this state or a later one.
   };
 
+  Duration GetBatchInterval() const;
   void CutMicroBatches();
+  bool CanStartBeforeRead(const MicroBatch& batch) const;
   // Each of these returns whether the micro-batch is finished.
   bool AdvanceMicroBatch(MicroBatch& batch);
   bool SubmitWork(MicroBatch& batch);
@@ -54,8 +59,6 @@ class ScoreBatcher {
   VersionReader& versions_;
   PassDispatcher& dispatcher_;
   AdmissionController admission_;
-  const Duration batch_interval_;
-  const int64_t max_batch_count_;  // In flight, of those with small requests.
   std::vector<Request> waiting_;
   TimePoint next_cut_time_ = kDistantPast;
   std::list<MicroBatch> batches_;

@@ -15,16 +15,18 @@ bool ServerMonitor::IsUsable(const Lineup& lineup) const {
   return std::ranges::all_of(lineup, [this](NodeId server) { return usable_.Contains(server); });
 }
 
-void ServerMonitor::SetView(const std::string& view) {
-  if (view == view_.bytes()) return;
-  view_ = ServerSet(view);
+void ServerMonitor::SetView(const wire::Record& record) {
+  if (record.view() == view_.bytes() && record.trainers() == trainers_.bytes()) return;
+  view_ = ServerSet(record.view());
+  trainers_ = ServerSet(record.trainers());
   UpdateUsable();
 }
 
 void ServerMonitor::UpdateUsable() {
   usable_ = view_;
   for (const NodeId server : suspects_.ListServers()) usable_.Erase(server);
-  usable_replicas_ = ListUsableReplicas(environment_.topology(), usable_);
+  const Topology& topology = environment_.topology();
+  lineups_ = LineupSet(topology, ChooseScorers(topology, usable_, trainers_));
   next_check_time_ = std::min(next_check_time_, environment_.GetTime() + kCheckInterval);
 }
 

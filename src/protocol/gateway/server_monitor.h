@@ -17,12 +17,11 @@ class ServerMonitor {
   // The argument must outlive this object.
   explicit ServerMonitor(Environment& environment) : environment_(environment) {}
 
-  const ServerSet& usable() const { return usable_; }
-  // ListUsableReplicas of usable().
-  const std::vector<uint32_t>& usable_replicas() const { return usable_replicas_; }
+  // The lineups to score on.
+  const LineupSet& lineups() const { return lineups_; }
   bool IsUsable(const Lineup& lineup) const;
 
-  void SetView(const std::string& view);
+  void SetView(const wire::Record& record);
   // Probes the servers of a late pass. Those that stay silent for longer than a whole pass
   // normally takes, `pass_duration`, become suspects.
   void Investigate(const Lineup& lineup, Duration pass_duration);
@@ -37,9 +36,10 @@ class ServerMonitor {
 
   Environment& environment_;
   ServerSet view_;
+  ServerSet trainers_;
   ServerSet suspects_;
   ServerSet usable_;
-  std::vector<uint32_t> usable_replicas_;
+  LineupSet lineups_;
   std::map<NodeId, TimePoint> probe_deadlines_;  // Of the servers under investigation.
   std::map<NodeId, TimePoint> last_probe_times_;
   TimePoint next_check_time_ = kDistantFuture;
