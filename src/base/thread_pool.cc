@@ -46,6 +46,18 @@ void ThreadPool::ClaimTasks(size_t thread_index) {
   }
 }
 
+Status RunFallibleTasks(ThreadPool& threads, size_t task_count,
+                        absl::FunctionRef<Status(size_t, size_t)> task) {
+  std::atomic<bool> has_failed = false;
+  Status first_error;
+  threads.RunTasks(task_count, [&](size_t task_index, size_t thread_index) {
+    if (has_failed) return;
+    Status status = task(task_index, thread_index);
+    if (!status.ok() && !has_failed.exchange(true)) first_error = std::move(status);
+  });
+  return first_error;
+}
+
 size_t CountAvailableCores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();

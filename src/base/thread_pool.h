@@ -8,6 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/status.h"
+
 namespace neurocut {
 
 // Fork-join parallelism. The calling thread is one of the `thread_count` threads, so a pool of one
@@ -38,6 +40,10 @@ class ThreadPool {
   std::atomic<uint32_t> running_worker_count_ = 0;
   std::vector<std::jthread> workers_;
 };
+
+// Like ThreadPool::RunTasks. After a task has failed it starts no others, and returns that error.
+Status RunFallibleTasks(ThreadPool& threads, size_t task_count,
+                        absl::FunctionRef<Status(size_t task_index, size_t thread_index)> task);
 
 // The number of cores that this process may run on.
 size_t CountAvailableCores();

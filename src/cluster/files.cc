@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -15,12 +14,6 @@ namespace neurocut {
 namespace {
 
 namespace fs = std::filesystem;
-
-Status SyncPath(const fs::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open() || fsync(file.get()) != 0) return MakeSystemError("sync", path);
-  return OkStatus();
-}
 
 // Returns the directory that contains `path`, and first creates it if it is missing.
 StatusOr<fs::path> CreateParent(const fs::path& path) {
@@ -39,37 +32,6 @@ Status CopyOneFile(const fs::path& source, const fs::path& destination, CopyMode
 }
 
 }  // namespace
-
-FileDescriptor::~FileDescriptor() {
-  if (is_open()) close(descriptor_);
-}
-
-Status MakeSystemError(std::string_view action, const std::string& subject) {
-  const int error = errno;
-  return MakeError(error == ENOENT ? StatusCode::kNotFound : StatusCode::kInternal,
-                   "cannot {} {}: {}", action, subject, std::system_category().message(error));
-}
-
-bool PathExists(const fs::path& path) { return access(path.c_str(), F_OK) == 0; }
-
-StatusOr<std::string> ReadWholeFile(const fs::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return MakeSystemError("open", path);
-  return ReadToEnd(file, path);
-}
-
-StatusOr<std::string> ReadToEnd(const FileDescriptor& file, const std::string& name) {
-  constexpr size_t kMaxFileBytes = size_t{64} << 20;
-  std::string content;
-  std::array<char, 16384> buffer;
-  while (content.size() <= kMaxFileBytes) {
-    const ssize_t size = read(file.get(), buffer.data(), buffer.size());
-    if (size < 0) return MakeSystemError("read", name);
-    if (size == 0) return content;
-    content.append(buffer.data(), size);
-  }
-  return MakeError(StatusCode::kOutOfRange, "{} exceeds {} bytes", name, kMaxFileBytes);
-}
 
 Status WriteFileAtomically(const fs::path& path, std::string_view content, FileAccess access) {
   ASSIGN_OR_RETURN(const fs::path parent, CreateParent(path));

@@ -6,40 +6,12 @@
 #include <string>
 #include <string_view>
 
+#include "base/files.h"
 #include "base/status.h"
 
 namespace neurocut {
 
 enum class FileAccess { kPublic = 0644, kOwnerOnly = 0600 };
-
-// Owns a file descriptor, or none if it is negative.
-class FileDescriptor {
- public:
-  explicit FileDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
-  FileDescriptor(FileDescriptor&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)) {}
-  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
-    std::swap(descriptor_, other.descriptor_);
-    return *this;
-  }
-  ~FileDescriptor();
-
-  int get() const { return descriptor_; }
-  bool is_open() const { return descriptor_ >= 0; }
-
- private:
-  int descriptor_;
-};
-
-// Returns "cannot <action> <subject>: <description of errno>", with kNotFound for ENOENT.
-Status MakeSystemError(std::string_view action, const std::string& subject);
-
-// False also if `path` cannot be examined.
-bool PathExists(const std::filesystem::path& path);
-
-// Both refuse more than 64 MiB.
-StatusOr<std::string> ReadWholeFile(const std::filesystem::path& path);
-StatusOr<std::string> ReadToEnd(const FileDescriptor& file, const std::string& name);
 
 // Creates the missing parents of `path`. Readers, and a restart after a power failure, see the old
 // content or the new. Only one process at a time may write one path.

@@ -1,1 +1,2 @@
-neurocut_add_library(model neurocut_base tomlplusplus::tomlplusplus)
+neurocut_add_library(model neurocut_base tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json
+                     Boost::headers)

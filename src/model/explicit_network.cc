@@ -11,15 +11,6 @@
 namespace neurocut {
 namespace {
 
-Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer) {
-  const bool is_input = layer.begin == 0;
-  RETURN_IF_ERROR(CheckRange("bias", neuron.bias, is_input ? 0 : -kMaxParameter,
-                             is_input || layer.is_regulated() ? 0 : kMaxParameter));
-  RETURN_IF_ERROR(
-      CheckRange("output weight", neuron.output_weight.value, -kMaxParameter, kMaxParameter));
-  return CheckRange("output square sum", neuron.output_weight.square_sum, 0, kMaxSquareSum);
-}
-
 Status ValidateNeurons(const ExplicitNetworkData& data) {
   const uint32_t neuron_count = data.settings.neuron_count();
   for (const auto& [name, size] : {std::pair("neurons", data.neurons.size()),
@@ -35,19 +26,6 @@ Status ValidateNeurons(const ExplicitNetworkData& data) {
     if (!status.ok()) return AddContext(status, fmt::format("neuron {}", id));
   }
   return OkStatus();
-}
-
-Status ValidateEdge(const Edge& edge, const Edge* previous, const ModelSettings& settings) {
-  RETURN_IF_ERROR(
-      CheckRange("neuron id", std::max(edge.source, edge.target), 0, settings.neuron_count() - 1));
-  if (FindLayerIndex(settings, edge.target) <= FindLayerIndex(settings, edge.source)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the target is not in a later layer than the source");
-  }
-  if (previous != nullptr && previous->source == edge.source && previous->target == edge.target) {
-    return MakeError(StatusCode::kInvalidArgument, "it is listed twice");
-  }
-  return CheckRange("weight", edge.weight, -kMaxParameter, kMaxParameter);
 }
 
 class ExplicitNetwork final : public Network {
@@ -128,6 +106,28 @@ class ExplicitNetwork final : public Network {
 };
 
 }  // namespace
+
+Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer) {
+  const bool is_input = layer.begin == 0;
+  RETURN_IF_ERROR(CheckRange("bias", neuron.bias, is_input ? 0 : -kMaxParameter,
+                             is_input || layer.is_regulated() ? 0 : kMaxParameter));
+  RETURN_IF_ERROR(
+      CheckRange("output weight", neuron.output_weight.value, -kMaxParameter, kMaxParameter));
+  return CheckRange("output square sum", neuron.output_weight.square_sum, 0, kMaxSquareSum);
+}
+
+Status ValidateEdge(const Edge& edge, const Edge* previous, const ModelSettings& settings) {
+  RETURN_IF_ERROR(
+      CheckRange("neuron id", std::max(edge.source, edge.target), 0, settings.neuron_count() - 1));
+  if (FindLayerIndex(settings, edge.target) <= FindLayerIndex(settings, edge.source)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the target is not in a later layer than the source");
+  }
+  if (previous != nullptr && previous->source == edge.source && previous->target == edge.target) {
+    return MakeError(StatusCode::kInvalidArgument, "it is listed twice");
+  }
+  return CheckRange("weight", edge.weight, -kMaxParameter, kMaxParameter);
+}
 
 StatusOr<std::unique_ptr<Network>> CreateExplicitNetwork(ExplicitNetworkData data) {
   RETURN_IF_ERROR(ValidateSettings(data.settings));

@@ -28,6 +28,11 @@ struct ExplicitNetworkData {
   std::vector<uint32_t> assignment;
 };
 
+// Both fail with kInvalidArgument for what CreateExplicitNetwork refuses. `previous` may be
+// nullptr.
+Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer);
+Status ValidateEdge(const Edge& edge, const Edge* previous, const ModelSettings& settings);
+
 // Fails with kInvalidArgument for invalid settings, a parameter outside its range, a bias on an
 // input, a positive bias in a regulated layer, a repeated edge, or an edge whose target is not in a
 // later layer than its source.

@@ -6,6 +6,7 @@
 #include <limits>
 #include <numeric>
 
+#include "model/directory/stored_network.h"
 #include "model/generated_network.h"
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
@@ -89,7 +90,11 @@ StatusOr<std::string> ReadModelFile(const std::filesystem::path& path) {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path) {
+StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path,
+                                               ParameterAccess access) {
+  if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
+    return LoadNetworkDirectory(path, access);
+  }
   const StatusOr<std::string> text = ReadModelFile(path);
   if (!text.ok()) return AddContext(text.status(), path.native());
   StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(*text);
@@ -99,6 +104,10 @@ StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path
 
 StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_text) {
   ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Parse(toml_text));
+  if (TomlReader::Parse(toml_text)->HasKey("network.layer_sizes")) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "network.layer_sizes belongs to a network directory; pass the directory");
+  }
   GeneratorSettings generator = ReadGeneratorSettings(reader);
   const auto neuron_count =
       reader.ReadInteger("network.neurons", 1, kMaxNeuronCount - generator.dense_neuron_count);

@@ -58,6 +58,10 @@ class Network {
   // Replaces `connections` with the outgoing connections of `source`, by ascending target.
   virtual void GetConnections(NeuronId source, std::vector<Connection>& connections) const = 0;
 
+  // Cuts the neuron ids into ranges with about `connection_count` outgoing connections each, and
+  // returns their boundaries, from 0 to the neuron count.
+  virtual std::vector<NeuronId> SplitSources(uint64_t connection_count) const;
+
   // The slices of one `partition_count` hold each neuron and connection exactly once.
   virtual StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId partition,
                                                             uint32_t partition_count) const = 0;

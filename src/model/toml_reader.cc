@@ -132,6 +132,13 @@ std::optional<std::vector<double>> TomlReader::ReadRepeatedNumber(std::string_vi
   return value ? std::optional(std::vector(count, *value)) : std::nullopt;
 }
 
+std::optional<std::string> TomlReader::ReadString(std::string_view path) {
+  const toml::node* node = document_->FindNode(path);
+  if (node == nullptr) return std::nullopt;
+  if (!node->is_string()) return document_->RejectType(path, "a string");
+  return node->as_string()->get();
+}
+
 std::optional<std::vector<std::string>> TomlReader::ReadStrings(std::string_view path) {
   const toml::node* node = document_->FindNode(path);
   if (node == nullptr) return std::nullopt;

@@ -31,6 +31,7 @@ class TomlReader {
   // Accepts an array of `count` numbers, or one number that stands for `count` equal ones.
   std::optional<std::vector<double>> ReadRepeatedNumber(std::string_view path, size_t count,
                                                         double minimum, double maximum);
+  std::optional<std::string> ReadString(std::string_view path);
   std::optional<std::vector<std::string>> ReadStrings(std::string_view path);
 
   // Fails with kInvalidArgument for the first invalid value, or for a key that was never read.

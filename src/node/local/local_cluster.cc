@@ -1,7 +1,5 @@
 #include "node/local/local_cluster.h"
 
-#include <sys/resource.h>
-
 #include <csignal>
 
 #include "base/bytes.h"
@@ -162,18 +160,10 @@ Status KillRemainingNodes(const LocalPaths& paths, const ClusterConfig& config) 
   return OkStatus();
 }
 
-// Each reserved port takes a file descriptor.
-void RaiseOpenFileLimit() {
-  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
 }  // namespace
 
 StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options) {
-  RaiseOpenFileLimit();
+  RaiseOpenFileLimit();  // Each reserved port takes a file descriptor.
   ASSIGN_OR_RETURN(const LocalPaths paths, GetLocalPaths(options.data_directory));
   if (!options.model && !PathExists(paths.GetClusterFile())) {
     return MakeError(kInvalid, "{} holds no cluster, so --model is required", paths.root.string());

@@ -1,0 +1,240 @@
+#include "model/directory/model_file.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <limits>
+#include <numeric>
+#include <span>
+#include <sstream>
+
+#include "base/files.h"
+#include "model/global_parameters.h"
+#include "model/settings_checks.h"
+#include "model/settings_reader.h"
+
+namespace neurocut {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+constexpr int64_t kContentsFormat = 1;
+constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
+
+StatusOr<Digest> ParseDigest(std::string_view key, std::string_view text) {
+  Digest digest = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), digest, 16);
+  if (error == std::errc() && end == text.end()) return digest;
+  return MakeError(kInvalid, "{} must be up to 16 hexadecimal digits", key);
+}
+
+StatusOr<std::vector<LayerSettings>> ReadLayers(TomlReader& reader) {
+  const auto sizes = reader.ReadNumbers("network.layer_sizes", 1, kMaxNeuronCount);
+  if (!sizes && reader.HasKey("network.layer_sizes")) return reader.Finish();
+  if (!sizes) return MakeError(kInvalid, "network.layer_sizes is missing");
+  RETURN_IF_ERROR(
+      CheckRange("the length of network.layer_sizes", sizes->size(), 1, kMaxLayerCount));
+  RETURN_IF_ERROR(CheckRange("the sum of network.layer_sizes",
+                             std::reduce(sizes->begin(), sizes->end()), 1, kMaxNeuronCount));
+  const auto thresholds =
+      reader.ReadRepeatedNumber("network.thresholds", sizes->size(), 0, kMaxParameter)
+          .value_or(std::vector(sizes->size(), 0.0));
+  std::vector<LayerSettings> layers;
+  for (const double size : *sizes) {
+    if (size != std::floor(size)) return MakeError(kInvalid, "network.layer_sizes has a fraction");
+    const NeuronId begin = layers.empty() ? 0 : layers.back().end;
+    layers.push_back({.begin = begin,
+                      .end = begin + static_cast<NeuronId>(size),
+                      .initial_threshold = static_cast<float>(thresholds[layers.size()])});
+  }
+  return layers;
+}
+
+StatusOr<DirectoryContents> ReadContents(TomlReader& reader, std::span<LayerSettings> layers) {
+  const auto format = reader.ReadInteger("contents.format", 0, kMaxInteger);
+  if (format && *format != kContentsFormat) {
+    return MakeError(kInvalid, "contents.format is {}; this release reads format {}", *format,
+                     kContentsFormat);
+  }
+  const auto connection_count = reader.ReadInteger("contents.connections", 0, kMaxInteger);
+  const auto digests = reader.ReadStrings("contents.part_digests");
+  const auto sink_layers = reader.ReadNumbers("contents.sink_layers", 0, layers.size() - 1);
+  const auto partition_count = reader.ReadInteger("contents.partitions", 1, kMaxInteger);
+  RETURN_IF_ERROR(reader.Finish());
+  if (!format || !connection_count || !digests || !sink_layers ||
+      (partition_count && *partition_count != std::ssize(*digests))) {
+    return MakeError(kInvalid, "the [contents] table is incomplete; delete it");
+  }
+  DirectoryContents contents{.connection_count = static_cast<uint64_t>(*connection_count),
+                             .is_partitioned = partition_count.has_value()};
+  for (const std::string& text : *digests) {
+    ASSIGN_OR_RETURN(contents.part_digests.emplace_back(),
+                     ParseDigest("contents.part_digests", text));
+  }
+  for (const double index : *sink_layers) {
+    layers[static_cast<size_t>(index)].has_outgoing_connections = false;
+  }
+  return contents;
+}
+
+// TOML numbers are float64, so the text must give `value` after both roundings.
+std::string FormatFloat(float value) {
+  std::string text = fmt::format("{}", value);
+  double parsed = 0;
+  std::from_chars(text.data(), text.data() + text.size(), parsed);
+  if (static_cast<float>(parsed) != value) text = fmt::format("{}", static_cast<double>(value));
+  return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
+}
+
+std::string FormatArray(const std::vector<std::string>& elements) {
+  constexpr size_t kLineWidth = 90;
+  std::string text = "[";
+  size_t line_offset = 0;
+  for (const std::string& element : elements) {
+    if (text.size() > 1) {
+      const bool is_line_full = text.size() - line_offset + element.size() > kLineWidth;
+      if (is_line_full) line_offset = text.size();
+      text += is_line_full ? ",\n  " : ", ";
+    }
+    text += element;
+  }
+  return text + "]";
+}
+
+template <typename Range, typename Function>
+std::string FormatArray(const Range& values, Function format_value) {
+  std::vector<std::string> elements;
+  elements.reserve(values.size());
+  for (const auto& value : values) elements.push_back(format_value(value));
+  return FormatArray(elements);
+}
+
+std::string FormatString(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+std::string FormatDigest(Digest digest) { return fmt::format("\"{:016x}\"", digest); }
+
+std::string FormatTraining(const ModelSettings& settings) {
+  std::string text = fmt::format(
+      "\n[training]\noutput_bias_rate = {}\n\n[training.input]\noutput_rate = {}\n",
+      FormatFloat(settings.output_bias_rate), FormatFloat(settings.layers.front().output_rate));
+  const std::span hidden_layers = std::span(settings.layers).subspan(1);
+  if (hidden_layers.empty()) return text;
+  text += "\n[training.hidden]\n";
+  for (const auto& [key, member] :
+       {std::pair("connection_rate", &LayerSettings::connection_rate),
+        std::pair("bias_rate", &LayerSettings::bias_rate), std::pair("clip", &LayerSettings::clip),
+        std::pair("output_rate", &LayerSettings::output_rate),
+        std::pair("target_active", &LayerSettings::target_active)}) {
+    std::vector<std::string> values;
+    for (const LayerSettings& layer : hidden_layers) values.push_back(FormatFloat(layer.*member));
+    const bool is_uniform = std::ranges::count(values, values.front()) == std::ssize(values);
+    text += fmt::format("{} = {}\n", key, is_uniform ? values.front() : FormatArray(values));
+  }
+  return text;
+}
+
+std::string FormatContents(const DirectoryContents& contents, const ModelSettings& settings) {
+  std::vector<std::string> sink_layers;
+  for (size_t index = 0; index < settings.layers.size(); ++index) {
+    if (!settings.layers[index].has_outgoing_connections) {
+      sink_layers.push_back(std::to_string(index));
+    }
+  }
+  std::string text = fmt::format(
+      "\n# Describes the part files. Delete this table if you change them.\n"
+      "[contents]\nformat = {}\nconnections = {}\nsink_layers = {}\npart_digests = {}\n",
+      kContentsFormat, contents.connection_count, FormatArray(sink_layers),
+      FormatArray(contents.part_digests, FormatDigest));
+  if (contents.is_partitioned) {
+    text += fmt::format("partitions = {}\n", contents.part_digests.size());
+  }
+  return text;
+}
+
+}  // namespace
+
+Digest DirectoryContents::SumPartDigests() const {
+  return std::reduce(part_digests.begin(), part_digests.end());
+}
+
+StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
+  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Parse(toml_text));
+  ModelFile model;
+  ModelSettings& settings = model.settings;
+  ASSIGN_OR_RETURN(settings.layers, ReadLayers(reader));
+  ReadCommonSettings(reader, /*has_dense_layer=*/false, settings);
+  settings.initial_output_bias.value =
+      reader.ReadNumber("network.output_bias", -kMaxParameter, kMaxParameter).value_or(0);
+  settings.initial_output_bias.square_sum =
+      reader.ReadNumber("network.output_bias_square_sum", 0, kMaxSquareSum).value_or(0);
+  settings.initial_version =
+      Version(reader.ReadInteger("network.version", 0, kMaxInteger / 2).value_or(0));
+  if (const auto digest = reader.ReadString("network.digest")) {
+    ASSIGN_OR_RETURN(model.digest, ParseDigest("network.digest", *digest));
+  }
+  // ReadContents calls reader.Finish(), so every other key is read before it.
+  if (reader.HasKey("contents")) {
+    ASSIGN_OR_RETURN(model.contents, ReadContents(reader, settings.layers));
+  }
+  RETURN_IF_ERROR(reader.Finish());
+  RETURN_IF_ERROR(ValidateSettings(settings));
+  return model;
+}
+
+std::string FormatModelFile(const ModelFile& model) {
+  const ModelSettings& settings = model.settings;
+  std::string text;
+  if (settings.features) {
+    text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\n\n",
+                        FormatArray(settings.features->categorical, FormatString),
+                        FormatArray(settings.features->numeric, FormatString));
+  }
+  text += fmt::format(
+      "[network]\nlayer_sizes = {}\nthresholds = {}\nactivation_cap = {}\noutput_bias = {}\n"
+      "output_bias_square_sum = {}\nmax_visits_per_row = {}\n",
+      FormatArray(settings.layers, [](const auto& layer) { return std::to_string(layer.size()); }),
+      FormatArray(settings.layers,
+                  [](const auto& layer) { return FormatFloat(layer.initial_threshold); }),
+      FormatFloat(settings.activation_cap), FormatFloat(settings.initial_output_bias.value),
+      FormatFloat(settings.initial_output_bias.square_sum), settings.max_visits_per_row);
+  if (model.digest || settings.initial_version != Version()) {
+    text += fmt::format("version = {}\n", settings.initial_version.value());
+  }
+  if (model.digest) text += fmt::format("digest = {}\n", FormatDigest(*model.digest));
+  text += FormatTraining(settings);
+  if (model.contents) text += FormatContents(*model.contents, settings);
+  return text;
+}
+
+StatusOr<ModelFile> ReadModelFile(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kModelFileName;
+  ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(path));
+  StatusOr<ModelFile> model = ParseModelFile(text);
+  if (!model.ok()) return AddContext(model.status(), path.native());
+  return model;
+}
+
+Status WriteModelFile(const std::filesystem::path& directory, const ModelFile& model) {
+  ASSIGN_OR_RETURN(const auto file, RandomAccessFile::Create(directory / kModelFileName));
+  RETURN_IF_ERROR(file.WriteBytes(0, FormatModelFile(model)));
+  RETURN_IF_ERROR(file.Sync());
+  return SyncPath(directory);
+}
+
+Status CheckDigest(const ModelFile& model) {
+  const Digest digest =
+      model.contents->SumPartDigests() + ComputeDigest(GetInitialGlobalParameters(model.settings));
+  if (model.digest.value_or(digest) == digest) return OkStatus();
+  return MakeError(StatusCode::kDataLoss,
+                   "network.digest is {:016x}, but the parameters have digest {:016x}; delete the "
+                   "key if you changed them",
+                   *model.digest, digest);
+}
+
+}  // namespace neurocut
