@@ -6,6 +6,7 @@
 #include <cmath>
 #include <random>
 
+#include "base/files.h"
 #include "bench/machine_id.h"
 #include "bench/run_monitor.h"
 #include "client/blocking_client.h"

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <random>
 
+#include "base/files.h"
 #include "transport/frame.h"
 #include "transport/link_table.h"
 

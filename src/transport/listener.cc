@@ -1,5 +1,4 @@
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -104,13 +103,6 @@ StatusOr<std::unique_ptr<Listener>> Listener::Open(asio::io_context& io_context,
     return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address.ToString(),
                      error.code().message());
   }
-}
-
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace neurocut

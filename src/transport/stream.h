@@ -21,6 +21,7 @@
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
 }
+#include "base/files.h"
 
 namespace neurocut {
 
