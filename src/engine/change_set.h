@@ -69,13 +69,12 @@ class ParameterReader {
   const CellStore& store() const { return store_; }
   size_t later_step_count() const { return later_steps_.size(); }
 
-  bool is_newest() const { return later_steps_.empty(); }
+  bool is_current() const { return later_steps_.empty(); }
   // No connection's weight at this version differs from its cell by more.
   float GetMaxWeightChange() const;
 
-  void Prefetch(ParameterIndex index) const {
-    PrefetchLine(&store_.cells[index]);
-    for (const auto& step : later_steps_) step->PrefetchOldValues(index);
+  void PrefetchOldValues(std::span<const ParameterIndex> indices) const {
+    for (const auto& step : later_steps_) for (auto i : indices) step->PrefetchOldValues(i);
   }
 
   // Calls visit(change) for the old values in the non-empty range [begin, end). The last call for

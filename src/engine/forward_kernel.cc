@@ -52,6 +52,7 @@ class LayerKernel {
       scratch_.candidates.Clear();
       scratch_.candidate_connections.Clear();
       range_.next_row = layer_index_ == 0 ? FindOwnedInputs(group_begin) : SumGroup(group_begin);
+      PrefetchCandidates();
       for (uint32_t row = group_begin; row < range_.next_row; ++row) {
         ActivateCandidates(row, row - group_begin);
       }
@@ -118,9 +119,11 @@ class LayerKernel {
   // Finds the candidates of the group's rows while work remains, and returns the first row left.
   uint32_t SumGroup(uint32_t group_begin) {
     const uint32_t group_end = ListLines(group_begin, FindSources(group_begin));
+    const Cell* const cells = store_.cells.data();
+    for (const ParameterIndex index : scratch_.lines.first_cells) PrefetchLine(cells + index);
     for (uint32_t row = group_begin; row < group_end; ++row) {
       if (pass_.is_stopped[row] == 0) {
-        const RowVisits visits = {store_.cells.data(),
+        const RowVisits visits = {cells,
                                   scratch_.cursors.items.data(),
                                   scratch_.lines,
                                   scratch_.line_offsets[row - group_begin],
@@ -133,7 +136,7 @@ class LayerKernel {
         if (HasLaterLayers()) KeepUnfinishedCursors(row, row - group_begin);
         SumSelectedVisits(visits);
         AddCandidates();
-        if (pass_.is_training() || !reader_.is_newest()) TraceConnections(visits);
+        if (pass_.is_training() || !reader_.is_current()) TraceConnections(visits);
       }
       range_.next_cursors.FinishRow();
       FinishCandidates();
@@ -152,10 +155,12 @@ class LayerKernel {
     for (uint32_t row = group_begin; row < group_end; ++row) {
       VisitNewSources(row, [&](const Source& source) {
         const auto [is_member, rank] = store_.sources.Find(source.neuron);
-        PrefetchLine(offsets + (rank & -uint32_t{is_member}));
         found_sources.AppendIf(is_member, rank, source.neuron, source.activation, source.owner);
       });
       scratch_.found_sources.offsets.push_back(found_sources.size());
+    }
+    for (size_t index = 0; index < found_sources.size(); ++index) {
+      PrefetchLine(offsets + scratch_.found_sources.items[index].rank);
     }
     return group_end;
   }
@@ -301,22 +306,35 @@ class LayerKernel {
     work_budget_ -= std::ssize(visits) * kTermWork;
   }
 
-  // Ends a row's lists, and prefetches what ActivateCandidates reads.
   void FinishCandidates() {
-    const size_t row_in_group = scratch_.candidates.offsets.size() - 1;
     scratch_.candidates.FinishRow();
     scratch_.candidate_connections.FinishRow();
-    const std::span<const Candidate> candidates = scratch_.candidates.GetRow(row_in_group);
+    work_budget_ -= kRowWork;
+  }
+
+  // Prefetches what ActivateCandidates reads for the group.
+  void PrefetchCandidates() {
+    scratch_.parameter_indices.clear();
+    const ScratchArray<Candidate>& candidates = scratch_.candidates.items;
+    const ScratchArray<TracedConnection>& connections = scratch_.candidate_connections.items;
+    const Cell* const neuron_cells = &store_.cells[store_.GetNeuronCell(0)];
     for (const Candidate& candidate : candidates) {
-      reader_.Prefetch(store_.GetNeuronCell(candidate.neuron));
+      const Cell* const cells = neuron_cells + size_t{candidate.neuron} * kNeuronFieldCount;
+      PrefetchLine(cells + kBiasField);
+      PrefetchLine(cells + kOutputWeightField);
     }
-    work_budget_ -= kRowWork + std::ssize(candidates) * kCandidateWork;
-    if (reader_.is_newest()) return;
-    const auto connections = scratch_.candidate_connections.GetRow(row_in_group);
-    for (const TracedConnection& connection : connections) reader_.Prefetch(connection.index);
-    work_budget_ -= static_cast<int64_t>((2 * candidates.size() + connections.size()) *
-                                         reader_.later_step_count()) *
-                    kOldValueWork;
+    work_budget_ -= std::ssize(candidates) * kCandidateWork;
+    if (reader_.is_current()) return;
+    {
+      Appender indices(scratch_.parameter_indices, candidates.size() + connections.size());
+      for (const Candidate& candidate : candidates) {
+        indices.Append(store_.GetNeuronCell(candidate.neuron));
+      }
+      for (const TracedConnection& connection : connections) indices.Append(connection.index);
+    }
+    reader_.PrefetchOldValues(scratch_.parameter_indices);
+    work_budget_ -= std::ssize(scratch_.parameter_indices) *
+                    static_cast<int64_t>(reader_.later_step_count()) * kOldValueWork;
   }
 
   // Replaces the newest weights and the upper bounds with the values at the pass's version.
@@ -334,7 +352,7 @@ class LayerKernel {
   void ActivateCandidates(uint32_t row, uint32_t row_in_group) {
     const std::span<Candidate> candidates = scratch_.candidates.GetRow(row_in_group);
     const auto connections = scratch_.candidate_connections.GetRow(row_in_group);
-    if (!reader_.is_newest()) ReadOldWeights(candidates, connections);
+    if (!reader_.is_current()) ReadOldWeights(candidates, connections);
     const size_t first_neuron = trace_.neurons.items.size();
     RowTotals& totals = pass_.totals[row];
     totals.logit_sum = AddFixed(totals.logit_sum, AppendActiveNeurons(candidates));

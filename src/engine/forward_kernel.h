@@ -33,6 +33,7 @@ struct alignas(64) ForwardScratch {
   std::vector<size_t> line_offsets;  // Of each row.
   RowLists<Candidate> candidates;
   RowLists<TracedConnection> candidate_connections;
+  ScratchArray<ParameterIndex> parameter_indices;
 
   // For the present row.
   VisitFilter filter;

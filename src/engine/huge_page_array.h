@@ -10,12 +10,10 @@ namespace neurocut {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
-inline constexpr int kFirstLevelCache = 3;
-inline constexpr int kSecondLevelCache = 2;
-
-template <int kCacheLevel = kFirstLevelCache>
+// Call this in a loop that does nothing else. A prefetch that misses the TLB does not retire until
+// its page walk ends, so other instructions between prefetches limit how many walks overlap.
 [[gnu::always_inline]] inline void PrefetchLine(const void* address) {
-  __builtin_prefetch(address, 0, kCacheLevel);
+  __builtin_prefetch(address);
   // Without a side effect, g++ deletes the calls of a function that only prefetches.
   asm volatile("");
 }

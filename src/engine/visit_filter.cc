@@ -33,7 +33,6 @@ constexpr int kTermBits = 8;
 static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<int32_t>::max());
 
 constexpr int kMaxBucketBits = 20;
-constexpr size_t kPrefetchDistance = 32;  // In lines.
 
 void AppendLines(const Cell* cells, std::span<Cursor> cursors, size_t first_cursor,
                  LocalIndex target_end, LineList& lines) {
@@ -86,7 +85,6 @@ void ScanLines(const RowVisits& row, int bucket_bits, VisitFilter& filter) {
   const hn::RebindToSigned<LineTag> signed_tag;
   const hn::RebindToFloat<LineTag> float_tag;
   const size_t line_count = row.line_end - row.line_begin;
-  const size_t last_line = row.lines.size() - row.line_begin - 1;
   const ParameterIndex* const first_cells = row.lines.first_cells.data() + row.line_begin;
   const uint32_t* const cursor_indices = row.lines.cursor_indices.data() + row.line_begin;
   const Cell* const cells = row.cells;
@@ -105,7 +103,6 @@ void ScanLines(const RowVisits& row, int bucket_bits, VisitFilter& filter) {
   size_t visit_count = 0;
   size_t positive_count = 0;
   for (size_t line = 0; line < line_count; ++line) {
-    PrefetchLine(cells + first_cells[std::min(line + kPrefetchDistance, last_line)]);
     visit_offsets[line] = visit_count;
     const Cursor& cursor = cursors[cursor_indices[line]];
     const ParameterIndex first_cell = first_cells[line];
@@ -146,7 +143,7 @@ void ScanLines(const RowVisits& row, int bucket_bits, VisitFilter& filter) {
 }
 
 // Keeps the visits whose bucket's bound exceeds kScaledBound.
-void SelectVisits(const RowVisits& row, VisitFilter& filter) {
+void SelectVisits(VisitFilter& filter) {
   const WideTag tag;
   const hn::RebindToSigned<WideTag> signed_tag;
   const size_t visit_count = filter.selected_visits.size();
@@ -155,22 +152,12 @@ void SelectVisits(const RowVisits& row, VisitFilter& filter) {
   uint32_t* const buckets = filter.buckets.data();
   int32_t* const bounds = filter.bucket_bounds.data();
 
-  // These loops read no cells, so the memory system is free to fetch those of the next rows.
-  const ParameterIndex* const first_cells = row.lines.first_cells.data();
-  const Cell* const cells = row.cells;
-  const size_t last_line = row.lines.size() - 1;
-  size_t next_line = row.line_end + kPrefetchDistance;
-  const auto prefetch_line = [&] {
-    PrefetchLine<kSecondLevelCache>(cells + first_cells[std::min(next_line++, last_line)]);
-  };
-
   constexpr size_t kTermsPerBlock = 8;
   const size_t positive_count = filter.positive_terms.size();
   filter.positive_terms.resize(positive_count + kTermsPerBlock);
   uint32_t* const terms = filter.positive_terms.data();
   std::fill_n(terms + positive_count, kTermsPerBlock, 0);
   for (size_t first = 0; first < positive_count; first += kTermsPerBlock) {
-    prefetch_line();
 #pragma GCC unroll 8
     for (size_t offset = 0; offset < kTermsPerBlock; ++offset) {
       const uint32_t term = terms[first + offset];
@@ -181,7 +168,6 @@ void SelectVisits(const RowVisits& row, VisitFilter& filter) {
   hn::StoreU(hn::Zero(tag), tag, buckets + visit_count);
   size_t selected_count = 0;
   for (size_t first = 0; first < visit_count; first += hn::Lanes(tag)) {
-    prefetch_line();
     const auto bound = hn::GatherIndex(signed_tag, bounds,
                                        hn::BitCast(signed_tag, hn::LoadU(tag, buckets + first)));
     const auto is_selected =
@@ -198,11 +184,6 @@ void FilterVisits(const RowVisits& row, VisitFilter& filter) {
   const size_t capacity = line_count * kCellsPerLine + kMaxLaneCount;
   filter.visit_offsets.resize(line_count + 1);
   filter.selected_visits.resize(capacity);
-  if (row.line_begin == 0) {
-    for (size_t line = 0; line < std::min(kPrefetchDistance, row.lines.size()); ++line) {
-      PrefetchLine(row.cells + row.lines.first_cells[line]);
-    }
-  }
   if (row.sum_bound < kMinSumBound) return ScanLines<false>(row, 0, filter);
 
   const int bucket_bits = std::min<int>(std::bit_width(capacity * 3 / 2), kMaxBucketBits);
@@ -211,7 +192,7 @@ void FilterVisits(const RowVisits& row, VisitFilter& filter) {
   ScanLines<true>(row, bucket_bits, filter);
   filter.bucket_bounds.resize(size_t{1} << bucket_bits);
   std::ranges::fill(filter.bucket_bounds, 0);
-  SelectVisits(row, filter);
+  SelectVisits(filter);
 }
 
 void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order) {

@@ -15,7 +15,7 @@ namespace neurocut::engine {
 inline constexpr uint32_t kCellsPerLine = kCacheLineBytes / sizeof(Cell);
 
 // The cache lines that the cursors of a group of rows cover. With one flat list, neither the
-// filter nor its prefetching has a branch that depends on the length of a cursor.
+// filter nor the prefetching has a branch that depends on the length of a cursor.
 struct LineList {
   size_t size() const { return first_cells.size(); }
 
@@ -81,7 +81,7 @@ struct VisitFilter {
 
 // Selects every visit to a target whose sum exceeds row.sum_bound, and few others: it adds the
 // positive terms, rounded up, by a hash of the target, and keeps the visits of the buckets that
-// exceed the bound. Prefetches the lines that follow the row's.
+// exceed the bound.
 void FilterVisits(const RowVisits& row, VisitFilter& filter);
 
 // Sets `order` to the positions of the distinct `neurons`, by ascending neuron. Overwrites `neurons`.
