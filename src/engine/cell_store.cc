@@ -131,19 +131,24 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
   return store;
 }
 
-Status CellStore::ValidateChange(Change change) const {
-  if (change.index >= cells.size()) {
-    return MakeError(StatusCode::kDataLoss,
-                     "parameter index {} is out of range; the partition has {} parameters",
-                     change.index, cells.size());
+Status CellStore::ValidateChanges(std::span<const Change> changes) const {
+  // A table lookup, since the kind of cell is unpredictable.
+  constexpr std::pair<float, float> kRanges[] = {{-kMaxParameter, kMaxParameter},
+                                                 {0, kMaxSquareSum}};
+  for (const auto& [index, value] : changes) {
+    if (index >= cells.size()) {
+      return MakeError(StatusCode::kDataLoss,
+                       "parameter index {} is out of range; the partition has {} parameters", index,
+                       cells.size());
+    }
+    const auto [low, high] =
+        kRanges[GetField(std::max(index, connection_count)) == kSquareSumField ? 1 : 0];
+    if (!(value >= low && value <= high)) {
+      return MakeError(StatusCode::kDataLoss, "value {} is out of range for parameter index {}",
+                       value, index);
+    }
   }
-  const bool is_square_sum =
-      !IsConnection(change.index) && GetField(change.index) == kSquareSumField;
-  const bool is_in_range = is_square_sum ? change.value >= 0 && change.value <= kMaxSquareSum
-                                         : std::abs(change.value) <= kMaxParameter;
-  if (is_in_range) return OkStatus();
-  return MakeError(StatusCode::kDataLoss, "value {} is out of range for parameter index {}",
-                   change.value, change.index);
+  return OkStatus();
 }
 
 Digest CellStore::ComputeDigest(ThreadPool& threads) const {

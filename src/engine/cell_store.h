@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -60,8 +61,8 @@ struct CellStore {
     return std::ranges::upper_bound(layer_offsets, neuron) - layer_offsets.begin() - 1;
   }
 
-  // Fails with kDataLoss unless `change` names a cell and its value is within that cell's range.
-  Status ValidateChange(Change change) const;
+  // Fails with kDataLoss unless each change names a cell and its value is within that cell's range.
+  Status ValidateChanges(std::span<const Change> changes) const;
   Digest ComputeDigest(ThreadPool& threads) const;
   uint64_t GetMemoryBytes() const;
 

@@ -1,59 +1,75 @@
 #include "engine/change_set.h"
 
-#include <array>
 #include <bit>
+#include <cmath>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 namespace neurocut {
-namespace {
 
-// Least significant digit radix sort. Every index is below 2^index_bit_count.
-void SortByIndex(std::vector<Change>& changes, uint32_t index_bit_count) {
-  constexpr uint32_t kDigitBits = 10;
-  constexpr uint32_t kDigitMask = (1 << kDigitBits) - 1;
-  std::vector<Change> sorted(changes.size());
-  for (uint32_t shift = 0; shift < index_bit_count; shift += kDigitBits) {
-    std::array<uint32_t, kDigitMask + 1> offsets{};
-    for (const Change& change : changes) ++offsets[change.index >> shift & kDigitMask];
-    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), uint32_t{0});
-    for (const Change& change : changes) {
-      sorted[offsets[change.index >> shift & kDigitMask]++] = change;
+ChangeSet::ChangeSet(Version previous_version, Version version, size_t change_count,
+                     uint32_t cell_count)
+    : previous_version_(previous_version),
+      version_(version),
+      // One bucket for every one to two changes.
+      bucket_shift_(std::bit_width(cell_count / (change_count + 1))) {
+  old_values_.reserve(change_count);
+  new_values_.reserve(change_count);
+  bucket_offsets_.reserve(GetBucket(cell_count) + 2);
+}
+
+uint64_t ChangeSet::GetMemoryBytes() const {
+  return old_values_.capacity() * sizeof(Change) + new_values_.capacity() * sizeof(float) +
+         bucket_offsets_.capacity() * sizeof(uint32_t);
+}
+
+std::vector<Change> ChangeSet::GetChanges() const {
+  std::vector<Change> changes = old_values_;
+  for (size_t position = 0; position < changes.size(); ++position) {
+    changes[position].value = new_values_[position];
+  }
+  return changes;
+}
+
+void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store) {
+  if (changes.empty()) return;
+  Cell* const cells = store.cells.data();
+  for (const Change& change : changes) PrefetchLine(cells + change.index);
+
+  const size_t first_position = old_values_.size();
+  old_values_.insert(old_values_.end(), changes.begin(), changes.end());
+  new_values_.resize(old_values_.size());
+  // The last element ends the last bucket so far, which may gain more changes.
+  const size_t last_offset = bucket_offsets_.size() - 1;
+  bucket_offsets_.resize(GetBucket(changes.back().index) + 2);
+  float max_weight_change = max_weight_change_;
+  for (size_t position = first_position; position < old_values_.size(); ++position) {
+    auto& [index, value] = old_values_[position];
+    new_values_[position] = value;
+    if (store.IsConnection(index)) {
+      max_weight_change = std::max(max_weight_change, std::abs(value - cells[index].value));
     }
-    changes.swap(sorted);
+    std::swap(value, cells[index].value);
+    ++bucket_offsets_[GetBucket(index) + 1];
+  }
+  max_weight_change_ = max_weight_change;
+  const std::span new_offsets = std::span(bucket_offsets_).subspan(last_offset);
+  std::partial_sum(new_offsets.begin(), new_offsets.end(), new_offsets.begin());
+}
+
+void ChangeSet::RestoreCells(CellStore& store) const {
+  for (const Change& change : std::views::reverse(old_values_)) {
+    store.cells[change.index].value = change.value;
   }
 }
 
-}  // namespace
-
-ChangeSet::ChangeSet(Version previous_version, Version version, std::vector<Change> changes,
-                     std::vector<Change> old_values, uint32_t cell_count, float max_weight_change)
-    : previous_version_(previous_version),
-      version_(version),
-      max_weight_change_(max_weight_change),
-      changes_(std::move(changes)),
-      // One to two buckets for each change.
-      bucket_shift_(std::bit_width(cell_count / (changes_.size() + 1) / 2)),
-      bucket_count_((cell_count >> bucket_shift_) + 1),
-      old_values_(std::move(old_values)) {}
-
-uint64_t ChangeSet::GetMemoryBytes() const {
-  return 2 * changes_.size() * sizeof(Change) + uint64_t{bucket_count_} * sizeof(uint32_t);
-}
-
-void ChangeSet::BuildIndex() const {
-  std::call_once(index_flag_, [this] {
-    SortByIndex(old_values_, std::bit_width(bucket_count_ - 1) + bucket_shift_);
-    bucket_offsets_.resize(size_t{bucket_count_} + 1);
-    for (const Change& change : old_values_) ++bucket_offsets_[(change.index >> bucket_shift_) + 1];
-    std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
-  });
-}
-
-ParameterReader::ParameterReader(const CellStore& store,
-                                 std::span<const std::unique_ptr<const ChangeSet>> later_steps)
-    : store_(store), later_steps_(later_steps) {
-  for (const auto& step : later_steps_) step->BuildIndex();
+void ChangeSet::PrefetchOldValues(std::span<const ParameterIndex> indices) const {
+  for (const ParameterIndex index : indices) PrefetchLine(&GetOffset(GetBucket(index)));
+  for (const ParameterIndex index : indices) {
+    const size_t bucket = GetBucket(index);
+    PrefetchLine(old_values_.data() + std::midpoint(GetOffset(bucket), GetOffset(bucket + 1)));
+  }
 }
 
 float ParameterReader::GetMaxWeightChange() const {

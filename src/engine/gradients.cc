@@ -55,7 +55,6 @@ void ShardUpdater::AddGradients(std::string encoded_shard) {
 }
 
 StatusOr<bool> ShardUpdater::ComputeSlice() {
-  constexpr size_t kPrefetchDistance = 16;
   size_t remaining_count = kGradientsPerSlice;
   while (!encoded_shards_.empty()) {
     if (remaining_count == 0) return false;
@@ -63,22 +62,21 @@ StatusOr<bool> ShardUpdater::ComputeSlice() {
     remaining_count -= decoded_count;
   }
 
-  const CellStore& store = partition_->store();
-  const std::span<const Gradient> gradients = table_.gradients();
-  changes_.reserve(2 * gradients.size());
-  const size_t end = std::min(gradients.size(), updated_count_ + remaining_count);
-  for (; updated_count_ < end; ++updated_count_) {
-    if (updated_count_ + 2 * kPrefetchDistance < gradients.size()) {
-      PrefetchLine(&store.cells[gradients[updated_count_ + 2 * kPrefetchDistance].index]);
-      // The digest term of a connection needs the id in its target's cell.
-      const ParameterIndex upcoming = gradients[updated_count_ + kPrefetchDistance].index;
-      if (store.IsConnection(upcoming)) {
-        PrefetchLine(&store.cells[store.GetNeuronCell(store.cells[upcoming].key)]);
-      }
-    }
-    UpdateParameter(gradients[updated_count_]);
+  const ParameterReader reader = partition_->OpenVersion(partition_->newest_version());
+  const CellStore& store = reader.store();
+  changes_.reserve(2 * table_.gradients().size());
+  std::span<const Gradient> gradients = table_.gradients().subspan(updated_count_);
+  gradients = gradients.first(std::min(gradients.size(), remaining_count));
+  const Cell* const cells = store.cells.data();
+  for (const Gradient& gradient : gradients) PrefetchLine(cells + gradient.index);
+  // The digest term of a connection needs the id in its target's cell.
+  for (const Gradient& gradient : gradients) {
+    const ParameterIndex target_cell = store.GetNeuronCell(cells[gradient.index].key);
+    PrefetchLine(cells + (store.IsConnection(gradient.index) ? target_cell : gradient.index + 1));
   }
-  return updated_count_ == gradients.size();
+  for (const Gradient& gradient : gradients) UpdateParameter(reader, gradient);
+  updated_count_ += gradients.size();
+  return updated_count_ == table_.gradients().size();
 }
 
 StatusOr<size_t> ShardUpdater::DecodeGradients(size_t max_count) {
@@ -102,31 +100,31 @@ StatusOr<size_t> ShardUpdater::DecodeGradients(size_t max_count) {
   return decoded_gradients_.size();
 }
 
-void ShardUpdater::UpdateParameter(const Gradient& gradient) {
-  const CellStore& store = partition_->store();
+void ShardUpdater::UpdateParameter(const ParameterReader& reader, const Gradient& gradient) {
+  const CellStore& store = reader.store();
   const ParameterIndex index = gradient.index;
-  const Cell cell = store.cells[index];
+  const Cell cell = reader.ReadCell(index);
   const bool is_connection = store.IsConnection(index);
   const LocalIndex neuron = is_connection ? cell.key : store.GetNeuron(index);
   const LayerSettings& layer = partition_->settings().layers[store.FindLayer(neuron)];
   if (is_connection) {
-    SetConnection(gradient,
+    SetConnection(gradient, cell,
                   ApplyClippedSgd(cell.value, gradient.sum, layer.connection_rate, layer.clip));
   } else if (store.GetField(index) == kBiasField) {
-    SetNeuronCell(index, ApplyClippedSgd(cell.value, gradient.sum, layer.bias_rate, layer.clip,
+    SetNeuronCell(index, cell, ApplyClippedSgd(cell.value, gradient.sum, layer.bias_rate, layer.clip,
                                          layer.is_regulated() ? 0 : kMaxParameter));
   } else {
     const ParameterIndex square_sum_index = store.GetNeuronCell(neuron, kSquareSumField);
-    const AdagradParameter updated = ApplyAdagrad({cell.value, store.cells[square_sum_index].value},
+    const Cell square_sum = reader.ReadCell(square_sum_index);
+    const AdagradParameter updated = ApplyAdagrad({cell.value, square_sum.value},
                                                   gradient.sum, layer.output_rate);
-    SetNeuronCell(index, updated.value);
-    SetNeuronCell(square_sum_index, updated.square_sum);
+    SetNeuronCell(index, cell, updated.value);
+    SetNeuronCell(square_sum_index, square_sum, updated.square_sum);
   }
 }
 
-void ShardUpdater::SetConnection(const Gradient& gradient, float weight) {
+void ShardUpdater::SetConnection(const Gradient& gradient, Cell cell, float weight) {
   const CellStore& store = partition_->store();
-  const Cell cell = store.cells[gradient.index];
   if (HasSameBits(cell.value, weight)) return;
   const NeuronId target = store.cells[store.GetNeuronCell(cell.key)].key;
   changes_.push_back({gradient.index, weight});
@@ -134,9 +132,8 @@ void ShardUpdater::SetConnection(const Gradient& gradient, float weight) {
                     HashConnection(gradient.source, target, cell.value);
 }
 
-void ShardUpdater::SetNeuronCell(ParameterIndex index, float value) {
+void ShardUpdater::SetNeuronCell(ParameterIndex index, Cell cell, float value) {
   const CellStore& store = partition_->store();
-  const Cell cell = store.cells[index];
   if (HasSameBits(cell.value, value)) return;
   const NeuronField field = store.GetField(index);
   changes_.push_back({index, value});

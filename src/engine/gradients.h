@@ -55,9 +55,9 @@ class ShardUpdater {
  private:
   // Decodes at most `max_count` gradients of encoded_shards_.back(), and returns their number.
   StatusOr<size_t> DecodeGradients(size_t max_count);
-  void UpdateParameter(const Gradient& gradient);
-  void SetConnection(const Gradient& gradient, float weight);
-  void SetNeuronCell(ParameterIndex index, float value);
+  void UpdateParameter(const ParameterReader& reader, const Gradient& gradient);
+  void SetConnection(const Gradient& gradient, Cell cell, float weight);
+  void SetNeuronCell(ParameterIndex index, Cell cell, float value);
 
   const Partition* partition_;
   std::vector<std::string> encoded_shards_;  // Those that are not yet wholly in table_.

@@ -38,28 +38,69 @@ uint64_t Partition::GetMemoryBytes() const {
   return byte_count;
 }
 
-Digest Partition::ComputeDigest(ThreadPool& threads) const { return store_.ComputeDigest(threads); }
+Digest Partition::ComputeDigest(ThreadPool& threads) const {
+  NEUROCUT_CHECK(!HasStagedVersion());
+  return store_.ComputeDigest(threads);
+}
 
 Status Partition::ApplyChanges(Version version, std::span<const Change> changes) {
+  StageChanges(version, {changes.begin(), changes.end()});
+  return PromoteStagedVersion();
+}
+
+void Partition::StageChanges(Version version, std::vector<Change> changes) {
   NEUROCUT_CHECK(!is_restoring_ && version > newest_version_);
-  ASSIGN_OR_RETURN(std::vector<Change> old_values, WriteCells(changes));
-  float max_weight_change = 0;
-  for (size_t position = 0; position < changes.size(); ++position) {
-    if (!store_.IsConnection(changes[position].index)) continue;
-    max_weight_change =
-        std::max(max_weight_change, std::abs(changes[position].value - old_values[position].value));
+  DiscardStagedVersion();
+  steps_.push_back(
+      std::make_unique<ChangeSet>(newest_version_, version, changes.size(), store_.cells.size()));
+  unwritten_changes_.emplace(std::move(changes));
+}
+
+StatusOr<bool> Partition::ComputeStagingSlice() {
+  constexpr size_t kChangesPerSlice = 6'000;
+  NEUROCUT_CHECK(HasStagedVersion());
+  if (!unwritten_changes_) return true;
+  // Every change is validated before the first is written.
+  if (const std::span<const Change> run = unwritten_changes_->GetNextRun(); !run.empty()) {
+    if (const Status status = store_.ValidateChanges(run); !status.ok()) {
+      DiscardStagedVersion();
+      return status;
+    }
+    unwritten_changes_->SortRun();
+    return false;
   }
-  steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version,
-                                               std::vector(changes.begin(), changes.end()),
-                                               std::move(old_values), store_.cells.size(), max_weight_change));
-  newest_version_ = version;
+  std::vector<Change> changes;
+  for (size_t count = 0; count < kChangesPerSlice / 2; count += changes.size()) {
+    unwritten_changes_->MergeNext(kChangesPerSlice, changes);
+    if (changes.empty()) {
+      unwritten_changes_.reset();
+      return true;
+    }
+    steps_.back()->WriteCells(changes, store_);
+    RecordChanges(changes);
+  }
+  return false;
+}
+
+Status Partition::PromoteStagedVersion() {
+  NEUROCUT_CHECK(HasStagedVersion());
+  while (unwritten_changes_) RETURN_IF_ERROR(ComputeStagingSlice().status());
+  newest_version_ = steps_.back()->version();
   return OkStatus();
+}
+
+void Partition::DiscardStagedVersion() {
+  if (!HasStagedVersion()) return;
+  // The dirty cells and the bias bounds may stay wider than they need to be.
+  steps_.back()->RestoreCells(store_);
+  steps_.pop_back();
+  unwritten_changes_.reset();
 }
 
 std::vector<Change> Partition::GetChanges(Version version) const {
   const auto step = std::ranges::lower_bound(steps_, version, {}, &ChangeSet::version);
-  NEUROCUT_CHECK(step != steps_.end() && (*step)->version() == version);
-  return (*step)->changes();
+  NEUROCUT_CHECK(step != steps_.end() && (*step)->version() == version && version <= newest_version_);
+  return (*step)->GetChanges();
 }
 
 void Partition::DropVersionsBefore(Version version) {
@@ -69,7 +110,7 @@ void Partition::DropVersionsBefore(Version version) {
 void Partition::CutIncrement(Version version) {
   dirty_cells_.CutIncrement();
   for (const auto& step : GetStepsAfter(version)) {
-    for (const Change& change : step->changes()) dirty_cells_.Mark(change.index);
+    dirty_cells_.MarkCells(step->old_values());
   }
 }
 
@@ -80,13 +121,17 @@ SnapshotChunk Partition::ReadSnapshotChunk(Version version, SnapshotScope scope,
 
 Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeSnapshotChunk(bytes));
-  RETURN_IF_ERROR(WriteCells(changes).status());
+  RETURN_IF_ERROR(store_.ValidateChanges(changes));
+  DiscardStagedVersion();
+  for (const Change& change : changes) store_.cells[change.index].value = change.value;
+  RecordChanges(changes);
   is_restoring_ = true;
   steps_.clear();
   return OkStatus();
 }
 
 void Partition::FinishRestore(Version version) {
+  DiscardStagedVersion();
   is_restoring_ = false;
   steps_.clear();
   newest_version_ = version;
@@ -101,26 +146,13 @@ std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version v
   return {std::ranges::upper_bound(steps_, version, {}, &ChangeSet::version), steps_.end()};
 }
 
-StatusOr<std::vector<Change>> Partition::WriteCells(std::span<const Change> changes) {
-  constexpr size_t kPrefetchDistance = 24;
-  for (const Change& change : changes) RETURN_IF_ERROR(store_.ValidateChange(change));
-  std::vector<Change> old_values;
-  old_values.reserve(changes.size());
-  for (size_t position = 0; position < changes.size(); ++position) {
-    if (position + kPrefetchDistance < changes.size()) {
-      const ParameterIndex upcoming = changes[position + kPrefetchDistance].index;
-      PrefetchLine(&store_.cells[upcoming]);
-      dirty_cells_.Prefetch(upcoming);
-    }
-    const auto [index, value] = changes[position];
-    old_values.push_back({index, std::exchange(store_.cells[index].value, value)});
-    dirty_cells_.Mark(index);
-    if (!store_.IsConnection(index) && store_.GetField(index) == kBiasField) {
-      const LocalIndex neuron = store_.GetNeuron(index);
-      bias_bounds_.RecordBias(store_.FindLayer(neuron), neuron, value);
-    }
+void Partition::RecordChanges(std::span<const Change> changes) {
+  dirty_cells_.MarkCells(changes);
+  for (const auto& [index, value] : changes) {
+    if (store_.IsConnection(index) || store_.GetField(index) != kBiasField) continue;
+    const LocalIndex neuron = store_.GetNeuron(index);
+    bias_bounds_.RecordBias(store_.FindLayer(neuron), neuron, value);
   }
-  return old_values;
 }
 
 }  // namespace neurocut

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "engine/bias_bounds.h"
 #include "engine/cell_store.h"
 #include "engine/change_set.h"
+#include "engine/change_sorter.h"
 #include "engine/snapshot.h"
 #include "model/network.h"
 
@@ -34,14 +36,26 @@ class Partition {
   bool IsReadable(Version version) const;
   uint64_t GetMemoryBytes() const;
 
-  // This partition's share of the newest version's digest, computed from every parameter.
+  // This partition's share of the newest version's digest, computed from every parameter. No
+  // version may be staged.
   Digest ComputeDigest(ThreadPool& threads) const;
 
   // Makes `version`, which exceeds newest_version(), the newest. The previous one stays readable.
-  // `changes` names each parameter at most once. Fails, changing nothing, on an index or a value
-  // that is out of range.
+  // `changes` names each parameter at most once. Discards a staged version. Fails, changing no
+  // readable version, on an index or a value that is out of range.
   Status ApplyChanges(Version version, std::span<const Change> changes);
-  // The changes that made `version`. The version before it must still be readable.
+
+  // ApplyChanges in slices. The staged version is not readable, and every other version stays so.
+  void StageChanges(Version version, std::vector<Change> changes);
+  // Does about 0.3 ms of the work, and returns true once it is complete. Requires a staged version,
+  // and discards it on a failure.
+  StatusOr<bool> ComputeStagingSlice();
+  // Does any remaining slices, and makes the staged version the newest.
+  Status PromoteStagedVersion();
+  // Does nothing if no version is staged.
+  void DiscardStagedVersion();
+
+  // The changes that made `version`, by index. The version before it must still be readable.
   std::vector<Change> GetChanges(Version version) const;
   // Makes the versions before `version`, which must be readable, unreadable and frees their memory.
   void DropVersionsBefore(Version version);
@@ -66,24 +80,28 @@ class Partition {
   ParameterReader OpenVersion(Version version) const;
 
  private:
-  using Steps = std::vector<std::unique_ptr<const ChangeSet>>;
+  using Steps = std::vector<std::unique_ptr<ChangeSet>>;
 
   Partition(const ModelSettings& settings, PartitionId id, uint32_t partition_count,
             CellStore store);
 
-  // The steps from the readable `version` to the newest.
+  // The steps after the readable `version`, a staged one included.
   std::span<const Steps::value_type> GetStepsAfter(Version version) const;
-  // Validates all of `changes`, writes them, and returns the values that they replaced.
-  StatusOr<std::vector<Change>> WriteCells(std::span<const Change> changes);
+  bool HasStagedVersion() const {
+    return !steps_.empty() && steps_.back()->version() > newest_version_;
+  }
+  // Updates dirty_cells_ and bias_bounds_.
+  void RecordChanges(std::span<const Change> changes);
 
   const ModelSettings& settings_;
   PartitionId id_;
   uint32_t partition_count_;
-  CellStore store_;  // Holds newest_version_, unless is_restoring_.
+  CellStore store_;  // Holds newest_version_ and what has been written of a staged version.
   BiasBounds bias_bounds_;
   DirtyCells dirty_cells_;
   Version newest_version_;
-  Steps steps_;  // A chain from the oldest readable version to newest_version_.
+  Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
+  std::optional<ChangeSorter> unwritten_changes_;  // Of the staged version.
   bool is_restoring_ = false;
 };
 

@@ -11,7 +11,7 @@
 namespace neurocut {
 namespace {
 
-constexpr size_t kWordsPerBlock = 64;
+constexpr size_t kWordsPerBlock = DirtyCells::kWordsPerBlock;
 constexpr size_t kCellsPerBlock = kWordsPerBlock * DirtyCells::kCellsPerWord;
 
 // Estimated costs in nanoseconds. A chunk has at most kChunkWork / kCellWork + kCellsPerBlock
@@ -27,13 +27,26 @@ constexpr uint64_t kOldValueWork = 2;
 DirtyCells::DirtyCells(size_t cell_count)
     : since_cut_((cell_count + kCellsPerWord - 1) / kCellsPerWord),
       increment_(since_cut_.size()),
-      before_cut_(since_cut_.size()) {}
+      before_cut_(since_cut_.size()),
+      block_cut_counts_((cell_count + kCellsPerBlock - 1) / kCellsPerBlock) {}
 
-void DirtyCells::CutIncrement() {
-  for (size_t index = 0; index < word_count(); ++index) {
-    increment_[index] = std::exchange(since_cut_[index], 0);
-    before_cut_[index] |= increment_[index];
+void DirtyCells::MarkCells(std::span<const Change> changes) {
+  uint64_t* const words = since_cut_.data();
+  for (const Change& change : changes) PrefetchLine(words + change.index / kCellsPerWord);
+  for (const Change& change : changes) {
+    const size_t block = change.index / kCellsPerBlock;
+    if (block_cut_counts_[block] != cut_count_) ApplyMissedCuts(block);
+    words[change.index / kCellsPerWord] |= uint64_t{1} << (change.index % kCellsPerWord);
   }
+}
+
+void DirtyCells::ApplyMissedCuts(size_t block) {
+  const size_t end = std::min(word_count(), (block + 1) * kWordsPerBlock);
+  for (size_t index = block * kWordsPerBlock; index < end; ++index) {
+    increment_[index] = GetWord(SnapshotScope::kSinceLastCut, index);
+    before_cut_[index] |= std::exchange(since_cut_[index], 0);
+  }
+  block_cut_counts_[block] = cut_count_;
 }
 
 SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,

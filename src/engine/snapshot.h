@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,30 +38,34 @@ struct SnapshotChunk {
 class DirtyCells {
  public:
   static constexpr uint32_t kCellsPerWord = 64;
+  static constexpr size_t kWordsPerBlock = 64;
 
   explicit DirtyCells(size_t cell_count);
 
   size_t word_count() const { return since_cut_.size(); }
   uint64_t GetMemoryBytes() const { return 3 * since_cut_.size_bytes(); }
 
-  void Prefetch(ParameterIndex index) const {
-    PrefetchLine(&since_cut_[index / kCellsPerWord]);
-  }
-  void Mark(ParameterIndex index) {
-    since_cut_[index / kCellsPerWord] |= uint64_t{1} << (index % kCellsPerWord);
-  }
-  // The cells marked since the previous cut become the scope kSinceLastCut.
-  void CutIncrement();
+  void MarkCells(std::span<const Change> changes);
+  // The cells marked since the previous cut become the scope kSinceLastCut. It takes constant time:
+  // each block of words catches up when it is next marked.
+  void CutIncrement() { ++cut_count_; }
 
   uint64_t GetWord(SnapshotScope scope, size_t word_index) const {
-    return scope == SnapshotScope::kSinceLastCut ? increment_[word_index]
-                                                 : before_cut_[word_index] | since_cut_[word_index];
+    if (scope == SnapshotScope::kSinceLoad) return before_cut_[word_index] | since_cut_[word_index];
+    const uint64_t missed_cut_count = cut_count_ - block_cut_counts_[word_index / kWordsPerBlock];
+    if (missed_cut_count == 0) return increment_[word_index];
+    return missed_cut_count == 1 ? since_cut_[word_index] : 0;
   }
 
  private:
+  void ApplyMissedCuts(size_t block);
+
+  // The first three are as of their block's element of block_cut_counts_.
   HugePageArray<uint64_t> since_cut_;
   HugePageArray<uint64_t> increment_;
   HugePageArray<uint64_t> before_cut_;  // The union of all increments.
+  std::vector<uint64_t> block_cut_counts_;
+  uint64_t cut_count_ = 0;
 };
 
 // See Partition::ReadSnapshotChunk. A cursor is a word index of `dirty_cells`.

@@ -1,6 +1,8 @@
 // The engine against the reference, bit for bit.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <bit>
 
@@ -159,6 +161,49 @@ TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
     ExpectSameRows(
         DecodeScoringResult(settings, parameters.output_bias.value, 60, pass.result()).value(),
         reference.Score(rows));
+  }
+}
+
+TEST_P(EquivalenceTest, MatchesOnEveryInstructionSet) {
+  const auto network = ParseGeneratedNetwork(R"(
+      [features]
+      categorical = ["a", "b", "c", "d"]
+      [network]
+      neurons = 20000
+      seed = 2)").value();
+  const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    TrainAndCompare(*network, 1, 8);
+    for (uint64_t seed = 0; seed < 4; ++seed) TrainAndCompare(*MakeRandomNetwork(seed, {}), seed, 8);
+  }
+}
+
+TEST_P(EquivalenceTest, ActivatesNeuronsWhoseSumBarelyExceedsTheThreshold) {
+  // Target t gets t equal terms from the inputs. Their sum is the threshold, give or take the
+  // rounding of the weight and, for the smallest thresholds, of each term.
+  constexpr NeuronId kCount = 200;
+  for (const float threshold : {0x1p-30F, 0x1.1p-23F, 1e-5F, 0.7F, 100.0F}) {
+    ExplicitNetworkData data;
+    data.settings.layers = {{.begin = 0, .end = kCount},
+                            {.begin = kCount, .end = 2 * kCount, .initial_threshold = threshold}};
+    data.neurons.assign(size_t{2} * kCount, {.output_weight = {1}});
+    std::vector<Input> inputs;
+    for (NeuronId source = 0; source < kCount; ++source) {
+      inputs.push_back({source, -1});
+      data.neurons[source] = {};
+      for (NeuronId target = source; target < kCount; ++target) {
+        data.edges.push_back({source, kCount + target, -threshold / static_cast<float>(target + 1)});
+      }
+    }
+    const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
+    LabelledRows batch = {.labels = {1}};
+    ASSERT_TRUE(batch.rows.AppendRow(inputs, kCount).ok());
+    const ReferenceStepResult expected =
+        Reference(*network, reference_threads_).ApplyStep({&batch, 1});
+    EXPECT_GT(expected.totals.active_counts[1], 0);
+    ExpectSameStep(LocalCluster(*network, GetParam()).ApplyStep({&batch, 1}), expected);
   }
 }
 

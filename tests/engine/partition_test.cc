@@ -20,8 +20,8 @@ class PartitionTest : public testing::Test {
     return Partition::Load(*network_, PartitionId(0), 1, threads_).value();
   }
 
-  // Applies `count` or fewer random changes as `version`, and records the values that result.
-  std::vector<Change> ApplyRandomChanges(Version version, size_t count) {
+  // Returns `count` or fewer, in random order.
+  std::vector<Change> MakeRandomChanges(size_t count) {
     std::map<ParameterIndex, float> values;
     for (size_t draw = 0; draw < count; ++draw) {
       values[random_.DrawBelow(partition_->store().cells.size())] = random_.DrawFraction();
@@ -31,6 +31,12 @@ class PartitionTest : public testing::Test {
       changes.push_back({index, value});
       std::swap(changes.back(), changes[random_.DrawBelow(changes.size())]);
     }
+    return changes;
+  }
+
+  // Records the digest that results.
+  std::vector<Change> ApplyRandomChanges(Version version, size_t count) {
+    const std::vector<Change> changes = MakeRandomChanges(count);
     EXPECT_TRUE(partition_->ApplyChanges(version, changes).ok());
     digests_[version] = partition_->ComputeDigest(threads_);
     return changes;
@@ -79,7 +85,8 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
   for (const size_t count : {3000, 0, 1, 40'000, 200}) {
     expected_cells[partition_->newest_version()].assign(cells.span().begin(), cells.span().end());
     const Version version(partition_->newest_version().value() + 3);
-    const std::vector<Change> changes = ApplyRandomChanges(version, count);
+    std::vector<Change> changes = ApplyRandomChanges(version, count);
+    std::ranges::sort(changes, {}, &Change::index);
     EXPECT_EQ(partition_->GetChanges(version), changes);
   }
   for (const auto& [version, expected] : expected_cells) {
@@ -90,6 +97,52 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
       ASSERT_LE(std::abs(expected[index].value - cells[index].value), reader.GetMaxWeightChange());
     }
   }
+}
+
+TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) {
+  ApplyRandomChanges(Version(1), 1000);
+  const auto read_values = [&](Version version) {
+    const ParameterReader reader = partition_->OpenVersion(version);
+    std::vector<float> values(reader.store().cells.size());
+    for (size_t index = 0; index < values.size(); ++index) values[index] = reader.ReadValue(index);
+    return values;
+  };
+  std::vector<float> expected = read_values(Version(1));
+  std::vector<Change> changes;
+  bool is_complete = false;
+  size_t slice_count = 0;
+  for (; !is_complete; slice_count += 3) {
+    changes = MakeRandomChanges(200'000);
+    partition_->StageChanges(Version(2), changes);
+    for (size_t slice = 0; slice < slice_count; ++slice) {
+      is_complete = partition_->ComputeStagingSlice().value();
+    }
+    EXPECT_FALSE(partition_->IsReadable(Version(2)));
+    ASSERT_EQ(read_values(Version(1)), expected);
+    partition_->CutIncrement(Version(1));
+    ExpectRestores(*LoadPartition(),
+                   ReadSnapshot(*partition_, Version(1), SnapshotScope::kSinceLoad), Version(1));
+  }
+  EXPECT_GT(slice_count, 9);
+  partition_->DiscardStagedVersion();
+  EXPECT_EQ(partition_->ComputeDigest(threads_), digests_.at(Version(1)));
+
+  partition_->StageChanges(Version(2), changes);
+  ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+  for (const Change& change : changes) expected[change.index] = change.value;
+  EXPECT_EQ(read_values(Version(2)), expected);
+}
+
+TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyStagedAtThePreviousCut) {
+  const std::unique_ptr<Partition> restored = LoadPartition();
+  partition_->StageChanges(Version(1), MakeRandomChanges(20'000));
+  for (int slice = 0; slice < 2; ++slice) ASSERT_FALSE(partition_->ComputeStagingSlice().value());
+  partition_->CutIncrement(Version(0));
+  ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+  digests_[Version(1)] = partition_->ComputeDigest(threads_);
+  partition_->CutIncrement(Version(1));
+  ExpectRestores(*restored, ReadSnapshot(*partition_, Version(1), SnapshotScope::kSinceLastCut),
+                 Version(1));
 }
 
 TEST_F(PartitionTest, DroppingVersionsFreesTheirMemory) {

@@ -37,8 +37,8 @@ MUTATIONS = [
     (
         "promote a staged step by version alone",
         "protocol/server/replica.cc",
-        "staged_->state.id == id",
-        "staged_->state.id.version() == id.version()",
+        "staged_->id == id",
+        "staged_->id.version() == id.version()",
     ),
     (
         "commit before the segments are synced",

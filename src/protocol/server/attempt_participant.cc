@@ -104,6 +104,7 @@ bool AttemptParticipant::HasWork() const {
   if (!attempt_) return false;
   switch (attempt_->phase) {
     case Phase::kSendingGradients:
+    case Phase::kStaging:
       return true;
     case Phase::kUpdatingShard:
       return attempt_->updater || attempt_->incoming_gradients.size() == attempt_->owners.size();
@@ -151,12 +152,7 @@ void AttemptParticipant::UpdateShard() {
       attempt_->updater->AddGradients(std::move(gradients));
     }
   }
-  const StatusOr<bool> is_complete = attempt_->updater->ComputeSlice();
-  if (!is_complete.ok()) {
-    environment_.Log(Severity::kWarning, GetMessage(is_complete.status()));
-    return Decline();
-  }
-  if (!*is_complete) return;
+  if (!CheckSliceResult(attempt_->updater->ComputeSlice())) return;
   wire::Envelope message;
   wire::ShardDelta& delta = *message.mutable_shard_delta();
   *delta.mutable_attempt() = newest_id_;
@@ -167,13 +163,25 @@ void AttemptParticipant::UpdateShard() {
 }
 
 void AttemptParticipant::StageDeltas() {
+  const Digest digest = attempt_->base->digest + attempt_->digest_change;
+  if (attempt_->phase == Phase::kCollectingDeltas) {
+    replica_.Stage({attempt_->prepare.result(), digest}, std::move(attempt_->changes));
+    attempt_->phase = Phase::kStaging;
+  }
+  if (!CheckSliceResult(replica_.ComputeStagingSlice())) return;
   wire::Prepared::Entry& entry = *attempt_->report.mutable_prepared()->add_entries();
   entry.set_server(environment_.self().value());
   entry.set_base_digest(attempt_->base->digest);
-  entry.set_digest(attempt_->base->digest + attempt_->digest_change);
-  replica_.Stage({attempt_->prepare.result(), entry.digest()}, std::move(attempt_->changes));
+  entry.set_digest(digest);
   attempt_->phase = Phase::kStaged;
   ReportIfComplete();
+}
+
+bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
+  if (slice_result.ok()) return *slice_result;
+  environment_.Log(Severity::kWarning, GetMessage(slice_result.status()));
+  Decline();
+  return false;
 }
 
 void AttemptParticipant::ReportIfComplete() {

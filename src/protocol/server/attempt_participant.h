@@ -50,6 +50,7 @@ class AttemptParticipant {
     kSendingGradients,
     kUpdatingShard,
     kCollectingDeltas,
+    kStaging,
     kStaged,
   };
 
@@ -76,6 +77,8 @@ class AttemptParticipant {
   void SendGradients();
   void UpdateShard();
   void StageDeltas();
+  // Returns whether the sliced work is complete. Declines the attempt on an error.
+  bool CheckSliceResult(const StatusOr<bool>& slice_result);
   void ReportIfComplete();
   void Decline();
 

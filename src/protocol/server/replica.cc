@@ -19,14 +19,12 @@ void Replica::Open(std::unique_ptr<Partition> partition, ReplicaState state) {
 std::unique_ptr<Partition> Replica::Close() {
   history_.clear();
   staged_.reset();
+  if (partition_) partition_->DiscardStagedVersion();
   return std::move(partition_);
 }
 
 StateHandle Replica::Acquire(const wire::StateId& id) {
-  if (staged_ && staged_->state.id == id) {
-    StagedState staged = *std::move(staged_);
-    Append(std::move(staged.state), staged.changes);
-  }
+  if (staged_ && staged_->id == id) AddToHistory(*staged_, partition_->PromoteStagedVersion());
   for (const HistoryEntry& entry : std::views::reverse(history_)) {
     if (entry.state->id == id) return entry.state;
   }
@@ -41,11 +39,22 @@ StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
 }
 
 void Replica::Stage(ReplicaState state, std::vector<Change> changes) {
-  staged_ = {std::move(state), std::move(changes)};
+  partition_->StageChanges(state.version(), std::move(changes));
+  staged_ = std::move(state);
+}
+
+StatusOr<bool> Replica::ComputeStagingSlice() {
+  StatusOr<bool> is_complete = partition_->ComputeStagingSlice();
+  if (!is_complete.ok()) staged_.reset();
+  return is_complete;
 }
 
 void Replica::Append(ReplicaState state, std::span<const Change> changes) {
   const Status status = partition_->ApplyChanges(state.version(), changes);
+  AddToHistory(std::move(state), status);
+}
+
+void Replica::AddToHistory(ReplicaState state, const Status& status) {
   staged_.reset();
   if (!status.ok()) return environment_.Halt(AddContext(status, "cannot apply a delta"));
   history_.push_back({std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()});

@@ -47,6 +47,9 @@ class Replica {
   // Holds `changes` to the newest state, invisibly. This discards an earlier staged state: a later
   // attempt on the same base starts only once the earlier one can no longer commit.
   void Stage(ReplicaState state, std::vector<Change> changes);
+  // Writes a part of the staged changes, so that promoting them takes no time, and returns true
+  // once all are written. Requires a staged state, and discards it if its changes are malformed.
+  StatusOr<bool> ComputeStagingSlice();
   // Makes a committed successor of the newest state readable. Halts the node on malformed changes.
   void Append(ReplicaState state, std::span<const Change> changes);
 
@@ -58,15 +61,14 @@ class Replica {
     StateHandle state;
     TimePoint creation_time;
   };
-  struct StagedState {
-    ReplicaState state;
-    std::vector<Change> changes;
-  };
+
+  // `status` is the result of making `state` the partition's newest version.
+  void AddToHistory(ReplicaState state, const Status& status);
 
   Environment& environment_;
   std::unique_ptr<Partition> partition_;
   std::deque<HistoryEntry> history_;   // Oldest first. Not empty while the replica is open.
-  std::optional<StagedState> staged_;  // Always based on the newest state.
+  std::optional<ReplicaState> staged_;  // Always based on the newest state.
 };
 
 }  // namespace neurocut
