@@ -68,6 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void ResumeReading() {
     if (!std::exchange(is_paused_, false)) return;
+    is_delivery_pending_ = true;
     asio::post(io_context_, Guard([this] { DeliverInput(); }));
   }
 
@@ -216,6 +217,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void DeliverInput() {
+    is_delivery_pending_ = false;
     if (!is_closed_ && !is_paused_ && !is_closing_ && !input_.empty()) {
       const size_t count = handlers_.on_data(input_.view());
       NEUROCUT_CHECK(count <= input_.size());
@@ -227,6 +229,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!is_input_ended_) return WaitForInput();
     if (!is_open_) {
       return Close(Status(StatusCode::kUnavailable, "the peer closed during the TLS handshake"));
+    }
+    if (!is_closing_ && handlers_.on_input_end) {
+      // If on_data paused and resumed, it has yet to see the input that it left.
+      if (!is_delivery_pending_) handlers_.on_input_end();
+      return;
     }
     if (!is_closing_ || is_output_ended_) Close(OkStatus());
   }
@@ -318,6 +325,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_connected_ = false;  // TCP.
   bool is_open_ = false;       // TCP and TLS.
   bool is_paused_ = false;
+  bool is_delivery_pending_ = false;
   bool is_waiting_for_input_ = false;
   bool is_waiting_for_output_ = false;
   bool is_drain_pending_ = false;

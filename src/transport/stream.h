@@ -40,6 +40,9 @@ struct StreamHandlers {
   // consumed. It is called again when more input arrives or reading resumes, so it must consume
   // every complete message or pause. It must also bound the input that it leaves unconsumed.
   std::move_only_function<size_t(std::string_view input)> on_data;
+  // Optional. The peer has ended its stream, and on_data has had all input. If this is set, the
+  // stream stays open for output until CloseAfterFlush. It may be called more than once.
+  std::move_only_function<void()> on_input_end;
   // Optional. Output that an earlier Flush left queued has now all been passed to the kernel.
   std::move_only_function<void()> on_drained;
   // The last call, made at most once. `cause` is OK after the peer's end of stream and after
