@@ -48,6 +48,8 @@ struct TrainRequest {
   std::string rows;    // RowBatch::Encode.
   std::string labels;  // One byte, 0 or 1, for each of 1 to kMaxRowsPerRequest rows.
   bool return_logits = false;
+  // Fail with kAlreadyExists if the producer has another applied batch.
+  bool only_if_first = false;
 };
 
 struct TrainReply {

@@ -46,6 +46,8 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       continue;
     } else if (const Status status = CheckCapacity(batch, max_waiting_rows); !status.ok()) {
       refuse(waiter, GetMessage(status));
+    } else if (batch.only_if_first() && !ReserveFirstBatch(batch)) {
+      refuse(waiter, "another only_if_first batch of this producer_id is in progress");
     } else {
       waiters_[std::move(key)] = {waiter};
       CountWaiting(batch, 1);
@@ -69,6 +71,13 @@ Status BatchQueue::CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_
   return OkStatus();
 }
 
+bool BatchQueue::ReserveFirstBatch(const wire::Batch& batch) {
+  const auto [entry, is_new] = first_sequences_.try_emplace(batch.producer_id());
+  if (!is_new && waiters_.contains(BatchKey(*entry))) return false;
+  entry->second = batch.sequence();
+  return true;
+}
+
 bool BatchQueue::IsThrottled(const std::string& producer_id) const {
   return throttle_end_times_.contains(producer_id);
 }
@@ -82,7 +91,15 @@ void BatchQueue::CountWaiting(const wire::Batch& batch, int64_t sign) {
 }
 
 bool BatchQueue::AnswerFromLedger(const wire::Batch& batch, std::span<const Waiter> waiters) {
-  if (!ledger_.IsApplied(batch)) return false;
+  if (!ledger_.IsApplied(batch)) {
+    if (!batch.only_if_first() || !ledger_.HasProducer(batch.producer_id())) return false;
+    for (const Waiter& waiter : waiters) {
+      AddOutcome(unassigned_answers_, waiter, wire::Outcome::CONFLICT)
+          .set_message("only_if_first is set, but this producer_id has another applied batch");
+      ++unassigned_answer_count_;
+    }
+    return true;
+  }
   const Ledger::Receipt* receipt = ledger_.FindReceipt(batch);
   for (const Waiter& waiter : waiters) {
     const bool is_conflict = receipt != nullptr && receipt->content_hash != waiter.content_hash;
@@ -98,6 +115,8 @@ bool BatchQueue::AnswerFromLedger(const wire::Batch& batch, std::span<const Wait
 std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
   const TimePoint now = environment_.GetTime();
   std::erase_if(throttle_end_times_, [now](const auto& entry) { return entry.second < now; });
+  std::erase_if(first_sequences_,
+                [this](const auto& entry) { return !waiters_.contains(BatchKey(entry)); });
   std::vector<wire::Batch> taken;
   std::vector<wire::Batch> postponed;
   absl::flat_hash_set<std::string> throttled_producers;

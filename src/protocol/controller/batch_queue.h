@@ -59,6 +59,8 @@ class BatchQueue {
   static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
                                    wire::Outcome::Kind kind);
   Status CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const;
+  // Returns false while another only_if_first batch of the producer is waiting or in a step.
+  bool ReserveFirstBatch(const wire::Batch& batch);
   // Answers the batch if the ledger settles it, and returns whether it did.
   bool AnswerFromLedger(const wire::Batch& batch, std::span<const Waiter> waiters);
   void Reject(Answers& answers, const wire::Batch& batch, std::string_view reason);
@@ -73,6 +75,8 @@ class BatchQueue {
   absl::flat_hash_map<std::string, int64_t> waiting_counts_;  // By producer.
   // For each batch that is waiting or in a step.
   absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;
+  // By producer, the sequence of its only_if_first batch. Valid while waiters_ has that batch.
+  std::map<std::string, uint64_t> first_sequences_;
   // A row over the work limit costs as much as a thousand others, so the producers that have lately
   // sent one get a single batch in each step, until this time.
   std::map<std::string, TimePoint> throttle_end_times_;

@@ -40,6 +40,9 @@ class Ledger {
   wire::LedgerSnapshot MakeSnapshot() const;
 
   Version version() const { return version_; }
+  bool HasProducer(const std::string& producer_id) const {
+    return FindProducer(producer_id) != nullptr;
+  }
   bool IsApplied(const wire::Batch& batch) const;
   // Returns nullptr if the batch is not applied or its receipt has expired.
   const Receipt* FindReceipt(const wire::Batch& batch) const;

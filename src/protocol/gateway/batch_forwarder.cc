@@ -38,6 +38,7 @@ void BatchForwarder::Train(TrainRequest request, ReplyHandler<TrainReply> on_rep
   batch.set_content_hash(HashBytes(request.rows, HashBytes(request.labels)));
   batch.set_producer_id(std::move(request.producer_id));
   batch.set_sequence(request.sequence);
+  batch.set_only_if_first(request.only_if_first);
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
   ScheduleSubmission(entry, environment_.GetTime());
@@ -101,6 +102,9 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       return Answer(found, std::move(reply));
     }
     case wire::Outcome::CONFLICT:
+      if (!outcome.message().empty()) {
+        return Answer(found, absl::AlreadyExistsError(outcome.message()));
+      }
       return Answer(found,
                     MakeError(StatusCode::kAlreadyExists,
                               "sequence {} of this producer_id was applied with other "
