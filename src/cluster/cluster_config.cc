@@ -144,6 +144,7 @@ StatusOr<std::string> GenerateClusterId() {
 
 Status ValidateClusterConfig(const ClusterConfig& config) {
   RETURN_IF_ERROR(ValidateName("cluster_id", config.cluster_id));
+  RETURN_IF_ERROR(ValidateName("model_name", config.model_name));
   if (config.checkpoint_interval_ms == 0) {
     return MakeError(kInvalid, "checkpoint_interval_ms must be positive");
   }

@@ -16,6 +16,7 @@ namespace neurocut {
 inline constexpr uint32_t kMaxNodeCount = 4096;
 inline constexpr uint32_t kMaxThreadCount = 1024;
 inline constexpr uint16_t kDefaultHttpPort = 8470;
+inline constexpr const char* kDefaultModelName = "fraud";
 inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
 
 struct NodeConfig {
@@ -39,6 +40,7 @@ struct ClusterConfig {
   // Paths are relative to the directory of the cluster file.
   std::string model_path;
   std::string credentials_path;  // Empty turns off TLS and tokens, which requires loopback.
+  std::string model_name = kDefaultModelName;  // In the Open Inference Protocol.
   uint32_t partition_count = 1;
   uint32_t replica_count = 1;
   uint32_t checkpoint_interval_ms = kDefaultCheckpointIntervalMs;

@@ -94,6 +94,7 @@ StatusOr<ClusterConfig> ParseCluster(const toml::table& table) {
   }
   reader.ReadKey("cluster_id", config.cluster_id);
   reader.ReadKey("model", config.model_path);
+  reader.ReadKey("model_name", config.model_name, Presence::kOptional);
   reader.ReadKey("credentials", config.credentials_path, Presence::kOptional);
   reader.ReadKey("partitions", config.partition_count);
   reader.ReadKey("replicas", config.replica_count);
@@ -141,6 +142,7 @@ StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {
   toml::table table{{"format_version", kClusterFileVersion},
                     {"cluster_id", config.cluster_id},
                     {"model", config.model_path},
+                    {"model_name", config.model_name},
                     {"partitions", config.partition_count},
                     {"replicas", config.replica_count},
                     {"checkpoint_interval_ms", config.checkpoint_interval_ms},

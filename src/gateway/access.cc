@@ -30,6 +30,9 @@ StatusOr<Rights> AccessPolicy::Authenticate(std::string_view authorization) cons
 
 Status CheckRight(Rights granted, Right required) {
   if (required == Right::kAny || granted.is_admin) return OkStatus();
+  if (required == Right::kAdmin) {
+    return MakeError(StatusCode::kPermissionDenied, "the bearer token lacks the admin right");
+  }
   const bool is_score = required == Right::kScore;
   if (is_score ? granted.can_score : granted.can_train) return OkStatus();
   return MakeError(StatusCode::kPermissionDenied, "the bearer token lacks the {} right",

@@ -21,7 +21,7 @@ struct BearerToken {
 };
 
 // kAny is met by every valid token.
-enum class Right { kAny, kScore, kTrain };
+enum class Right { kAny, kScore, kTrain, kAdmin };
 
 // Immutable, and so thread-safe.
 class AccessPolicy {

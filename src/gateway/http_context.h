@@ -1,23 +1,33 @@
-// The state that HTTP sessions share.
+// The state that sessions share.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "gateway/body_parser.h"
 #include "gateway/http_server.h"
-#include "gateway/json_request_parser.h"
 #include "gateway/reply_inbox.h"
 
 namespace neurocut {
 
-class HttpSession;
+class RequestPipeline;
+class Session;
 
 // Shared by all threads of a server.
 struct ServerContext {
+  Status CheckBufferLimit() const {
+    const size_t limit = options.limits.max_buffered_bytes;
+    if (buffered_bytes.load(std::memory_order_relaxed) <= limit) return OkStatus();
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the gateway's request buffers are at their limit of {} bytes", limit);
+  }
+
   const HttpServerOptions options;
   GatewayService& service;
   const AccessPolicy access{options.tokens};
@@ -30,20 +40,25 @@ struct ServerContext {
 struct ThreadContext {
   // Where the reply to a service call goes.
   struct Recipient {
-    HttpSession* session = nullptr;
+    RequestPipeline* pipeline = nullptr;
     uint64_t request_number = 0;
   };
 
+  using ParseJob = std::move_only_function<void(BodyParser&)>;
+
   ServerContext& server;
   std::shared_ptr<ReplyInbox> inbox;
-  std::unique_ptr<JsonRequestParser> json_parser =
-      JsonRequestParser::Create(server.options.settings);
+  // Runs jobs in order on another thread, with that thread's parser.
+  std::move_only_function<void(ParseJob)> run_in_background;
+  BodyParser parser{server.options.settings, server.options.model_name};
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
   absl::flat_hash_map<uint64_t, Recipient> recipients;
   uint64_t last_ticket = 0;
   // Scratch buffers.
   std::string body;
   std::string output;
+  std::vector<ReplyInbox::Delivery> deliveries;
+  std::vector<Session*> writable_sessions;
 };
 
 }  // namespace neurocut

@@ -7,9 +7,11 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
-#include "gateway/http_session.h"
+#include "gateway/client_connection.h"
+#include "gateway/request_pipeline.h"
 
 namespace neurocut {
 namespace {
@@ -23,16 +25,24 @@ constexpr size_t kMaxRefusedConnections = 256;
 // After a failed accept, which usually means that the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 50ms;
 
-// One thread and the sessions that it serves.
+// One thread, the connections that it serves, and a second thread that parses their large bodies.
 class Worker {
  public:
   Worker(ServerContext& server, std::optional<TlsContext> tls)
-      : tls_(std::move(tls)), context_{server, std::make_shared<ReplyInbox>([this] {
-                                         asio::post(io_context_, [this] { DeliverReplies(); });
-                                       })} {}
+      : tls_(std::move(tls)),
+        context_{server, std::make_shared<ReplyInbox>([this] {
+                   asio::post(io_context_, [this] { DeliverReplies(context_); });
+                 }),
+                 [this](ThreadContext::ParseJob job) {
+                   asio::post(background_thread_,
+                              [this, job = std::move(job)]() mutable { job(background_parser_); });
+                 }},
+        background_parser_(server.options.settings, server.options.model_name) {}
 
   ~Worker() {
     Stop();
+    background_thread_.stop();
+    background_thread_.join();
     context_.inbox->Close();
   }
 
@@ -59,14 +69,15 @@ class Worker {
         ++context_.server.connection_count > context_.server.options.limits.max_connections;
     asio::post(io_context_, [this, socket = std::move(socket), is_over_limit]() mutable {
       const uint64_t id = ++last_session_id_;
-      auto& session = sessions_[id] = std::make_unique<HttpSession>(
-          context_, Stream::Adopt(io_context_, socket.release(), tls_),
-          [this, id] { RemoveSession(id); });
+      Status refusal;
       if (is_over_limit) {
-        session->Refuse(MakeError(StatusCode::kResourceExhausted,
-                                  "the gateway is at its limit of {} connections",
-                                  context_.server.options.limits.max_connections));
+        refusal = MakeError(StatusCode::kResourceExhausted,
+                            "the gateway is at its limit of {} connections",
+                            context_.server.options.limits.max_connections);
       }
+      sessions_[id] = std::make_unique<ClientConnection>(
+          context_, Stream::Adopt(io_context_, socket.release(), tls_), std::move(refusal),
+          [this, id] { RemoveSession(id); });
     });
   }
 
@@ -77,24 +88,8 @@ class Worker {
     sessions_.erase(id);
   }
 
-  // Stores all replies before it writes any, so that each connection gets one write.
-  void DeliverReplies() {
-    context_.inbox->TakeDeliveries(deliveries_);
-    writable_sessions_.clear();
-    for (auto& [ticket, reply] : deliveries_) {
-      const auto found = context_.recipients.find(ticket);
-      if (found == context_.recipients.end()) continue;
-      const auto [session, request_number] = found->second;
-      context_.recipients.erase(found);
-      if (session->AcceptReply(request_number, std::move(reply))) {
-        writable_sessions_.push_back(session);
-      }
-    }
-    for (HttpSession* session : writable_sessions_) session->WriteResponses();
-  }
-
   void ScheduleExpiry() {
-    expiry_timer_.expires_after(HttpSession::kExpiryInterval);
+    expiry_timer_.expires_after(Session::kExpiryInterval);
     expiry_timer_.async_wait([this](ErrorCode) {
       const TimePoint now = BootClock::now();
       std::vector<uint64_t> expired_ids;
@@ -110,11 +105,11 @@ class Worker {
   asio::io_context io_context_{1};
   asio::steady_timer expiry_timer_{io_context_};
   ThreadContext context_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<HttpSession>> sessions_;
+  BodyParser background_parser_;
+  asio::thread_pool background_thread_{1};
+  absl::flat_hash_map<uint64_t, std::unique_ptr<ClientConnection>> sessions_;
   uint64_t last_session_id_ = 0;
   std::atomic<size_t> session_count_ = 0;
-  std::vector<ReplyInbox::Delivery> deliveries_;
-  std::vector<HttpSession*> writable_sessions_;
   std::jthread thread_;
 };
 
@@ -199,6 +194,7 @@ StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions option
   std::optional<TlsContext> tls;
   if (options.tls) {
     ASSIGN_OR_RETURN(tls, TlsContext::CreateServer(*options.tls));
+    EnableProtocolNegotiation(*tls);
   }
   auto server = std::make_unique<ThreadedServer>(std::move(options), service, tls);
   RETURN_IF_ERROR(server->Listen());

@@ -1,4 +1,4 @@
-// The HTTP interface of a gateway (docs/http-api.md).
+// A gateway's port for clients: HTTP/1.x and gRPC (docs/http-api.md, docs/inference-protocol.md).
 #pragma once
 
 #include <cstddef>
@@ -29,6 +29,8 @@ struct HttpServerOptions {
   std::vector<BearerToken> tokens;
   ModelSettings settings;
   Topology topology;
+  // The model's name in the Open Inference Protocol.
+  std::string model_name;
   // The TOML text that GET /v1/model returns.
   std::string model_text;
   // Network::GetFingerprint, which GET /v1/model returns.

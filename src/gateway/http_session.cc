@@ -4,20 +4,13 @@
 
 #include <algorithm>
 
+#include "gateway/inference/rest_codec.h"
 #include "gateway/json_replies.h"
 #include "http/error_codes.h"
 #include "http/json_text.h"
 
 namespace neurocut {
 namespace {
-
-// Responses are formatted this many bytes at a time, and only while no output is queued, so that
-// scores do not age behind a client that does not read.
-constexpr size_t kWriteBytes = 64 << 10;
-// What a request and each of its rows hold besides their encoding.
-constexpr size_t kRequestOverheadBytes = 1024;
-constexpr size_t kRowOverheadBytes = 8;
-constexpr Duration kLingerTimeout = 5s;
 
 void AppendErrorHeader(StatusCode code, Operation operation, std::string& output) {
   const HttpError& error = FindHttpError(&HttpError::code, code);
@@ -31,28 +24,16 @@ void AppendErrorHeader(StatusCode code, Operation operation, std::string& output
 
 }  // namespace
 
-HttpSession::HttpSession(ThreadContext& thread, std::unique_ptr<Stream> stream,
-                         std::move_only_function<void()> on_close)
+HttpSession::HttpSession(ThreadContext& thread, Stream& stream)
     : thread_(thread),
       server_(thread.server),
       limits_(server_.options.limits),
-      parser_(HttpParser::CreateForRequests(limits_.max_header_bytes, limits_.max_body_bytes)),
-      receive_deadline_(kDistantFuture),
-      written_at_(BootClock::now()),
-      stream_(std::move(stream)) {
-  stream_->Start({.on_data = [this](std::string_view input) { return HandleInput(input); },
-                  .on_drained = [this] { WriteResponses(); },
-                  .on_close = [on_close = std::move(on_close)](Status) mutable { on_close(); }});
-}
-
-HttpSession::~HttpSession() {
-  for (const Request& request : requests_) thread_.recipients.erase(request.ticket);
-  server_.buffered_bytes -= reported_byte_count_;
-}
+      stream_(stream),
+      parser_(HttpParser::CreateForRequests(limits_.max_header_bytes, limits_.max_body_bytes)) {}
 
 size_t HttpSession::HandleInput(std::string_view input) {
   std::string_view remainder = input;
-  while (!has_last_request_ && !IsPipelineFull()) {
+  while (!has_last_request_ && !pipeline_.IsFull()) {
     const StatusOr<HttpParser::Event> event = parser_->Parse(remainder);
     if (!event.ok()) {
       Refuse(event.status());
@@ -62,7 +43,8 @@ size_t HttpSession::HandleInput(std::string_view input) {
       HandleMessage();
     } else {
       if (!parser_->message().body.empty()) {
-        if (Status status = CheckBufferLimit(); !status.ok()) RefuseMessage(std::move(status));
+        if (Status status = server_.CheckBufferLimit(); !status.ok())
+          RefuseMessage(std::move(status));
       }
       break;
     }
@@ -73,11 +55,19 @@ size_t HttpSession::HandleInput(std::string_view input) {
   return has_last_request_ ? input.size() : input.size() - remainder.size();
 }
 
+void HttpSession::HandleInputEnd() {
+  if (parser_->IsInMessage() && !has_last_request_) {
+    return Refuse(MakeError(StatusCode::kInvalidArgument, "the connection ended within a request"));
+  }
+  has_last_request_ = true;
+  WriteResponses();
+}
+
 void HttpSession::HandleHeader(bool has_buffered_input) {
   const HttpMessage& message = parser_->message();
   operation_ = FindOperation(message.target);
   Status status = CheckAccess(message);
-  if (status.ok() && message.method == "POST") status = CheckBufferLimit();
+  if (status.ok() && message.method == "POST") status = server_.CheckBufferLimit();
   if (!status.ok()) {
     RefuseMessage(std::move(status));
     // The client may or may not send the body now, so the next request cannot be found.
@@ -89,10 +79,8 @@ void HttpSession::HandleHeader(bool has_buffered_input) {
 
 void HttpSession::HandleMessage() {
   if (!std::exchange(is_message_refused_, false)) {
-    Request& request = AddRequest();
-    if (Status status = StartRequest(request); !status.ok()) request.reply = std::move(status);
-    request_row_count_ += request.row_count;
-    request_byte_count_ += request.byte_count;
+    PendingRequest& request = AddRequest();
+    if (Status status = StartRequest(); !status.ok()) request.reply = std::move(status);
     parser_->DiscardBody();
   }
   operation_ = Operation::kNone;
@@ -112,17 +100,8 @@ Status HttpSession::CheckAccess(const HttpMessage& message) const {
   return CheckRight(rights, route.right);
 }
 
-Status HttpSession::CheckBufferLimit() const {
-  if (server_.buffered_bytes.load(std::memory_order_relaxed) <= limits_.max_buffered_bytes) {
-    return OkStatus();
-  }
-  return MakeError(StatusCode::kResourceExhausted,
-                   "the gateway's request buffers are at their limit of {} bytes",
-                   limits_.max_buffered_bytes);
-}
-
 void HttpSession::RefuseMessage(Status error) {
-  Request& request = AddRequest();
+  PendingRequest& request = AddRequest();
   request.reply = std::move(error);
   request.is_head = parser_->message().method == "HEAD";
   parser_->DiscardBody();
@@ -137,115 +116,54 @@ void HttpSession::Refuse(Status error) {
   WriteResponses();
 }
 
-HttpSession::Request& HttpSession::AddRequest() {
-  Request& request = requests_.emplace_back();
-  request.operation = operation_;
+PendingRequest& HttpSession::AddRequest() {
+  PendingRequest& request = pipeline_.AddRequest(operation_);
   request.is_http_1_0 = parser_->message().is_http_1_0;
-  request.received_at = BootClock::now();
-  request_byte_count_ += kRequestOverheadBytes;
   return request;
 }
 
-// `request` is the last of requests_.
-Status HttpSession::StartRequest(Request& request) {
-  const size_t request_index = requests_.size() - 1;
+Status HttpSession::StartRequest() {
   HttpMessage& message = parser_->message();
-  GatewayService& service = server_.service;
+  if (const std::optional<ModelPath> model = ParseModelPath(message.target)) {
+    RETURN_IF_ERROR(CheckModelName(model->name, model->version, server_.options.model_name));
+  }
   if (operation_ == Operation::kScore) {
-    ASSIGN_OR_RETURN(request.score, thread_.json_parser->ParseScoreRequest(message.body));
-    request.row_count = request.score.row_count;
-    request.byte_count = 2 * request.score.rows.size() + kRowOverheadBytes * request.row_count;
-    SubmitScore(request_index, Version(), request.received_at);
+    pipeline_.StartRows(BodyType::kScoreJson, message.body);
   } else if (operation_ == Operation::kTrain) {
-    ASSIGN_OR_RETURN(TrainRequest train, thread_.json_parser->ParseTrainRequest(message.body));
-    request.row_count = train.labels.size();
-    request.byte_count = train.rows.size() + kRowOverheadBytes * request.row_count;
-    service.Train(std::move(train), MakeHandler<TrainReply>(request_index));
+    pipeline_.StartRows(BodyType::kTrainJson, message.body);
+  } else if (operation_ == Operation::kInfer) {
+    pipeline_.StartRows(BodyType::kRestInference, message.body, message.inference_header_length);
+  } else if (operation_ == Operation::kReady || operation_ == Operation::kModelReady) {
+    pipeline_.StartReadinessProbe();
   } else if (operation_ == Operation::kProducer) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
-    service.GetProducer(std::move(producer_id), MakeHandler<ProducerReply>(request_index));
+    pipeline_.StartProducerQuery(std::move(producer_id));
   } else if (operation_ == Operation::kStatus || operation_ == Operation::kMetrics) {
-    // A status reply grows with the cluster, so each node counts as a row.
-    request.row_count = server_.options.topology.node_count();
-    request.byte_count = sizeof(wire::NodeReport) * request.row_count;
-    service.GetStatus(MakeHandler<StatusReply>(request_index));
+    pipeline_.StartStatusQuery();
   }
   return OkStatus();
 }
 
-// Supersedes the request's outstanding call, if any.
-template <typename Reply>
-ReplyHandler<Reply> HttpSession::MakeHandler(size_t request_index) {
-  uint64_t& ticket = requests_[request_index].ticket;
-  if (ticket != 0) thread_.recipients.erase(ticket);
-  ticket = ++thread_.last_ticket;
-  thread_.recipients[ticket] = {this, first_request_number_ + request_index};
-  return thread_.inbox->MakeHandler<Reply>(ticket);
-}
-
-void HttpSession::SubmitScore(size_t request_index, Version min_version, TimePoint now) {
-  const Request& request = requests_[request_index];
-  ScoreRequest score = request.score;
-  score.min_version = std::max(score.min_version, min_version);
-  score.timeout -= now - request.received_at;
-  server_.service.Score(std::move(score), MakeHandler<ScoreReply>(request_index));
-}
-
-bool HttpSession::AcceptReply(uint64_t request_number, ServiceReply reply) {
-  Request& request = requests_[request_number - first_request_number_];
-  request.ticket = 0;
-  request.reply = std::move(reply);
-  return request_number == first_request_number_;
-}
-
 void HttpSession::WriteResponses() {
-  const auto can_write = [this] { return !requests_.empty() && requests_.front().ticket == 0; };
-  while (can_write() && stream_->GetQueuedByteCount() == 0) {
+  while (!pipeline_.empty() && stream_.GetQueuedByteCount() == 0) {
     const TimePoint now = BootClock::now();
     thread_.output.clear();
     output_stale_at_ = kDistantFuture;
-    while (can_write() && thread_.output.size() < kWriteBytes && CheckFirstScore(now)) {
-      AppendResponse(requests_.front(), has_last_request_ && requests_.size() == 1, now);
-      RemoveFirstRequest();
+    while (thread_.output.size() < kWriteBytes) {
+      const PendingRequest* request = pipeline_.GetWritableRequest(now);
+      if (request == nullptr) break;
+      AppendResponse(*request, has_last_request_ && pipeline_.size() == 1, now);
+      pipeline_.RemoveWrittenRequest(now);
     }
     if (thread_.output.empty()) break;
-    stream_->Append(thread_.output);
-    stream_->Flush();
+    stream_.Append(thread_.output);
+    stream_.Flush();
     written_at_ = now;
   }
   UpdateFlowControl();
 }
 
-bool HttpSession::CheckFirstScore(TimePoint now) {
-  Request& first = requests_.front();
-  const auto* reply = std::get_if<ScoreReply>(&first.reply);
-  if (reply == nullptr) return true;
-  const std::optional<Version> min_version = version_floor_.GetRescoreVersion(reply->current, now);
-  if (!min_version) return true;
-  const auto has_time = [now](const Request& request) {
-    return now < request.received_at + request.score.timeout;
-  };
-  if (!has_time(first)) {
-    first.reply = MakeError(StatusCode::kFailedPrecondition,
-                            "the score at version {} became stale before it could be sent, and "
-                            "the request's timeout has passed",
-                            reply->current.version.value());
-    return true;
-  }
-  // The new score will overtake the later requests' versions, so they are all submitted again,
-  // in order. One at a time, each would overtake its successors in turn, without end.
-  for (size_t index = 0; index < requests_.size(); ++index) {
-    const Request& request = requests_[index];
-    const bool has_failed = request.ticket == 0 && std::holds_alternative<Status>(request.reply);
-    if (request.operation == Operation::kScore && !has_failed && has_time(request)) {
-      SubmitScore(index, *min_version, now);
-      server_.metrics.RecordRescore();
-    }
-  }
-  return false;
-}
-
-void HttpSession::AppendResponse(Request& request, bool is_last, TimePoint now) {
+void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, TimePoint now) {
   std::string& output = thread_.output;
   if (request.is_interim) {
     output += "HTTP/1.1 100 Continue\r\n\r\n";
@@ -259,7 +177,8 @@ void HttpSession::AppendResponse(Request& request, bool is_last, TimePoint now) 
     AppendBody(request, now);
   } else {
     AppendErrorHeader(code, request.operation, output);
-    AppendErrorReply(*status, thread_.body);
+    const bool is_inference = GetRoute(request.operation).path.starts_with("/v2");
+    (is_inference ? AppendRestError : AppendErrorReply)(*status, thread_.body);
   }
   if (is_last) {
     output += "Connection: close\r\n";
@@ -268,27 +187,36 @@ void HttpSession::AppendResponse(Request& request, bool is_last, TimePoint now) 
   }
   if (code == StatusCode::kOk && request.operation == Operation::kMetrics) {
     output += "Content-Type: text/plain; version=0.0.4\r\nContent-Length: ";
+  } else if (code == StatusCode::kOk && request.format.HasBinaryOutput()) {
+    output += "Content-Type: application/octet-stream\r\nContent-Length: ";
   } else {
     output += "Content-Type: application/json\r\nContent-Length: ";
   }
   output += fmt::format_int(thread_.body.size()).c_str();
   output += "\r\n\r\n";
   if (!request.is_head) output += thread_.body;
-  const bool has_rows =
-      request.operation == Operation::kScore || request.operation == Operation::kTrain;
-  server_.metrics.RecordResponse(request.operation, code, has_rows ? request.row_count : 0,
-                                 now - request.received_at);
 }
 
-void HttpSession::AppendBody(Request& request, TimePoint now) {
+void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   const HttpServerOptions& options = server_.options;
   std::string& body = thread_.body;
   if (const auto* score = std::get_if<ScoreReply>(&request.reply)) {
-    version_floor_.RecordVersion(score->current.version);
     output_stale_at_ = std::min(output_stale_at_, score->current.committed_after + kMaxVersionAge);
-    AppendScoreReply(*score, now, body);
-  } else if (auto* train = std::get_if<TrainReply>(&request.reply)) {
-    train->version = version_floor_.RecordVersion(train->version);
+    if (request.operation == Operation::kScore) return AppendScoreReply(*score, now, body);
+    if (const auto size =
+            AppendRestInference(*score, request.format, options.model_name, now, body)) {
+      thread_.output += fmt::format("Inference-Header-Content-Length: {}\r\n", *size);
+    }
+  } else if (request.operation == Operation::kLive) {
+    body = "{\"live\":true}\n";
+  } else if (request.operation == Operation::kReady ||
+             request.operation == Operation::kModelReady) {
+    AppendRestReadiness(options.model_name, body);
+  } else if (request.operation == Operation::kServerMetadata) {
+    AppendRestMetadata(DescribeServer(), body);
+  } else if (request.operation == Operation::kModelMetadata) {
+    AppendRestMetadata(DescribeModel(options.settings, options.model_name), body);
+  } else if (const auto* train = std::get_if<TrainReply>(&request.reply)) {
     AppendTrainReply(*train, body);
   } else if (const auto* producer = std::get_if<ProducerReply>(&request.reply)) {
     AppendProducerReply(*producer, body);
@@ -307,42 +235,26 @@ void HttpSession::AppendBody(Request& request, TimePoint now) {
   }
 }
 
-void HttpSession::RemoveFirstRequest() {
-  request_row_count_ -= requests_.front().row_count;
-  request_byte_count_ -= requests_.front().byte_count + kRequestOverheadBytes;
-  requests_.pop_front();
-  ++first_request_number_;
-}
-
-bool HttpSession::IsPipelineFull() const {
-  return requests_.size() >= limits_.max_pipelined_requests ||
-         request_row_count_ >= limits_.max_pipelined_rows;
-}
-
 void HttpSession::UpdateFlowControl() {
-  const size_t byte_count =
-      parser_->message().body.size() + request_byte_count_ + stream_->GetQueuedByteCount();
-  if (byte_count != reported_byte_count_) {
-    server_.buffered_bytes += byte_count - std::exchange(reported_byte_count_, byte_count);
-  }
+  pipeline_.UpdateBufferedBytes(parser_->message().body.size() + stream_.GetQueuedByteCount());
   if (is_closing_) return;
-  if (has_last_request_ && requests_.empty()) {
+  if (has_last_request_ && pipeline_.empty()) {
     is_closing_ = true;
-    stream_->CloseAfterFlush();
+    stream_.CloseAfterFlush();
     return;
   }
-  const bool must_pause = has_last_request_ || IsPipelineFull();
+  const bool must_pause = has_last_request_ || pipeline_.IsFull();
   if (must_pause == std::exchange(is_paused_, must_pause)) return;
   if (must_pause) {
     receive_deadline_ = kDistantFuture;
-    stream_->PauseReading();
+    stream_.PauseReading();
   } else {
-    stream_->ResumeReading();
+    stream_.ResumeReading();
   }
 }
 
 bool HttpSession::HasExpired(TimePoint now) {
-  if (stream_->GetQueuedByteCount() > 0) {
+  if (stream_.GetQueuedByteCount() > 0) {
     // Bytes cannot be withdrawn from a response, so the connection ends before they are stale.
     return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
   }
@@ -355,7 +267,7 @@ bool HttpSession::HasExpired(TimePoint now) {
                      ToSeconds(limits_.receive_timeout)));
     return false;
   }
-  return requests_.empty() && !parser_->IsInMessage() && now >= written_at_ + limits_.idle_timeout;
+  return pipeline_.empty() && !parser_->IsInMessage() && now >= written_at_ + limits_.idle_timeout;
 }
 
 }  // namespace neurocut

@@ -35,13 +35,6 @@ void AppendScores(std::span<const float> logits, std::string& output) {
   output.back() = ']';
 }
 
-// An upper bound.
-int64_t GetAgeMs(const CurrentVersion& current, TimePoint now) {
-  return std::chrono::ceil<std::chrono::milliseconds>(
-             std::max(now - current.committed_after, Duration::zero()))
-      .count();
-}
-
 std::string_view GetRoleName(Role role) {
   if (role == Role::kServer) return "server";
   return role == Role::kController ? "controller" : "gateway";
@@ -98,6 +91,12 @@ void AddClusterReport(const wire::ClusterReport& report, const Topology& topolog
 }
 
 }  // namespace
+
+int64_t GetAgeMs(const CurrentVersion& current, TimePoint now) {
+  return std::chrono::ceil<std::chrono::milliseconds>(
+             std::max(now - current.committed_after, Duration::zero()))
+      .count();
+}
 
 void AppendScoreReply(const ScoreReply& reply, TimePoint now, std::string& output) {
   output += R"({"version":)";

@@ -10,6 +10,9 @@
 
 namespace neurocut {
 
+// An upper bound.
+int64_t GetAgeMs(const CurrentVersion& current, TimePoint now);
+
 void AppendScoreReply(const ScoreReply& reply, TimePoint now, std::string& output);
 void AppendTrainReply(const TrainReply& reply, std::string& output);
 void AppendStatusReply(const StatusReply& reply, const Topology& topology, TimePoint now,

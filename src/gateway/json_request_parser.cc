@@ -1,10 +1,7 @@
 #include "gateway/json_request_parser.h"
 
-#include <absl/container/inlined_vector.h>
-
-#include <algorithm>
-#include <charconv>
-#include <cmath>
+#include <utility>
+#include <vector>
 
 #include "gateway/request_builder.h"
 #include "http/json_reader.h"
@@ -15,42 +12,10 @@ namespace {
 // The parser's index takes several times a document's size, so it is freed after a larger one.
 constexpr size_t kRetainedDocumentBytes = 4 << 20;
 
-Status MakeUnknownKeyError(std::string_view key) {
-  return MakeError(StatusCode::kInvalidArgument, "unknown key {}", QuoteExcerpt(key));
-}
-
-// Adapts `read_value(key, JsonValue&)`, which must refuse unknown keys, to a reader of members
-// that refuses repeated keys.
-template <typename Reader>
-auto RequireDistinctKeys(Reader read_value) {
-  return [read_value,
-          keys = absl::InlinedVector<std::string_view, 6>()](JsonMember& member) mutable -> Status {
-    std::string_view key;
-    RETURN_IF_ERROR(ReadKey(member, key));
-    if (std::ranges::find(keys, key) != keys.end()) {
-      return MakeError(StatusCode::kInvalidArgument, "key {} is repeated", QuoteExcerpt(key));
-    }
-    keys.push_back(key);
-    return read_value(key, member.value());
-  };
-}
-
-Status ReadInteger(JsonValue& value, std::string_view name, uint64_t& integer) {
-  const std::string_view token = GetToken(value);
-  const auto [end, error] = std::from_chars(token.begin(), token.end(), integer);
-  if (error == std::errc() && end == token.end() && IsJsonNumber(token)) return OkStatus();
-  return MakeError(StatusCode::kInvalidArgument, "{} must be an integer from 0 to 2^64 - 1", name);
-}
-
 Status ReadFloat(JsonValue& value, float& number) {
   const std::string_view token = GetToken(value);
-  if (IsJsonNumber(token)) {
-    if (std::from_chars(token.begin(), token.end(), number).ec == std::errc()) return OkStatus();
-    number = 0;
-    const bool is_underflow = std::abs(ParseFiniteNumber(token).value_or(1)) < 1;
-    if (is_underflow) return OkStatus();
-  }
-  return MakeError(StatusCode::kInvalidArgument, "the value must be a finite float32 number");
+  ASSIGN_OR_RETURN(number, ParseFloat32(IsJsonNumber(token) ? token : ""));
+  return OkStatus();
 }
 
 Status ReadLabel(JsonValue& value, std::string& labels) {
@@ -101,11 +66,9 @@ class OnDemandParser final : public JsonRequestParser {
         parameters.producer_id = text;
         return OkStatus();
       }
-      if (key != "return_scores") return MakeUnknownKeyError(key);
-      const std::string_view token = GetToken(value);
-      parameters.return_scores = token == "true";
-      if (parameters.return_scores || token == "false") return OkStatus();
-      return MakeError(StatusCode::kInvalidArgument, "return_scores must be true or false");
+      if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
+      if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
+      return MakeUnknownKeyError(key);
     }));
     return builder_.BuildTrainRequest(std::move(parameters));
   }

@@ -11,6 +11,8 @@ namespace neurocut {
 struct HttpLimits {
   uint32_t max_header_bytes = 16 << 10;
   size_t max_body_bytes = 32 << 20;
+  // A larger body is parsed on another thread, so that it delays no other connection.
+  size_t max_inline_body_bytes = 256 << 10;
   size_t max_connections = 10'000;
   // Over all connections: partly received requests, requests in progress and unsent replies.
   size_t max_buffered_bytes = 512 << 20;

@@ -1,4 +1,4 @@
-// Hands replies from the service's thread to one serving thread.
+// Hands replies from the service's thread, and bodies from a parsing thread, to one serving thread.
 #pragma once
 
 #include <cstdint>
@@ -9,11 +9,13 @@
 #include <variant>
 #include <vector>
 
+#include "gateway/body_parser.h"
 #include "runtime/gateway_service.h"
 
 namespace neurocut {
 
-using ServiceReply = std::variant<Status, ScoreReply, TrainReply, StatusReply, ProducerReply>;
+using ServiceReply =
+    std::variant<Status, ScoreReply, TrainReply, StatusReply, ProducerReply, ParsedBody>;
 
 // Thread-safe. Handlers share ownership of the inbox, so they may outlive the serving thread.
 class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {

@@ -153,8 +153,9 @@ StatusOr<TrainRequest> RequestBuilder::BuildTrainRequest(TrainParameters paramet
     return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} labels",
                      row_count(), parameters.labels->size());
   }
-  return TrainRequest{*std::move(parameters.producer_id), *parameters.sequence, rows_.Encode(),
-                      *std::move(parameters.labels), parameters.return_scores};
+  return TrainRequest{
+      *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
+      *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
 }
 
 Status ValidateProducerId(std::string_view producer_id) {

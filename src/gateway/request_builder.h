@@ -25,6 +25,7 @@ struct TrainParameters {
   std::optional<uint64_t> sequence;
   std::optional<std::string> labels;  // One byte, 0 or 1, for each row.
   bool return_scores = false;
+  bool only_if_first = false;
 };
 
 // Collects the rows of one request at a time. Errors are kInvalidArgument or kOutOfRange; those of

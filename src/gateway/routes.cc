@@ -1,5 +1,6 @@
 #include "gateway/routes.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "gateway/request_builder.h"
@@ -12,13 +13,39 @@ std::string_view GetPath(std::string_view target) { return target.substr(0, targ
 }  // namespace
 
 Operation FindOperation(std::string_view target) {
+  if (const std::optional<ModelPath> model = ParseModelPath(target)) return model->operation;
   const std::string_view path = GetPath(target);
+  if (path.empty()) return Operation::kNone;
   for (const HttpRoute& route : kRoutes) {
     if (route.path.ends_with('/') ? path.starts_with(route.path) : path == route.path) {
       return route.operation;
     }
   }
   return Operation::kNone;
+}
+
+std::optional<ModelPath> ParseModelPath(std::string_view target) {
+  constexpr std::string_view kPrefix = "/v2/models/";
+  if (!target.starts_with(kPrefix)) return std::nullopt;
+  std::string_view path = GetPath(target).substr(kPrefix.size());
+  const auto take_segment = [&path] {
+    const std::string_view segment = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(segment.size() + 1, path.size()));
+    return segment;
+  };
+  ModelPath model{.name = take_segment()};
+  if (path.starts_with("versions/")) {
+    take_segment();
+    model.version = take_segment();
+  }
+  if (path == "infer") {
+    model.operation = Operation::kInfer;
+  } else if (path == "ready") {
+    model.operation = Operation::kModelReady;
+  } else if (!path.empty()) {
+    return std::nullopt;
+  }
+  return model;
 }
 
 StatusOr<std::string> ParseProducerId(std::string_view target) {

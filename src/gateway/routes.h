@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,7 +11,22 @@
 
 namespace neurocut {
 
-enum class Operation { kScore, kTrain, kStatus, kProducer, kModel, kMetrics, kNone };
+enum class Operation {
+  kScore,
+  kTrain,
+  kStatus,
+  kProducer,
+  kModel,
+  kMetrics,
+  kInfer,
+  kLive,
+  kReady,
+  kModelReady,
+  kServerMetadata,
+  kModelMetadata,
+  kReflection,
+  kNone
+};
 
 struct HttpRoute {
   Operation operation;
@@ -24,10 +40,17 @@ struct HttpRoute {
 inline constexpr auto kRoutes = std::to_array<HttpRoute>({
     {Operation::kScore, "score", "POST", "/v1/score", Right::kScore},
     {Operation::kTrain, "train", "POST", "/v1/train", Right::kTrain},
-    {Operation::kStatus, "status", "GET", "/v1/status", Right::kAny},
+    {Operation::kStatus, "status", "GET", "/v1/status", Right::kAdmin},
     {Operation::kProducer, "producers", "GET", "/v1/producers/", Right::kTrain},
     {Operation::kModel, "model", "GET", "/v1/model", Right::kAny},
-    {Operation::kMetrics, "metrics", "GET", "/metrics", Right::kAny},
+    {Operation::kMetrics, "metrics", "GET", "/metrics", Right::kAdmin},
+    {Operation::kInfer, "infer", "POST", "/v2/models/{name}/infer", Right::kScore},
+    {Operation::kLive, "live", "GET", "/v2/health/live", Right::kAny},
+    {Operation::kReady, "ready", "GET", "/v2/health/ready", Right::kAny},
+    {Operation::kModelReady, "model_ready", "GET", "/v2/models/{name}/ready", Right::kAny},
+    {Operation::kServerMetadata, "server_metadata", "GET", "/v2", Right::kAny},
+    {Operation::kModelMetadata, "model_metadata", "GET", "/v2/models/{name}", Right::kAny},
+    {Operation::kReflection, "reflection", "", "", Right::kAny},
     {Operation::kNone, "none", "", "", Right::kAny},
 });
 
@@ -37,6 +60,16 @@ inline const HttpRoute& GetRoute(Operation operation) {
 
 // Ignores a query. Returns kNone for an unknown path.
 Operation FindOperation(std::string_view target);
+
+// The parts of "/v2/models/NAME[/versions/VERSION][/infer or /ready]".
+struct ModelPath {
+  Operation operation = Operation::kModelMetadata;
+  std::string_view name;
+  std::string_view version;
+};
+
+// Returns nullopt for any other path. The result points into `target`.
+std::optional<ModelPath> ParseModelPath(std::string_view target);
 
 // Returns the percent-decoded id in a `target` whose operation is kProducer.
 StatusOr<std::string> ParseProducerId(std::string_view target);

@@ -2,8 +2,11 @@
 // A document is wholly validated if every value goes through one of these functions.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <simdjson.h>
 
+#include <algorithm>
+#include <charconv>
 #include <string>
 #include <string_view>
 
@@ -56,6 +59,40 @@ inline Status ReadScalarText(JsonValue& value, std::string_view& text) {
 inline Status ReadKey(JsonMember& member, std::string_view& key) {
   const simdjson::error_code error = member.unescaped_key().get(key);
   return error ? MakeSyntaxError(error) : OkStatus();
+}
+
+inline Status MakeUnknownKeyError(std::string_view key) {
+  return MakeError(StatusCode::kInvalidArgument, "unknown key {}", QuoteExcerpt(key));
+}
+
+// Adapts `read_value(key, JsonValue&)`, which must refuse unknown keys, to a reader of members
+// that refuses repeated keys.
+template <typename Reader>
+auto RequireDistinctKeys(Reader read_value) {
+  return [read_value,
+          keys = absl::InlinedVector<std::string_view, 6>()](JsonMember& member) mutable -> Status {
+    std::string_view key;
+    RETURN_IF_ERROR(ReadKey(member, key));
+    if (std::ranges::find(keys, key) != keys.end()) {
+      return MakeError(StatusCode::kInvalidArgument, "key {} is repeated", QuoteExcerpt(key));
+    }
+    keys.push_back(key);
+    return read_value(key, member.value());
+  };
+}
+
+inline Status ReadInteger(JsonValue& value, std::string_view name, uint64_t& integer) {
+  const std::string_view token = GetToken(value);
+  const auto [end, error] = std::from_chars(token.begin(), token.end(), integer);
+  if (error == std::errc() && end == token.end() && IsJsonNumber(token)) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "{} must be an integer from 0 to 2^64 - 1", name);
+}
+
+inline Status ReadBoolean(JsonValue& value, std::string_view name, bool& boolean) {
+  const std::string_view token = GetToken(value);
+  boolean = token == "true";
+  if (boolean || token == "false") return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "{} must be true or false", name);
 }
 
 // Calls `read_member(JsonMember&)` for each member of `source`, a value or a document.

@@ -71,4 +71,14 @@ std::optional<double> ParseFiniteNumber(std::string_view text) {
   return value;
 }
 
+StatusOr<float> ParseFloat32(std::string_view text) {
+  float value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end() && std::isfinite(value)) return value;
+  const bool is_underflow =
+      error == std::errc::result_out_of_range && std::abs(ParseFiniteNumber(text).value_or(1)) < 1;
+  if (is_underflow) return 0.0F;
+  return MakeError(StatusCode::kInvalidArgument, "the value must be a finite float32 number");
+}
+
 }  // namespace neurocut

@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/status.h"
+
 namespace neurocut {
 
 // Appends `text` as a JSON string. Bytes that are not UTF-8 become U+FFFD.
@@ -23,5 +25,8 @@ bool IsJsonNumber(std::string_view text);
 // Parses a decimal number with an optional sign, fraction and exponent. Returns nullopt for any
 // other text, and for a number outside the range of float64.
 std::optional<double> ParseFiniteNumber(std::string_view text);
+
+// Rounds a decimal number once, to a finite float32. An underflow gives 0.
+StatusOr<float> ParseFloat32(std::string_view text);
 
 }  // namespace neurocut

@@ -35,7 +35,7 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
   void on_response_impl(int status_code, Text, int, Error&) override {
     message_.status_code = status_code;
   }
-  void on_field_impl(http::field name, Text, Text value, Error& error) override {
+  void on_field_impl(http::field name, Text name_text, Text value, Error& error) override {
     if (this->is_header_done()) return;  // A trailer field.
     if (name == http::field::authorization) {
       message_.authorization.assign(value.data(), value.size());
@@ -43,6 +43,8 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
       message_.expects_continue = beast::iequals(value, "100-continue");
     } else if (name == http::field::transfer_encoding && !beast::iequals(value, "chunked")) {
       error = http::error::bad_transfer_encoding;
+    } else if (beast::iequals(name_text, "Inference-Header-Content-Length")) {
+      message_.inference_header_length.assign(value.data(), value.size());
     }
   }
   void on_header_impl(Error&) override { message_.is_keep_alive = this->keep_alive(); }
@@ -107,6 +109,7 @@ class BeastParser final : public HttpParser {
  private:
   void StartMessage() {
     message_.authorization.clear();
+    message_.inference_header_length.clear();
     message_.expects_continue = false;
     header_byte_count_ = 0;
     reader_.emplace(message_);

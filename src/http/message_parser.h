@@ -16,6 +16,7 @@ struct HttpMessage {
   std::string method;
   std::string target;
   std::string authorization;
+  std::string inference_header_length;  // The Inference-Header-Content-Length field.
   int status_code = 0;
   bool is_http_1_0 = false;
   bool is_keep_alive = false;

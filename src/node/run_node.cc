@@ -136,6 +136,7 @@ Status RunGateway(const NodeContext& context) {
       .tls = context.tls,
       .settings = context.network.settings(),
       .topology = context.loop.topology(),
+      .model_name = context.config.model_name,
       .model_fingerprint = context.network.GetFingerprint(),
       .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); }};
   ASSIGN_OR_RETURN(http_options.model_text,

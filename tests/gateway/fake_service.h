@@ -109,6 +109,10 @@ class FakeService final : public GatewayService {
     const std::lock_guard lock(mutex_);
     const Status outcome = TakeOutcome();
     if (!outcome.ok() && outcome.code() != StatusCode::kDeadlineExceeded) return on_reply(outcome);
+    const auto& receipts = receipts_[request.producer_id];
+    if (request.only_if_first && !receipts.empty() && !receipts.contains(request.sequence)) {
+      return on_reply(absl::AlreadyExistsError("not the first batch"));
+    }
     const std::string content = request.rows + request.labels;
     const auto [entry, is_new] = receipts_[request.producer_id].emplace(
         request.sequence, Receipt{content, version_.GetNext()});
@@ -178,6 +182,7 @@ class GatewayFixture : public testing::Test {
                             .thread_count = 2,
                             .settings = MakeTestSettings(),
                             .topology = {.names = {"server-0", "controller-0", "gateway-0"}},
+                            .model_name = "fraud",
                             .model_text = "[network]\n"};
   std::unique_ptr<HttpServer> server;
 };

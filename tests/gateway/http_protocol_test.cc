@@ -87,6 +87,40 @@ TEST_F(HttpProtocolTest, Http10ClosesUnlessKeepAliveIsRequested) {
   EXPECT_EQ(client.Receive().status_code, 0);
 }
 
+TEST_F(HttpProtocolTest, AnswersEveryRequestOfAClientThatHalfCloses) {
+  options.limits.max_pipelined_requests = 2;
+  service.HoldScores();
+  for (const std::string remainder :
+       {"", "POST /v1/score HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"}) {
+    SocketClient client(GetEndpoint());
+    client.Send(FormatScore(0) + FormatScore(1) + FormatScore(2) + remainder);
+    client.EndOutput();
+    for (int index = 0; index < 3; ++index) {
+      // A round trip lets the end of stream arrive before the reply.
+      SocketClient(GetEndpoint()).Exchange(FormatGet("/v1/model"));
+      service.TakeScoreCall().Reply(1);
+      EXPECT_EQ(client.Receive().ParseBody()["logits"][0], index);
+    }
+    if (!remainder.empty()) {
+      EXPECT_EQ(client.Receive().status_code, 400);
+    }
+    EXPECT_EQ(client.Receive().status_code, 0);
+  }
+}
+
+TEST_F(HttpProtocolTest, KeepsRequestOrderAroundBodiesThatAreParsedInTheBackground) {
+  const std::string padding(options.limits.max_inline_body_bytes, ' ');
+  SocketClient client(GetEndpoint());
+  client.Send(FormatScore(0, padding) + FormatScore(1) + FormatScore(0, padding + ",") +
+              FormatPost("/v1/train", std::string(kTrainBody) + padding) + FormatScore(2, padding));
+  client.EndOutput();
+  EXPECT_EQ(client.Receive().ParseBody()["logits"][0], 0);
+  EXPECT_EQ(client.Receive().ParseBody()["logits"][0], 1);
+  EXPECT_EQ(client.Receive().status_code, 400);
+  EXPECT_EQ(client.Receive().ParseBody()["applied_version"], 2);
+  EXPECT_EQ(client.Receive().ParseBody()["logits"][0], 2);
+}
+
 TEST_F(HttpProtocolTest, RefusesBadFramingAndCloses) {
   std::string many_fields;
   for (int index = 0; index < 3000; ++index) many_fields += "Name: value\r\n";
@@ -114,12 +148,22 @@ TEST_F(HttpProtocolTest, EnforcesRights) {
   SocketClient client(GetEndpoint());
   const std::tuple<std::string, int, int, int> cases[] = {
       {"", 401, 401, 401},         {"Bearer", 401, 401, 401},   {"Bearer x", 401, 401, 401},
-      {"bearer s", 200, 403, 200}, {"Bearer t", 403, 200, 200}, {"Bearer a", 200, 200, 200}};
-  for (const auto& [value, score_code, train_code, status_code] : cases) {
+      {"bearer s", 200, 403, 403}, {"Bearer t", 403, 200, 403}, {"Bearer a", 200, 200, 200}};
+  for (const auto& [value, score_code, train_code, admin_code] : cases) {
     const std::string field = "Authorization: " + value + "\r\n";
     EXPECT_EQ(client.Exchange(FormatPost("/v1/score", kScoreBody, field)).status_code, score_code);
     EXPECT_EQ(client.Exchange(FormatPost("/v1/train", kTrainBody, field)).status_code, train_code);
-    EXPECT_EQ(client.Exchange(FormatGet("/v1/status", field)).status_code, status_code);
+    const auto get = [&](const char* path) {
+      return client.Exchange(FormatGet(path, field)).status_code;
+    };
+    EXPECT_EQ(get("/v1/producers/p"), train_code);
+    for (const char* path : {"/v1/status", "/metrics"}) EXPECT_EQ(get(path), admin_code) << path;
+    for (const char* path :
+         {"/v1/model", "/v2", "/v2/health/live", "/v2/health/ready", "/v2/models/fraud"}) {
+      EXPECT_EQ(get(path), admin_code == 401 ? 401 : 200) << path;
+    }
+    EXPECT_EQ(client.Exchange(FormatPost("/v2/models/fraud/infer", "{}", field)).status_code,
+              score_code == 200 ? 400 : score_code);
   }
   EXPECT_EQ(client.Exchange(FormatGet("/metrics")).status_code, 401);
 }

@@ -43,13 +43,18 @@ class SocketClient {
     return send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
   }
 
+  void EndOutput() const { shutdown(descriptor_, SHUT_WR); }
+
+  // Returns the next bytes, or none if the server closed the connection.
+  std::string ReceiveRaw() { return ReceiveBytes() ? std::exchange(input_, {}) : ""; }
+
   Response Receive() {
     while (!input_.contains("\r\n\r\n")) {
       if (!ReceiveBytes()) return {};
     }
     Response response{std::stoi(input_.substr(9, 3)),
                       input_.substr(0, input_.find("\r\n\r\n") + 4)};
-    constexpr std::string_view kLengthField = "Content-Length: ";
+    constexpr std::string_view kLengthField = "\nContent-Length: ";
     const size_t position = response.header.find(kLengthField);
     const size_t body_size =
         position == std::string::npos

@@ -44,11 +44,11 @@ class BaseCluster:
         token = (self.client_directory / f"{right}.token").read_text().strip()
         return Gateway(url, self.client_directory / "ca.crt", token)
 
-    def run_client(self, *arguments, **options):
+    def run_client(self, *arguments, right="admin", **options):
         """Runs a client command against every gateway."""
         if self.client_directory.exists():
             options["ca_file"] = self.client_directory / "ca.crt"
-            options["token_file"] = self.client_directory / "admin.token"
+            options["token_file"] = self.client_directory / f"{right}.token"
         urls = [f"--url={url}" for url in self.list_urls()]
         return run_neurocut(*arguments, *urls, binary=self.binary, **options)
 

@@ -1,0 +1,39 @@
+// The methods of the gRPC interface, and their messages (docs/inference-protocol.md).
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "gateway/inference/inference.h"
+#include "gateway/request_builder.h"
+#include "gateway/routes.h"
+
+namespace neurocut {
+
+struct GrpcMethod {
+  std::string_view path;
+  Operation operation = Operation::kNone;
+  bool is_streaming = false;  // In both directions.
+};
+
+// Fails with kUnimplemented.
+StatusOr<GrpcMethod> FindGrpcMethod(std::string_view path);
+
+// These accept any bytes, and fail with kInvalidArgument, kOutOfRange or kNotFound.
+StatusOr<ScoreRequest> ParseGrpcInference(std::string_view message, std::string_view model_name,
+                                          RequestBuilder& builder, InferenceFormat& format);
+// For the request of ModelReady or ModelMetadata.
+Status CheckGrpcModelName(std::string_view message, std::string_view model_name);
+
+// Returns the encoded response to any bytes that a client sends to server reflection.
+std::string AnswerReflectionRequest(std::string_view message);
+
+inference::ModelInferResponse BuildGrpcInference(const ScoreReply& reply,
+                                                 const InferenceFormat& format,
+                                                 const std::string& model_name, TimePoint now);
+
+// The values of the grpc-status and grpc-message trailers.
+int GetGrpcStatusCode(const Status& status);
+std::string EncodeGrpcMessage(const Status& status);
+
+}  // namespace neurocut
