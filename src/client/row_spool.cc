@@ -56,10 +56,14 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     ++spool.row_count_;
     spool.positive_count_ += row.label ? 1 : 0;
   }
-  if (std::fseek(file, 0, SEEK_SET) != 0) return MakeFileError();
+  RETURN_IF_ERROR(spool.Rewind());
   const XXH128_hash_t hash = XXH3_128bits_digest(&hash_state);
   spool.content_hash_ = fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
   return spool;
+}
+
+Status RowSpool::Rewind() {
+  return std::fseek(file_.get(), 0, SEEK_SET) == 0 ? OkStatus() : MakeFileError();
 }
 
 Status RowSpool::ReadRow(RequestRow& row) {

@@ -22,8 +22,9 @@ class RowSpool {
   // 32 hexadecimal digits. Depends on the fields, the labels and the order of the rows only.
   const std::string& content_hash() const { return content_hash_; }
 
-  // Returns the rows in order. Call it at most row_count() times.
+  // Returns the rows in order. Call it at most row_count() times after each Rewind.
   Status ReadRow(RequestRow& row);
+  Status Rewind();
 
  private:
   struct FileCloser {

@@ -57,6 +57,7 @@ class Trainer {
     batch_rows_ =
         std::min<uint64_t>(options_.batch_rows.value_or(kDefaultBatchRows), rows_in_flight);
     RETURN_IF_ERROR(FetchAppliedRanges());
+    if (applied_ranges_.empty()) RETURN_IF_ERROR(SendFirstBatch());
     if (!applied_ranges_.empty() && GetBatchRows(applied_ranges_.front().first) != batch_rows_) {
       batch_rows_ =
           std::min<uint64_t>(GetBatchRows(applied_ranges_.front().first), kMaxRowsPerRequest);
@@ -64,12 +65,6 @@ class Trainer {
     }
     RETURN_IF_ERROR(CheckBatchRows());
     options_.on_progress(summary_);
-
-    // Of two first runs with different batch sizes, at most one gets past its first batch.
-    RETURN_IF_ERROR(EnqueueBatch());
-    RETURN_IF_ERROR(AwaitBatches());
-    RETURN_IF_ERROR(FetchAppliedRanges());
-    RETURN_IF_ERROR(CheckBatchRows());
 
     const size_t max_batch_count = std::max<uint64_t>(rows_in_flight / batch_rows_, 1);
     while (read_row_count_ < summary_.row_count || !batches_.empty()) {
@@ -82,6 +77,20 @@ class Trainer {
   }
 
  private:
+  // Of concurrent first runs, the cluster lets one set the batch size. The others start over and
+  // find that size in applied_ranges_.
+  Status SendFirstBatch() {
+    options_.on_progress(summary_);
+    RETURN_IF_ERROR(EnqueueBatch(/*only_if_first=*/true));
+    if (const Status status = AwaitBatches(); !absl::IsAlreadyExists(status)) return status;
+    batches_.clear();
+    read_row_count_ = 0;
+    RETURN_IF_ERROR(spool_.Rewind());
+    RETURN_IF_ERROR(FetchAppliedRanges());
+    if (!applied_ranges_.empty()) return OkStatus();
+    return MakeError(StatusCode::kInternal, "the first batch conflicts, but its producer has none");
+  }
+
   Status FetchAppliedRanges() {
     std::string path = "/v1/producers/";
     for (const unsigned char byte : summary_.producer_id) {
@@ -103,8 +112,8 @@ class Trainer {
     for (const AppliedRange& range : applied_ranges_) {
       if (GetBatchRows(range.first) != batch_rows_) {
         return MakeError(StatusCode::kAlreadyExists,
-                         "producer {} also has batches of another size than {} rows, from a "
-                         "concurrent run or another program; going on could apply rows twice",
+                         "producer {} also has batches of another size than {} rows, from "
+                         "another program; going on could apply rows twice",
                          QuoteExcerpt(summary_.producer_id), batch_rows_);
       }
     }
@@ -120,11 +129,12 @@ class Trainer {
            });
   }
 
-  Status EnqueueBatch() {
+  Status EnqueueBatch(bool only_if_first = false) {
     const uint64_t sequence = GetFirstSequence(batch_rows_) + read_row_count_ / batch_rows_;
     Batch batch{.first_row_index = read_row_count_};
     std::string body = R"({"producer_id":)";
     AppendJsonString(summary_.producer_id, body);
+    if (only_if_first) body += R"(,"only_if_first":true)";
     body += fmt::format(R"(,"sequence":{},"return_scores":true,"{}":[)", sequence, request_key_);
     for (; batch.labels.size() < batch_rows_ && read_row_count_ < summary_.row_count;
          ++read_row_count_) {

@@ -72,6 +72,20 @@ TEST_F(FileCommandsTest, InterruptedRunResumesWithAnotherBatchSize) {
   ExpectEachRowAppliedOnce();
 }
 
+TEST_F(FileCommandsTest, ConcurrentFirstRunsAgreeOnOneBatchSize) {
+  // The other run applies its first batch after this run has found no applied batch.
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary&) {
+    if (std::exchange(has_other_run, true)) return;
+    service.SetOutcomes({kOk, kOutOfRange});
+    EXPECT_FALSE(Train(FormatRows(kRowCount), {.batch_rows = 30, .max_rows_in_flight = 30}).ok());
+  };
+  const TrainSummary summary =
+      Train(FormatRows(kRowCount), {.batch_rows = 70, .on_progress = start_other_run}).value();
+  EXPECT_EQ(summary.skipped_row_count, 30);
+  ExpectEachRowAppliedOnce();
+}
+
 TEST_F(FileCommandsTest, ResendsRefusedAndUnacknowledgedBatches) {
   service.SetOutcomes({kDeadlineExceeded, kOk, kResourceExhausted, kOk, kUnavailable});
   const TrainSummary summary = Train(FormatRows(kRowCount), {.max_rows_in_flight = 400}).value();
