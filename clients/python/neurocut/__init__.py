@@ -1,0 +1,8 @@
+"""Client for the gateways of a neurocut cluster."""
+
+from neurocut.client import Acknowledgement, Client, Scores
+from neurocut.errors import NeurocutError
+from neurocut.producer import Producer
+from neurocut.rows import Rows, SparseRow
+
+__all__ = ["Acknowledgement", "Client", "NeurocutError", "Producer", "Rows", "Scores", "SparseRow"]

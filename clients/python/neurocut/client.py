@@ -1,0 +1,165 @@
+"""The requests of the HTTP interface."""
+
+import itertools
+import json
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, Self
+from urllib.parse import quote
+
+from neurocut.errors import NeurocutError
+from neurocut.rows import Rows, convert_value, encode_rows, iterate_rows
+from neurocut.transport import Gateway, GatewayPool
+
+DEFAULT_URL = "http://127.0.0.1:8470"
+DEFAULT_SCORE_TIMEOUT_MS = 1900
+# A gateway answers a batch within 10 seconds and a query within 2. An attempt waits this much
+# longer than the gateway's own timeout before it fails over.
+NETWORK_MARGIN_SECONDS = 3.0
+TRAIN_TIMEOUT_SECONDS = 10.0
+QUERY_TIMEOUT_SECONDS = 2.0
+
+
+@dataclass(frozen=True)
+class Scores:
+    """One score and one logit for each row, all at one version."""
+
+    version: int
+    version_age_ms: int
+    scores: list[float]
+    logits: list[float]
+
+
+@dataclass(frozen=True)
+class Acknowledgement:
+    """Proof that a batch is saved and applied exactly once.
+
+    Attributes:
+        applied_version: None only for a duplicate whose receipt has expired.
+        is_duplicate: Whether an earlier request or attempt had applied the batch.
+        scores: The rows' scores before learning, if they were requested and it is no duplicate.
+    """
+
+    sequence: int
+    version: int
+    applied_version: int | None
+    is_duplicate: bool
+    scores: list[float] | None
+
+
+def encode_json(document: object) -> bytes:
+    return json.dumps(document, separators=(",", ":"), allow_nan=False).encode()
+
+
+class Client:
+    """Sends requests to any of a cluster's gateways. Thread-safe.
+
+    Requests raise NeurocutError. Rows that JSON cannot hold raise TypeError or ValueError.
+
+    Args:
+        urls: Gateway URLs, as a sequence or separated by commas. Defaults to NEUROCUT_URL, and
+            then to http://127.0.0.1:8470.
+        token: A bearer token. Defaults to NEUROCUT_TOKEN.
+        ca_file: The cluster's ca.crt. Defaults to NEUROCUT_CA_FILE, and then to the system's
+            authorities.
+        retry_timeout: Seconds for which a request is repeated after retryable errors. With 0, each
+            gateway is tried once.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        retry_timeout: float = 30.0,
+    ) -> None:
+        if urls is None:
+            urls = os.environ.get("NEUROCUT_URL") or DEFAULT_URL
+        if isinstance(urls, str):
+            urls = urls.split(",")
+        if not urls:
+            raise ValueError("urls must have at least one URL")
+        token = (os.environ.get("NEUROCUT_TOKEN", "") if token is None else token).strip()
+        ca_file = ca_file or os.environ.get("NEUROCUT_CA_FILE") or None
+        self._pool = GatewayPool([Gateway(url.strip(), token, ca_file) for url in urls])
+        self._retry_timeout = retry_timeout
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the idle connections. A later request opens a new one."""
+        self._pool.close()
+
+    def score_rows(
+        self, rows: Rows, *, min_version: int = 0, timeout_ms: int = DEFAULT_SCORE_TIMEOUT_MS
+    ) -> Scores:
+        """Scores up to 10,000 rows at one version. `timeout_ms` applies to each attempt."""
+        body = encode_rows(rows) | {"min_version": min_version, "timeout_ms": timeout_ms}
+        reply = self._send_request("/v1/score", encode_json(body), timeout_ms / 1000)
+        scores, logits = (list(map(float, reply[key])) for key in ("scores", "logits"))
+        return Scores(reply["version"], reply["version_age_ms"], scores, logits)
+
+    def score_in_batches(self, rows: Rows, *, batch_rows: int = 1000) -> Iterator[Scores]:
+        """Scores any number of rows in order. A later batch may use a later version."""
+        if batch_rows < 1:
+            raise ValueError(f"batch_rows must be positive, but is {batch_rows}")
+        remaining_rows = iterate_rows(rows)
+        while batch := list(itertools.islice(remaining_rows, batch_rows)):
+            yield self.score_rows(batch)
+
+    def train_batch(
+        self,
+        producer_id: str,
+        sequence: int,
+        rows: Rows,
+        labels: Iterable[object],
+        *,
+        return_scores: bool = False,
+    ) -> Acknowledgement:
+        """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe."""
+        body = encode_rows(rows) | {
+            "producer_id": producer_id,
+            "sequence": convert_value("sequence", sequence),
+            "labels": [convert_value("labels", label) for label in labels],
+            "return_scores": return_scores,
+        }
+        reply = self._send_request("/v1/train", encode_json(body), TRAIN_TIMEOUT_SECONDS)
+        scores = list(map(float, reply["scores"])) if "scores" in reply else None
+        return Acknowledgement(
+            sequence, reply["version"], reply["applied_version"], reply["duplicate"], scores
+        )
+
+    def get_applied_sequences(self, producer_id: str) -> list[range]:
+        """Returns ascending ranges that include every batch acknowledged so far."""
+        reply = self._send_request("/v1/producers/" + quote(producer_id, safe=""))
+        return [range(item["first"], item["last"] + 1) for item in reply["ranges"]]
+
+    def get_model(self) -> dict[str, Any]:
+        """Returns the body of GET /v1/model."""
+        return dict(self._send_request("/v1/model"))
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the body of GET /v1/status, which needs the admin right."""
+        return dict(self._send_request("/v1/status"))
+
+    def is_ready(self) -> bool:
+        """Returns whether some gateway serves scores now. Tries each gateway once."""
+        try:
+            self._pool.send_request("/v2/health/ready", None, NETWORK_MARGIN_SECONDS, 0)
+        except NeurocutError as error:
+            if not error.is_retryable:
+                raise
+            return False
+        return True
+
+    def _send_request(
+        self, path: str, body: bytes | None = None, gateway_timeout: float = QUERY_TIMEOUT_SECONDS
+    ) -> Any:
+        attempt_timeout = gateway_timeout + NETWORK_MARGIN_SECONDS
+        return self._pool.send_request(path, body, attempt_timeout, self._retry_timeout)

@@ -1,0 +1,31 @@
+"""The error that requests raise."""
+
+RETRYABLE_CODES = frozenset(
+    {"overloaded", "stale_version", "unavailable", "outcome_unknown", "request_timeout"}
+)
+
+
+class NeurocutError(Exception):
+    """A gateway refused the request, or none answered it within `retry_timeout`.
+
+    Attributes:
+        code: The HTTP interface's error code, such as "invalid_argument". A connection failure is
+            "unavailable".
+        message: The cause.
+        may_be_applied: For a batch, whether one of the attempts may have been applied, or may still
+            be. If so, that sequence must only ever be sent with the same content.
+    """
+
+    def __init__(self, code: str, message: str, may_be_applied: bool = False) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+        self.may_be_applied = may_be_applied
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+    @property
+    def is_retryable(self) -> bool:
+        """Whether the same request may succeed later."""
+        return self.code in RETRYABLE_CODES

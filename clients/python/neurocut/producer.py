@@ -1,0 +1,61 @@
+"""Numbering of training batches."""
+
+from collections.abc import Iterable
+
+from neurocut.client import Acknowledgement, Client, encode_json
+from neurocut.errors import NeurocutError
+from neurocut.rows import Rows, convert_value, encode_rows, iterate_rows
+
+
+class Producer:
+    """Gives the batches of one producer id consecutive sequences. Not thread-safe.
+
+    It starts at the lowest sequence that the cluster has not applied. A process that crashed may
+    have left that batch in flight, so after a restart each sequence must get the same rows again.
+    """
+
+    def __init__(self, client: Client, producer_id: str) -> None:
+        self._client = client
+        self._producer_id = producer_id
+        ranges = client.get_applied_sequences(producer_id)
+        self._next_sequence = ranges[0].stop if ranges and ranges[0].start == 0 else 0
+        # The content that may have been applied as _next_sequence.
+        self._unconfirmed_content: bytes | None = None
+
+    @property
+    def next_sequence(self) -> int:
+        """The sequence of the next batch, and so the number of batches applied before it."""
+        return self._next_sequence
+
+    def send_batch(
+        self, rows: Rows, labels: Iterable[object], *, return_scores: bool = False
+    ) -> Acknowledgement:
+        """Applies the next batch. An exception leaves `next_sequence` as it was.
+
+        While an earlier call's outcome is unknown, any other batch raises ValueError.
+        """
+        row_list = list(iterate_rows(rows))
+        label_list = [convert_value("labels", label) for label in labels]
+        content = encode_json([encode_rows(row_list), label_list])
+        previous_content = self._unconfirmed_content
+        if previous_content not in (None, content):
+            raise ValueError(
+                f"sequence {self._next_sequence} may have been applied; send that batch again first"
+            )
+        # Set first, because KeyboardInterrupt leaves the outcome unknown too.
+        self._unconfirmed_content = content
+        try:
+            acknowledgement = self._client.train_batch(
+                self._producer_id,
+                self._next_sequence,
+                row_list,
+                label_list,
+                return_scores=return_scores,
+            )
+        except NeurocutError as error:
+            if not error.may_be_applied:
+                self._unconfirmed_content = previous_content
+            raise
+        self._unconfirmed_content = None
+        self._next_sequence += 1
+        return acknowledgement

@@ -1,0 +1,146 @@
+"""HTTP requests with connection reuse, retries and failover."""
+
+import http.client
+import ipaddress
+import json
+import os
+import random
+import ssl
+import time
+from collections import deque
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import urlsplit
+
+from neurocut.errors import NeurocutError
+
+INITIAL_BACKOFF_SECONDS = 0.02
+MAX_BACKOFF_SECONDS = 1.0
+# Half of the gateway's idle timeout.
+MAX_IDLE_SECONDS = 60.0
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Gateway:
+    """One URL and its idle connections. Thread-safe."""
+
+    def __init__(self, url: str, token: str | None, ca_file: str | os.PathLike[str] | None) -> None:
+        parts = urlsplit(url)
+        has_extra_parts = parts.path.strip("/") or parts.query or parts.username is not None
+        if parts.scheme not in ("http", "https") or not parts.hostname or has_extra_parts:
+            raise ValueError("each URL must be http://HOST[:PORT] or https://HOST[:PORT]")
+        is_secure = parts.scheme == "https"
+        if token and not is_secure and not is_loopback(parts.hostname):
+            raise ValueError(f"a token needs https beyond loopback, but the URL is {url!r}")
+        if token and not (token.isascii() and token.isprintable()):
+            raise ValueError("token must be one line of ASCII text")
+        self._url = url
+        self._host = parts.hostname
+        self._port = parts.port or (443 if is_secure else 80)
+        self._tls = ssl.create_default_context(cafile=ca_file) if is_secure else None
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token}"
+        self._idle_connections: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
+
+    def send_request(self, path: str, body: bytes | None, timeout: float) -> Any:
+        """Makes one attempt, and returns the JSON of a successful response."""
+        connection = self._take_connection()
+        is_connected = False
+        try:
+            connection.timeout = timeout
+            if connection.sock is None:
+                connection.connect()
+            else:
+                connection.sock.settimeout(timeout)
+            is_connected = True
+            connection.request("GET" if body is None else "POST", path, body, self._headers)
+            response = connection.getresponse()
+            content = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            self.close()
+            is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
+            code = "unauthenticated" if is_untrusted else "unavailable"
+            raise NeurocutError(code, f"{self._url}: {error}", is_connected) from error
+        self._idle_connections.append((connection, time.monotonic(), os.getpid()))
+        return self._parse_response(response.status, content)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        while (connection := self._take_idle_connection()) is not None:
+            connection.close()
+
+    def _parse_response(self, status_code: int, content: bytes) -> Any:
+        try:
+            document = json.loads(content)
+            if status_code == 200:
+                return document
+            error = document["error"]
+            details = error if isinstance(error, dict) else {**document, "message": error}
+            code, message = details["code"], details["message"]
+        except (ValueError, LookupError, TypeError):
+            # A proxy's error page, for example.
+            code = "unavailable" if status_code in (429, 502, 503, 504) else "internal"
+            message = f"{self._url} sent status {status_code} with a body that is not a gateway's"
+            raise NeurocutError(code, message, may_be_applied=True) from None
+        raise NeurocutError(code, message, may_be_applied=status_code >= 500)
+
+    def _take_idle_connection(self) -> http.client.HTTPConnection | None:
+        while True:
+            try:
+                connection, idle_since, process_id = self._idle_connections.pop()
+            except IndexError:
+                return None
+            # A forked process must not read its parent's responses.
+            if process_id == os.getpid() and time.monotonic() - idle_since < MAX_IDLE_SECONDS:
+                return connection
+            connection.close()
+
+    def _take_connection(self) -> http.client.HTTPConnection:
+        if (connection := self._take_idle_connection()) is not None:
+            return connection
+        if self._tls is None:
+            return http.client.HTTPConnection(self._host, self._port)
+        return http.client.HTTPSConnection(self._host, self._port, context=self._tls)
+
+
+class GatewayPool:
+    """Uses one gateway until it fails or refuses, and then the next. Thread-safe."""
+
+    def __init__(self, gateways: Sequence[Gateway]) -> None:
+        self._gateways = gateways
+        # A random start spreads many clients over the gateways.
+        self._index = random.SystemRandom().randrange(len(gateways))
+
+    def send_request(
+        self, path: str, body: bytes | None, attempt_timeout: float, retry_timeout: float
+    ) -> Any:
+        """Tries every gateway at least once, and starts no later round after `retry_timeout`."""
+        deadline = time.monotonic() + retry_timeout
+        backoff_seconds = INITIAL_BACKOFF_SECONDS
+        may_be_applied = False
+        index = self._index
+        while True:
+            for remaining_count in reversed(range(len(self._gateways))):
+                try:
+                    return self._gateways[index].send_request(path, body, attempt_timeout)
+                except NeurocutError as error:
+                    may_be_applied = error.may_be_applied = may_be_applied or error.may_be_applied
+                    if not error.is_retryable:
+                        raise
+                    index = self._index = (index + 1) % len(self._gateways)
+                    if remaining_count == 0 and time.monotonic() >= deadline:
+                        raise
+            time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1))
+            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def close(self) -> None:
+        for gateway in self._gateways:
+            gateway.close()

@@ -1,0 +1,190 @@
+"""The client in clients/python, against real clusters."""
+
+import json
+import os
+import pickle
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pytest
+from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from harness.workload import PROBE_ROWS, make_batch, make_transactions
+from neurocut import Client, NeurocutError, Producer, SparseRow
+from neurocut.rows import encode_rows
+from neurocut.transport import Gateway
+
+CLIENT_DIRECTORY = SOURCE_DIRECTORY / "clients/python"
+
+
+def get_rows_and_labels(sequence):
+    batch = make_batch(sequence)
+    return batch["transactions"], batch["labels"]
+
+
+def test_frames_and_numpy_values_encode_like_plain_dicts():
+    expected = json.dumps(encode_rows([{"a": 42, "b": "x", "c": 0.5}, dict.fromkeys("abc")]))
+    frame = pd.DataFrame({"a": [42, None], "b": ["x", None], "c": [0.5, np.nan]})
+    numpy_rows = [
+        {"a": np.int16(42), "b": np.str_("x"), "c": np.float32(0.5)},
+        {"a": pd.NA, "b": pd.NaT, "c": Decimal("NaN")},
+    ]
+    for rows in frame, frame.convert_dtypes(), frame.astype({"b": "category"}), numpy_rows:
+        assert json.dumps(encode_rows(rows)) == expected
+    with pytest.raises(TypeError, match="'time' has type Timestamp"):
+        encode_rows({"time": pd.Timestamp(0)})
+    with pytest.raises(TypeError, match="all mappings or all SparseRow"):
+        encode_rows([{}, SparseRow([], [])])
+
+
+def test_unsafe_options_are_refused_before_any_connection():
+    with pytest.raises(ValueError, match="needs https"):
+        Client("http://gateway.invalid", token="secret")
+    with pytest.raises(ValueError, match="one line"):
+        Client("http://127.0.0.1", token="a\nb")
+    with pytest.raises(ValueError, match="each URL"):
+        Client("127.0.0.1:8470")
+
+
+def test_scores_trains_and_reports_errors_over_tls(start_cluster):
+    cluster = start_cluster(servers=2, secure=True)
+    gateway = cluster.get_gateway()
+    client = Client(gateway.url, token=gateway.token, ca_file=gateway.ca_file)
+    rows, labels = get_rows_and_labels(0)
+    initial_scores = client.score_rows(rows).scores
+    producer = Producer(client, "day 1/é")
+    first = producer.send_batch(pd.DataFrame(rows), pd.Series(labels) == 1, return_scores=True)
+    assert (first.sequence, first.is_duplicate, first.scores) == (0, False, initial_scores)
+    assert client.train_batch("day 1/é", 0, rows, labels).is_duplicate
+    assert client.get_applied_sequences("day 1/é") == [range(1)]
+    assert Producer(client, "day 1/é").next_sequence == 1
+
+    expected = gateway.score_rows(PROBE_ROWS)["scores"]
+    parts = client.score_in_batches(pd.DataFrame(PROBE_ROWS), batch_rows=7)
+    assert [score for part in parts for score in part.scores] == expected
+    with ThreadPoolExecutor(8) as threads:
+        assert [r.scores[0] for r in threads.map(client.score_rows, PROBE_ROWS)] == expected
+    sparse_row = SparseRow(np.array([3, 17]), np.array([1.0, 0.5]))
+    reply = gateway.fetch_json("/v1/score", {"inputs": [{"indices": [3, 17], "values": [1, 0.5]}]})
+    assert client.score_rows(sparse_row).logits == reply["logits"]
+
+    with pytest.raises(NeurocutError, match='unknown field "custmer"') as error:
+        producer.send_batch({"custmer": "c1"}, [0])
+    assert error.value.code == "invalid_argument"
+    assert not pickle.loads(pickle.dumps(error.value)).may_be_applied
+    assert producer.send_batch(*get_rows_and_labels(1)).sequence == 1
+    with pytest.raises(NeurocutError, match="batch_conflict"):
+        client.train_batch("day 1/é", 0, *get_rows_and_labels(1))
+    assert client.get_status()["applied_rows"] == 100
+
+    score_token = cluster.get_gateway(right="score").token
+    scorer = Client(gateway.url, token=score_token, ca_file=gateway.ca_file)
+    assert scorer.is_ready()
+    assert scorer.get_model()["features"]["numeric"] == ["amount"]
+    with pytest.raises(NeurocutError, match="permission_denied"):
+        scorer.get_status()
+    with pytest.raises(NeurocutError, match="certificate verify failed"):
+        Client(gateway.url, token=score_token).score_rows({})
+
+
+def test_fails_over_between_gateways(start_cluster):
+    cluster = start_cluster(servers=2, gateways=2)
+    client = Client(cluster.list_urls(), retry_timeout=TIMEOUT_SECONDS)
+    producer = Producer(client, "ledger")
+    for name in "gateway-0", "gateway-1":
+        with cluster.pause_node(name):
+            client.score_rows(PROBE_ROWS)
+            producer.send_batch(*get_rows_and_labels(producer.next_sequence))
+        cluster.kill_node(name)
+        producer.send_batch(*get_rows_and_labels(producer.next_sequence))
+    assert client.get_applied_sequences("ledger") == [range(4)]
+    assert cluster.get_gateway().get_status()["applied_rows"] == 200
+    cluster.stop()
+    assert not client.is_ready()
+
+
+def test_producer_keeps_a_sequence_whose_acknowledgement_was_lost(start_cluster, monkeypatch):
+    client = Client(start_cluster(servers=1).list_urls(), retry_timeout=0)
+    producer = Producer(client, "ledger")
+    send_request = Gateway.send_request
+
+    def lose_response(*arguments):
+        send_request(*arguments)
+        raise NeurocutError("unavailable", "connection reset", may_be_applied=True)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Gateway, "send_request", lose_response)
+        with pytest.raises(NeurocutError, match="connection reset"):
+            producer.send_batch(*get_rows_and_labels(0))
+    with pytest.raises(ValueError, match="send that batch again"):
+        producer.send_batch(*get_rows_and_labels(1))
+    assert producer.send_batch(*get_rows_and_labels(0)).is_duplicate
+    assert producer.send_batch(*get_rows_and_labels(1)).sequence == 1
+
+
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_killed_consumer_loses_and_repeats_no_row(start_cluster, tmp_path, has_state_file):
+    cluster = start_cluster(servers=2, gateways=2)
+    client = Client(cluster.list_urls(), retry_timeout=TIMEOUT_SECONDS)
+    rows = make_transactions("queue", 1200)
+    labels = [index % 2 for index in range(len(rows))]
+    queue = tmp_path / "queue.jsonl"
+    lines = (json.dumps(row | {"fraud": label}) for row, label in zip(rows, labels, strict=True))
+    queue.write_text("\n".join(lines))
+    command = [sys.executable, CLIENT_DIRECTORY / "examples/consume_queue.py", queue]
+    command += ["--producer-id=queue"] + has_state_file * [f"--state-file={tmp_path / 'state'}"]
+    environment = os.environ | {
+        "PYTHONPATH": str(CLIENT_DIRECTORY),
+        "NEUROCUT_URL": ",".join(cluster.list_urls()),
+    }
+
+    def count_batches():
+        return sum(map(len, client.get_applied_sequences("queue")))
+
+    kill_count = 0
+    for batch_rows in (7, 13, 5, 11, 3, 17) if has_state_file else 6 * (10,):
+        target_count = count_batches() + 2
+        process = subprocess.Popen([*command, f"--batch-rows={batch_rows}"], env=environment)
+        try:
+            wait_until(
+                lambda p=process, n=target_count: count_batches() >= n or p.poll() is not None,
+                "the consumer makes progress",
+            )
+        finally:
+            process.kill()
+        kill_count += process.wait() < 0
+    assert kill_count > 0
+    subprocess.run([*command, "--batch-rows=10"], env=environment, check=True)
+
+    assert client.get_applied_sequences("queue") == [range(count_batches())]
+    assert cluster.get_gateway().get_status()["applied_rows"] == len(rows)
+    if not has_state_file:
+        # Other content under any of these sequences would be a conflict.
+        for sequence, offset in enumerate(range(0, len(rows), 10)):
+            batch = rows[offset : offset + 10], labels[offset : offset + 10]
+            assert client.train_batch("queue", sequence, *batch).is_duplicate
+
+
+def test_installs_from_a_wheel_and_from_a_git_url(tmp_path):
+    repository = tmp_path / "repository"
+    shutil.copytree(CLIENT_DIRECTORY, repository / "clients/python")
+    git = ["git", "-C", repository, "-c", "user.name=test", "-c", "user.email=test@example.com"]
+    for arguments in ["init"], ["add", "."], ["commit", "--message=Add the client"]:
+        subprocess.run(git + arguments, check=True, capture_output=True)
+
+    def run_pip(command, *arguments):
+        options = ["--no-index", "--no-build-isolation", "--no-cache-dir"]
+        subprocess.run([sys.executable, "-m", "pip", command, *options, *arguments], check=True)
+
+    run_pip("wheel", "--wheel-dir", tmp_path, repository / "clients/python")
+    sources = next(tmp_path.glob("*.whl")), f"git+{repository.as_uri()}#subdirectory=clients/python"
+    for index, source in enumerate(sources):
+        target = tmp_path / f"site-{index}"
+        run_pip("install", "--target", target, source)
+        assert (target / "neurocut/py.typed").exists()
+        # -S hides every installed package, so the client must need only the standard library.
+        subprocess.run([sys.executable, "-S", "-c", "import neurocut"], cwd=target, check=True)
