@@ -21,8 +21,9 @@ void CheckpointWriter::HandleDirective(const wire::Directive& directive) {
   const wire::StateId& target = directive.checkpoint_target();
   const NodeId self = environment_.self();
   if (stream_ && stream_->request.state->id.version() >= target.version()) return;
+  // Only a write can show that a disk works again, and an idle cluster names no new state.
   if (store_.Holds(environment_.topology().GetPartition(self), target) &&
-      !directive.partner_lacks_checkpoint()) {
+      !directive.partner_lacks_checkpoint() && !store_.has_disk_error()) {
     return;
   }
   if (chain_ &&
