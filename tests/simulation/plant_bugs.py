@@ -47,6 +47,12 @@ MUTATIONS = [
         "",
     ),
     (
+        "commit before the previous record is published",
+        "protocol/controller/coordinator.cc",
+        "may_commit = peers_.IsPublished(head_version);",
+        "may_commit = true;",
+    ),
+    (
         "acknowledge before the record is published",
         "protocol/controller/coordinator.cc",
         " && peers_.IsPublished(version)",
@@ -109,25 +115,29 @@ MUTATIONS = [
 ]
 
 
-def run_seeds(source_directory: Path, seed_count: int) -> list[str]:
-    """Builds the simulation and returns one line for each seed that fails."""
+def run_command(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
+    )
+
+
+def list_failures(source_directory: Path, seed_count: int) -> list[str]:
+    """Builds the simulation, and returns the failing seeds, or else the failing scenarios."""
     build_directory = source_directory / "build"
     core_count = str(len(os.sched_getaffinity(0)))
-    for command in (
-        ["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja"],
-        ["ninja", "-C", build_directory, "-j", core_count, "simulate"],
+    for build in (
+        run_command("cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja"),
+        run_command(
+            "ninja", "-C", build_directory, "-j", core_count, "simulate", "simulation_test"
+        ),
     ):
-        build = subprocess.run(command, capture_output=True, text=True, check=False)
         if build.returncode != 0:
-            sys.exit(build.stdout + build.stderr)
-    result = subprocess.run(
-        [build_directory / "bin/simulate", "--count", str(seed_count)],
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        check=False,
-    )
-    return re.findall(r"^seed \d+ .*", result.stdout, re.MULTILINE)
+            sys.exit(build.stdout)
+    seeds = run_command(build_directory / "bin/simulate", "--count", str(seed_count))
+    if failures := re.findall(r"^seed \d+ .*", seeds.stdout, re.MULTILINE):
+        return failures
+    scenarios = run_command(build_directory / "bin/simulation_test", "--gtest_filter=Recovery*")
+    return re.findall(r"^\[  FAILED  \] (.*) \(\d+ ms\)", scenarios.stdout, re.MULTILINE)
 
 
 def main() -> int:
@@ -146,10 +156,10 @@ def main() -> int:
             if source.count(original) != 1:
                 sys.exit(f"{name}: {relative_path} does not contain {original!r} exactly once")
             path.write_text(source.replace(original, replacement))
-            failures = run_seeds(copy, seed_count)
+            failures = list_failures(copy, seed_count)
             path.write_text(source)
             missed_count += not failures
-            print(f"{name}: {len(failures)} of {seed_count} seeds fail", flush=True)
+            print(f"{name}: {len(failures)} failures", flush=True)
             if failures:
                 print(f"    {failures[0]}", flush=True)
     return 1 if missed_count else 0

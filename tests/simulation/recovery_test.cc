@@ -86,6 +86,41 @@ TEST(RecoveryTest, CheckpointsGoOnAfterAPartnerDiesDuringOne) {
   });
 }
 
+// Only in the first step does a restarted server hold the base state without having caught up.
+TEST(RecoveryTest, ServerThatRestartsAfterItsPassDeclinesToPrepare) {
+  uint64_t declined_count = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Simulation run(seed, MakeModel(seed, false), {.partition_count = 1, .replica_count = 1});
+    bool has_killed = false;
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      if (!message.has_pass_result() || std::exchange(has_killed, true)) return true;
+      run.cluster.Kill(sender, Crash::kPower, 1ms);
+      run.scheduler.Schedule(300ms, [=, &run] { run.cluster.Deliver(sender, receiver, message); });
+      return false;
+    });
+    run.clients.AddProducer({});
+    run.ExpectHealth();
+    EXPECT_EQ(run.scheduler.failure(), "");
+    declined_count += run.coverage.GetCount(Branch::kDeclinedPrepare);
+  }
+  EXPECT_GT(declined_count, 0);
+}
+
+TEST(RecoveryTest, DiskErrorClearsOnAnIdleCluster) {
+  RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(7s);
+    // Server 0 rewrites the present state, also to server 1, which already holds its own partition.
+    SimulatedDisk& disk = run.cluster.GetMachine(NodeId(1)).disk;
+    disk.set_full(true);
+    WipeDisk(run, NodeId(0));
+    run.scheduler.RunFor(5s);
+    ExpectBranch(run, Branch::kFailedCheckpointWrite);
+    disk.set_full(false);
+    run.ExpectHealth();
+  });
+}
+
 TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
   RunScenario({}, [](Simulation& run) {
     run.scheduler.RunFor(6s);

@@ -19,10 +19,12 @@ Simulation::Simulation(uint64_t seed, std::unique_ptr<Network> network,
       history(scheduler, *model,
               MakeRandomRows(model->settings(), kScoreRowCount, scheduler.random()).rows),
       ownership(scheduler, cluster.topology()),
+      durability(scheduler, cluster.topology()),
       coverage(cluster.topology()),
       clients(scheduler, cluster, history, model->settings()) {
   cluster.AddObserver(history);
   cluster.AddObserver(ownership);
+  cluster.AddObserver(durability);
   cluster.AddObserver(coverage);
 }
 

@@ -5,6 +5,7 @@
 
 #include "tests/simulation/clients.h"
 #include "tests/simulation/coverage.h"
+#include "tests/simulation/durability_checker.h"
 #include "tests/simulation/history_checker.h"
 #include "tests/simulation/models.h"
 #include "tests/simulation/ownership_checker.h"
@@ -34,6 +35,7 @@ struct Simulation {
   SimulatedCluster cluster;
   HistoryChecker history;
   OwnershipChecker ownership;
+  DurabilityChecker durability;
   CoverageObserver coverage;
   Clients clients;
 };
