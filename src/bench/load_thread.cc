@@ -7,7 +7,6 @@ namespace {
 
 // The streams of a run drift together, whatever their rates.
 constexpr double kDriftPeriodSeconds = 10;
-constexpr Duration kInterruptedDrainTimeout = 3s;
 
 }  // namespace
 
@@ -16,6 +15,7 @@ LoadThread::LoadThread(const LoadPlan& plan, std::span<const Endpoint> endpoints
     : recorder_(plan.start_time),
       score_driver_(CreateContext(plan, /*is_training=*/false, endpoints, rows)),
       train_driver_(CreateContext(plan, /*is_training=*/true, endpoints, rows), plan.producer_ids),
+      drain_timeout_(plan.drain_timeout),
       deadline_(plan.end_time + plan.drain_timeout),
       thread_([this] {
         timer_.expires_after(0s);
@@ -37,10 +37,11 @@ DriverContext LoadThread::CreateContext(const LoadPlan& plan, bool is_training,
 }
 
 void LoadThread::Tick() {
-  if (is_interrupted_) {
+  if (const int interrupt_count = interrupt_count_; interrupt_count > 0) {
     score_driver_.CancelSchedule();
     train_driver_.CancelSchedule();
-    deadline_ = std::min(deadline_, BootClock::now() + kInterruptedDrainTimeout);
+    deadline_ =
+        std::min(deadline_, BootClock::now() + (interrupt_count == 1 ? drain_timeout_ : 0s));
   }
   const TimePoint now = BootClock::now();
   score_driver_.Tick(now);

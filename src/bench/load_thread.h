@@ -32,8 +32,8 @@ class LoadThread {
   // `endpoints` and `rows` must outlive the object.
   LoadThread(const LoadPlan& plan, std::span<const Endpoint> endpoints, const RowSource& rows);
 
-  // Schedules no more requests, and drains briefly.
-  void Interrupt() { is_interrupted_ = true; }
+  // The first call ends the schedule and starts the drain. The second abandons open requests.
+  void Interrupt() { ++interrupt_count_; }
   bool IsFinished() const { return is_finished_; }
   OutcomeRecorder& recorder() { return recorder_; }
 
@@ -50,8 +50,9 @@ class LoadThread {
   OutcomeRecorder recorder_;
   ScoreDriver score_driver_;
   TrainDriver train_driver_;
+  Duration drain_timeout_;
   TimePoint deadline_;
-  std::atomic<bool> is_interrupted_ = false;
+  std::atomic<int> interrupt_count_ = 0;
   std::atomic<bool> is_finished_ = false;
   std::jthread thread_;  // Last, because it uses the other members.
 };

@@ -42,12 +42,15 @@ RunMonitor::RunMonitor(std::span<const Endpoint> endpoints, ParsedStatus initial
 void RunMonitor::Run(std::span<const std::unique_ptr<LoadThread>> threads) {
   const auto work_guard = boost::asio::make_work_guard(io_context_);
   boost::asio::signal_set signals(io_context_, SIGINT, SIGTERM, SIGHUP);
-  signals.async_wait([this, threads](boost::system::error_code error, int /*signal*/) {
+  std::function<void(boost::system::error_code, int)> handle_signal;
+  handle_signal = [&](boost::system::error_code error, int /*signal*/) {
     if (error) return;
+    signals.async_wait(handle_signal);
     history_.set_was_interrupted(true);
     ResumeNode();
     for (const auto& thread : threads) thread->Interrupt();
-  });
+  };
+  signals.async_wait(handle_signal);
   TimePoint next_progress_time = start_time_ + kProgressInterval;
   TimePoint next_status_time = next_progress_time - 100ms;
   while (resume_time_ || !std::ranges::all_of(threads, &LoadThread::IsFinished)) {
