@@ -206,6 +206,7 @@ TimePoint Coordinator::AdvanceAttempt() {
   const Duration duration = environment_.GetTime() - attempt_->start_time();
   if (const std::optional<StallVerdict>& failure = attempt_->failure()) {
     membership_.Exclude(failure->suspects, failure->reason);
+    last_exclusion_time_ = environment_.GetTime();
     if (failure->suspects.empty()) {
       environment_.Log(Severity::kWarning, "repeating an attempt: " + failure->reason);
     }
@@ -294,7 +295,10 @@ TimePoint Coordinator::AdvanceStep() {
     if (now < start_time) return start_time;
     ProposeStep();
   }
-  const bool may_commit = peers_.IsPublished(head_version);
+  // A coordinator that can only send finds every server outside its own zone silent. Its write
+  // would still reach etcd, and commit a state that only the cut-off servers hold.
+  const bool may_commit =
+      peers_.IsPublished(head_version) && peers_.HasHeardMajorityAfter(last_exclusion_time_);
   if (!step_) {
     if (!may_commit) return kDistantFuture;
     step_start_time_ = now;

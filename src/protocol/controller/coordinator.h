@@ -83,6 +83,7 @@ class Coordinator {
   SegmentKey next_segment_key_;
 
   Status history_status_;
+  TimePoint last_exclusion_time_ = kDistantPast;
   TimePoint step_start_time_ = kDistantPast;
   TimePoint last_commit_time_ = kDistantPast;
   TimePoint next_supervision_time_ = kDistantPast;

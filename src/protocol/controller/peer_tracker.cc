@@ -32,9 +32,13 @@ bool PeerTracker::IsAlive(NodeId node) const {
 }
 
 bool PeerTracker::IsMajorityAlive() const {
+  return HasHeardMajorityAfter(environment_.GetTime() - kPeerTimeout);
+}
+
+bool PeerTracker::HasHeardMajorityAfter(TimePoint time) const {
   const Topology& topology = environment_.topology();
-  return std::ranges::count_if(topology.ListControllers(), [this](NodeId controller) {
-           return IsAlive(controller);
+  return std::ranges::count_if(topology.ListControllers(), [&](NodeId controller) {
+           return peers_[GetIndex(controller)].last_message_time > time;
          }) >= topology.majority();
 }
 

@@ -18,6 +18,7 @@ class PeerTracker {
   // `node` is a controller or a gateway.
   bool IsAlive(NodeId node) const;
   bool IsMajorityAlive() const;
+  bool HasHeardMajorityAfter(TimePoint time) const;
   bool IsCaughtUp(NodeId controller) const { return peers_[GetIndex(controller)].is_caught_up; }
   std::optional<Version> GetDurableVersion(NodeId controller) const;
   // Whether a majority of controllers has the log up to `version` on disk.
