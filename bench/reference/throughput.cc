@@ -64,9 +64,10 @@ Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_
       });
     }
     const uint64_t row_count = kRowsPerStep * kStepsPerRound;
-    fmt::print("training: {}; scoring: {}; {} visits/row; {} MiB cached; checksum {:016x}\n",
-               training.Format(row_count), scoring.Format(row_count), visit_count / row_count,
-               reference.GetCachedBytes() >> 20, checksum);
+    fmt::print(
+        "training: {}; scoring: {}; {} visits/row; {} MiB cached, {} evicted; checksum {:016x}\n",
+        training.Format(row_count), scoring.Format(row_count), visit_count / row_count,
+        reference.GetCachedBytes() >> 20, reference.GetEvictedWeightBytes() >> 20, checksum);
     std::fflush(stdout);
   }
   return OkStatus();

@@ -28,7 +28,11 @@ auto CreateProgressPrinter() {
   return [previous_time = BootClock::now(), previous_row_count = uint64_t{0}](
              uint64_t replayed_row_count, uint64_t total_row_count) mutable {
     const TimePoint now = BootClock::now();
-    if (now - previous_time < kProgressInterval || replayed_row_count == previous_row_count) return;
+    if (replayed_row_count == 0) previous_time = now;  // Leaves the setup out of the first rate.
+    if (now - previous_time < kProgressInterval || replayed_row_count == previous_row_count ||
+        replayed_row_count == total_row_count) {
+      return;
+    }
     const double rate = (replayed_row_count - previous_row_count) / ToSeconds(now - previous_time);
     fmt::print(stderr, "Replayed {} of {} rows ({}%) at {:.0f} rows/s; about {:.0f} s left\n",
                replayed_row_count, total_row_count, 100 * replayed_row_count / total_row_count,

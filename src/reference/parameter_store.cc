@@ -55,6 +55,12 @@ uint64_t ParameterStore::GetCachedBytes() const {
   return cached_bytes;
 }
 
+uint64_t ParameterStore::GetEvictedWeightBytes() const {
+  uint64_t weight_count = 0;
+  for (const auto& weights : modified_weights_) weight_count += weights.size();
+  return weight_count * sizeof(ModifiedWeight);
+}
+
 std::span<const ParameterStore::ModifiedWeight> ParameterStore::GetModifiedWeights(
     NeuronId source) const {
   const std::span weights = modified_weights_[source / kNeuronsPerGroup];

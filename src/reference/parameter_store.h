@@ -46,8 +46,9 @@ class ParameterStore {
 
   // Evicts connections until the cache is within its limit. Not thread-safe.
   void TrimCache();
-  // Not thread-safe.
+  // Neither is thread-safe.
   uint64_t GetCachedBytes() const;
+  uint64_t GetEvictedWeightBytes() const;
 
  private:
   struct Record {

@@ -42,6 +42,7 @@ class Reference {
   NeuronParameters GetNeuron(NeuronId neuron) const { return state_.store.GetNeuron(neuron); }
   std::vector<Connection> GetConnections(NeuronId source);
   uint64_t GetCachedBytes() const { return state_.store.GetCachedBytes(); }
+  uint64_t GetEvictedWeightBytes() const { return state_.store.GetEvictedWeightBytes(); }
 
   // The first call reads the whole network.
   Digest GetDigest();

@@ -171,6 +171,12 @@ void ReplayTimeline(const Timeline& timeline, const Network& network, const Repl
   }
   Replayer replayer(timeline, network, options, report);
   const ReplayTotals& totals = report.totals;
+  const auto report_progress = [&] {
+    if (!options.report_progress) return;
+    options.report_progress(totals.trained_row_count + totals.scored_row_count,
+                            training_row_count + scored_row_count);
+  };
+  report_progress();
   // Empty steps change nothing, so they are skipped.
   for (const auto& [version, records] : timeline.versions) {
     if (!records.batches.empty()) {
@@ -179,10 +185,7 @@ void ReplayTimeline(const Timeline& timeline, const Network& network, const Repl
     }
     if (options.score_sample.Includes(version)) replayer.CheckScores(records.scores);
     for (const SampleRef sample : records.samples) replayer.CheckDigest(sample);
-    if (options.report_progress) {
-      options.report_progress(totals.trained_row_count + totals.scored_row_count,
-                              training_row_count + scored_row_count);
-    }
+    report_progress();
   }
 }
 

@@ -29,7 +29,7 @@ struct ReplayOptions {
   ScoreSample score_sample;
   size_t thread_count = CountAvailableCores();
   uint64_t cache_limit_bytes = Reference::kDefaultCacheLimitBytes;
-  // If set, it is called after each version with the scored and trained rows so far and in all.
+  // If set, it is called at the start and after each version, with the rows so far and in all.
   std::function<void(uint64_t replayed_row_count, uint64_t total_row_count)> report_progress;
 };
 

@@ -1,6 +1,7 @@
 #include "verify/verify.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <memory>
 #include <string_view>
@@ -84,6 +85,11 @@ void CheckLearning(const ReplayTotals& totals, Check& check) {
 StatusOr<VerificationReport> VerifyHistories(std::span<const NamedHistory> histories,
                                              const VerifyOptions& options) {
   RETURN_IF_ERROR(CheckCompatible(histories));
+  if (const double fraction = options.replay.score_sample.version_fraction;
+      std::isnan(fraction) || fraction < 0 || fraction > 1) {
+    return MakeError(StatusCode::kInvalidArgument, "--sample-scores is {}; it must be from 0 to 1",
+                     fraction);
+  }
   std::unique_ptr<Network> generated_network;
   if (options.network == nullptr) {
     ASSIGN_OR_RETURN(generated_network, GenerateNetwork(histories.front()));
