@@ -55,5 +55,49 @@ about 4 minutes on 32 threads, if the replay scales linearly. That has not been 
 ## A release must verify its own histories
 
 A history made by one build failed in another, because default rates had changed in between while the model file had
-not. The initial digest matched and the first step differed. Recording the network's fingerprint in the history would
-turn this into a clear error.
+not. The initial digest matched and the first step differed. The history now records the network's fingerprint,
+which turns this into a clear error.
+
+## A second round of speed work
+
+Runs of 48 million training rows and 30 million scores, and larger ones, had to be verified repeatedly. The profile
+without the generator: summing 27%, reading records and connections 15%, the backward pass 8%, updates and hash maps 11%.
+The serial parts between steps were about 0.1% of the CPU time, and regenerating traffic about 3%, so both stayed.
+
+Each variant adds to the one above. CPU microseconds a row in the second round of `reference_throughput` on the stand-in
+network, 5 threads, three alternating runs. The machine's load average was 45 to 70, and the second run of some variants
+met a quieter moment. All gave the same checksum of scores.
+
+| Variant | Trained | Scored | Own gain, from the medians |
+|---|---|---|---|
+| Start | 236, 218, 235 | 148, 138, 145 | |
+| Records and connections in huge pages, evicted by segment | 222, 171, 216 | 147, 115, 143 | 8% and 1%, near the noise. It also removed a hash map entry and an allocation for each evicted neuron |
+| Float bounds, selection without branches, a table of sums, and a backward pass over the selected terms only | 139, 124, 150 | 101, 94, 104 | 36% and 29% |
+| Updates through that table, with prefetching | 144, 124, 151 | 112, 101, 118 | Scoring code is the same, so that difference is noise. Training's extra cost over scoring fell from 38 to 32 |
+| Vector filter over flat arrays, prefetching 8 sources ahead | 121, 84, 120 | 84, 58, 82 | 17% and 27% |
+| Four rows in a task | 121, 113, 116 | 83, 82, 77 | None at 5 threads. Kept for the contended counter at 32, which was not measured |
+
+That round still generates connections, at the same cost in all variants. With the rows' connections already cached, as
+in most of a long replay, three alternating runs gave 254, 240, 225 against 80, 84, 95 for training (2.9 times) and
+141, 132, 131 against 53, 56, 57 for scoring (2.4 times). The aim was 3 times.
+
+What failed, in CPU microseconds for a scored row with cached connections, single runs:
+
+- **One pass that links each bucket's terms in a list:** 120 against 75. It had five short loops for each source, and
+  prefetched a record in the middle of the loop. Here a lone prefetch stalls for about 50 ns, presumably on the TLB miss,
+  whereas consecutive ones overlap.
+- **Other bucket counts** (2, 1, 1/2 and 1/4 for each term): 83, 85, 89, 98. A table in L1 does not pay for the extra terms.
+- **A vector gather for the bounds:** no faster than scalar loads, 58 against 57.
+- **A table of sums that branches on new keys:** a larger share of the profile, 33% against 23% for the layer's activation.
+- **The guess that cache misses dominate.** Repeating one row, so that nothing misses, still took 65 of 83. The scalar
+  loops were bound by instructions, hence the vector filter. It now takes about 37 of 55.
+
+The filter is the one part of the reference that is not plain scalar code. It can only omit terms, a test compares it
+with exact sums on every instruction set, and the dense float64 model checks the whole.
+
+**Sampling versions** (`--sample-scores`) is off by default. Training cannot be sampled, since each version depends on all
+earlier steps, so at the benchmark's mix it saves at most about 30%, by the figures above.
+
+**A larger network.** On 200 million neurons, 600,000 training rows and 375,000 scores took 464 CPU seconds, over half of
+them for the first digest, and 15.0 GB with a 6 GiB cache. With a 2 GiB cache, evicted weights took 64 MiB after 1.44
+million training rows.

@@ -83,11 +83,10 @@ void AddVerifyCommand(CLI::App& app) {
       "--model", arguments->model_path,
       "The model that the cluster was created from; required for a network directory");
   ScoreSample& sample = arguments->options.replay.score_sample;
-  CLI::Option* fraction = command
-                              .add_option("--sample-scores", sample.version_fraction,
-                                          "Check the scores of only this fraction of the versions; "
-                                          "all training and digests are still checked")
-                              ->check(CLI::Range(0.0, 1.0));
+  CLI::Option* fraction =
+      command.add_option("--sample-scores", sample.version_fraction,
+                         "Check the scores of only this fraction of the versions; "
+                         "all training and digests are still checked");
   command.add_option("--sample-seed", sample.seed, "Seed that selects those versions")
       ->needs(fraction)
       ->capture_default_str();

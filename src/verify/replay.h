@@ -19,7 +19,7 @@ struct ScoreSample {
     return Random(CombineHashes(seed, version.value())).DrawBool(version_fraction);
   }
 
-  // A fraction near 0 saves about a third of the time at the benchmark's mix of rows, but can miss
+  // A fraction near 0 saves about 30% of the time at the benchmark's mix of rows, but can miss
   // a wrong score. Lower it for exploratory runs only; see journal/verification.md.
   double version_fraction = 1;
   uint64_t seed = 1;

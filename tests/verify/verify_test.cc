@@ -288,6 +288,8 @@ TEST_F(VerifyTest, RefusesHistoriesThatCannotBeInterpreted) {
   modified = original;
   modified.content.mutable_scored_versions(0)->set_row_ranges(1, UINT64_MAX);
   EXPECT_THAT(get_error({modified}), HasSubstr("scored rows"));
+  options.replay.score_sample.version_fraction = 1.5;
+  EXPECT_THAT(get_error({original}), HasSubstr("--sample-scores is 1.5"));
 }
 
 }  // namespace
