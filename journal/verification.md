@@ -98,6 +98,6 @@ with exact sums on every instruction set, and the dense float64 model checks the
 **Sampling versions** (`--sample-scores`) is off by default. Training cannot be sampled, since each version depends on all
 earlier steps, so at the benchmark's mix it saves at most about 30%, by the figures above.
 
-**A larger network.** On 200 million neurons, 600,000 training rows and 375,000 scores took 464 CPU seconds, over half of
-them for the first digest, and 15.0 GB with a 6 GiB cache. With a 2 GiB cache, evicted weights took 64 MiB after 1.44
+**A larger network.** On 200 million neurons, 600,000 training rows and 375,000 scores took 464 CPU seconds, about half of
+them for the first digest, and 15.4 GB with a 6 GiB cache. With a 2 GiB cache, evicted weights took 64 MiB after 1.44
 million training rows.
