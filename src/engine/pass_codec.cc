@@ -1,7 +1,6 @@
 #include "engine/pass_codec.h"
 
 #include <algorithm>
-#include <bit>
 #include <limits>
 
 #include "base/bytes.h"
@@ -17,41 +16,6 @@ struct PackedRowTotals {
 };
 
 }  // namespace
-
-ActivationEncoder::ActivationEncoder(const LayerSettings& layer, float activation_cap)
-    : layer_begin_(layer.begin),
-      row_shift_(std::bit_width(layer.size())),
-      activation_cap_(activation_cap) {}
-
-void ActivationEncoder::AppendActivation(uint32_t row, NeuronId neuron, float activation) {
-  const uint64_t position = uint64_t{row} << row_shift_ | (neuron - layer_begin_);
-  const bool is_capped = activation == activation_cap_;
-  AppendVarint(payload_, (position - next_position_) << 1 | uint64_t{is_capped});
-  if (!is_capped) AppendValue(payload_, activation);
-  next_position_ = position + 1;
-}
-
-Status DecodeActivations(std::string_view payload, PartitionId origin, const LayerSettings& layer,
-                         float activation_cap, uint32_t row_count,
-                         std::vector<ActivationRecord>& records) {
-  const int row_shift = std::bit_width(layer.size());
-  ByteReader reader(payload);
-  for (uint64_t position = 0; !reader.empty(); ++position) {
-    const uint64_t code = reader.ReadVarint();
-    const float activation = (code & 1) != 0 ? activation_cap : reader.ReadValue<float>();
-    position += code >> 1;
-    const uint64_t row = position >> row_shift;
-    const uint64_t offset = position - (row << row_shift);
-    if (!reader.ok() || row >= row_count || offset >= layer.size() ||
-        !(activation > 0 && activation <= activation_cap)) {
-      return MakeError(StatusCode::kDataLoss, "the activations from partition {} are malformed",
-                       origin.value());
-    }
-    records.push_back({static_cast<uint32_t>(row), static_cast<NeuronId>(layer.begin + offset),
-                       activation, origin});
-  }
-  return OkStatus();
-}
 
 void AppendError(std::string& payload, const ErrorRecord& record) {
   AppendVarint(payload, record.row);

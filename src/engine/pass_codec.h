@@ -1,4 +1,4 @@
-// The payloads that the partitions of a pass exchange. Decoders fail with kDataLoss.
+// The payloads that the partitions of a pass exchange, other than activations. Decoders fail with kDataLoss.
 #pragma once
 
 #include <cstdint>
@@ -13,38 +13,6 @@
 #include "model/settings.h"
 
 namespace neurocut::engine {
-
-struct ActivationRecord {
-  uint32_t row;
-  NeuronId neuron;
-  float activation;
-  PartitionId origin;  // The neuron's owner. It is not encoded.
-};
-
-// A kBroadcast payload holds the active neurons of one layer by ascending position, where
-// position = row << bit_width(layer size) | (neuron - first neuron of the layer):
-//
-//   record = varint((position - previous position - 1) << 1 | (activation == cap))
-//            [float32(activation), unless it is the cap]
-class ActivationEncoder {
- public:
-  ActivationEncoder(const LayerSettings& layer, float activation_cap);
-
-  void AppendActivation(uint32_t row, NeuronId neuron, float activation);
-  std::string TakePayload() { return std::move(payload_); }
-
- private:
-  NeuronId layer_begin_;
-  int row_shift_;
-  float activation_cap_;
-  uint64_t next_position_ = 0;
-  std::string payload_;
-};
-
-// Appends to `records`.
-Status DecodeActivations(std::string_view payload, PartitionId origin, const LayerSettings& layer,
-                         float activation_cap, uint32_t row_count,
-                         std::vector<ActivationRecord>& records);
 
 // A part of the error sum of a hidden neuron.
 struct ErrorRecord {

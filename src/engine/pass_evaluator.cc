@@ -1,9 +1,9 @@
 #include "engine/pass_evaluator.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
+#include "engine/activation_codec.h"
 #include "engine/backward_kernel.h"
 #include "engine/forward_kernel.h"
 #include "engine/pass_codec.h"
@@ -82,19 +82,20 @@ void StartStage(PassState& pass, size_t thread_count) {
   }
 }
 
-std::string EncodeActivations(const PassState& pass) {
+std::string EncodeBroadcast(const PassState& pass) {
   const uint32_t layer_index = pass.layer_end - 1;
-  ActivationEncoder encoder(pass.settings.layers[layer_index], pass.settings.activation_cap);
+  ScratchArray<ActivationRecord> records;
   for (const RowRange& range : pass.ranges) {
     const LayerTrace& trace = range.traces[pass.GetTraceIndex(layer_index)];
+    Appender appender(records, trace.neurons.items.size());
     for (uint32_t row = range.row_begin; row < range.row_end; ++row) {
       if (pass.is_stopped[row] != 0) continue;
       for (const ActiveNeuron& neuron : trace.neurons.GetRow(row - range.row_begin)) {
-        encoder.AppendActivation(row, neuron.id, neuron.activation);
+        appender.Append(row, neuron.id, neuron.activation);
       }
     }
   }
-  return encoder.TakePayload();
+  return EncodeActivations(records, pass.settings.activation_cap);
 }
 
 std::vector<std::string> TakeErrors(PassState& pass) {
@@ -122,29 +123,15 @@ std::string EncodeResult(const PassState& pass) {
 }
 
 Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs) {
-  // A record takes at least 1 byte, and most take 5 to 8.
-  size_t byte_count = 0;
-  for (const StageInput& input : inputs) byte_count += input.payload.size();
-  std::vector<ActivationRecord> records;
-  records.reserve(byte_count / 4);
   for (const StageInput& input : inputs) {
     if (input.origin.value() >= pass.partition.partition_count()) {
       return MakeError(StatusCode::kDataLoss, "activations came from partition {} of {}",
                        input.origin.value(), pass.partition.partition_count());
     }
-    RETURN_IF_ERROR(
-        DecodeActivations(input.payload, input.origin, pass.settings.layers[pass.layer_end - 1],
-                          pass.settings.activation_cap, pass.rows.row_count(), records));
   }
-  // Counting sort by row. Filling each row from its end leaves offsets[row] at its start.
-  std::vector<size_t>& offsets = pass.sources.offsets;
-  offsets.assign(pass.rows.row_count() + 1, 0);
-  for (const ActivationRecord& record : records) ++offsets[record.row];
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  pass.sources.items.resize(records.size());
-  for (const ActivationRecord& record : records) {
-    pass.sources.items[--offsets[record.row]] = {record.neuron, record.activation, record.origin};
-  }
+  RETURN_IF_ERROR(DecodeActivations(inputs, pass.settings.layers[pass.layer_end - 1],
+                                    pass.settings.activation_cap, pass.rows.row_count(),
+                                    pass.sources));
   SelectNextForwardStage(pass);
   return OkStatus();
 }
@@ -291,7 +278,7 @@ StageOutput PassEvaluator::TakeOutput() {
     output.payloads = engine::TakeErrors(pass);
   } else {
     output.payloads.push_back(output.kind == StageOutputKind::kBroadcast
-                                  ? engine::EncodeActivations(pass)
+                                  ? engine::EncodeBroadcast(pass)
                                   : engine::EncodeResult(pass));
   }
   return output;

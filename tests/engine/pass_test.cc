@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/bytes.h"
+#include "engine/activation_codec.h"
 #include "engine/pass_codec.h"
 #include "engine/signed_varint.h"
 #include "model/explicit_network.h"
@@ -111,16 +112,42 @@ TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) 
 
 TEST_F(ChainPassTest, RefusesMalformedActivations) {
   const auto encode = [&](uint32_t row, NeuronId neuron, float activation) {
-    engine::ActivationEncoder encoder(network_->settings().layers[1], 1);
-    encoder.AppendActivation(row, neuron, activation);
-    return encoder.TakePayload();
+    return engine::EncodeActivations(std::array{engine::ActivationRecord{row, neuron, activation}}, 1);
   };
   EXPECT_TRUE(ReplaceExchange(0, {.payload = encode(0, 3, 0.5)}).ok());
   EXPECT_FALSE(ReplaceExchange(0, {PartitionId(1), encode(0, 3, 0.5)}).ok());
   for (const std::string& payload :
-       {encode(1, 3, 0.5), encode(0, 4, 0.5), encode(0, 3, 2), encode(0, 3, 0),
+       {encode(1, 3, 0.5), encode(0, 4, 0.5), encode(0, 1, 0.5), encode(0, 3, -1), encode(0, 3, 1) + "x", encode(0, 3, 2), encode(0, 3, 0),
         encode(0, 3, std::nanf("")), encode(0, 3, 0.5).substr(0, 3), std::string(20, '\xff')}) {
     EXPECT_EQ(ReplaceExchange(0, {.payload = payload}).code(), StatusCode::kDataLoss);
+  }
+}
+
+TEST(PassTest, DecodesDamagedActivationsOnlyToValidRecords) {
+  const LayerSettings layer = {.begin = 10, .end = 4'000'000'000};
+  const std::vector<engine::ActivationRecord> records = {
+      {0, 10, 1}, {0, layer.end - 1, 0.5}, {70, 11, 0.25}, {99, 500, 1}};
+  const std::string payload = engine::EncodeActivations(records, 1);
+  engine::RowLists<engine::Source> sources;
+  const auto decode = [&](std::string_view bytes) {
+    return engine::DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100, sources);
+  };
+  ASSERT_TRUE(decode(payload).ok());
+  for (const engine::ActivationRecord& record : records) {
+    EXPECT_THAT(std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
+                testing::Contains(testing::FieldsAre(record.neuron, record.activation, PartitionId(0))));
+  }
+  for (size_t size = 1; size < payload.size(); ++size) {
+    EXPECT_FALSE(decode(payload.substr(0, size)).ok()) << size;
+  }
+  for (size_t bit = 0; bit < payload.size() * 8; ++bit) {
+    std::string damaged = payload;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    if (!decode(damaged).ok()) continue;
+    for (const engine::Source& source : sources.items) {
+      EXPECT_TRUE(source.neuron >= layer.begin && source.neuron < layer.end) << bit;
+      EXPECT_TRUE(source.activation > 0 && source.activation <= 1) << bit;
+    }
   }
 }
 
