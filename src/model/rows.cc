@@ -1,11 +1,60 @@
 #include "model/rows.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <cstring>
 
 #include "base/bytes.h"
 
 namespace neurocut {
+namespace {
+
+// Decodes the usual inputs, which have the value 1 and at most 4 bytes, with no branch on their
+// size. Stops at any other input and near the end of the bytes, and returns the number decoded.
+size_t DecodeUnitInputs(ByteReader& reader, uint64_t& neuron, std::span<Input> inputs) {
+  const std::string_view bytes = reader.remaining();
+  size_t offset = 0;
+  size_t count = 0;
+  uint64_t last_neuron = neuron;
+  for (; count < inputs.size() && offset + sizeof(uint32_t) <= bytes.size(); ++count) {
+    uint32_t word = 0;
+    std::memcpy(&word, bytes.data() + offset, sizeof(word));
+    const uint32_t last_byte_flags = ~word & 0x80808080;
+    word &= last_byte_flags ^ (last_byte_flags - 1);
+    const uint32_t code =
+        (word & 0x7f) | (word >> 1 & 0x3f80) | (word >> 2 & 0x1fc000) | (word >> 3 & 0xfe00000);
+    if (last_byte_flags == 0 || code == 0 || (code & 1) != 0) break;
+    offset += std::countr_zero(last_byte_flags) / 8 + 1;
+    last_neuron += code >> 1;
+    inputs[count].neuron = static_cast<NeuronId>(last_neuron);
+    inputs[count].value = 1;
+  }
+  neuron = last_neuron;
+  reader.ReadBytes(offset);
+  return count;
+}
+
+// Returns whether the row keeps the invariant of RowBatch.
+bool DecodeRow(ByteReader& reader, uint32_t input_neuron_count, std::span<Input> inputs) {
+  uint64_t neuron = 0;
+  double mass = 0;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const size_t unit_count = DecodeUnitInputs(reader, neuron, inputs.subspan(index));
+    mass += static_cast<double>(unit_count);
+    index += unit_count;
+    if (index == inputs.size()) break;
+    const uint64_t code = reader.ReadVarint();
+    const float value = (code & 1) != 0 ? reader.ReadValue<float>() : 1;
+    neuron += code >> 1;
+    mass += std::abs(value);
+    if (neuron >= input_neuron_count || (index > 0 && code <= 1) || value == 0) return false;
+    inputs[index] = {static_cast<NeuronId>(neuron), value};
+  }
+  return (inputs.empty() || neuron < input_neuron_count) && mass <= kMaxInputMass;
+}
+
+}  // namespace
 
 Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count) {
   if (inputs.size() > kMaxInputsPerRow) {
@@ -64,21 +113,15 @@ std::string RowBatch::Encode() const {
 }
 
 Status RowBatch::AppendEncoded(std::string_view bytes, uint32_t input_neuron_count) {
+  // An input of a large model takes about 3 bytes.
+  if (inputs_.empty()) inputs_.reserve(bytes.size() * 2 / 5);
   ByteReader reader(bytes);
   while (!reader.empty()) {
     const uint64_t input_count = reader.ReadVarint();
-    bool is_valid = input_count <= kMaxInputsPerRow;
-    uint64_t neuron = 0;
-    double mass = 0;
-    for (uint64_t index = 0; is_valid && index < input_count; ++index) {
-      const uint64_t code = reader.ReadVarint();
-      const float value = (code & 1) != 0 ? reader.ReadValue<float>() : 1;
-      neuron += code >> 1;
-      mass += std::abs(value);
-      is_valid = neuron < input_neuron_count && (index == 0 || code > 1) && value != 0;
-      inputs_.push_back({static_cast<NeuronId>(neuron), value});
-    }
-    if (!is_valid || !reader.ok() || !(mass <= kMaxInputMass)) {
+    const bool is_count_valid = input_count <= kMaxInputsPerRow;
+    if (is_count_valid) inputs_.resize(inputs_.size() + input_count);
+    if (!is_count_valid || !DecodeRow(reader, input_neuron_count, std::span(inputs_).last(input_count)) ||
+        !reader.ok()) {
       return MakeError(StatusCode::kDataLoss, "encoded row {} is malformed", row_count());
     }
     offsets_.push_back(inputs_.size());
