@@ -159,8 +159,11 @@ class LayerKernel {
       });
       scratch_.found_sources.offsets.push_back(found_sources.size());
     }
+    const FoundSource* const found = scratch_.found_sources.items.data();
     for (size_t index = 0; index < found_sources.size(); ++index) {
-      PrefetchLine(offsets + scratch_.found_sources.items[index].rank);
+      const ParameterIndex* const offset = offsets + found[index].rank;
+      PrefetchLine(offset);
+      PrefetchLine(offset + 1);
     }
     return group_end;
   }
