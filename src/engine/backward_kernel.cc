@@ -7,7 +7,7 @@ namespace {
 constexpr int64_t kRowWork = 20;
 constexpr int64_t kGradientWork = 40;
 
-// Requires a hidden neuron in the linear range.
+// Meaningful only for a hidden neuron in the linear range.
 float ComputeError(const ActiveNeuron& neuron, float output_error) {
   return ComputeNeuronError(
       AddFixed(neuron.error_sum, ComputeErrorTerm(output_error, neuron.output_weight)));
@@ -31,22 +31,22 @@ void BackpropagateRow(const PassState& pass, uint32_t layer_index, uint32_t row,
   const std::span<const ActiveNeuron> neurons = trace.neurons.GetRow(row - range.row_begin);
   range.active_counts[layer_index] += neurons.size();
 
+  const std::span<const TracedConnection> connections =
+      trace.connections.GetRow(row - range.row_begin);
+  Appender gradients(range.gradients, 2 * neurons.size() + connections.size());
   for (const ActiveNeuron& neuron : neurons) {
-    range.gradients.push_back({.index = store.GetNeuronCell(neuron.index, kOutputWeightField),
-                               .neuron = neuron.index,
-                               .sum = ComputeGradientTerm(output_error, neuron.activation)});
-    if (layer_index > 0 && IsInLinearRange(neuron.activation, cap)) {
-      range.gradients.push_back({.index = store.GetNeuronCell(neuron.index, kBiasField),
-                                 .neuron = neuron.index,
-                                 .sum = ToFixed(ComputeError(neuron, output_error))});
-    }
+    gradients.Append(store.GetNeuronCell(neuron.index, kOutputWeightField), neuron.index,
+                     NeuronId{0}, ComputeGradientTerm(output_error, neuron.activation));
+    if (layer_index == 0) continue;
+    gradients.AppendIf(neuron.activation < cap, store.GetNeuronCell(neuron.index, kBiasField),
+                       neuron.index, NeuronId{0}, ToFixed(ComputeError(neuron, output_error)));
   }
-  for (const TracedConnection& connection : trace.connections.GetRow(row - range.row_begin)) {
+  for (const TracedConnection& connection : connections) {
     const ActiveNeuron& target = neurons[connection.target_position];
     const Source& source = connection.source;
     const float error = ComputeError(target, output_error);
-    range.gradients.push_back({connection.index, target.index, source.neuron,
-                               ComputeGradientTerm(error, source.activation)});
+    gradients.Append(connection.index, target.index, source.neuron,
+                               ComputeGradientTerm(error, source.activation));
     if (source.neuron >= pass.settings.input_count() && IsInLinearRange(source.activation, cap)) {
       AddErrorTerm(row, source, ComputeErrorTerm(error, connection.weight), range.errors);
     }

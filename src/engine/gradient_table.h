@@ -1,18 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
+#include <vector>
 
 #include "engine/cell_store.h"
-#include "engine/huge_page_array.h"
+#include "engine/scratch_array.h"
 
 namespace neurocut {
 
 struct Gradient {
-  ParameterIndex index = 0;
-  LocalIndex neuron = 0;  // The parameter's neuron; for a connection, its target.
-  NeuronId source = 0;    // Only for a connection.
-  Fixed sum = 0;
+  ParameterIndex index;
+  LocalIndex neuron;  // The parameter's neuron; for a connection, its target.
+  NeuronId source;    // Only for a connection.
+  Fixed sum;
 };
 
 // Sums gradients by parameter. Not thread-safe.
@@ -21,12 +23,14 @@ class GradientTable {
   void AddGradients(std::span<const Gradient> gradients);
 
   // One for each parameter, in the order of first addition, which keeps simulations repeatable.
-  std::span<const Gradient> gradients() const { return gradients_.span(); }
+  std::span<const Gradient> gradients() const { return gradients_; }
 
  private:
+  static constexpr ParameterIndex kNoIndex = std::numeric_limits<ParameterIndex>::max();
+
   struct Slot {
-    ParameterIndex index;
-    uint32_t end_position;  // The position in gradients_ plus 1, or 0 in an empty slot.
+    ParameterIndex index = kNoIndex;
+    uint32_t position = 0;  // In gradients_.
   };
 
   size_t GetHomeSlot(ParameterIndex index) const { return index * kGoldenRatio64 >> hash_shift_; }
@@ -34,8 +38,9 @@ class GradientTable {
   Slot& FindSlot(ParameterIndex index);
   void Reserve(size_t gradient_count);
 
-  HugePageArray<Gradient> gradients_;
-  HugePageArray<Slot> slots_;  // Linear probing. The size is 2^(64 - hash_shift_).
+  // From the heap, which reuses the pages of earlier steps.
+  ScratchArray<Gradient> gradients_;
+  std::vector<Slot> slots_;  // Linear probing. The size is 2^(64 - hash_shift_).
   int hash_shift_ = 0;
 };
 

@@ -102,7 +102,7 @@ struct alignas(64) RowRange {
   std::vector<LayerTrace> traces;
 
   // Results of the backward pass.
-  std::vector<Gradient> gradients;
+  ScratchArray<Gradient> gradients;
   std::vector<OutgoingError> errors;
   std::vector<uint64_t> active_counts;
 };
