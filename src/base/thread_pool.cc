@@ -2,7 +2,23 @@
 
 #include <sched.h>
 
+#include <chrono>
+
 namespace neurocut {
+namespace {
+
+// Returns once `value` differs from `old_value`. Waking a sleeping core takes about as long as a
+// task of a pass, and calls come in bursts, so this polls briefly before it sleeps.
+void WaitForChange(const std::atomic<uint32_t>& value, uint32_t old_value) {
+  constexpr std::chrono::microseconds kPollDuration(50);
+  const auto deadline = std::chrono::steady_clock::now() + kPollDuration;
+  while (value == old_value && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::yield();
+  }
+  value.wait(old_value);
+}
+
+}  // namespace
 
 ThreadPool::ThreadPool(size_t thread_count) {
   for (size_t index = 1; index < thread_count; ++index) {
@@ -24,19 +40,26 @@ void ThreadPool::RunTasks(size_t task_count, Task task) {
   task_ = &task;
   task_count_ = task_count;
   next_task_index_ = 0;
-  running_worker_count_ = workers_.size();
+  participants_ = 0;
   ++generation_;
   generation_.notify_all();
   ClaimTasks(0);
-  while (const uint32_t count = running_worker_count_) running_worker_count_.wait(count);
+  for (uint32_t state = participants_ |= kClosed; state != kClosed; state = participants_) {
+    WaitForChange(participants_, state);
+  }
 }
 
 void ThreadPool::RunWorker(size_t thread_index) {
-  for (uint32_t generation = 0;; ++generation) {
-    generation_.wait(generation);
+  for (uint32_t generation = 0;;) {
+    WaitForChange(generation_, generation);
+    generation = generation_;
     if (is_stopping_) return;
+    uint32_t state = participants_;
+    while (state < kClosed && !participants_.compare_exchange_weak(state, state + 1)) {
+    }
+    if (state >= kClosed) continue;
     ClaimTasks(thread_index);
-    if (--running_worker_count_ == 0) running_worker_count_.notify_one();
+    if (--participants_ == kClosed) participants_.notify_one();
   }
 }
 

@@ -24,20 +24,24 @@ class ThreadPool {
   size_t thread_count() const { return workers_.size() + 1; }
 
   // Calls `task` once for each task_index in [0, task_count), and returns when all have returned.
+  // It does not wait for a worker that wakes too late to get a task.
   void RunTasks(size_t task_count, Task task);
 
  private:
   void RunWorker(size_t thread_index);
   void ClaimTasks(size_t thread_index);
 
-  // Written only while no worker is running.
+  // Set in `participants_` while workers may not join.
+  static constexpr uint32_t kClosed = 1U << 31;
+
+  // Written only while `participants_` is exactly kClosed.
   const Task* task_ = nullptr;
   size_t task_count_ = 0;
-  bool is_stopping_ = false;
 
+  std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> next_task_index_ = 0;
   std::atomic<uint32_t> generation_ = 0;
-  std::atomic<uint32_t> running_worker_count_ = 0;
+  std::atomic<uint32_t> participants_ = kClosed;  // The number of workers that have joined.
   std::vector<std::jthread> workers_;
 };
 
