@@ -1,5 +1,7 @@
 // Times the engine on a generated network. All partitions are loaded, and take turns on the same
 // threads, so a figure is the total cost of a row over all partitions, without any network.
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <exception>
@@ -47,7 +49,8 @@ class Benchmark {
       byte_count += cluster_.GetPartition(0, index).GetMemoryBytes();
     }
     fmt::print("{} connections in {} partitions, {:.2f} bytes each\n", connection_count,
-               options_.cluster.partition_count, static_cast<double>(byte_count) / connection_count);
+               options_.cluster.partition_count,
+               static_cast<double>(byte_count) / connection_count);
   }
 
   // Includes the gradient sums, the updates and applying the changes.
@@ -139,7 +142,8 @@ class Benchmark {
 
   // Returns the milliseconds since StartTimer.
   double PrintTime(std::string_view name, uint64_t row_count) {
-    const double milliseconds = ReadMilliseconds(options_.cluster.thread_count) - start_milliseconds_;
+    const double milliseconds =
+        ReadMilliseconds(options_.cluster.thread_count) - start_milliseconds_;
     const uint64_t visit_count = cluster_.workspace().visit_count() - start_visit_count_;
     fmt::print("{:16} {:6.2f} ns/visit {:7.1f} us/row {:6} visits/row", name,
                milliseconds * 1e6 / visit_count, milliseconds * 1e3 / row_count,
@@ -182,6 +186,9 @@ Status RunBenchmark(const Options& options) {
 }  // namespace neurocut
 
 int main(int argc, char** argv) try {
+  // As in a node process: freed buffers are reused rather than returned to the system.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
   neurocut::Options options;
   CLI::App app("Times scoring and training passes of the engine.");
   app.option_defaults()->always_capture_default();
@@ -191,7 +198,8 @@ int main(int argc, char** argv) try {
   app.add_option("--load-threads", options.load_thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warmup-steps", options.warmup_step_count);
   app.add_option("--rounds", options.round_count);
-  app.add_option("--step-rows", options.rows_per_step)->check(CLI::Range(neurocut::kRowsPerBatch, 1U << 20));
+  app.add_option("--step-rows", options.rows_per_step)
+      ->check(CLI::Range(neurocut::kRowsPerBatch, 1U << 20));
   app.add_option("--pass-rows", options.rows_per_scoring_pass)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   const neurocut::Status status = neurocut::RunBenchmark(options);

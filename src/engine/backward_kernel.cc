@@ -46,7 +46,7 @@ void BackpropagateRow(const PassState& pass, uint32_t layer_index, uint32_t row,
     const Source& source = connection.source;
     const float error = ComputeError(target, output_error);
     gradients.Append(connection.index, target.index, source.neuron,
-                               ComputeGradientTerm(error, source.activation));
+                     ComputeGradientTerm(error, source.activation));
     if (source.neuron >= pass.settings.input_count() && IsInLinearRange(source.activation, cap)) {
       AddErrorTerm(row, source, ComputeErrorTerm(error, connection.weight), range.errors);
     }

@@ -73,8 +73,7 @@ class ChangeSet {
 class ParameterReader {
  public:
   // `later_steps` lead from that version to the one in `store`, oldest first.
-  ParameterReader(const CellStore& store,
-                  std::span<const std::unique_ptr<ChangeSet>> later_steps)
+  ParameterReader(const CellStore& store, std::span<const std::unique_ptr<ChangeSet>> later_steps)
       : store_(store), later_steps_(later_steps) {}
 
   const CellStore& store() const { return store_; }

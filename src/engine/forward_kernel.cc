@@ -8,13 +8,13 @@ namespace neurocut::engine {
 namespace {
 
 // Estimated costs; see kSliceWork.
-constexpr int64_t kRowWork = 100;
-constexpr int64_t kSourceWork = 4;
-constexpr int64_t kCursorWork = 12;
-constexpr int64_t kLineWork = 10;
-constexpr int64_t kTermWork = 4;
-constexpr int64_t kCandidateWork = 15;
-constexpr int64_t kOldValueWork = 15;
+constexpr int64_t kRowWork = 200;
+constexpr int64_t kSourceWork = 6;
+constexpr int64_t kCursorWork = 25;
+constexpr int64_t kLineWork = 16;
+constexpr int64_t kTermWork = 6;
+constexpr int64_t kCandidateWork = 25;
+constexpr int64_t kOldValueWork = 25;
 
 // Rows are evaluated in groups of about this many sources. Each kind of dependent memory access
 // (bitmap word, offset, cells, neuron) is prefetched for many sources before any is used.
@@ -182,9 +182,8 @@ class LayerKernel {
       if (StopIfOverWorkLimit(row)) cursors.items.resize(first_cursor);
       cursors.FinishRow();
       AppendLines(store_.cells.data(), cursors.items, first_cursor, target_end_, lines);
-      work_budget_ -=
-          static_cast<int64_t>(cursors.items.size() - first_cursor) * kCursorWork +
-          static_cast<int64_t>(lines.size() - scratch_.line_offsets.back()) * kLineWork;
+      work_budget_ -= static_cast<int64_t>(cursors.items.size() - first_cursor) * kCursorWork +
+                      static_cast<int64_t>(lines.size() - scratch_.line_offsets.back()) * kLineWork;
       scratch_.line_offsets.push_back(lines.size());
     } while (++row < group_end && work_budget_ > 0 && lines.size() < kMaxGroupLineCount);
     return row;
@@ -242,8 +241,8 @@ class LayerKernel {
       const uint32_t first_visit = *visit_offset;
       visit_offset += cursor.line_count;
       const ParameterIndex begin = cursor.begin + (*visit_offset - first_visit);
-      next_cursors.AppendIf(begin < cursor.end,
-                            begin, cursor.end, cells[std::min(begin, cursor.end - 1)].key, cursor.source);
+      next_cursors.AppendIf(begin < cursor.end, begin, cursor.end,
+                            cells[std::min(begin, cursor.end - 1)].key, cursor.source);
     }
   }
 
@@ -302,9 +301,8 @@ class LayerKernel {
     for (size_t position = 0; position < visits.size(); ++position) {
       const uint32_t visit = visits[position];
       const uint32_t target_position = scratch_.sums.GetSlotOfTerm(position).tag;
-      connections.AppendIf(target_position != kNoPosition,
-                           decoder.GetIndex(visit), decoder.GetCell(visit).value, target_position,
-                            decoder.GetSource(visit));
+      connections.AppendIf(target_position != kNoPosition, decoder.GetIndex(visit),
+                           decoder.GetCell(visit).value, target_position, decoder.GetSource(visit));
     }
     work_budget_ -= std::ssize(visits) * kTermWork;
   }
@@ -367,8 +365,8 @@ class LayerKernel {
       Appender traced(trace_.connections.items, connections.size());
       for (const TracedConnection& connection : connections) {
         const uint32_t position = scratch_.active_positions[connection.target_position];
-        traced.AppendIf(position != kNoPosition,
-                        connection.index, connection.weight, position, connection.source);
+        traced.AppendIf(position != kNoPosition, connection.index, connection.weight, position,
+                        connection.source);
       }
     }
     trace_.neurons.FinishRow();
@@ -394,8 +392,8 @@ class LayerKernel {
       logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, activation));
       *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
       active_count += activation != 0 ? 1 : 0;
-      neurons.AppendIf(activation != 0,
-                       store_.cells[bias_cell].key, candidate.neuron, activation, output_weight);
+      neurons.AppendIf(activation != 0, store_.cells[bias_cell].key, candidate.neuron, activation,
+                       output_weight);
     }
     return logit_sum;
   }

@@ -35,7 +35,7 @@ void GradientTable::AddGradients(std::span<const Gradient> gradients) {
   }
 }
 
-GradientTable::Slot& GradientTable::FindSlot(ParameterIndex index) {
+inline GradientTable::Slot& GradientTable::FindSlot(ParameterIndex index) {
   size_t position = GetHomeSlot(index);
   // One test for "neither this index nor empty".
   while (std::min(slots_[position].index ^ index, ~slots_[position].index) != 0) {

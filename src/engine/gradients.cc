@@ -111,13 +111,14 @@ void ShardUpdater::UpdateParameter(const ParameterReader& reader, const Gradient
     SetConnection(gradient, cell,
                   ApplyClippedSgd(cell.value, gradient.sum, layer.connection_rate, layer.clip));
   } else if (store.GetField(index) == kBiasField) {
-    SetNeuronCell(index, cell, ApplyClippedSgd(cell.value, gradient.sum, layer.bias_rate, layer.clip,
-                                         layer.is_regulated() ? 0 : kMaxParameter));
+    SetNeuronCell(index, cell,
+                  ApplyClippedSgd(cell.value, gradient.sum, layer.bias_rate, layer.clip,
+                                  layer.is_regulated() ? 0 : kMaxParameter));
   } else {
     const ParameterIndex square_sum_index = store.GetNeuronCell(neuron, kSquareSumField);
     const Cell square_sum = reader.ReadCell(square_sum_index);
-    const AdagradParameter updated = ApplyAdagrad({cell.value, square_sum.value},
-                                                  gradient.sum, layer.output_rate);
+    const AdagradParameter updated =
+        ApplyAdagrad({cell.value, square_sum.value}, gradient.sum, layer.output_rate);
     SetNeuronCell(index, cell, updated.value);
     SetNeuronCell(square_sum_index, square_sum, updated.square_sum);
   }

@@ -18,8 +18,9 @@ inline constexpr size_t kCacheLineBytes = 64;
   asm volatile("");
 }
 
-// Zero-initialized memory, in a multiple of kCacheLineBytes. Below one huge page it comes from the heap. Above, it is a mapping of
-// transparent huge pages that grows without copying and is resident only where it was written.
+// Zero-initialized memory, in a multiple of kCacheLineBytes. Below one huge page it comes from the
+// heap. Above, it is a mapping of transparent huge pages that grows without copying and is resident
+// only where it was written.
 class HugePageBuffer {
  public:
   HugePageBuffer() = default;

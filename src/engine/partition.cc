@@ -99,7 +99,8 @@ void Partition::DiscardStagedVersion() {
 
 std::vector<Change> Partition::GetChanges(Version version) const {
   const auto step = std::ranges::lower_bound(steps_, version, {}, &ChangeSet::version);
-  NEUROCUT_CHECK(step != steps_.end() && (*step)->version() == version && version <= newest_version_);
+  NEUROCUT_CHECK(step != steps_.end() && (*step)->version() == version &&
+                 version <= newest_version_);
   return (*step)->GetChanges();
 }
 

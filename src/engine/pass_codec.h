@@ -1,4 +1,5 @@
-// The payloads that the partitions of a pass exchange, other than activations. Decoders fail with kDataLoss.
+// The payloads that the partitions of a pass exchange, other than activations. Decoders fail with
+// kDataLoss.
 #pragma once
 
 #include <cstdint>

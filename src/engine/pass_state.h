@@ -47,7 +47,7 @@ struct Source {
 // The connections from a source into this partition that a row has not yet visited.
 struct Cursor {
   ParameterIndex begin;
-  ParameterIndex end;      // Greater than `begin`.
+  ParameterIndex end;  // Greater than `begin`.
   union {
     LocalIndex next_target;  // Between layers: the lowest of their targets.
     uint32_t line_count;     // Within a layer: what AppendLines listed.

@@ -3,9 +3,12 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdlib>
 #include <memory>
 #include <type_traits>
 #include <utility>
+
+#include "base/status.h"
 
 namespace neurocut {
 
@@ -41,14 +44,19 @@ class ScratchArray {
   }
 
  private:
+  struct Deleter {
+    void operator()(T* items) const { std::free(items); }
+  };
+
   [[gnu::noinline]] void Reallocate(size_t capacity) {
-    auto items = std::make_unique_for_overwrite<T[]>(capacity);
-    std::copy_n(data(), size_, items.get());
-    items_ = std::move(items);
+    items_.reset(
+        static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), capacity * sizeof(T))));
+    const bool is_memory_available = items_ != nullptr;
+    NEUROCUT_CHECK(is_memory_available);
     capacity_ = capacity;
   }
 
-  std::unique_ptr<T[]> items_;
+  std::unique_ptr<T, Deleter> items_;
   size_t size_ = 0;
   size_t capacity_ = 0;
 };

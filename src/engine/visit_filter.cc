@@ -53,8 +53,8 @@ void AppendLines(const Cell* cells, std::span<Cursor> cursors, size_t first_curs
     const ParameterIndex begin = cursors[index].begin;
     ParameterIndex last = cursors[index].end - 1;
     if (last - begin >= kMinSearchedCellCount && cells[last].key >= target_end) [[unlikely]] {
-      last = std::ranges::lower_bound(cells + begin, cells + last, target_end, {}, &Cell::key) -
-             cells;
+      last =
+          std::ranges::lower_bound(cells + begin, cells + last, target_end, {}, &Cell::key) - cells;
     }
     const uint32_t first_line = begin / kCellsPerLine;
     const uint32_t line_count = last / kCellsPerLine - first_line + 1;

@@ -84,7 +84,8 @@ struct VisitFilter {
 // exceed the bound.
 void FilterVisits(const RowVisits& row, VisitFilter& filter);
 
-// Sets `order` to the positions of the distinct `neurons`, by ascending neuron. Overwrites `neurons`.
+// Sets `order` to the positions of the distinct `neurons`, by ascending neuron. Overwrites
+// `neurons`.
 void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order);
 
 }  // namespace neurocut::engine

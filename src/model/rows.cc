@@ -120,7 +120,8 @@ Status RowBatch::AppendEncoded(std::string_view bytes, uint32_t input_neuron_cou
     const uint64_t input_count = reader.ReadVarint();
     const bool is_count_valid = input_count <= kMaxInputsPerRow;
     if (is_count_valid) inputs_.resize(inputs_.size() + input_count);
-    if (!is_count_valid || !DecodeRow(reader, input_neuron_count, std::span(inputs_).last(input_count)) ||
+    if (!is_count_valid ||
+        !DecodeRow(reader, input_neuron_count, std::span(inputs_).last(input_count)) ||
         !reader.ok()) {
       return MakeError(StatusCode::kDataLoss, "encoded row {} is malformed", row_count());
     }

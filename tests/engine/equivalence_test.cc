@@ -170,13 +170,15 @@ TEST_P(EquivalenceTest, MatchesOnEveryInstructionSet) {
       categorical = ["a", "b", "c", "d"]
       [network]
       neurons = 20000
-      seed = 2)").value();
+      seed = 2)")
+                           .value();
   const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
     TrainAndCompare(*network, 1, 8);
-    for (uint64_t seed = 0; seed < 4; ++seed) TrainAndCompare(*MakeRandomNetwork(seed, {}), seed, 8);
+    for (uint64_t seed = 0; seed < 4; ++seed)
+      TrainAndCompare(*MakeRandomNetwork(seed, {}), seed, 8);
   }
 }
 
@@ -194,7 +196,8 @@ TEST_P(EquivalenceTest, ActivatesNeuronsWhoseSumBarelyExceedsTheThreshold) {
       inputs.push_back({source, -1});
       data.neurons[source] = {};
       for (NeuronId target = source; target < kCount; ++target) {
-        data.edges.push_back({source, kCount + target, -threshold / static_cast<float>(target + 1)});
+        data.edges.push_back(
+            {source, kCount + target, -threshold / static_cast<float>(target + 1)});
       }
     }
     const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();

@@ -112,13 +112,15 @@ TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) 
 
 TEST_F(ChainPassTest, RefusesMalformedActivations) {
   const auto encode = [&](uint32_t row, NeuronId neuron, float activation) {
-    return engine::EncodeActivations(std::array{engine::ActivationRecord{row, neuron, activation}}, 1);
+    return engine::EncodeActivations(std::array{engine::ActivationRecord{row, neuron, activation}},
+                                     1);
   };
   EXPECT_TRUE(ReplaceExchange(0, {.payload = encode(0, 3, 0.5)}).ok());
   EXPECT_FALSE(ReplaceExchange(0, {PartitionId(1), encode(0, 3, 0.5)}).ok());
   for (const std::string& payload :
-       {encode(1, 3, 0.5), encode(0, 4, 0.5), encode(0, 1, 0.5), encode(0, 3, -1), encode(0, 3, 1) + "x", encode(0, 3, 2), encode(0, 3, 0),
-        encode(0, 3, std::nanf("")), encode(0, 3, 0.5).substr(0, 3), std::string(20, '\xff')}) {
+       {encode(1, 3, 0.5), encode(0, 4, 0.5), encode(0, 1, 0.5), encode(0, 3, -1),
+        encode(0, 3, 1) + "x", encode(0, 3, 2), encode(0, 3, 0), encode(0, 3, std::nanf("")),
+        encode(0, 3, 0.5).substr(0, 3), std::string(20, '\xff')}) {
     EXPECT_EQ(ReplaceExchange(0, {.payload = payload}).code(), StatusCode::kDataLoss);
   }
 }
@@ -130,12 +132,14 @@ TEST(PassTest, DecodesDamagedActivationsOnlyToValidRecords) {
   const std::string payload = engine::EncodeActivations(records, 1);
   engine::RowLists<engine::Source> sources;
   const auto decode = [&](std::string_view bytes) {
-    return engine::DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100, sources);
+    return engine::DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100,
+                                     sources);
   };
   ASSERT_TRUE(decode(payload).ok());
   for (const engine::ActivationRecord& record : records) {
-    EXPECT_THAT(std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
-                testing::Contains(testing::FieldsAre(record.neuron, record.activation, PartitionId(0))));
+    EXPECT_THAT(
+        std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
+        testing::Contains(testing::FieldsAre(record.neuron, record.activation, PartitionId(0))));
   }
   for (size_t size = 1; size < payload.size(); ++size) {
     EXPECT_FALSE(decode(payload.substr(0, size)).ok()) << size;

@@ -67,7 +67,7 @@ class Replica {
 
   Environment& environment_;
   std::unique_ptr<Partition> partition_;
-  std::deque<HistoryEntry> history_;   // Oldest first. Not empty while the replica is open.
+  std::deque<HistoryEntry> history_;    // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> staged_;  // Always based on the newest state.
 };
 
