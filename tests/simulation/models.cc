@@ -56,6 +56,7 @@ std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_siz
 
 RowBatch MakeHeavyRow(const ModelSettings& settings) {
   std::vector<Input> inputs;
+  inputs.reserve(settings.input_count());
   for (NeuronId neuron = 0; neuron < settings.input_count(); ++neuron)
     inputs.push_back({neuron, 1});
   RowBatch rows;

@@ -74,7 +74,8 @@ MUTATIONS = [
         "read the version from one controller",
         "protocol/gateway/version_reader.cc",
         "const Topology& topology = environment_.topology();\n  std::vector<const Controller*>",
-        "Topology topology = environment_.topology();\n  topology.controller_count = 1;\n  std::vector<const Controller*>",
+        "Topology topology = environment_.topology();\n  topology.controller_count = 1;\n"
+        "  std::vector<const Controller*>",
     ),
     (
         "answer version reads before reading the register",

@@ -150,6 +150,9 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   simulation.ExpectProgress();
   const Duration recovery_time = scheduler.now().time_since_epoch() - fault_duration;
   if (!faults.has_latent_damage() && scheduler.random().DrawBool(0.5)) {
+    // A fault that is still in force would add to the outage, beyond what the design tolerates.
+    scheduler.RunFor(std::max<Duration>(0s, FaultInjector::kMaxFaultDuration - recovery_time));
+    simulation.ExpectHealth();
     ExpectServiceWithoutSomeNodes(simulation);
   }
   scheduler.Trace("phase: all power fails");
