@@ -51,6 +51,10 @@ class Reference {
   // Returns the results of all batches' rows, in order.
   std::vector<ReferenceRowResult> Score(std::span<const RowBatch> batches);
 
+  // For each neuron, the share of the rows in which it is active. A row over the work limit counts
+  // as having no active neuron.
+  std::vector<float> MeasureNeuronActivity(std::span<const LabelledRows> batches);
+
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
   ReferenceStepResult ApplyStep(std::span<const LabelledRows> batches);
 

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -71,6 +72,11 @@ class RowEvaluator {
       : state_(state), layers_(state.settings.layers.size()) {}
 
   ReferenceRowResult RunForward(std::span<const Input> row);
+
+  // The active neurons of the last RunForward, inputs included.
+  auto ListActiveNeurons() const {
+    return active_neurons_ | std::views::transform(&ActiveNeuron::id);
+  }
 
   // Backpropagates the row of the last RunForward, which must be within the work limit. Appends to
   // `shards` and adds to `totals`, whose active_counts must have one element for each layer.

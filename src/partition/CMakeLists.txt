@@ -1,0 +1,1 @@
+neurocut_add_library(partition neurocut_model ${METIS_LIBRARY})

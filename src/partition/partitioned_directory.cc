@@ -1,0 +1,97 @@
+#include "partition/partitioned_directory.h"
+
+#include <algorithm>
+
+#include "model/directory/sorted_parts.h"
+#include "partition/row_stream.h"
+
+namespace neurocut {
+namespace {
+
+StatusOr<std::vector<uint64_t>> CountConnections(const RowStream& stream,
+                                                 const Assignment& assignment,
+                                                 ThreadPool& threads) {
+  std::vector<uint64_t> totals(assignment.partition_count);
+  std::vector thread_counts(threads.thread_count(), totals);
+  RETURN_IF_ERROR(stream.VisitRows(
+      threads, [&](NeuronId, std::span<const Connection> row, size_t thread_index) {
+        for (const Connection& connection : row) {
+          ++thread_counts[thread_index][assignment.partitions[connection.target]];
+        }
+      }));
+  for (const auto& counts : thread_counts) {
+    std::ranges::transform(totals, counts, totals.begin(), std::plus());
+  }
+  return totals;
+}
+
+struct Part {
+  PartWriter writer;
+  PartChecker checker;
+};
+
+// Each batch of chunks is first split by partition, and then appended to the parts in order.
+Status WriteEdges(const RowStream& stream, const Assignment& assignment, std::vector<Part>& parts,
+                  ThreadPool& threads) {
+  constexpr size_t kChunksPerBatch = 32;
+  for (size_t first = 0; first < stream.chunk_count(); first += kChunksPerBatch) {
+    // By chunk, and then by partition.
+    std::vector batch(std::min(kChunksPerBatch, stream.chunk_count() - first),
+                      std::vector<std::vector<Edge>>(parts.size()));
+    RETURN_IF_ERROR(RunFallibleTasks(threads, batch.size(), [&](size_t index, size_t) {
+      SourceRows rows;
+      RETURN_IF_ERROR(stream.ReadChunk(first + index, rows));
+      ForEachRow(rows, [&](NeuronId source, std::span<const Connection> row) {
+        for (const auto& [target, weight] : row) {
+          batch[index][assignment.partitions[target]].push_back({source, target, weight});
+        }
+      });
+      return OkStatus();
+    }));
+    RETURN_IF_ERROR(RunFallibleTasks(threads, parts.size(), [&](size_t partition, size_t) {
+      std::vector<Edge> edges;
+      for (const auto& chunk : batch) {
+        edges.insert(edges.end(), chunk[partition].begin(), chunk[partition].end());
+      }
+      RETURN_IF_ERROR(parts[partition].checker.AddEdges(edges));
+      return parts[partition].writer.AppendEdges(edges);
+    }));
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status WritePartitionedDirectory(const Network& network, const Assignment& assignment,
+                                 const std::filesystem::path& directory, ThreadPool& threads) {
+  RaiseOpenFileLimit();
+  ASSIGN_OR_RETURN(const RowStream stream, RowStream::Open(network));
+  ASSIGN_OR_RETURN(const auto connection_counts, CountConnections(stream, assignment, threads));
+  std::vector<std::vector<NeuronRecord>> neurons(assignment.partition_count);
+  for (NeuronId id = 0; id < assignment.partitions.size(); ++id) {
+    neurons[assignment.partitions[id]].push_back({id, network.GetNeuron(id)});
+  }
+  std::vector<Part> parts;
+  for (uint32_t partition = 0; partition < assignment.partition_count; ++partition) {
+    const std::vector<NeuronRecord> records = std::move(neurons[partition]);
+    ASSIGN_OR_RETURN(PartWriter writer,
+                     PartWriter::Create(GetPartPath(directory, partition), records.size(),
+                                        connection_counts[partition]));
+    parts.push_back({std::move(writer), PartChecker(network.settings())});
+    RETURN_IF_ERROR(parts.back().checker.AddNeurons(records));
+    RETURN_IF_ERROR(parts.back().writer.AppendNeurons(records));
+  }
+  RETURN_IF_ERROR(WriteEdges(stream, assignment, parts, threads));
+  RETURN_IF_ERROR(RunFallibleTasks(threads, parts.size(), [&](size_t partition, size_t) {
+    return parts[partition].writer.Finish();
+  }));
+
+  DirectoryContents contents{.is_partitioned = true};
+  for (uint32_t partition = 0; partition < assignment.partition_count; ++partition) {
+    contents.connection_count += connection_counts[partition];
+    contents.part_digests.push_back(parts[partition].checker.digest());
+  }
+  return WriteModelFile(directory, {.settings = network.settings(), .contents = contents});
+}
+
+}  // namespace neurocut
