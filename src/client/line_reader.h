@@ -21,6 +21,8 @@ class LineReader {
 
   // Without the line feed and the byte order mark.
   std::string& line() { return line_; }
+  // False for a last line that the input does not terminate.
+  bool has_line_feed() const { return !file_.eof(); }
   uint64_t line_number() const { return line_number_; }
   const std::string& name() const { return name_; }
 

@@ -1,0 +1,1 @@
+neurocut_add_library(import neurocut_client neurocut_model)

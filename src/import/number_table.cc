@@ -1,0 +1,210 @@
+#include "import/number_table.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <numeric>
+
+#include "client/line_reader.h"
+#include "http/json_text.h"
+#include "model/arithmetic.h"
+
+namespace neurocut {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+bool IsBlank(char character) { return character == ' ' || character == '\t' || character == '\r'; }
+bool IsDelimiter(char character) { return character == ',' || character == ';'; }
+
+// A run of blanks separates like one delimiter. Removes the quotes around a cell.
+void SplitCells(std::string_view line, std::vector<std::string_view>& cells) {
+  cells.clear();
+  const char* position = std::find_if_not(line.begin(), line.end(), IsBlank);
+  while (position != line.end()) {
+    const char* end = std::find_if(position, line.end(), [](char character) {
+      return IsBlank(character) || IsDelimiter(character);
+    });
+    std::string_view cell(position, end);
+    if (cell.size() >= 2 && cell.front() == '"' && cell.back() == '"') {
+      cell = cell.substr(1, cell.size() - 2);
+    }
+    cells.push_back(cell);
+    position = std::find_if_not(end, line.end(), IsBlank);
+    if (position != line.end() && IsDelimiter(*position)) {
+      position = std::find_if_not(position + 1, line.end(), IsBlank);
+    }
+  }
+}
+
+template <typename Number>
+std::optional<Number> ParseCell(std::string_view cell) {
+  if (cell.starts_with('+')) cell.remove_prefix(1);
+  Number number{};
+  const auto [end, error] = std::from_chars(cell.begin(), cell.end(), number);
+  return error == std::errc() && end == cell.end() ? std::optional(number) : std::nullopt;
+}
+
+// numpy.savetxt writes ids like 1.200000e+01.
+std::optional<uint64_t> ParseId(std::string_view cell) {
+  if (const auto id = ParseCell<uint64_t>(cell)) return id;
+  const double number = ParseCell<double>(cell).value_or(-1);
+  if (number >= 0 && number < 0x1p53 && number == std::floor(number)) return number;
+  return std::nullopt;
+}
+
+std::optional<float> ParseValue(std::string_view cell) {
+  const std::optional<float> single = ParseCell<float>(cell);
+  // A number too small for float32 becomes 0.
+  const double value = single ? *single : ParseCell<double>(cell).value_or(NAN);
+  return std::abs(value) <= kMaxParameter ? std::optional<float>(value) : std::nullopt;
+}
+
+std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
+
+class TableParser {
+ public:
+  TableParser(const NumberTableOptions& options,
+              absl::FunctionRef<Status(const NumberRow&)> visit_row)
+      : columns_(options.columns), visit_row_(visit_row) {}
+
+  const std::optional<MatrixShape>& shape() const { return shape_; }
+
+  Status ParseLine(std::string_view line, bool is_terminated) {
+    SplitCells(line, cells_);
+    if (cells_.empty()) return OkStatus();
+    if (cells_[0].starts_with('%') || cells_[0].starts_with('#')) {
+      return ToLower(cells_[0]) == "%%matrixmarket" ? ParseBanner() : OkStatus();
+    }
+    if (!is_terminated) {
+      return MakeError(kInvalid,
+                       "the last line has no line feed, so the file may be truncated; if it is "
+                       "complete, pass --allow-missing-line-feed");
+    }
+    if (std::exchange(is_at_first_row_, false)) {
+      if (is_matrix_) return ParseShape();
+      if (std::ranges::none_of(cells_,
+                               [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
+        ParseHeader();
+        return OkStatus();
+      }
+    }
+    return ParseRow();
+  }
+
+  Status Finish() const {
+    if (is_matrix_ && (!shape_ || row_count_ < entry_count_)) {
+      return MakeError(kInvalid, "the file is truncated: it has {} of its {} entries", row_count_,
+                       entry_count_);
+    }
+    return row_count_ > 0 || is_matrix_ ? OkStatus() : MakeError(kInvalid, "the file has no rows");
+  }
+
+ private:
+  Status ParseBanner() {
+    const std::string type =
+        ToLower(fmt::to_string(fmt::join(cells_.begin() + 1, cells_.end(), " ")));
+    is_pattern_ = type == "matrix coordinate pattern general";
+    is_matrix_ = is_pattern_ || type == "matrix coordinate real general" ||
+                 type == "matrix coordinate integer general";
+    if (is_matrix_ && is_at_first_row_ && columns_.size() == 3) return OkStatus();
+    return MakeError(kInvalid,
+                     "unsupported Matrix Market header; a file may hold one \"matrix coordinate\" "
+                     "of real, integer or pattern values with \"general\" symmetry");
+  }
+
+  Status ParseShape() {
+    if (cells_.size() != 3 ||
+        !std::ranges::all_of(cells_, [](auto cell) { return ParseId(cell).has_value(); })) {
+      return MakeError(kInvalid, "expected the numbers of rows, columns and entries");
+    }
+    shape_ = {*ParseId(cells_[0]), *ParseId(cells_[1])};
+    entry_count_ = *ParseId(cells_[2]);
+    return OkStatus();
+  }
+
+  // A header with other names leaves the order as it is.
+  void ParseHeader() {
+    std::array<size_t, 3> cell_indices{};
+    for (size_t column = 0; column < columns_.size(); ++column) {
+      cell_indices[column] = std::ranges::find(cells_, columns_[column], ToLower) - cells_.begin();
+      if (cell_indices[column] >= std::min(cells_.size(), columns_.size())) return;
+    }
+    cell_indices_ = cell_indices;
+  }
+
+  Status ParseRow() {
+    const size_t id_count = columns_.size() - 1;
+    const size_t cell_count = is_pattern_ ? id_count : columns_.size();
+    if (cells_.size() != cell_count) {
+      return MakeError(kInvalid, "the row has {} values; expected {}: {}", cells_.size(),
+                       cell_count,
+                       fmt::join(columns_.begin(), columns_.begin() + cell_count, ", "));
+    }
+    NumberRow row;
+    for (size_t column = 0; column < id_count; ++column) {
+      const std::string_view cell = cells_[cell_indices_[column]];
+      const std::optional<uint64_t> id = ParseId(cell);
+      if (!id) {
+        return MakeError(kInvalid, "{} {} is not an integer from 0 to 2^64 - 1", columns_[column],
+                         QuoteExcerpt(cell));
+      }
+      row.ids[column] = *id;
+    }
+    const std::string_view cell = is_pattern_ ? "1" : cells_[cell_indices_[id_count]];
+    const std::optional<float> value = ParseValue(cell);
+    if (!value) {
+      return MakeError(kInvalid, "{} {} is not a finite number from {} to {}", columns_.back(),
+                       QuoteExcerpt(cell), -kMaxParameter, kMaxParameter);
+    }
+    row.value = *value;
+    ++row_count_;
+    if (is_matrix_) RETURN_IF_ERROR(CheckEntry(row));
+    return visit_row_(row);
+  }
+
+  Status CheckEntry(const NumberRow& row) const {
+    if (row_count_ > entry_count_) {
+      return MakeError(kInvalid, "the file has more than its {} entries", entry_count_);
+    }
+    if (row.ids[0] - 1 < shape_->row_count && row.ids[1] - 1 < shape_->column_count)
+      return OkStatus();
+    return MakeError(kInvalid,
+                     "entry ({}, {}) is outside the {} by {} matrix, whose indices start at 1",
+                     row.ids[0], row.ids[1], shape_->row_count, shape_->column_count);
+  }
+
+  const std::vector<std::string_view>& columns_;
+  absl::FunctionRef<Status(const NumberRow&)> visit_row_;
+  std::vector<std::string_view> cells_;
+  std::array<size_t, 3> cell_indices_ = {0, 1, 2};  // By column.
+  bool is_at_first_row_ = true;
+  uint64_t row_count_ = 0;
+  bool is_matrix_ = false;
+  bool is_pattern_ = false;
+  std::optional<MatrixShape> shape_;
+  uint64_t entry_count_ = 0;
+};
+
+}  // namespace
+
+StatusOr<std::optional<MatrixShape>> ReadNumberTable(
+    const std::string& path, const NumberTableOptions& options,
+    absl::FunctionRef<Status(const NumberRow&)> visit_row) {
+  ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
+  TableParser parser(options, visit_row);
+  for (bool has_line = true; has_line;) {
+    ASSIGN_OR_RETURN(has_line, lines.ReadLine());
+    const Status status = has_line
+                              ? parser.ParseLine(lines.line(), lines.has_line_feed() ||
+                                                                   options.allows_missing_line_feed)
+                              : parser.Finish();
+    if (!status.ok()) return lines.AddLocation(status, std::max<uint64_t>(lines.line_number(), 1));
+  }
+  return parser.shape();
+}
+
+}  // namespace neurocut

@@ -1,0 +1,1 @@
+neurocut_add_test(import neurocut_import neurocut_test_support)
