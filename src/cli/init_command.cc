@@ -74,7 +74,8 @@ Status RunInit(InitOptions options) {
   const ModelSize model = GetModelSize(*network);
   ASSIGN_OR_RETURN(Placement placement, PlaceNodes(model, *entries, options.placement));
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
-  RETURN_IF_ERROR(WriteDeployment(placement.config, options.model, options.output_directory));
+  RETURN_IF_ERROR(
+      WriteDeployment(placement.config, options.model, *network, options.output_directory));
   PrintPlacement(model, placement, options.output_directory);
   return OkStatus();
 }
@@ -86,7 +87,7 @@ void AddInitCommand(CLI::App& app) {
       "init", "Write the cluster file and the credentials for a cluster of machines.");
   auto options = std::make_shared<InitOptions>();
   PlacementOptions& placement = options->placement;
-  command.add_option("--model", options->model, "The model file")->required();
+  command.add_option("--model", options->model, "The model file or network directory")->required();
   command
       .add_option("--hosts", options->hosts_file,
                   "A file with one line for each node: HOST ZONE [role=R] [memory=64G] [cores=N]")

@@ -3,12 +3,14 @@
 #include "cli/bench_command.h"
 #include "cli/command.h"
 #include "cli/down_command.h"
+#include "cli/import_command.h"
 #include "cli/init_command.h"
 #include "cli/node_command.h"
-#include "cli/up_command.h"
+#include "cli/partition_command.h"
 #include "cli/score_command.h"
 #include "cli/status_command.h"
 #include "cli/train_command.h"
+#include "cli/up_command.h"
 #include "cli/verify_command.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
@@ -25,6 +27,8 @@ int main(int argc, char** argv) {
   neurocut::AddTrainCommand(app);
   neurocut::AddScoreCommand(app);
   neurocut::AddStatusCommand(app);
+  neurocut::AddImportCommand(app);
+  neurocut::AddPartitionCommand(app);
   neurocut::AddVerifyCommand(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

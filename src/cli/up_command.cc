@@ -19,7 +19,8 @@ void AddUpCommand(CLI::App& app) {
     command.add_option(name, count, description)->check(CLI::Range(1U, max_count));
   };
   command.add_option("--data-dir", cluster.data_directory, "The cluster's directory")->required();
-  command.add_option("--model", cluster.model, "The model file; required for a new cluster");
+  command.add_option("--model", cluster.model,
+                     "The model file or network directory; required for a new cluster");
   add_count("--servers", cluster.server_count, kMaxNodeCount,
             "Servers: partitions times replicas (default: from the cores and the model)");
   add_count("--replicas", cluster.layout.replica_count, kMaxNodeCount,

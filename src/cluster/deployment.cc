@@ -8,6 +8,7 @@
 #include "cluster/credential_files.h"
 #include "cluster/files.h"
 #include "cluster/hosts_file.h"
+#include "cluster/model_copy.h"
 
 namespace neurocut {
 namespace {
@@ -36,8 +37,13 @@ Status RemoveHostDirectory(const fs::path& directory, const std::string& host) {
 Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory,
                           const std::string& host) {
   const fs::path host_directory = GetHostDirectory(directory, host);
-  RETURN_IF_ERROR(
-      CopyModel(directory / config.model_path, host_directory, CopyMode::kHardLink).status());
+  const Topology topology = BuildTopology(config);
+  std::vector<PartitionId> partitions;
+  for (uint32_t index = 0; index < config.CountNodes(Role::kServer); ++index) {
+    if (config.nodes[index].host == host)
+      partitions.push_back(topology.GetPartition(NodeId(index)));
+  }
+  RETURN_IF_ERROR(LinkModel(directory / config.model_path, partitions, host_directory));
   std::string names;
   for (const NodeConfig& node : config.nodes) {
     if (node.host != host) continue;
@@ -62,7 +68,8 @@ Status WriteClusterFiles(const ClusterConfig& config, const fs::path& directory)
 
 }  // namespace
 
-Status WriteDeployment(ClusterConfig& config, const fs::path& model, const fs::path& directory) {
+Status WriteDeployment(ClusterConfig& config, const fs::path& model, const Network& network,
+                       const fs::path& directory) {
   if (std::error_code ignored; PathExists(directory) && !fs::is_empty(directory, ignored)) {
     return MakeError(StatusCode::kAlreadyExists,
                      "{} is not empty; a new cluster needs a directory of its own",
@@ -72,7 +79,8 @@ Status WriteDeployment(ClusterConfig& config, const fs::path& model, const fs::p
   config.credentials_path = "credentials";
   RETURN_IF_ERROR(ValidateClusterConfig(config));
   return CreateDirectoryAtomically(directory, [&](const fs::path& staging) -> Status {
-    ASSIGN_OR_RETURN(config.model_path, CopyModel(model, staging, CopyMode::kCopy));
+    ASSIGN_OR_RETURN(config.model_path,
+                     InstallModel(model, network, config.partition_count, staging));
     RETURN_IF_ERROR(CreateAuthorityFiles(staging / "authority", config.cluster_id));
     RETURN_IF_ERROR(WriteClientCredentials(staging / "authority", staging / "client"));
     for (const std::string& host : ListHosts(config)) {

@@ -3,7 +3,8 @@
 //   authority/      the authority's key and the tokens; it goes to no host
 //   client/         ca.crt, the tokens, and `urls` with the gateways separated by commas
 //   hosts/<host>/   cluster.toml, the model, credentials/ for this host's nodes, and `nodes` with
-//                   their names, one on each line
+//                   their names, one on each line. Of a network directory it has only the parts of
+//                   its own servers
 #pragma once
 
 #include <filesystem>
@@ -11,13 +12,14 @@
 
 #include "base/status.h"
 #include "cluster/cluster_config.h"
+#include "model/network.h"
 
 namespace neurocut {
 
 // Gives `config` a new cluster id, its model path and credentials. Writes all of `directory` or
-// nothing, and refuses a directory that is not empty.
+// nothing, and refuses a directory that is not empty. `network` is LoadNetwork(model).
 Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
-                       const std::filesystem::path& directory);
+                       const Network& network, const std::filesystem::path& directory);
 
 // Moves the nodes of `old_host` to `new_host`, in the same zone and with new certificates, and
 // rewrites every cluster file. If it is interrupted, it can be repeated.

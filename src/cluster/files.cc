@@ -22,15 +22,6 @@ StatusOr<fs::path> CreateParent(const fs::path& path) {
   return parent;
 }
 
-Status CopyOneFile(const fs::path& source, const fs::path& destination, CopyMode mode) {
-  ASSIGN_OR_RETURN(const fs::path parent, CreateParent(destination));
-  if (mode == CopyMode::kCopy || link(source.c_str(), destination.c_str()) != 0) {
-    fs::copy_file(source, destination);
-    RETURN_IF_ERROR(SyncPath(destination));
-  }
-  return SyncPath(parent);
-}
-
 }  // namespace
 
 Status WriteFileAtomically(const fs::path& path, std::string_view content, FileAccess access) {
@@ -67,20 +58,16 @@ Status CreateDirectoryAtomically(const fs::path& path,
   return SyncPath(parent);
 }
 
-StatusOr<std::string> CopyModel(const fs::path& model, const fs::path& directory, CopyMode mode) {
-  try {
-    if (!fs::is_directory(model)) {
-      RETURN_IF_ERROR(CopyOneFile(model, directory / "model.toml", mode));
-      return "model.toml";
+Status CopyFile(const fs::path& source, const fs::path& destination, CopyMode mode) {
+  ASSIGN_OR_RETURN(const fs::path parent, CreateParent(destination));
+  if (mode == CopyMode::kCopy || link(source.c_str(), destination.c_str()) != 0) {
+    if (std::error_code error; !fs::copy_file(source, destination, error)) {
+      return MakeError(StatusCode::kInternal, "cannot copy {} to {}: {}", source.string(),
+                       destination.string(), error.message());
     }
-    for (const fs::directory_entry& entry : fs::directory_iterator(model)) {
-      if (!entry.is_regular_file()) continue;
-      RETURN_IF_ERROR(CopyOneFile(entry, directory / "model" / entry.path().filename(), mode));
-    }
-    return "model";
-  } catch (const fs::filesystem_error& error) {
-    return MakeError(StatusCode::kInternal, "cannot copy the model: {}", error.what());
+    RETURN_IF_ERROR(SyncPath(destination));
   }
+  return SyncPath(parent);
 }
 
 StatusOr<std::string> ReadModelText(const fs::path& model) {

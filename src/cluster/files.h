@@ -26,10 +26,9 @@ Status CreateDirectoryAtomically(
 
 enum class CopyMode { kCopy, kHardLink };
 
-// Copies a model file, or the files of a network directory, into `directory`. Returns the name of
-// the copy.
-StatusOr<std::string> CopyModel(const std::filesystem::path& model,
-                                const std::filesystem::path& directory, CopyMode mode);
+// Creates `destination` and its missing parents durably. kHardLink copies where it cannot link.
+Status CopyFile(const std::filesystem::path& source, const std::filesystem::path& destination,
+                CopyMode mode);
 
 // Returns the content of a model file, or of a network directory's model.toml.
 StatusOr<std::string> ReadModelText(const std::filesystem::path& model);

@@ -21,7 +21,6 @@
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
 }
-#include "base/files.h"
 
 namespace neurocut {
 
@@ -122,8 +121,5 @@ class Listener {
   // Has the port that was bound.
   virtual const Address& address() const = 0;
 };
-
-// Raises the soft RLIMIT_NOFILE of this process to the hard limit.
-void RaiseOpenFileLimit();
 
 }  // namespace neurocut

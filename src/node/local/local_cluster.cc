@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/thread_pool.h"
 #include "cluster/credential_files.h"
+#include "cluster/model_copy.h"
 #include "consensus/etcd_options.h"
 #include "model/load_network.h"
 #include "node/wait_until.h"
@@ -34,11 +35,10 @@ std::string ChooseInternalHost(const std::string& cluster_id) {
   return fmt::format("127.{}.{}.{}", 1 + (hash >> 32) % 254, (hash >> 16) % 256, 1 + hash % 254);
 }
 
-StatusOr<ClusterConfig> DesignCluster(const LocalClusterOptions& options) {
-  ASSIGN_OR_RETURN(const auto network, LoadNetwork(*options.model));
+StatusOr<ClusterConfig> DesignCluster(const LocalClusterOptions& options, const Network& network) {
   ASSIGN_OR_RETURN(const uint64_t memory_bytes, GetAvailableMemoryBytes());
   ASSIGN_OR_RETURN(const ServerLayout layout,
-                   ChooseLocalLayout(GetModelSize(*network), options.server_count, options.layout,
+                   ChooseLocalLayout(GetModelSize(network), options.server_count, options.layout,
                                      memory_bytes, CountAvailableCores()));
   ClusterConfig config{.credentials_path = options.is_secure ? "credentials" : "",
                        .partition_count = layout.partition_count,
@@ -74,9 +74,10 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
   }
   if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
   if (!options.model) return OkStatus();
-  ASSIGN_OR_RETURN(const auto given, LoadNetwork(*options.model));
+  ASSIGN_OR_RETURN(const auto given, LoadNetwork(*options.model, ParameterAccess::kSlicesOnly));
   ASSIGN_OR_RETURN(const auto stored,
-                   LoadNetwork(cluster.paths.GetConfigDirectory() / config.model_path));
+                   LoadNetwork(cluster.paths.GetConfigDirectory() / config.model_path,
+                               ParameterAccess::kSlicesOnly));
   if (given->GetFingerprint() == stored->GetFingerprint()) return OkStatus();
   return make_conflict("--model " + *options.model, "another model");
 }
@@ -138,8 +139,10 @@ Status ReserveAllPorts(LocalCluster& cluster) {
   return OkStatus();
 }
 
-Status WriteNewConfig(const fs::path& model, ClusterConfig& config, const fs::path& directory) {
-  ASSIGN_OR_RETURN(config.model_path, CopyModel(model, directory, CopyMode::kCopy));
+Status WriteNewConfig(const fs::path& model, const Network& network, ClusterConfig& config,
+                      const fs::path& directory) {
+  ASSIGN_OR_RETURN(config.model_path,
+                   InstallModel(model, network, config.partition_count, directory));
   if (config.is_secure()) {
     const fs::path authority = directory / "authority";
     RETURN_IF_ERROR(CreateAuthorityFiles(authority, config.cluster_id));
@@ -171,8 +174,10 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options) {
   ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(paths.root));
   LocalCluster cluster{paths, std::move(lock)};
   cluster.is_new = !PathExists(paths.GetClusterFile());
+  std::unique_ptr<Network> network;
   if (cluster.is_new) {
-    ASSIGN_OR_RETURN(cluster.config, DesignCluster(options));
+    ASSIGN_OR_RETURN(network, LoadNetwork(*options.model));
+    ASSIGN_OR_RETURN(cluster.config, DesignCluster(options, *network));
   } else {
     ASSIGN_OR_RETURN(cluster.config, ReadClusterFile(paths.GetClusterFile()));
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
@@ -184,7 +189,7 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options) {
   if (cluster.is_new) {
     RETURN_IF_ERROR(
         CreateDirectoryAtomically(paths.GetConfigDirectory(), [&](const fs::path& staging) {
-          return WriteNewConfig(*options.model, cluster.config, staging);
+          return WriteNewConfig(*options.model, *network, cluster.config, staging);
         }));
   } else if (cluster.config != stored_config) {
     RETURN_IF_ERROR(WriteClusterFile(paths.GetClusterFile(), cluster.config));

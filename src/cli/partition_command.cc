@@ -1,0 +1,79 @@
+#include "cli/partition_command.h"
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <memory>
+
+#include "cli/command.h"
+#include "cluster/files.h"
+#include "model/load_network.h"
+#include "partition/partitioner.h"
+#include "partition/quality.h"
+
+namespace neurocut {
+namespace {
+
+struct PartitionArguments {
+  std::string directory;
+  PartitionOptions options;
+  std::string assignment_file;
+  uint32_t thread_count = CountAvailableCores();
+};
+
+Status RunPartition(const PartitionArguments& arguments) {
+  if (std::error_code ignored; !std::filesystem::is_directory(arguments.directory, ignored)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} is not a network directory; a generated model needs no assignment",
+                     arguments.directory);
+  }
+  PartitionOptions options = arguments.options;
+  options.report_phase = [start = std::chrono::steady_clock::now()](std::string_view phase) {
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+    fmt::print(stderr, "{:7.1f} s  {}\n", elapsed.count(), phase);
+  };
+  options.report_phase("checking the network");
+  ASSIGN_OR_RETURN(const auto network, LoadNetwork(arguments.directory));
+  ThreadPool threads(arguments.thread_count);
+  ASSIGN_OR_RETURN(
+      const Assignment assignment,
+      arguments.assignment_file.empty()
+          ? PartitionNetwork(*network, options, threads)
+          : ReadAssignment(arguments.assignment_file, network->settings().neuron_count(),
+                           options.partition_count));
+  const auto path = GetAssignmentPath(arguments.directory, options.partition_count);
+  RETURN_IF_ERROR(WriteFileAtomically(path, FormatAssignment(assignment)));
+
+  options.report_phase("measuring the assignment");
+  ASSIGN_OR_RETURN(const auto stored, MeasureAssignment(*network, assignment, {}, threads));
+  fmt::print("Stored: {}", FormatQuality(stored));
+  fmt::print("Wrote {}, which a new cluster of {} partitions uses.\n", path.string(),
+             options.partition_count);
+  return OkStatus();
+}
+
+}  // namespace
+
+void AddPartitionCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("partition", "Assign the neurons of a network directory to partitions.");
+  const auto arguments = std::make_shared<PartitionArguments>();
+  PartitionOptions& options = arguments->options;
+  command.add_option("DIRECTORY", arguments->directory, "The network directory")->required();
+  command.add_option("--partitions", options.partition_count, "The number of partitions")
+      ->required()
+      ->check(CLI::Range(1U, kMaxPartitionCount));
+  command
+      .add_option("--imbalance", options.imbalance,
+                  "How far a partition may exceed the mean in each layer, as a share of it")
+      ->capture_default_str();
+  command.add_option(
+      "--assignment", arguments->assignment_file,
+      "Check, measure and store this assignment: one partition on each line, by neuron id");
+  command.add_option("--threads", arguments->thread_count, "Threads (default: the cores)")
+      ->check(CLI::Range(1U, 1024U));
+  command.add_option("--temp-dir", options.temporary_directory,
+                     "For 10 bytes for each connection (default: $TMPDIR or /var/tmp)");
+  SetCommandAction(command, [arguments] { return RunPartition(*arguments); });
+}
+
+}  // namespace neurocut

@@ -1,0 +1,69 @@
+#include "cluster/model_copy.h"
+
+#include "cluster/files.h"
+#include "model/directory/model_file.h"
+#include "model/directory/part_file.h"
+#include "partition/partitioned_directory.h"
+#include "partition/partitioner.h"
+#include "partition/quality.h"
+#include "transport/posix_directory.h"
+
+namespace neurocut {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDirectoryName = "model";
+
+bool IsDirectory(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_directory(path, ignored);
+}
+
+StatusOr<Assignment> ChooseAssignment(const fs::path& model, const Network& network,
+                                      const PartitionOptions& options, ThreadPool& threads) {
+  const fs::path path = GetAssignmentPath(model, options.partition_count);
+  if (PathExists(path)) {
+    return ReadAssignment(path, network.settings().neuron_count(), options.partition_count);
+  }
+  if (options.partition_count == 1) return PartitionNetwork(network, options, threads);
+  fmt::print(stderr, "Partitioning the network, because {} does not exist.\n", path.string());
+  ASSIGN_OR_RETURN(Assignment assignment, PartitionNetwork(network, options, threads));
+  ASSIGN_OR_RETURN(const auto quality, MeasureAssignment(network, assignment, {}, threads));
+  fmt::print(stderr, "{} partitions: {}", options.partition_count, FormatQuality(quality));
+  return assignment;
+}
+
+}  // namespace
+
+StatusOr<std::string> InstallModel(const fs::path& model, const Network& network,
+                                   uint32_t partition_count, const fs::path& directory) {
+  if (!IsDirectory(model)) {
+    RETURN_IF_ERROR(CopyFile(model, directory / kModelFileName, CopyMode::kCopy));
+    return std::string(kModelFileName);
+  }
+  const fs::path copy = directory / kDirectoryName;
+  RETURN_IF_ERROR(OpenPosixDirectory(copy).status());
+  ThreadPool threads(CountAvailableCores());
+  ASSIGN_OR_RETURN(
+      const Assignment assignment,
+      ChooseAssignment(model, network,
+                       {.partition_count = partition_count, .temporary_directory = copy}, threads));
+  RETURN_IF_ERROR(WritePartitionedDirectory(network, assignment, copy, threads));
+  return std::string(kDirectoryName);
+}
+
+Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> partitions,
+                 const fs::path& directory) {
+  const fs::path copy = directory / installed_model.filename();
+  if (!IsDirectory(installed_model)) return CopyFile(installed_model, copy, CopyMode::kHardLink);
+  for (const PartitionId partition : partitions) {
+    const fs::path part = GetPartPath(copy, partition.value());
+    if (PathExists(part)) continue;
+    RETURN_IF_ERROR(
+        CopyFile(GetPartPath(installed_model, partition.value()), part, CopyMode::kHardLink));
+  }
+  return CopyFile(installed_model / kModelFileName, copy / kModelFileName, CopyMode::kHardLink);
+}
+
+}  // namespace neurocut
