@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Plants protocol bugs in a copy of the source, one at a time, and runs the simulation on each.
 
-Usage: tests/simulation/plant_bugs.py [SEED_COUNT [NAME_SUBSTRING]]
+Usage: tests/simulation/plant_bugs.py [SEED_COUNT [NAME_PATTERN]]
 
 Fails if a bug goes unnoticed, or if the code that it replaces no longer exists.
 """
@@ -49,8 +49,8 @@ MUTATIONS = [
     (
         "commit before the previous record is published",
         "protocol/controller/coordinator.cc",
-        "may_commit = peers_.IsPublished(head_version);",
-        "may_commit = true;",
+        "peers_.IsPublished(head_version) && ",
+        "",
     ),
     (
         "acknowledge before the record is published",
@@ -143,14 +143,14 @@ def list_failures(source_directory: Path, seed_count: int) -> list[str]:
 
 def main() -> int:
     seed_count = int(sys.argv[1]) if len(sys.argv) > 1 else 300
-    name_substring = sys.argv[2] if len(sys.argv) > 2 else ""
+    name_pattern = sys.argv[2] if len(sys.argv) > 2 else ""
     repository = Path(__file__).resolve().parents[2]
     missed_count = 0
     with tempfile.TemporaryDirectory() as temporary_directory:
         copy = Path(temporary_directory) / "source"
         shutil.copytree(repository, copy, ignore=shutil.ignore_patterns("build*", ".git"))
         for name, relative_path, original, replacement in MUTATIONS:
-            if name_substring not in name:
+            if not re.search(name_pattern, name):
                 continue
             path = copy / "src" / relative_path
             source = path.read_text()

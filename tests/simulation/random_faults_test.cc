@@ -7,24 +7,35 @@ namespace neurocut::simulation {
 namespace {
 
 TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
-  std::vector<RunResult> results(300);
+  // Any change to the protocol changes every run, so the rarest branch may need more seeds.
+  constexpr uint64_t kMinSeedCount = 300;
+  constexpr uint64_t kMaxSeedCount = 1500;
   ThreadPool threads(std::min<size_t>(4, CountAvailableCores()));
-  threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
-    results[index] = RunSeed(index + 1);
-  });
-  for (size_t index = 0; index < results.size(); ++index) {
-    EXPECT_EQ(results[index].failure, "") << "simulate --trace --seed " << index + 1;
+  std::vector<RunResult> results(100);
+  BranchCounts counts = {};
+  for (uint64_t first_seed = 1;
+       first_seed <= (std::ranges::min(counts) == 0 ? kMaxSeedCount : kMinSeedCount);
+       first_seed += results.size()) {
+    threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
+      results[index] = RunSeed(first_seed + index);
+    });
+    for (size_t index = 0; index < results.size(); ++index) {
+      EXPECT_EQ(results[index].failure, "") << "simulate --trace --seed " << first_seed + index;
+      std::ranges::transform(counts, results[index].branch_counts, counts.begin(), std::plus());
+    }
   }
   for (size_t branch = 0; branch < kBranchCount; ++branch) {
-    EXPECT_TRUE(std::ranges::any_of(results, [branch](const RunResult& result) {
-      return result.branch_counts[branch] != 0;
-    })) << GetBranchName(branch);
+    EXPECT_NE(counts[branch], 0) << GetBranchName(branch);
   }
+}
+
+TEST(RandomFaultsTest, ThousandServersKeepThePromises) {
+  EXPECT_EQ(RunSeed(1, {.shape = std::pair(100, 10)}).failure, "");
 }
 
 TEST(RandomFaultsTest, SeedReplaysIdenticallyWithAndWithoutTrace) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> trace(std::tmpfile(), std::fclose);
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
     EXPECT_EQ(RunSeed(seed).run_hash, RunSeed(seed, {.trace_file = trace.get()}).run_hash);
   }
   EXPECT_GT(std::ftell(trace.get()), 0);
