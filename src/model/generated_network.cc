@@ -97,10 +97,15 @@ class GeneratedNetwork final : public Network {
 
     const std::array<uint64_t, 4> integers = {
         kGeneratorVersion, settings.seed, settings.community_count, settings.dense_neuron_count};
-    const std::array numbers = {settings.fan_out, settings.local_share, settings.hub_share,
-                                settings.skip_share};
+    const std::array numbers = {settings.fan_out,
+                                settings.local_share,
+                                settings.hub_share,
+                                settings.skip_share,
+                                settings.input_weight_deviation,
+                                settings.hidden_weight_deviation};
     fingerprint_ =
         HashBytes(ViewBytes(numbers), HashBytes(ViewBytes(integers), HashSettings(model_)));
+    fingerprint_ = HashBytes(ViewBytes(settings.hidden_output_weights), fingerprint_);
   }
 
   const ModelSettings& settings() const override { return model_; }

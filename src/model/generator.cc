@@ -7,8 +7,6 @@
 namespace neurocut {
 namespace {
 
-constexpr float kInputWeightDeviation = 1;
-constexpr float kHiddenWeightDeviation = 1.5F;
 constexpr float kDenseWeightDeviation = 0.05F;
 constexpr float kDenseOutputWeight = 0.3F;
 // A hub's probability is proportional to (rank + kHubRankOffset)^-2.
@@ -107,8 +105,15 @@ Generator::Generator(const GeneratorSettings& settings, ModelSettings model)
       fan_out_quantiles_(ComputeFanOutQuantiles(settings.fan_out)) {}
 
 NeuronParameters Generator::GetNeuron(NeuronId neuron) const {
-  if (neuron < model_.layers[sparse_layer_count_ - 1].end) return {};
-  return {.output_weight = {.value = neuron % 2 == 0 ? kDenseOutputWeight : -kDenseOutputWeight}};
+  const uint32_t layer_index = FindLayerIndex(model_, neuron);
+  float magnitude = 0;
+  if (layer_index >= sparse_layer_count_) {
+    magnitude = kDenseOutputWeight;
+  } else if (layer_index > 0 && !settings_.hidden_output_weights.empty()) {
+    magnitude = static_cast<float>(settings_.hidden_output_weights[layer_index - 1]);
+  }
+  if (magnitude == 0) return {};  // A negative zero would have another hash.
+  return {.output_weight = {.value = neuron % 2 == 0 ? magnitude : -magnitude}};
 }
 
 Generator::SourceGroup Generator::FindSourceGroup(NeuronId source, Part part) const {
@@ -117,7 +122,8 @@ Generator::SourceGroup Generator::FindSourceGroup(NeuronId source, Part part) co
   const uint32_t community = FindLayerPart(layer, source, settings_.community_count);
   SourceGroup group{
       .sources = GetLayerPart(layer, community, settings_.community_count),
-      .weight_deviation = layer_index == 0 ? kInputWeightDeviation : kHiddenWeightDeviation};
+      .weight_deviation = static_cast<float>(layer_index == 0 ? settings_.input_weight_deviation
+                                                              : settings_.hidden_weight_deviation)};
   for (uint32_t index = layer_index + 1; index < std::min(layer_index + 3, sparse_layer_count_);
        ++index) {
     const LayerSettings& targets = model_.layers[index];

@@ -16,6 +16,8 @@ namespace neurocut {
 
 inline constexpr uint32_t kGeneratorVersion = 1;
 inline constexpr uint32_t kMaxFanOut = 5000;
+// Initial weights end at 3.46 standard deviations, and so stay within kMaxParameter.
+inline constexpr double kMaxWeightDeviation = 32;
 
 struct GeneratorSettings {
   uint64_t seed = 1;
@@ -25,6 +27,11 @@ struct GeneratorSettings {
   double local_share = 0.7;  // Of all draws, those inside the source's community.
   double hub_share = 0.5;    // Of the other draws, those that go to hubs.
   double skip_share = 0.1;   // Of the draws that can skip a layer, those that do.
+  // Standard deviations of the initial weights into sparse layers, by the layer of their source.
+  double input_weight_deviation = 1;
+  double hidden_weight_deviation = 1.5;
+  // For each sparse hidden layer, the magnitude of its initial output weights. Empty means 0.
+  std::vector<double> hidden_output_weights;
 };
 
 // Immutable, and so thread-safe.

@@ -34,6 +34,11 @@ GeneratorSettings ReadGeneratorSettings(TomlReader& reader) {
   read_share("network.local_share", settings.local_share);
   read_share("network.hub_share", settings.hub_share);
   read_share("network.skip_share", settings.skip_share);
+  const auto read_deviation = [&](std::string_view path, double& deviation) {
+    deviation = reader.ReadNumber(path, 0, kMaxWeightDeviation).value_or(deviation);
+  };
+  read_deviation("network.input_weight_deviation", settings.input_weight_deviation);
+  read_deviation("network.hidden_weight_deviation", settings.hidden_weight_deviation);
   return settings;
 }
 
@@ -117,6 +122,11 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_t
 
   ModelSettings model{.layers = DivideIntoLayers(neuron_count.value_or(0), shares)};
   const size_t sparse_layer_count = model.layers.size();
+  generator.hidden_output_weights =
+      reader
+          .ReadRepeatedNumber("network.hidden_output_weight", sparse_layer_count - 1, 0,
+                              kMaxParameter)
+          .value_or(std::vector<double>(sparse_layer_count - 1));
   if (generator.dense_neuron_count > 0) {
     const NeuronId begin = model.neuron_count();
     model.layers.push_back({.begin = begin, .end = begin + generator.dense_neuron_count});

@@ -1,5 +1,6 @@
 #include "model/generator.h"
 
+#include <cmath>
 #include <map>
 
 #include "model/global_parameters.h"
@@ -39,6 +40,33 @@ TEST(GeneratorTest, OutputIsPinned) {
   }
   EXPECT_EQ(kGeneratorVersion, 1U);
   EXPECT_EQ(digest, 9894848628970398171U);
+}
+
+TEST(GeneratorTest, WeightDeviationsScaleTheWeightsOfTheirSources) {
+  const auto network = Generate("neurons = 1000\ndense_neurons = 0");
+  const auto scaled_network = Generate(
+      "neurons = 1000\ndense_neurons = 0\ninput_weight_deviation = 0.25\n"
+      "hidden_weight_deviation = 3");
+  const auto edges = ListEdges(*network);
+  const auto scaled_edges = ListEdges(*scaled_network);
+  ASSERT_EQ(scaled_edges.size(), edges.size());
+  for (size_t index = 0; index < edges.size(); ++index) {
+    const auto& [source, target, weight] = edges[index];
+    const auto& [scaled_source, scaled_target, scaled_weight] = scaled_edges[index];
+    ASSERT_EQ(std::pair(scaled_source, scaled_target), std::pair(source, target));
+    ASSERT_EQ(scaled_weight, weight * (source < network->settings().input_count() ? 0.25F : 2.0F));
+  }
+}
+
+TEST(GeneratorTest, OutputWeightsAlternateInSignWithTheMagnitudeOfTheirLayer) {
+  const auto network = Generate("neurons = 1000\nhidden_output_weight = [0.5, 0, 0.25]");
+  const std::vector<float> expected_magnitudes = {0, 0.5F, 0, 0.25F, 0.3F};
+  const ModelSettings& settings = network->settings();
+  for (NeuronId id = 0; id < settings.neuron_count(); ++id) {
+    const float magnitude = expected_magnitudes[FindLayerIndex(settings, id)];
+    ASSERT_EQ(network->GetNeuron(id).output_weight.value, id % 2 == 0 ? magnitude : -magnitude)
+        << id;
+  }
 }
 
 TEST(GeneratorTest, EstimateIsWithinOnePercent) {
@@ -91,7 +119,7 @@ TEST(GeneratorTest, StandInSampleHasTheBenchmarkShape) {
   EXPECT_NEAR(crossing_counts[40] / count, 0.3, 0.02);
   EXPECT_NEAR(crossing_counts[400] / count, 0.3, 0.02);
   EXPECT_NEAR(input_skip_count / input_count, 0.1, 0.005);
-  EXPECT_NEAR(input_square_sum / input_count, 1, 0.01);
+  EXPECT_NEAR(std::sqrt(input_square_sum / input_count), 0.3, 0.0015);
   EXPECT_LT(std::ranges::max(partition_sizes) * 40 / count, 1.15);
 }
 

@@ -97,8 +97,10 @@ TEST(LoadNetworkTest, EveryKeyChangesTheFingerprint) {
   for (const std::string line :
        {"", "network.seed = 2", "network.fan_out = 81", "network.communities = 2",
         "network.local_share = 0.6", "network.hub_share = 0.6", "network.skip_share = 0.2",
-        "network.dense_neurons = 8", "network.max_visits_per_row = 1_000_000",
-        "training.dense.clip = 1", "features.numeric = ['a']", "features.categorical = ['a']"}) {
+        "network.input_weight_deviation = 2", "network.hidden_weight_deviation = 2",
+        "network.hidden_output_weight = [0, 0.1, 0]", "network.dense_neurons = 8",
+        "network.max_visits_per_row = 1_000_000", "training.dense.clip = 1",
+        "features.numeric = ['a']", "features.categorical = ['a']"}) {
     const auto network = ParseGeneratedNetwork("network.neurons = 1000\n" + line).value();
     EXPECT_TRUE(fingerprints.insert(network->GetFingerprint()).second) << line;
   }
