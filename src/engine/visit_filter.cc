@@ -23,11 +23,12 @@ constexpr uint32_t kMaxLaneCount = 16;
 using WideTag = hn::CappedTag<uint32_t, kMaxLaneCount>;
 using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 
-// A term is scaled so that the row's sum_bound becomes kScaledBound, limited to that, and rounded
-// up by at least kRoundingMargin. The margin covers the error of the float32 products and, if
-// sum_bound >= kMinSumBound, that of ComputeTerm.
+// A term is scaled so that the row's sum_bound becomes kScaledBound, and is limited to that. Adding
+// kRoundingConstant leaves the nearest integer plus 1 in the low bits, which exceeds the term by at
+// least 0.5. That covers the error of the float32 products and, if sum_bound >= kMinSumBound, that
+// of ComputeTerm.
 constexpr int32_t kScaledBound = 63;
-constexpr float kRoundingMargin = 0.25F;
+constexpr float kRoundingConstant = 0x1p23F + 1;
 constexpr Fixed kMinSumBound = Fixed{8} * kScaledBound;
 constexpr int kTermBits = 8;
 static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<int32_t>::max());
@@ -128,9 +129,11 @@ void ScanLines(const RowVisits& row, int bucket_bits, VisitFilter& filter) {
         const auto is_positive =
             hn::And(is_visit, hn::RebindMask(tag, hn::Gt(term, hn::Zero(float_tag))));
         const auto rounded_term =
-            hn::ConvertTo(signed_tag, hn::Add(hn::Min(term, hn::Set(float_tag, kScaledBound)),
-                                              hn::Set(float_tag, 1 + kRoundingMargin)));
-        StoreSelected(tag, hn::Or(hn::ShiftLeft<kTermBits>(bucket), hn::BitCast(tag, rounded_term)),
+            hn::BitCast(tag, hn::Add(hn::Min(term, hn::Set(float_tag, kScaledBound)),
+                                     hn::Set(float_tag, kRoundingConstant)));
+        StoreSelected(tag,
+                      hn::OrAnd(hn::ShiftLeft<kTermBits>(bucket), rounded_term,
+                                hn::Set(tag, (1 << kTermBits) - 1)),
                       is_positive, positive_terms + positive_count);
         positive_count += hn::CountTrue(tag, is_positive);
       }
