@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -66,24 +67,45 @@ std::optional<Payload> ParsePayload(std::string_view bytes, uint32_t row_count) 
   return payload;
 }
 
-// Appends the row of each record, and returns false if the bits do not match the payload's count.
-bool DecodeRows(const Payload& payload, uint32_t row_count, ScratchArray<uint32_t>& rows) {
-  const size_t first_record = rows.size();
-  Appender appender(rows, payload.row_bits.size() * 8);
+// Where a record belongs in the result.
+struct Position {
+  uint32_t row;
+  uint32_t index_in_row;
+};
+
+// Appends the position of each record and counts it in `row_sizes`. Returns false if the bits do
+// not match the payload's count or name a row that does not exist.
+bool DecodeRows(const Payload& payload, std::span<size_t> row_sizes,
+                ScratchArray<Position>& positions) {
+  const size_t first_record = positions.size();
   uint64_t count = 0;
-  for (size_t offset = 0; offset < payload.row_bits.size(); offset += sizeof(uint64_t)) {
-    uint64_t word = 0;
-    std::memcpy(&word, payload.row_bits.data() + offset,
-                std::min(sizeof(word), payload.row_bits.size() - offset));
-    for (; word != 0; word &= word - 1) {
-      appender.Append(static_cast<uint32_t>(offset * 8 + std::countr_zero(word) - count++));
+  uint64_t row = 0;
+  {
+    Appender appender(positions, payload.row_bits.size() * 8);
+    uint32_t run_length = 0;
+    for (size_t offset = 0; offset < payload.row_bits.size(); offset += sizeof(uint64_t)) {
+      uint64_t word = 0;
+      std::memcpy(&word, payload.row_bits.data() + offset,
+                  std::min(sizeof(word), payload.row_bits.size() - offset));
+      for (; word != 0; word &= word - 1) {
+        const uint64_t previous_row =
+            std::exchange(row, offset * 8 + std::countr_zero(word) - count++);
+        if (row >= row_sizes.size()) return false;
+        run_length &= -uint32_t{row == previous_row};
+        appender.Append(static_cast<uint32_t>(row),
+                        static_cast<uint32_t>(row_sizes[row] + run_length++));
+      }
     }
   }
-  return count == payload.count && (count == 0 || rows[first_record + count - 1] < row_count);
+  // A separate loop: the CPU cannot predict whether a load follows a store to the same row.
+  for (const Position position : std::span(positions).subspan(first_record)) {
+    row_sizes[position.row] = position.index_in_row + 1;
+  }
+  return count == payload.count;
 }
 
-// Stores each record before the end of its row in `sources`, and lowers that row's offset.
-bool ScatterRecords(const Payload& payload, PartitionId origin, const uint32_t* rows,
+// Stores the records in `sources`, whose offsets are final. Returns false if one is malformed.
+bool ScatterRecords(const Payload& payload, PartitionId origin, const Position* positions,
                     const LayerSettings& layer, float cap, std::string& buffer,
                     RowLists<Source>& sources) {
   // The padding lets every record load a whole word and a value, whatever its flags claim.
@@ -95,7 +117,7 @@ bool ScatterRecords(const Payload& payload, PartitionId origin, const uint32_t* 
   const uint64_t mask = (uint64_t{1} << width) - 1;
   const auto cap_bits = std::bit_cast<uint32_t>(cap);
   Source* const items = sources.items.data();
-  size_t* const offsets = sources.offsets.data();
+  const size_t* const offsets = sources.offsets.data();
   uint64_t max_neuron = 0;
   uint32_t max_previous_bits = 0;  // Positive floats have the order of their bits.
   for (uint64_t index = 0, bit = 0; index < count; ++index, bit += width) {
@@ -106,7 +128,7 @@ bool ScatterRecords(const Payload& payload, PartitionId origin, const uint32_t* 
     const uint64_t neuron = base + (code >> 1);
     max_neuron = std::max(max_neuron, neuron);
     max_previous_bits = std::max(max_previous_bits, bits - 1);
-    new (items + --offsets[rows[index]])
+    new (items + offsets[positions[index].row] + positions[index].index_in_row)
         Source{static_cast<NeuronId>(neuron), std::bit_cast<float>(bits), origin};
   }
   return value == neurons + bytes.size() && base >= layer.begin && max_neuron < layer.end &&
@@ -153,25 +175,26 @@ std::string EncodeActivations(std::span<const ActivationRecord> records, float a
 Status DecodeActivations(std::span<const StageInput> inputs, const LayerSettings& layer,
                          float activation_cap, uint32_t row_count, RowLists<Source>& sources) {
   std::vector<std::pair<PartitionId, Payload>> payloads;
-  ScratchArray<uint32_t> rows;
+  ScratchArray<Position> positions;
+  sources.offsets.assign(row_count + 1, 0);
+  const std::span<size_t> row_sizes = std::span(sources.offsets).subspan(1);
   for (const StageInput& input : inputs) {
     if (input.payload.empty()) continue;
     const std::optional<Payload> payload = ParsePayload(input.payload, row_count);
-    if (!payload || !DecodeRows(*payload, row_count, rows)) return MakeMalformedError(input.origin);
+    if (!payload || !DecodeRows(*payload, row_sizes, positions)) {
+      return MakeMalformedError(input.origin);
+    }
     payloads.emplace_back(input.origin, *payload);
   }
-  // Counting sort by row. Filling each row from its end leaves offsets[row] at its start.
-  sources.offsets.assign(row_count + 1, 0);
-  for (const uint32_t row : rows) ++sources.offsets[row];
   std::partial_sum(sources.offsets.begin(), sources.offsets.end(), sources.offsets.begin());
   sources.items.clear();
-  sources.items.resize(rows.size());
+  sources.items.resize(positions.size());
   std::string buffer;
-  for (const uint32_t* next_row = rows.data(); const auto& [origin, payload] : payloads) {
-    if (!ScatterRecords(payload, origin, next_row, layer, activation_cap, buffer, sources)) {
+  for (const Position* next_position = positions.data(); const auto& [origin, payload] : payloads) {
+    if (!ScatterRecords(payload, origin, next_position, layer, activation_cap, buffer, sources)) {
       return MakeMalformedError(origin);
     }
-    next_row += payload.count;
+    next_position += payload.count;
   }
   return OkStatus();
 }
