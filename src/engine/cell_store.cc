@@ -85,6 +85,16 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
   return OkStatus();
 }
 
+void IndexOffsetsById(uint32_t neuron_count, CellStore& store) {
+  HugePageArray<ParameterIndex> offsets(size_t{neuron_count} + 1);
+  for (NeuronId id = 0; id < neuron_count; ++id) {
+    const auto [is_member, rank] = store.sources.Find(id);
+    offsets[id + 1] = is_member ? store.source_offsets[rank + 1] : offsets[id];
+  }
+  store.source_offsets = std::move(offsets);
+  store.has_offsets_by_id = true;
+}
+
 // Calls visit(begin, end) in parallel on ranges that cover [0, count).
 void VisitRanges(size_t count, ThreadPool& threads, absl::FunctionRef<void(size_t, size_t)> visit) {
   constexpr size_t kRangeSize = 1 << 12;
@@ -127,6 +137,9 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
   }
   RETURN_IF_ERROR(LoadConnections(network, *slice, partition_count, threads, store));
+  if (store.source_offsets.size() > network.settings().neuron_count() / 2) {
+    IndexOffsetsById(network.settings().neuron_count(), store);
+  }
   LoadNeurons(*slice, threads, store);
   return store;
 }
@@ -157,6 +170,7 @@ Digest CellStore::ComputeDigest(ThreadPool& threads) const {
     Digest sum = 0;
     for (size_t word_index = begin; word_index < end; ++word_index) {
       sources.VisitWord(word_index, [&](NeuronId source, uint32_t rank) {
+        if (has_offsets_by_id) rank = source;
         for (size_t index = source_offsets[rank]; index < source_offsets[rank + 1]; ++index) {
           const NeuronId target = cells[GetNeuronCell(cells[index].key)].key;
           sum += HashConnection(source, target, cells[index].value);

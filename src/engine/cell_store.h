@@ -73,6 +73,8 @@ struct CellStore {
   // are the cells [source_offsets[r], source_offsets[r + 1]).
   RankBitmap sources;
   HugePageArray<ParameterIndex> source_offsets;
+  // If most neurons are sources, every neuron has an offset and r is its id. That spares a lookup.
+  bool has_offsets_by_id = false;
   // The neurons of this partition. The rank is the LocalIndex.
   RankBitmap neurons;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).

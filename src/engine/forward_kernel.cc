@@ -83,15 +83,16 @@ class LayerKernel {
     return range_.cursors.GetRow(row - range_.row_begin);
   }
 
-  // Chooses the rows of a group and prefetches their words of `bitmap`. Returns the group's end
-  // and its number of new sources.
-  std::pair<uint32_t, size_t> StartGroup(uint32_t group_begin, const RankBitmap& bitmap) {
+  // Chooses the rows of a group and calls prefetch(id) for their new sources. Returns the group's
+  // end and its number of new sources.
+  template <typename Function>
+  std::pair<uint32_t, size_t> StartGroup(uint32_t group_begin, Function prefetch) {
     uint32_t row = group_begin;
     size_t source_count = 0;
     for (size_t other_count = 0;
          row < range_.row_end && source_count + other_count < kGroupSourceCount; ++row) {
       VisitNewSources(row, [&](const Source& source) {
-        bitmap.Prefetch(source.neuron);
+        prefetch(source.neuron);
         ++source_count;
       });
       other_count += 1 + GetOldCursors(row).size();
@@ -102,7 +103,8 @@ class LayerKernel {
 
   // Makes the group's inputs that this partition owns the candidates, and returns the group's end.
   uint32_t FindOwnedInputs(uint32_t group_begin) {
-    const uint32_t group_end = StartGroup(group_begin, store_.neurons).first;
+    const uint32_t group_end =
+        StartGroup(group_begin, [&](NeuronId id) { store_.neurons.Prefetch(id); }).first;
     for (uint32_t row = group_begin; row < group_end; ++row) {
       {
         Appender candidates(scratch_.candidates.items, pass_.rows.GetRow(row).size());
@@ -118,7 +120,9 @@ class LayerKernel {
 
   // Finds the candidates of the group's rows while work remains, and returns the first row left.
   uint32_t SumGroup(uint32_t group_begin) {
-    const uint32_t group_end = ListLines(group_begin, FindSources(group_begin));
+    const uint32_t group_end =
+        ListLines(group_begin, store_.has_offsets_by_id ? PrefetchOffsets(group_begin)
+                                                        : FindSources(group_begin));
     const Cell* const cells = store_.cells.data();
     for (const ParameterIndex index : scratch_.lines.first_cells) PrefetchLine(cells + index);
     for (uint32_t row = group_begin; row < group_end; ++row) {
@@ -146,9 +150,19 @@ class LayerKernel {
 
   bool HasLaterLayers() const { return target_end_ < store_.layer_offsets.back(); }
 
+  // Replaces FindSources if the offsets are indexed by id.
+  uint32_t PrefetchOffsets(uint32_t group_begin) {
+    const auto prefetch = [offsets = store_.source_offsets.data()](NeuronId id) {
+      PrefetchLine(offsets + id);
+      PrefetchLine(offsets + id + 1);
+    };
+    return StartGroup(group_begin, prefetch).first;
+  }
+
   // Fills scratch_.found_sources for a group, and returns the group's end.
   uint32_t FindSources(uint32_t group_begin) {
-    const auto [group_end, source_count] = StartGroup(group_begin, store_.sources);
+    const auto [group_end, source_count] =
+        StartGroup(group_begin, [&](NeuronId id) { store_.sources.Prefetch(id); });
     scratch_.found_sources.Clear();
     Appender found_sources(scratch_.found_sources.items, source_count);
     const ParameterIndex* const offsets = store_.source_offsets.data();
@@ -178,7 +192,7 @@ class LayerKernel {
     uint32_t row = group_begin;
     do {
       const size_t first_cursor = cursors.items.size();
-      AppendCursors(row, scratch_.found_sources.GetRow(row - group_begin));
+      AppendCursors(row, row - group_begin);
       if (StopIfOverWorkLimit(row)) cursors.items.resize(first_cursor);
       cursors.FinishRow();
       AppendLines(store_.cells.data(), cursors.items, first_cursor, target_end_, lines);
@@ -189,21 +203,32 @@ class LayerKernel {
     return row;
   }
 
-  // Also counts the connections of `found_sources` as visits of `row`.
-  void AppendCursors(uint32_t row, std::span<const FoundSource> found_sources) {
+  // Also counts the connections of the new sources as visits of `row`.
+  void AppendCursors(uint32_t row, uint32_t row_in_group) {
     const std::span<const Cursor> old_cursors = GetOldCursors(row);
-    Appender cursors(scratch_.cursors.items, old_cursors.size() + found_sources.size());
+    size_t source_count = 0;
+    VisitNewSources(row, [&](const Source&) { ++source_count; });
+    Appender cursors(scratch_.cursors.items, old_cursors.size() + source_count);
     const LocalIndex target_end = target_end_;
     for (const Cursor& cursor : old_cursors) {
       cursors.AppendIf(cursor.next_target < target_end, cursor);
     }
     const ParameterIndex* const offsets = store_.source_offsets.data();
     uint64_t visit_count = 0;
-    for (const auto& [rank, source] : found_sources) {
+    const auto append_cursor = [&](uint32_t rank,
+                                   const Source& source) __attribute__((always_inline)) {
       const ParameterIndex begin = offsets[rank];
       const ParameterIndex end = offsets[rank + 1];
       visit_count += end - begin;
-      cursors.Append(begin, end, LocalIndex{0}, source);
+      cursors.AppendIf(begin != end, begin, end, LocalIndex{0}, source.neuron, source.activation,
+                       source.owner);
+    };
+    if (store_.has_offsets_by_id) {
+      VisitNewSources(row, [&](const Source& source) { append_cursor(source.neuron, source); });
+    } else if (source_count > 0) {
+      for (const auto& [rank, source] : scratch_.found_sources.GetRow(row_in_group)) {
+        append_cursor(rank, source);
+      }
     }
     pass_.totals[row].visit_count += visit_count;
   }
