@@ -21,6 +21,13 @@ if(NEUROCUT_SANITIZER)
   add_link_options(-fsanitize=${NEUROCUT_SANITIZER})
 endif()
 
+if(NEUROCUT_FUZZ)
+  # The default build enforces warnings.
+  add_compile_options(-O1 -Wno-error -fsanitize=fuzzer-no-link,address,undefined
+                      -fno-sanitize-recover=all -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR}
