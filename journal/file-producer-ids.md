@@ -14,8 +14,19 @@
 | One fixed size | Safe, but it rules out smaller steps, and smaller requests for wide rows. |
 | The first sequence encodes the size (chosen) | A later run reads the size from the producer's ranges and adopts it. The ledger stores ranges, so a high first sequence costs nothing. |
 
-Two first runs with different sizes can start at the same moment. Each sends one batch and reads the ranges
-again, so at least one sees the other and stops. Their first batches can overlap.
+## Concurrent first runs
+
+Two first runs with different sizes can start at the same moment. At first each sent one batch and read the
+ranges again, so one of them stopped, but both first batches were applied.
+
+| Option | Result |
+|---|---|
+| Every size starts at sequence 0, and the loser gets 409 | After a crash behind that batch and the expiry of its receipt, no run can tell how many rows it held. |
+| Sequence 0 is always the first row alone, and its sender chooses the size | If the sender crashes, no other run may take over, because it could be merely paused. |
+| The coordinator applies a batch with `only_if_first` only for a producer without batches (chosen) | The winner's sequence records the size in the same step that applies it. The loser rewinds and adopts it. |
+
+The ledger check alone is not enough, because both batches could enter one step. The coordinator therefore
+admits one such batch for each producer at a time, and answers the others with 429.
 
 ## The producer id
 

@@ -54,7 +54,19 @@ The shortest text of a float32 is only promised to parse back as a float32, and 
 float64 and then round it. That changes 7.038531e-26, so it gets nine digits. With that exception
 handled, all 2,139,095,040 non-negative finite values were checked to survive the two roundings.
 
+## Large bodies
+
+A body was parsed in one piece on the serving thread. simdjson cannot pause, so a body over 256 KiB now goes
+to a second thread, and only its own connection waits. One client sent 25 MiB bodies without a pause, and
+another timed single scores on the same serving thread, in three alternating runs on a loaded machine:
+
+| Parsing | Median, ms | 90th percentile, ms | Maximum, ms |
+|---|---|---|---|
+| On the serving thread | 6.4, 6.7, 6.6 | 319, 250, 269 | 452, 315, 343 |
+| On a second thread (chosen) | 2.2, 1.9, 2.3 | 6.3, 5.8, 6.1 | 30, 33, 21 |
+
+The serving thread still copies the body as it arrives.
+
 ## Left open
 
-- A request is parsed in one piece, so a body of many megabytes delays the other connections of its thread.
 - Encoding a row, hashing and `malloc` are the largest remaining items, each under 8% of the profile.
