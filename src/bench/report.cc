@@ -256,6 +256,20 @@ Report DescribeTimeline(Seconds seconds, const TrainingTotals& totals) {
   return timeline;
 }
 
+// Removes the seconds after the last request or batch, but keeps one measured second.
+void TrimUnusedSeconds(Histories histories, std::vector<IntervalStatistics>& seconds) {
+  int64_t min_count = histories.front().settings().warmup_seconds() + 1;
+  for (const history::History& history : histories) {
+    for (const history::TrainingBatch& batch : history.batches()) {
+      const int64_t time_us = batch.scheduled_time_us() - history.start_time_us();
+      min_count = std::max(min_count, time_us / kMicrosecondsPerSecond + 1);
+    }
+  }
+  while (std::ssize(seconds) > min_count && seconds.back().GetRequestCount() == 0) {
+    seconds.pop_back();
+  }
+}
+
 bool PassesTrainingGate(const Report& training, const TrainingTotals& totals) {
   // Without an unacknowledged batch, the quantile exists if there is a measured batch.
   return totals.unacknowledged_count == 0 &&
@@ -275,13 +289,14 @@ StatusOr<Report> BuildReport(Histories histories) {
       seconds[second].Merge(IntervalStatistics::Decode(history.seconds(second)));
     }
   }
+  const bool was_interrupted = std::ranges::any_of(histories, &history::History::was_interrupted);
+  if (was_interrupted) TrimUnusedSeconds(histories, seconds);
   const TrainingTotals totals = SumTraining(histories, seconds);
-  const Seconds measured = Seconds(seconds).last(settings.duration_seconds());
+  const Seconds measured = Seconds(seconds).subspan(settings.warmup_seconds());
   const Report scoring = DescribeScoring(measured, settings.warmup_seconds());
   const Report training = DescribeTraining(measured, totals);
   const bool passes_gate_1 = scoring.at("worst_window").at("miss_fraction") <= kMaxMissFraction;
   const bool passes_gate_2 = PassesTrainingGate(training, totals);
-  const bool was_interrupted = std::ranges::any_of(histories, &history::History::was_interrupted);
   return Report{{"passed", passes_gate_1 && passes_gate_2 && !was_interrupted},
                 {"gate_1_passed", passes_gate_1},
                 {"gate_2_passed", passes_gate_2},
@@ -289,7 +304,7 @@ StatusOr<Report> BuildReport(Histories histories) {
                 {"score_rate", settings.score_rate()},
                 {"train_rate", settings.train_rate()},
                 {"warmup_seconds", settings.warmup_seconds()},
-                {"duration_seconds", settings.duration_seconds()},
+                {"duration_seconds", measured.size()},
                 {"seed", std::to_string(settings.seed())},
                 {"rows", histories.front().has_file() ? "file" : "generated"},
                 {"process_count", settings.process_count()},

@@ -160,6 +160,8 @@ TEST_F(BenchmarkTest, SignalEndsTheRunWithACompleteHistory) {
   RunLoad();
   CheckBatchesWereApplied();
   EXPECT_EQ(report_["interrupted"], true);
+  EXPECT_LT(report_["duration_seconds"], 600);
+  EXPECT_LT(report_["longest_version_gap_ms"], 500'000);
   EXPECT_EQ(report_["passed"], false);
 }
 
