@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import subprocess
+import time
 import tomllib
 
 from harness.gateway import Gateway
@@ -44,28 +45,38 @@ class BaseCluster:
         token = (self.client_directory / f"{right}.token").read_text().strip()
         return Gateway(url, self.client_directory / "ca.crt", token)
 
+    def get_client_options(self, right="admin"):
+        if not self.client_directory.exists():
+            return {"binary": self.binary}
+        return {
+            "binary": self.binary,
+            "ca_file": self.client_directory / "ca.crt",
+            "token_file": self.client_directory / f"{right}.token",
+        }
+
     def run_client(self, *arguments, right="admin", **options):
         """Runs a client command against every gateway."""
-        if self.client_directory.exists():
-            options["ca_file"] = self.client_directory / "ca.crt"
-            options["token_file"] = self.client_directory / f"{right}.token"
         urls = [f"--url={url}" for url in self.list_urls()]
-        return run_neurocut(*arguments, *urls, binary=self.binary, **options)
+        return run_neurocut(*arguments, *urls, **options | self.get_client_options(right))
+
+    def add_history_file(self):
+        """Returns a new path, which verify_histories will read."""
+        name = f"{self.directory.name}-{len(self.history_files)}.history"
+        self.history_files.append(self.directory.with_name(name))
+        return self.history_files[-1]
 
     def run_bench(self, **options):
         """Records a history for verify_histories. Missing a latency gate is not an error."""
-        history_file = self.directory.with_name(
-            f"{self.directory.name}-{len(self.history_files)}.history"
-        )
-        self.history_files.append(history_file)
+        history_file = self.add_history_file()
         defaults = {"score_rate": 200, "train_rate": 1000, "warmup": 0, "duration": 3}
         result = self.run_client("bench", check=False, history=history_file, **defaults | options)
         assert history_file.exists(), result.stderr
         return result
 
-    def verify_histories(self):
-        """Requires that all training of this cluster came from run_bench."""
-        return run_neurocut("verify", *self.history_files, binary=self.binary, threads=2)
+    def verify_histories(self, **options):
+        """Requires that all training of this cluster came from `neurocut bench`."""
+        defaults = {"binary": self.binary, "threads": 2}
+        return run_neurocut("verify", *self.history_files, **defaults | options)
 
     def print_logs(self):
         for path in sorted(self.list_log_files()):
@@ -161,9 +172,13 @@ class Deployment(BaseCluster):
         return f"{self.subnet}.{index + 1}"
 
     def initialize(self, model, host_count, **options):
+        return self.initialize_hosts(model, [(i, "") for i in range(host_count)], **options)
+
+    def initialize_hosts(self, model, hosts, **options):
+        """Each of `hosts` is a host index and further words for its line of the hosts file."""
         self.directory.mkdir()
         hosts_file = self.directory / "hosts.txt"
-        lines = (f"{self.get_host(i)} zone-{i % 3} cores=1\n" for i in range(host_count))
+        lines = (f"{self.get_host(i)} zone-{i % 3} cores=1 {words}\n" for i, words in hosts)
         hosts_file.write_text("".join(lines))
         return run_neurocut(
             "init", model=model, hosts=hosts_file, output=self.output_directory, **options
@@ -180,18 +195,33 @@ class Deployment(BaseCluster):
             "data_dir": self.directory / "data" / host / name,
         }
 
-    def start_node(self, name):
-        """Returns once the node listens."""
-        log_file = self.directory / f"{name}.log"
-        with log_file.open("w") as log:
-            command = build_command("node", **self.get_node_options(name))
-            process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+    def get_log_file(self, name):
+        """The log of the node's latest process."""
+        return self.directory / f"{name}.log"
 
+    def build_node_command(self, name):
+        return build_command("node", **self.get_node_options(name))
+
+    def launch_node(self, name):
+        log_file = self.get_log_file(name)
+        if log_file.exists():
+            log_file.rename(log_file.with_suffix(f".{time.monotonic_ns()}.log"))
+        with log_file.open("w") as log:
+            command = self.build_node_command(name)
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def wait_until_started(self, name):
         def has_started():
-            assert process.poll() is None, log_file.read_text()
-            return "started in cluster" in log_file.read_text()
+            log_text = self.get_log_file(name).read_text()
+            assert self.processes[name].poll() is None, log_text
+            return "started in cluster" in log_text
 
         wait_until(has_started, f"{name} has started")
+
+    def start_node(self, name):
+        """Returns once the node listens."""
+        self.launch_node(name)
+        self.wait_until_started(name)
 
     def start(self):
         for node in self.list_node_configs():
@@ -199,7 +229,7 @@ class Deployment(BaseCluster):
         self.get_gateway().wait_until_healthy()
 
     def wait_until_voting(self, controller_name):
-        log_file = self.directory / f"{controller_name}.log"
+        log_file = self.get_log_file(controller_name)
         wait_until(lambda: "etcd: voting" in log_file.read_text(), f"{controller_name} votes")
 
     def stop_node(self, name, signal_number=signal.SIGKILL):

@@ -1,5 +1,6 @@
 """An HTTP client for one gateway."""
 
+import functools
 import http.client
 import json
 import ssl
@@ -10,6 +11,11 @@ from urllib.parse import urlsplit
 from harness.processes import TIMEOUT_SECONDS, wait_until
 
 RETRYABLE_STATUS_CODES = (429, 503, 504)
+
+
+@functools.cache
+def load_tls_context(ca_file):
+    return ssl.create_default_context(cafile=ca_file)
 
 
 @dataclass(frozen=True)
@@ -32,7 +38,7 @@ class Gateway:
         """Sends one GET, or one POST of `body`, which is bytes or a JSON value."""
         address = urlsplit(self.url).netloc
         if self.url.startswith("https:"):
-            context = ssl.create_default_context(cafile=self.ca_file)
+            context = load_tls_context(self.ca_file)
             connection = http.client.HTTPSConnection(
                 address, timeout=TIMEOUT_SECONDS, context=context
             )

@@ -23,13 +23,13 @@ def build_command(*arguments, binary=BINARY, **options):
     return command
 
 
-def run_neurocut(*arguments, check=True, **options):
+def run_neurocut(*arguments, check=True, timeout_seconds=2 * TIMEOUT_SECONDS, **options):
     result = subprocess.run(
         build_command(*arguments, **options),
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
-        timeout=2 * TIMEOUT_SECONDS,
+        timeout=timeout_seconds,
     )
     assert not check or result.returncode == 0, f"{result.args}\n{result.stdout}\n{result.stderr}"
     return result

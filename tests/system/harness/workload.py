@@ -22,6 +22,11 @@ neurons = 5_000
 seed = 1
 """
 
+# With it, a cluster under the fault tests' load needs less than one core.
+LIGHT_MODEL = BENCH_MODEL + "fan_out = 10\ndense_neurons = 4\n"
+
+BENCH_SCORE_REQUEST = {"transactions": [{"f00": "1", "f47": "2"}]}
+
 FRAUDULENT_TERMINAL = "t0"
 
 

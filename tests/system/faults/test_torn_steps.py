@@ -1,0 +1,106 @@
+"""Half of the owners are killed in the middle of a step. The step is whole or absent."""
+
+import os
+
+import pytest
+from harness.load import REFUSAL_CODES
+from harness.processes import wait_until
+from harness.proxy import ProxiedCluster, wait_for_record
+
+MIN_CORES_FOR_400_SERVERS = 16
+
+
+def kill_after_staging(cluster, victims):
+    """No report of the staging arrives, so the attempt must not commit."""
+    proxy = cluster.proxy
+    with cluster.watch_records() as heartbeats:
+        with (
+            proxy.watch_messages("prepare") as prepares,
+            proxy.drop_messages("prepared", lambda m: is_watched(m, prepares)) as reports,
+            proxy.drop_messages("pass_start", lambda m: reports and m.body.HasField("attempt")),
+        ):
+
+            def find_staged_step():
+                for prepare in reversed(prepares):
+                    bodies = (m.body for m in reports if m.body.attempt == prepare.body.attempt)
+                    servers = {entry.server for body in bodies for entry in body.entries}
+                    if len(servers) == len(cluster.list_names("server")):
+                        return prepare.body.result
+                return None
+
+            staged_state = wait_until(find_staged_step, "every server has staged a step")
+            cluster.kill_nodes(*victims)
+        yield
+        assert wait_for_record(heartbeats, staged_state.version).state != staged_state
+
+
+def is_watched(report, prepares):
+    return any(prepare.body.attempt == report.body.attempt for prepare in prepares)
+
+
+def kill_before_commit_write(cluster, victims):
+    """The write arrives after the kill, so the step commits without the victims' staged values."""
+    with cluster.watch_records() as heartbeats:
+        with cluster.drop_next_commit() as writes:
+            write = wait_until(lambda: writes, "a step is about to commit")[0]
+            cluster.kill_nodes(*victims)
+            assert cluster.deliver_write(write)
+        yield
+        assert wait_for_record(heartbeats, write.body.record.version) == write.body.record
+
+
+def kill_after_half_have_applied(cluster, victims):
+    """A server applies a step when a directive or a pass names it. Only the victims get one."""
+    proxy = cluster.proxy
+    with proxy.watch_messages("prepare") as prepares:
+
+        def names_step(state):
+            return len(prepares) > 0 and state.version >= prepares[0].body.result.version
+
+        with (
+            proxy.drop_messages("pass_start", lambda m: names_step(m.body.state)),
+            proxy.drop_messages(
+                "directive", lambda m: m.receiver not in victims and names_step(m.body.state)
+            ),
+            proxy.watch_messages("server_status", lambda m: names_step(m.body.state)) as statuses,
+        ):
+            wait_until(lambda: {m.sender for m in statuses} >= set(victims), "half have applied")
+            cluster.kill_nodes(*victims)
+            assert {message.sender for message in statuses} == set(victims)
+    yield
+
+
+# Each stage yields after the kill, and is resumed after the recovery.
+STAGES = [kill_after_staging, kill_before_commit_write, kill_after_half_have_applied]
+
+
+def run_stage(scenario, stage):
+    servers = scenario.cluster.list_names("server")
+    victims = servers[: len(servers) // 2]
+    for _ in stage(scenario.cluster, victims):
+        if len(scenario.cluster.list_group(0)) > 1:
+            scenario.cluster.wait_for_training()
+        scenario.restart_nodes(*victims)
+
+
+@pytest.mark.parametrize("stage", STAGES)
+@pytest.mark.parametrize(("partitions", "replicas"), [(6, 1), (2, 3)])
+def test_half_of_the_owners(start_scenario, partitions, replicas, stage):
+    scenario = start_scenario(ProxiedCluster, partitions=partitions, replicas=replicas)
+    run_stage(scenario, stage)
+    assert (scenario.cluster.count_recoveries() > 0) == (replicas == 1)
+    scenario.finish(REFUSAL_CODES)
+
+
+@pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < MIN_CORES_FOR_400_SERVERS,
+    reason=f"400 server processes need {MIN_CORES_FOR_400_SERVERS} cores",
+)
+def test_200_of_400_owners(create_scenario):
+    scenario = create_scenario(ProxiedCluster, partitions=400, replicas=1, gateways=1)
+    scenario.cluster.start()
+    scenario.start_load(score_rate=2, train_rate=100)
+    scenario.cluster.wait_for_training()
+    for stage in STAGES:
+        run_stage(scenario, stage)
+    scenario.finish(REFUSAL_CODES)
