@@ -108,10 +108,11 @@ def time_system(name: str, pids: list[int], compute_logits: Callable[[], Any]) -
 
 
 def check_networks(arguments: argparse.Namespace, layer_files: list[Path]) -> bool:
-    images = scipy.sparse.csr_array(
-        scipy.io.mmread(arguments.data / "sparse-images-1024_subset.mtx"), dtype=float
-    )
-    categories = scipy.io.mmread(arguments.data / "neuron1024-l120-categories_subset.mtx")
+    def read_matrix(name: str) -> Any:
+        return scipy.io.mmread(arguments.data / name, spmatrix=False)
+
+    images = read_matrix("sparse-images-1024_subset.mtx").tocsr().astype(float)
+    categories = read_matrix("neuron1024-l120-categories_subset.mtx")
     expected_rows = sorted(categories.row)
     layers = [read_layer(path) for path in layer_files]
     bodies = encode_requests(images)

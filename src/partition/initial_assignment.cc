@@ -10,6 +10,7 @@
 
 #include "model/directory/sorted_parts.h"
 #include "partition/affinity_table.h"
+#include "partition/layer_loads.h"
 
 namespace neurocut {
 namespace {
@@ -66,7 +67,9 @@ void AddVertexWeights(const NeuronGraph& graph, const Clustering& clustering, do
   // The neurons without a cluster will fill the lighter partitions.
   for (size_t index = 0; index < constraint_count; ++index) {
     const double clustered_share = std::max(0.5, clustered_shares[index] / layer_counts[index]);
-    coarse.max_imbalances.push_back(static_cast<real_t>((1 + imbalance) / clustered_share));
+    const double tolerance =
+        layer_counts[index] == 1 ? GetLayerImbalance(index, imbalance) : imbalance;
+    coarse.max_imbalances.push_back(static_cast<real_t>((1 + tolerance) / clustered_share));
   }
 }
 
@@ -152,8 +155,7 @@ void AssignRemainingNeurons(const NeuronGraph& graph, Assignment& assignment) {
         loads[assignment.partitions[neuron]] += graph.GetLoad(neuron);
       }
     }
-    std::ranges::stable_sort(remaining, std::greater(),
-                             [&](NeuronId id) { return graph.GetLoad(id); });
+    std::ranges::sort(remaining, std::greater(), [&](NeuronId id) { return graph.GetLoad(id); });
     using Entry = std::tuple<int64_t, int64_t, uint32_t>;
     std::priority_queue<Entry, std::vector<Entry>, std::greater<>> lightest;
     for (uint32_t index = 0; index < loads.size(); ++index) {

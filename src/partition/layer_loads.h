@@ -11,6 +11,13 @@
 
 namespace neurocut {
 
+// Inputs store no connections, so their numbers may differ more. That lets a partition with a hub
+// take fewer clusters than the others.
+inline double GetLayerImbalance(size_t layer_index, double imbalance) {
+  constexpr double kInputImbalance = 0.25;
+  return layer_index == 0 ? std::max(imbalance, kInputImbalance) : imbalance;
+}
+
 // The load of each partition in each layer, kept in step with an assignment. Thread-safe, if each
 // neuron is moved by one thread only.
 class LayerLoads {
@@ -25,8 +32,8 @@ class LayerLoads {
         loads[assignment.partitions[neuron]] += graph.GetLoad(neuron);
       }
       const double mean = static_cast<double>(graph.GetLayerLoad(index)) / loads.size();
-      capacities_.push_back(
-          static_cast<int64_t>(std::max(std::ceil(mean), mean * (1 + imbalance))));
+      capacities_.push_back(static_cast<int64_t>(
+          std::max(std::ceil(mean), mean * (1 + GetLayerImbalance(index, imbalance)))));
     }
   }
 

@@ -91,6 +91,7 @@ TEST_F(ImporterTest, ReadsOneFileForEachLayerWithNeuronParameters) {
   EXPECT_THAT(ListLayerSizes(), ElementsAre(2, 1, 2));
   EXPECT_EQ(ListEdges(*network), (EdgeList{{1, 2, 0.5}, {2, 3, 1}}));
   std::vector<std::pair<float, float>> parameters;
+  parameters.reserve(5);
   for (NeuronId id = 0; id < 5; ++id) {
     parameters.emplace_back(network->GetNeuron(id).bias,
                             network->GetNeuron(id).output_weight.value);
@@ -104,6 +105,7 @@ TEST_F(ImporterTest, ReadsOneFileForEachLayerWithNeuronParameters) {
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;
+    lines.reserve(length);
     for (int id = 0; id < length; ++id) {
       lines.push_back(fmt::format("{},{},1\n", id, is_closed ? (id + 1) % length : id + 1));
     }

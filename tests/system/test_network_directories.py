@@ -74,6 +74,15 @@ def test_cluster_serves_trains_and_recovers_without_the_original(start_cluster, 
     assert fetch_logits(cluster) == logits
 
 
+def test_history_of_a_directory_with_features_is_verified(start_cluster, network):
+    model_file = network / "model.toml"
+    model_file.write_text('[features]\ncategorical = ["a", "b", "c"]\n' + model_file.read_text())
+    cluster = start_cluster(model=network)
+    cluster.run_bench(duration=2)
+    run_neurocut("verify", *cluster.history_files, model=network, threads=2)
+    assert cluster.get_gateway().get_status()["applied_rows"] > 0
+
+
 def test_each_host_gets_only_the_parts_of_its_servers(create_deployment, network):
     deployment = create_deployment(host_count=4, model=network, replicas=2)
     servers = deployment.list_node_configs("server")
