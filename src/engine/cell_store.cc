@@ -8,6 +8,7 @@
 namespace neurocut {
 namespace {
 
+constexpr uint32_t kMinPartitionsForDestinations = 16;
 constexpr uint64_t kMaxCellCount = std::numeric_limits<ParameterIndex>::max();
 
 Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
@@ -117,6 +118,16 @@ void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& stor
   });
 }
 
+void LoadDestinations(const NetworkSlice& slice, ThreadPool& threads, CellStore& store) {
+  const LocalIndex first_hidden = store.layer_offsets[1];
+  store.destinations.resize(store.layer_offsets.back() - first_hidden);
+  VisitRanges(store.destinations.size(), threads, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      store.destinations[index] = slice.GetDestinations(first_hidden + index);
+    }
+  });
+}
+
 }  // namespace
 
 StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partition,
@@ -141,6 +152,7 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
     IndexOffsetsById(network.settings().neuron_count(), store);
   }
   LoadNeurons(*slice, threads, store);
+  if (partition_count >= kMinPartitionsForDestinations) LoadDestinations(*slice, threads, store);
   return store;
 }
 
@@ -191,7 +203,7 @@ Digest CellStore::ComputeDigest(ThreadPool& threads) const {
 
 uint64_t CellStore::GetMemoryBytes() const {
   return cells.size_bytes() + sources.size_bytes() + source_offsets.size_bytes() +
-         neurons.size_bytes();
+         neurons.size_bytes() + destinations.size() * sizeof(uint64_t);
 }
 
 }  // namespace neurocut

@@ -79,6 +79,9 @@ struct CellStore {
   RankBitmap neurons;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
   std::vector<LocalIndex> layer_offsets;
+  // NetworkSlice::GetDestinations of the hidden neurons, from local index layer_offsets[1] on. It
+  // is empty if there are so few partitions that nearly every neuron reaches all of them.
+  std::vector<uint64_t> destinations;
 };
 
 // The digest term of a neuron cell.

@@ -1,6 +1,7 @@
 #include "engine/pass_evaluator.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "engine/activation_codec.h"
@@ -82,7 +83,8 @@ void StartStage(PassState& pass, size_t thread_count) {
   }
 }
 
-std::string EncodeBroadcast(const PassState& pass) {
+std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destinations) {
+  const CellStore& store = pass.partition.store();
   const uint32_t layer_index = pass.layer_end - 1;
   ScratchArray<ActivationRecord> records;
   for (const RowRange& range : pass.ranges) {
@@ -92,6 +94,8 @@ std::string EncodeBroadcast(const PassState& pass) {
       if (pass.is_stopped[row] != 0) continue;
       for (const ActiveNeuron& neuron : trace.neurons.GetRow(row - range.row_begin)) {
         appender.Append(row, neuron.id, neuron.activation);
+        if (store.destinations.empty()) continue;
+        destinations.push_back(store.destinations[neuron.index - store.layer_offsets[1]]);
       }
     }
   }
@@ -278,10 +282,41 @@ StageOutput PassEvaluator::TakeOutput() {
     output.payloads = engine::TakeErrors(pass);
   } else {
     output.payloads.push_back(output.kind == StageOutputKind::kBroadcast
-                                  ? engine::EncodeBroadcast(pass)
+                                  ? engine::EncodeBroadcast(pass, output.destinations)
                                   : engine::EncodeResult(pass));
   }
   return output;
+}
+
+bool PassEvaluator::SplitBroadcast(std::string_view payload, std::span<const uint64_t> destinations,
+                                   std::span<const uint64_t> filters,
+                                   std::span<std::string> outputs) const {
+  const PassState& pass = *state_;
+  const float cap = pass.settings.activation_cap;
+  const uint32_t row_count = pass.rows.row_count();
+  engine::RowLists<engine::Source> sources;
+  const StageInput input{.payload = payload};
+  if (!DecodeActivations({&input, 1}, pass.settings.layers[pass.layer_end - 1], cap, row_count,
+                         sources)
+           .ok() ||
+      sources.items.size() != destinations.size()) {
+    return false;
+  }
+  // A row without records shares its offset with the next, which then overwrites the entry.
+  std::vector<uint32_t> rows(destinations.size() + 1);
+  for (uint32_t row = 0; row < row_count; ++row) rows[sources.offsets[row]] = row;
+  std::partial_sum(rows.begin(), rows.end(), rows.begin(), std::ranges::max);
+  std::vector<engine::ActivationRecord> selected(destinations.size());
+  for (size_t output_index = 0; output_index < filters.size(); ++output_index) {
+    size_t selected_count = 0;
+    for (size_t index = 0; index < destinations.size(); ++index) {
+      selected[selected_count] = {rows[index], sources.items[index].neuron,
+                                  sources.items[index].activation};
+      selected_count += (destinations[index] & filters[output_index]) != 0 ? 1 : 0;
+    }
+    outputs[output_index] = EncodeActivations(std::span(selected).first(selected_count), cap);
+  }
+  return true;
 }
 
 Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs) {

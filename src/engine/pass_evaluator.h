@@ -53,6 +53,9 @@ enum class StageOutputKind {
 struct StageOutput {
   StageOutputKind kind = StageOutputKind::kResult;
   std::vector<std::string> payloads;
+  // For kBroadcast, either empty or one element for each record of the payload: only a partition p
+  // with bit p % 64 set needs that record. See SplitBroadcast.
+  std::vector<uint64_t> destinations;
 };
 
 struct StageInput {
@@ -85,6 +88,11 @@ class PassEvaluator {
   bool ComputeSlice(Workspace& workspace);
   // Call once after each complete stage.
   StageOutput TakeOutput();
+  // During a kBroadcast exchange, replaces outputs[k] with a payload of the records i of any
+  // partition's `payload` for which destinations[i] & filters[k] is not 0. Returns false if it is
+  // malformed.
+  bool SplitBroadcast(std::string_view payload, std::span<const uint64_t> destinations,
+                      std::span<const uint64_t> filters, std::span<std::string> outputs) const;
   // Starts the next stage with the result of the exchange: one element for kSum, and otherwise the
   // non-empty payloads for this partition, its own included, in any order. The payloads need not
   // outlive the call. Fails on a malformed payload; the pass must then be discarded.

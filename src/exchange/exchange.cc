@@ -3,39 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/bytes.h"
+#include "exchange/parcel.h"
 
 namespace neurocut {
-namespace {
-
-struct ParcelHeader {
-  uint16_t origin;
-  uint16_t destination;  // Not used in a broadcast.
-  uint32_t size;
-};
-
-void AppendParcel(std::string& content, ParcelHeader header, std::string_view payload) {
-  if (payload.empty()) return;
-  header.size = payload.size();
-  AppendValue(content, header);
-  content.append(payload);
-}
-
-Status VisitParcels(std::string_view content, uint32_t partition_count,
-                    absl::FunctionRef<void(ParcelHeader, std::string_view)> visit) {
-  ByteReader reader(content);
-  while (!reader.empty()) {
-    const auto header = reader.ReadValue<ParcelHeader>();
-    const std::string_view payload = reader.ReadBytes(header.size);
-    if (!reader.ok() || std::max(header.origin, header.destination) >= partition_count) {
-      return absl::DataLossError("an exchange frame is malformed");
-    }
-    visit(header, payload);
-  }
-  return OkStatus();
-}
-
-}  // namespace
 
 Status AddArray(std::string& sum, std::string_view addend) {
   if (addend.size() % sizeof(uint64_t) != 0) {
@@ -54,10 +24,11 @@ Status AddArray(std::string& sum, std::string_view addend) {
 }
 
 Exchange::Exchange(const Route& route, PartitionId self, ExchangeKind kind,
-                   std::vector<std::string> payloads)
+                   std::vector<std::string> payloads, const RecordFilter& filter)
     : route_(route),
       self_(self),
       kind_(kind),
+      split_records_(filter.split_records),
       hops_(kind == ExchangeKind::kGroupSum ? std::vector{route.PlanGather(self)}
                                             : route.PlanAllToAll(self)),
       received_frames_(hops_.size()) {
@@ -67,8 +38,8 @@ Exchange::Exchange(const Route& route, PartitionId self, ExchangeKind kind,
     return;
   }
   for (size_t index = 0; index < payloads.size(); ++index) {
-    AppendParcel(content_, {static_cast<uint16_t>(self.value()), static_cast<uint16_t>(index)},
-                 payloads[index]);
+    AppendParcel(content_, route.partition_count(),
+                 {self, PartitionId(index), payloads[index], filter.destinations});
   }
 }
 
@@ -101,6 +72,8 @@ Status Exchange::SendHop(FrameSender send_frame) {
   const Hop& hop = hops_[hop_index_];
   if (hop.receivers.empty()) return OkStatus();
   if (kind_ == ExchangeKind::kScatter) return ScatterHop(send_frame);
+  // A partition that hands on its content has one receiver, which needs all of it.
+  if (split_records_ != nullptr && hop.keeps_content) return FilterHop(send_frame);
   send_frame(hop.receivers, hop_index_, content_);
   if (!hop.keeps_content) content_.clear();
   return OkStatus();
@@ -108,12 +81,10 @@ Status Exchange::SendHop(FrameSender send_frame) {
 
 Status Exchange::ScatterHop(FrameSender send_frame) {
   std::vector<std::string> contents(route_.partition_count());
-  RETURN_IF_ERROR(VisitParcels(
-      content_, route_.partition_count(), [&](ParcelHeader header, std::string_view payload) {
-        const PartitionId holder =
-            route_.GetNextHolder(hop_index_, self_, PartitionId(header.destination));
-        AppendParcel(contents[holder.value()], header, payload);
-      }));
+  RETURN_IF_ERROR(VisitParcels(content_, route_.partition_count(), [&](const RoutedParcel& parcel) {
+    const PartitionId holder = route_.GetNextHolder(hop_index_, self_, parcel.destination);
+    AppendParcel(contents[holder.value()], route_.partition_count(), parcel);
+  }));
   for (const PartitionId& receiver : hops_[hop_index_].receivers) {
     send_frame({&receiver, 1}, hop_index_, contents[receiver.value()]);
   }
@@ -121,13 +92,52 @@ Status Exchange::ScatterHop(FrameSender send_frame) {
   return OkStatus();
 }
 
+Status Exchange::FilterHop(FrameSender send_frame) {
+  const uint32_t partition_count = route_.partition_count();
+  const std::vector<PartitionId>& receivers = hops_[hop_index_].receivers;
+  // The partitions that each receiver passes the content on to, itself included.
+  std::vector<uint64_t> filters(receivers.size());
+  std::vector<uint32_t> served_counts(receivers.size());
+  for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    const auto holder = std::ranges::find(
+        receivers, route_.GetNextHolder(hop_index_, self_, PartitionId(partition)));
+    if (holder == receivers.end()) continue;
+    filters[holder - receivers.begin()] |= uint64_t{1} << partition % 64;
+    ++served_counts[holder - receivers.begin()];
+  }
+  bool is_valid = true;
+  std::vector<std::string> contents(receivers.size());
+  std::vector<std::string> payloads(receivers.size());
+  std::vector<uint64_t> destinations;
+  RETURN_IF_ERROR(VisitParcels(content_, partition_count, [&](const RoutedParcel& parcel) {
+    if (parcel.destinations.empty()) {
+      for (std::string& content : contents) AppendParcel(content, partition_count, parcel);
+      return;
+    }
+    is_valid &= split_records_(parcel.payload, parcel.destinations, filters, payloads);
+    for (size_t index = 0; index < receivers.size(); ++index) {
+      destinations.clear();
+      if (served_counts[index] > 1) {
+        std::ranges::copy_if(parcel.destinations, std::back_inserter(destinations),
+                             [&](uint64_t bits) { return (bits & filters[index]) != 0; });
+      }
+      AppendParcel(contents[index], partition_count,
+                   {parcel.origin, {}, payloads[index], destinations});
+    }
+  }));
+  if (!is_valid) return absl::DataLossError("a parcel's destinations do not match its records");
+  for (size_t index = 0; index < receivers.size(); ++index) {
+    send_frame({&receivers[index], 1}, hop_index_, contents[index]);
+  }
+  return OkStatus();
+}
+
 StatusOr<std::vector<Parcel>> Exchange::GetParcels() const {
   if (is_sum()) return std::vector{Parcel{self_, content_}};
   std::vector<Parcel> parcels;
-  RETURN_IF_ERROR(VisitParcels(content_, route_.partition_count(),
-                               [&](ParcelHeader header, std::string_view payload) {
-                                 parcels.push_back({PartitionId(header.origin), payload});
-                               }));
+  RETURN_IF_ERROR(VisitParcels(content_, route_.partition_count(), [&](const RoutedParcel& parcel) {
+    parcels.push_back({parcel.origin, parcel.payload});
+  }));
   return parcels;
 }
 

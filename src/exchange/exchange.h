@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -27,6 +28,20 @@ struct Parcel {
   std::string_view payload;
 };
 
+// Lets a broadcast leave out the records of a payload that a receiver does not need.
+struct RecordFilter {
+  // Replaces outputs[k] with the records i for which destinations[i] & filters[k] is not 0. Returns
+  // false if the payload does not have destinations.size() records.
+  using Splitter =
+      std::function<bool(std::string_view payload, std::span<const uint64_t> destinations,
+                         std::span<const uint64_t> filters, std::span<std::string> outputs)>;
+
+  Splitter split_records = nullptr;
+  // For each record of this partition's payload, bit p % 64 is set if partition p needs it. If this
+  // is empty, every partition gets every record.
+  std::vector<uint64_t> destinations;
+};
+
 // Adds two int64 arrays element by element, modulo 2^64. The shorter counts as padded with zeros.
 Status AddArray(std::string& sum, std::string_view addend);
 
@@ -38,7 +53,7 @@ class Exchange {
                                              uint32_t hop_index, std::string_view content)>;
 
   Exchange(const Route& route, PartitionId self, ExchangeKind kind,
-           std::vector<std::string> payloads);
+           std::vector<std::string> payloads, const RecordFilter& filter = {});
 
   Status AddFrame(uint32_t hop_index, std::string content);
   // Sends the frames that have become ready. Returns whether the exchange is complete.
@@ -51,10 +66,12 @@ class Exchange {
   bool is_sum() const { return kind_ == ExchangeKind::kSum || kind_ == ExchangeKind::kGroupSum; }
   Status SendHop(FrameSender send_frame);
   Status ScatterHop(FrameSender send_frame);
+  Status FilterHop(FrameSender send_frame);
 
   Route route_;
   PartitionId self_;
   ExchangeKind kind_;
+  RecordFilter::Splitter split_records_;
   std::vector<Hop> hops_;
   std::vector<std::vector<std::string>> received_frames_;  // One list for each hop.
   uint32_t hop_index_ = 0;

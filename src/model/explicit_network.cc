@@ -60,27 +60,34 @@ class ExplicitNetwork final : public Network {
                                                     uint32_t partition_count) const override {
     RETURN_IF_ERROR(CheckPartition(partition, partition_count));
     std::vector<NeuronId> neuron_ids;
-    for (const LayerSettings& layer : settings().layers) {
-      for (NeuronId id = layer.begin; id < layer.end; ++id) {
-        const uint32_t index = data_.assignment.empty() ? FindLayerPart(layer, id, partition_count)
-                                                        : data_.assignment[id] % partition_count;
-        if (index == partition.value()) neuron_ids.push_back(id);
-      }
+    for (NeuronId id = 0; id < settings().neuron_count(); ++id) {
+      if (FindPartition(id, partition_count) == partition) neuron_ids.push_back(id);
     }
-    return std::make_unique<Slice>(*this, std::move(neuron_ids));
+    return std::make_unique<Slice>(*this, std::move(neuron_ids), partition_count);
   }
 
  private:
+  PartitionId FindPartition(NeuronId neuron, uint32_t partition_count) const {
+    return data_.assignment.empty() ? FindDefaultPartition(settings(), neuron, partition_count)
+                                    : PartitionId(data_.assignment[neuron] % partition_count);
+  }
+
   class Slice final : public ListedSlice {
    public:
-    Slice(const ExplicitNetwork& network, std::vector<NeuronId> neuron_ids)
+    Slice(const ExplicitNetwork& network, std::vector<NeuronId> neuron_ids,
+          uint32_t partition_count)
         : ListedSlice(network, std::move(neuron_ids)),
           network_(network),
+          partition_count_(partition_count),
           is_member_(network.settings().neuron_count()) {
       for (const NeuronId id : GetNeuronIds()) is_member_[id] = true;
     }
 
    private:
+    PartitionId FindPartition(NeuronId neuron) const override {
+      return network_.FindPartition(neuron, partition_count_);
+    }
+
     void AppendRows(NeuronRange sources, SourceRows& rows) const override {
       for (NeuronId source = sources.begin; source < sources.end; ++source) {
         const size_t row_offset = rows.connections.size();
@@ -92,6 +99,7 @@ class ExplicitNetwork final : public Network {
     }
 
     const ExplicitNetwork& network_;
+    uint32_t partition_count_;
     std::vector<bool> is_member_;
   };
 

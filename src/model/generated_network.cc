@@ -67,6 +67,10 @@ class GeneratedSlice final : public ListedSlice {
       : ListedSlice(network, std::move(neuron_ids)), generator_(generator), part_(part) {}
 
  private:
+  PartitionId FindPartition(NeuronId neuron) const override {
+    return FindDefaultPartition(settings(), neuron, part_.count);
+  }
+
   void AppendRows(NeuronRange sources, SourceRows& rows) const override {
     for (NeuronId source = sources.begin; source < sources.end;) {
       const Generator::SourceGroup group = generator_.FindSourceGroup(source, part_);

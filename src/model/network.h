@@ -40,6 +40,9 @@ class NetworkSlice {
   virtual std::span<const NeuronId> GetNeuronIds() const = 0;
   // `index` is a position in GetNeuronIds().
   virtual NeuronParameters GetNeuron(uint32_t index) const = 0;
+  // Has bit p % 64 set for each partition p that the neuron has a connection into. Further bits may
+  // be set, which only costs traffic.
+  virtual uint64_t GetDestinations(uint32_t /*index*/) const { return ~uint64_t{0}; }
   // Replaces `rows` with the connections from the sources in [begin, end) into this partition.
   virtual Status ReadConnections(NeuronId begin, NeuronId end, SourceRows& rows) const = 0;
 };

@@ -37,6 +37,13 @@ inline uint32_t FindLayerIndex(const ModelSettings& settings, NeuronId neuron) {
          settings.layers.begin();
 }
 
+// The partition of `neuron` when each layer is cut into equal ranges.
+inline PartitionId FindDefaultPartition(const ModelSettings& settings, NeuronId neuron,
+                                        uint32_t partition_count) {
+  return PartitionId(
+      FindLayerPart(settings.layers[FindLayerIndex(settings, neuron)], neuron, partition_count));
+}
+
 inline Status CheckPartition(PartitionId partition, uint32_t partition_count) {
   if (partition.value() < partition_count) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument, "partition {} is not below partition_count {}",
@@ -54,6 +61,16 @@ class ListedSlice : public NetworkSlice {
     return network_.GetNeuron(neuron_ids_[index]);
   }
 
+  uint64_t GetDestinations(uint32_t index) const final {
+    std::vector<Connection> connections;
+    network_.GetConnections(neuron_ids_[index], connections);
+    uint64_t destinations = 0;
+    for (const Connection& connection : connections) {
+      destinations |= uint64_t{1} << FindPartition(connection.target).value() % 64;
+    }
+    return destinations;
+  }
+
   Status ReadConnections(NeuronId begin, NeuronId end, SourceRows& rows) const final {
     rows.sources.clear();
     rows.connection_counts.clear();
@@ -63,6 +80,8 @@ class ListedSlice : public NetworkSlice {
   }
 
  protected:
+  const ModelSettings& settings() const { return network_.settings(); }
+  virtual PartitionId FindPartition(NeuronId neuron) const = 0;
   // Every id of `sources` is a neuron of the network.
   virtual void AppendRows(NeuronRange sources, SourceRows& rows) const = 0;
 

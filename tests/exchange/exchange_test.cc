@@ -21,8 +21,9 @@ struct Outcome {
 };
 
 // Partitions start, and frames arrive, in a random order.
-Outcome RunExchange(const Route& route, ExchangeKind kind, const Payloads& payloads,
-                    uint64_t seed) {
+Outcome RunExchange(const Route& route, ExchangeKind kind, const Payloads& payloads, uint64_t seed,
+                    std::vector<RecordFilter> filters = {}) {
+  filters.resize(route.partition_count());
   struct Event {
     uint32_t partition = 0;
     std::optional<uint32_t> hop_index;  // Absent for the partition's start.
@@ -31,7 +32,7 @@ Outcome RunExchange(const Route& route, ExchangeKind kind, const Payloads& paylo
   std::vector<Exchange> exchanges;
   std::vector<Event> events;
   for (uint32_t index = 0; index < route.partition_count(); ++index) {
-    exchanges.emplace_back(route, PartitionId(index), kind, payloads[index]);
+    exchanges.emplace_back(route, PartitionId(index), kind, payloads[index], filters[index]);
     events.push_back({index});
   }
   std::set<uint32_t> started;
@@ -131,6 +132,51 @@ void ExpectSums(ExchangeKind kind, uint64_t seed) {
 
 RC_GTEST_PROP(ExchangeTest, BroadcastReachesEveryPartitionOnce, (uint64_t seed)) {
   ExpectDelivery(ExchangeKind::kBroadcast, seed);
+}
+
+// Each record is one byte.
+bool SplitBytes(std::string_view payload, std::span<const uint64_t> destinations,
+                std::span<const uint64_t> filters, std::span<std::string> outputs) {
+  for (size_t output_index = 0; output_index < filters.size(); ++output_index) {
+    outputs[output_index].clear();
+    for (size_t index = 0; index < payload.size(); ++index) {
+      if ((destinations[index] & filters[output_index]) != 0)
+        outputs[output_index] += payload[index];
+    }
+  }
+  return true;
+}
+
+RC_GTEST_PROP(ExchangeTest, FilteredBroadcastDeliversWhatEachPartitionNeeds, (uint64_t seed)) {
+  Random random(seed);
+  const uint32_t partition_count = 1 + random.DrawBelow(80);
+  const Route route(partition_count, 1 + random.DrawBelow(partition_count), random.DrawBool(0.5),
+                    random.DrawBelow(100));
+  const std::string records = "abcdefgh";
+  std::vector<RecordFilter> filters(partition_count, {SplitBytes});
+  for (RecordFilter& filter : filters) {
+    for (size_t index = 0; index < records.size(); ++index) {
+      const uint64_t bits = random.DrawBits();
+      filter.destinations.push_back(bits & random.DrawBits());
+    }
+  }
+  const Outcome outcome = RunExchange(route, ExchangeKind::kBroadcast,
+                                      Payloads(partition_count, {records}), seed, filters);
+  for (uint32_t receiver = 0; receiver < partition_count; ++receiver) {
+    const Received& received = outcome.received[receiver];
+    const PartitionId id(receiver);
+    const bool forwards_nothing =
+        route.PlanAllToAll(id).back().receivers.empty() && route.GetLeader(id) != id;
+    for (uint32_t origin = 0; origin < partition_count; ++origin) {
+      std::string needed;
+      SplitBytes(records, filters[origin].destinations, std::array{uint64_t{1} << receiver % 64},
+                 {&needed, 1});
+      RC_ASSERT(received.count(origin) <= 1U);
+      const std::string delivered = received.contains(origin) ? received.find(origin)->second : "";
+      RC_ASSERT(std::ranges::includes(delivered, needed));
+      if (forwards_nothing && origin != receiver) RC_ASSERT(delivered == needed);
+    }
+  }
 }
 
 RC_GTEST_PROP(ExchangeTest, ScatterReachesOnlyTheDestination, (uint64_t seed)) {

@@ -67,8 +67,13 @@ Status RunningPass::ComputeSlice(Workspace& workspace) {
   StageOutput output = evaluator_->TakeOutput();
   is_last_exchange_ = output.kind == StageOutputKind::kResult;
   if (is_last_exchange_ && work_) ++work_->completed_pass_count;
-  exchange_.emplace(route_, partition_id_, GetExchangeKind(output.kind),
-                    std::move(output.payloads));
+  RecordFilter filter;
+  if (output.kind == StageOutputKind::kBroadcast) {
+    filter = {std::bind_front(&PassEvaluator::SplitBroadcast, &*evaluator_),
+              std::move(output.destinations)};
+  }
+  exchange_.emplace(route_, partition_id_, GetExchangeKind(output.kind), std::move(output.payloads),
+                    filter);
   for (wire::PassFrame& frame : std::exchange(early_frames_, {})) {
     if (frame.exchange_index() == exchange_index_) {
       RETURN_IF_ERROR(exchange_->AddFrame(frame.hop_index(), std::move(*frame.mutable_content())));

@@ -1,0 +1,35 @@
+// The content of a broadcast or scatter frame: a sequence of
+//
+//   parcel = varint(origin) varint(destination) varint(payload size) varint(record count) payload
+//            destinations[record count]
+//
+// where each record's destinations take one bit for each partition, up to 64, rounded up to bytes.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace neurocut {
+
+struct RoutedParcel {
+  PartitionId origin;
+  PartitionId destination;  // Only in a scatter.
+  std::string_view payload;
+  std::span<const uint64_t> destinations;  // Only in a broadcast; see RecordFilter.
+};
+
+// Appends nothing for an empty payload.
+void AppendParcel(std::string& content, uint32_t partition_count, const RoutedParcel& parcel);
+
+// Each parcel's payload points into `content`; its destinations last only for the call.
+Status VisitParcels(std::string_view content, uint32_t partition_count,
+                    absl::FunctionRef<void(const RoutedParcel&)> visit);
+
+}  // namespace neurocut
