@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/identifiers.h"
+#include "protocol/server_set.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -72,7 +73,8 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       }
       return Count(Branch::kDeclinedPass, message.pass_result().is_declined());
     case wire::Envelope::kPrepare:
-      return Count(Branch::kPrepareWithJoiner, !message.prepare().joiners().empty());
+      return Count(Branch::kPrepareWithJoiner,
+                   !ServerSet(message.prepare().joiners()).ListServers().empty());
     case wire::Envelope::kPrepared:
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
     case wire::Envelope::kDeltaReply:

@@ -92,8 +92,8 @@ MUTATIONS = [
     (
         "skip the duplicate check",
         "protocol/controller/batch_queue.cc",
-        "if (!ledger_.IsApplied(batch)) return false;",
-        "if (!waiters.empty()) return false;",
+        "if (!ledger_.IsApplied(batch))",
+        "if (!waiters.empty())",
     ),
     (
         "propose a step on a ledger that lags",
