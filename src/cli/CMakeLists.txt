@@ -3,6 +3,7 @@ neurocut_add_library(cli neurocut_base CLI11::CLI11)
 
 target_link_libraries(neurocut_cli PUBLIC neurocut_bench)
 target_link_libraries(neurocut_cli PUBLIC neurocut_client)
+target_link_libraries(neurocut_cli PUBLIC neurocut_inspect)
 target_link_libraries(neurocut_cli PUBLIC neurocut_node)
 target_link_libraries(neurocut_cli PUBLIC neurocut_partition)
 target_link_libraries(neurocut_cli PUBLIC neurocut_import)

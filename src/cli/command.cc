@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <cstdio>
+#include <cstring>
 
 namespace neurocut {
 
@@ -11,6 +12,12 @@ void SetCommandAction(CLI::App& command, std::function<Status()> action) {
       throw CLI::RuntimeError(1);
     }
   });
+}
+
+Status WriteOutput(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) != EOF && std::fflush(stdout) == 0) return OkStatus();
+  return MakeError(StatusCode::kInternal, "cannot write to standard output: {}",
+                   std::strerror(errno));
 }
 
 }  // namespace neurocut

@@ -12,4 +12,7 @@ namespace neurocut {
 // with 1.
 void SetCommandAction(CLI::App& command, std::function<Status()> action);
 
+// Writes `text` to standard output and flushes it.
+Status WriteOutput(const std::string& text);
+
 }  // namespace neurocut

@@ -9,15 +9,25 @@ constexpr Duration kRetryNoteInterval = 5s;
 
 }  // namespace
 
+void AddNumberFormatOptions(CLI::App& command, TableOptions& table) {
+  CLI::Option* decimal_comma = command.add_flag("--decimal-comma", table.has_decimal_comma,
+                                                "Numbers in the file are written like 12,5");
+  command
+      .add_flag("--decimal-point", table.has_decimal_point,
+                "In a file with semicolons, 1.234 is a fraction and not 1234")
+      ->excludes(decimal_comma);
+}
+
+void AddLabelOptions(CLI::App& command, TableOptions& table) {
+  command.add_option("--label", table.label_column, "Column that holds the label")->required();
+  command.add_option("--positive", table.positive_value,
+                     "Label value that means 1 (default: labels are 0, 1, false or true)");
+}
+
 void AddFileOptions(CLI::App& command, FileOptions& options) {
   command.add_option("FILE", options.path, "CSV or JSON Lines file, or - for standard input")
       ->required();
-  CLI::Option* decimal_comma = command.add_flag("--decimal-comma", options.table.has_decimal_comma,
-                                                "Numbers in the file are written like 12,5");
-  command
-      .add_flag("--decimal-point", options.table.has_decimal_point,
-                "In a file with semicolons, 1.234 is a fraction and not 1234")
-      ->excludes(decimal_comma);
+  AddNumberFormatOptions(command, options.table);
   command
       .add_option("--retry-seconds", options.retry_seconds,
                   "How long to resend a request that is refused or unanswered")

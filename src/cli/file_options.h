@@ -1,4 +1,4 @@
-// What `neurocut train` and `neurocut score` share.
+// What the commands that read a file of rows share.
 #pragma once
 
 #include <CLI/App.hpp>
@@ -18,7 +18,9 @@ struct FileOptions {
   uint32_t retry_seconds = 120;
 };
 
-// `options` must outlive the parsing of `command`.
+// `table` and `options` must outlive the parsing of `command`.
+void AddNumberFormatOptions(CLI::App& command, TableOptions& table);
+void AddLabelOptions(CLI::App& command, TableOptions& table);
 void AddFileOptions(CLI::App& command, FileOptions& options);
 
 struct ClusterConnection {

@@ -3,8 +3,10 @@
 #include "cli/bench_command.h"
 #include "cli/command.h"
 #include "cli/down_command.h"
+#include "cli/draft_command.h"
 #include "cli/import_command.h"
 #include "cli/init_command.h"
+#include "cli/inspect_command.h"
 #include "cli/node_command.h"
 #include "cli/partition_command.h"
 #include "cli/score_command.h"
@@ -29,6 +31,8 @@ int main(int argc, char** argv) {
   neurocut::AddStatusCommand(app);
   neurocut::AddImportCommand(app);
   neurocut::AddPartitionCommand(app);
+  neurocut::AddDraftCommand(app);
+  neurocut::AddInspectCommand(app);
   neurocut::AddVerifyCommand(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

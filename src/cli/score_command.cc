@@ -1,7 +1,6 @@
 #include "cli/score_command.h"
 
 #include <CLI/CLI.hpp>
-#include <cstring>
 
 #include "cli/command.h"
 #include "cli/file_options.h"
@@ -10,15 +9,6 @@
 
 namespace neurocut {
 namespace {
-
-Status WriteOutput(std::string& text) {
-  if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) != 0) {
-    return MakeError(StatusCode::kInternal, "cannot write to standard output: {}",
-                     std::strerror(errno));
-  }
-  text.clear();
-  return OkStatus();
-}
 
 Status RunScore(const FileOptions& file) {
   ScoreFileOptions options{.path = file.path, .table = file.table};
@@ -30,7 +20,7 @@ Status RunScore(const FileOptions& file) {
       AppendFloat(score, text);
       text += line_end;
     }
-    return WriteOutput(text);
+    return WriteOutput(std::exchange(text, ""));
   };
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ConnectToCluster(file, options.on_note));
   RETURN_IF_ERROR(ScoreFile(*cluster.client, cluster.model, options));

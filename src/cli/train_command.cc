@@ -101,10 +101,7 @@ void AddTrainCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("train", "Train on the labelled rows of a file");
   const auto file = std::make_shared<FileOptions>();
   const auto options = std::make_shared<TrainFileOptions>();
-  command.add_option("--label", file->table.label_column, "Column that holds the label")
-      ->required();
-  command.add_option("--positive", file->table.positive_value,
-                     "Label value that means 1 (default: labels are 0, 1, false or true)");
+  AddLabelOptions(command, file->table);
   command.add_option("--producer-id", options->producer_id,
                      "Producer id (default: a hash of the rows)");
   command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")

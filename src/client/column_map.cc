@@ -16,11 +16,33 @@ constexpr size_t kMaxListedColumns = 100;
 constexpr auto kAbsentMarkers =
     std::to_array<std::string_view>({"", "na", "n/a", "#n/a", "null", "\\n"});
 
-std::string Normalize(std::string_view text) {
+}  // namespace
+
+std::string NormalizeText(std::string_view text) {
   return absl::AsciiStrToLower(absl::StripAsciiWhitespace({text.data(), text.size()}));
 }
 
-}  // namespace
+StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma) {
+  std::string spelling = NormalizeText(text);
+  if (std::ranges::find(kAbsentMarkers, spelling) != kAbsentMarkers.end()) return std::nullopt;
+  if (has_decimal_comma) {
+    if (spelling.contains('.')) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "{} has a point, but --decimal-comma is set; remove thousands separators",
+                       QuoteExcerpt(text));
+    }
+    std::ranges::replace(spelling, ',', '.');
+  }
+  const std::optional<double> value = ParseFiniteNumber(spelling);
+  if (!value) {
+    return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number{}",
+                     QuoteExcerpt(text),
+                     spelling.contains(',') ? "; use --decimal-comma if the comma separates "
+                                              "decimals, or remove thousands separators"
+                                            : "");
+  }
+  return *value + 0.0;
+}
 
 ColumnMap::ColumnMap(TableOptions options)
     : options_(std::move(options)),
@@ -31,7 +53,7 @@ ColumnMap::ColumnMap(TableOptions options)
   slot_serials_.resize(names_.size());
   for (size_t slot = 0; slot < names_.size(); ++slot) {
     exact_slots_.emplace(names_[slot], slot);
-    const auto [entry, is_new] = normalized_slots_.emplace(Normalize(names_[slot]), slot);
+    const auto [entry, is_new] = normalized_slots_.emplace(NormalizeText(names_[slot]), slot);
     if (!is_new) entry->second.reset();
   }
 }
@@ -39,7 +61,7 @@ ColumnMap::ColumnMap(TableOptions options)
 std::optional<size_t> ColumnMap::FindSlot(std::string_view column) const {
   const auto exact = exact_slots_.find(absl::string_view(column.data(), column.size()));
   if (exact != exact_slots_.end()) return exact->second;
-  const auto normalized = normalized_slots_.find(Normalize(column));
+  const auto normalized = normalized_slots_.find(NormalizeText(column));
   return normalized == normalized_slots_.end() ? std::nullopt : normalized->second;
 }
 
@@ -78,28 +100,9 @@ Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) con
 }
 
 Status ColumnMap::ParseNumber(std::string_view text, std::string& spelling) const {
-  spelling = Normalize(text);
-  if (std::ranges::find(kAbsentMarkers, spelling) != kAbsentMarkers.end()) {
-    spelling.clear();
-    return OkStatus();
-  }
-  if (options_.has_decimal_comma) {
-    if (spelling.contains('.')) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{} has a point, but --decimal-comma is set; remove thousands separators",
-                       QuoteExcerpt(text));
-    }
-    std::ranges::replace(spelling, ',', '.');
-  }
-  const std::optional<double> value = ParseFiniteNumber(spelling);
-  if (!value) {
-    return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number{}",
-                     QuoteExcerpt(text),
-                     spelling.contains(',') ? "; use --decimal-comma if the comma separates "
-                                              "decimals, or remove thousands separators"
-                                            : "");
-  }
-  spelling = fmt::to_string(*value + 0.0);
+  ASSIGN_OR_RETURN(const std::optional<double> value,
+                   ParseNumericCell(text, options_.has_decimal_comma));
+  spelling = value ? fmt::to_string(*value) : "";
   return OkStatus();
 }
 
@@ -108,13 +111,13 @@ Status ColumnMap::ParseLabel(std::string_view text, bool& label) const {
     if (normalized == "true" || normalized == "false") return normalized == "true" ? 1 : 0;
     return ParseFiniteNumber(normalized);
   };
-  const std::string normalized = Normalize(text);
+  const std::string normalized = NormalizeText(text);
   if (std::ranges::find(kAbsentMarkers, normalized) != kAbsentMarkers.end()) {
     return MakeError(StatusCode::kInvalidArgument, "the label is absent; remove unlabelled rows");
   }
   const std::optional<double> value = parse_value(normalized);
   if (options_.positive_value) {
-    const std::string positive = Normalize(*options_.positive_value);
+    const std::string positive = NormalizeText(*options_.positive_value);
     label = normalized == positive || (value && value == parse_value(positive));
     return OkStatus();
   }

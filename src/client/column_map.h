@@ -13,6 +13,12 @@
 
 namespace neurocut {
 
+// Lower case, without surrounding white space.
+std::string NormalizeText(std::string_view text);
+
+// Returns nullopt for an empty cell, or for a marker of absence such as NA.
+StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma);
+
 // Maps column names to slots: one for each field, in the order of TableRow::values, and then one
 // for the label. Not thread-safe.
 class ColumnMap {

@@ -169,9 +169,15 @@ class CsvReader final : public TableReader {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }
     row.values.assign(columns_.field_count(), "");
+    row.other_cells.clear();
     row.line_number = record.line_number;
     for (size_t index = 0; index < slots_.size(); ++index) {
-      if (!slots_[index]) continue;
+      if (!slots_[index]) {
+        if (columns_.options().keeps_other_cells) {
+          row.other_cells.emplace_back(header_[index], cells[index]);
+        }
+        continue;
+      }
       const size_t slot = *slots_[index];
       RETURN_IF_ERROR(columns_.SetCell(slot, cells[index], row));
       if (is_point_ambiguous_ && columns_.IsNumeric(slot) && MayHaveThousandsPoint(cells[index])) {
@@ -204,6 +210,10 @@ StatusOr<std::unique_ptr<TableReader>> OpenCsvReader(LineReader lines, TableOpti
       return reader;
     }
     ASSIGN_OR_RETURN(has_line, lines.ReadNonBlankLine());
+  }
+  if (columns.field_count() == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "{} has no header with the label column {}",
+                     lines.name(), QuoteExcerpt(columns.options().label_column));
   }
   return MakeError(
       StatusCode::kInvalidArgument,

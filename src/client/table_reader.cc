@@ -32,6 +32,7 @@ class JsonLinesReader final : public TableReader {
       if (!has_line) return false;
     }
     row.values.assign(columns_.field_count(), "");
+    row.other_cells.clear();
     row.line_number = lines_.line_number();
     columns_.StartColumns();
     Status status = ReadDocument(parser_, lines_.line(),
@@ -53,11 +54,16 @@ class JsonLinesReader final : public TableReader {
     std::string_view key;
     RETURN_IF_ERROR(ReadKey(member, key));
     ASSIGN_OR_RETURN(const std::optional<size_t> slot, columns_.AddColumn(key));
-    if (!slot) return OkStatus();
+    std::string_view text;
+    if (!slot) {
+      if (columns_.options().keeps_other_cells && ReadScalarText(member.value(), text).ok()) {
+        row.other_cells.emplace_back(key, text);
+      }
+      return OkStatus();
+    }
     if (columns_.options().has_array_values && columns_.IsNumeric(*slot)) {
       return ReadNumberArray(member.value(), key, row.values[*slot]);
     }
-    std::string_view text;
     if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
       return AddContext(status, "column " + QuoteExcerpt(key));
     }

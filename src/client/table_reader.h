@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -25,6 +26,8 @@ struct TableOptions {
   bool has_decimal_point = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
+  // Fill TableRow::other_cells.
+  bool keeps_other_cells = false;
 };
 
 struct TableRow {
@@ -33,6 +36,8 @@ struct TableRow {
   std::vector<std::string> values;
   bool label = false;
   uint64_t line_number = 0;
+  // The name and text of each scalar cell whose column is neither a field nor the label.
+  std::vector<std::pair<std::string, std::string>> other_cells;
 };
 
 // Reads UTF-8 text. A file whose first character is '{' is JSON Lines, and any other is CSV with a

@@ -1,0 +1,159 @@
+#include "inspect/column_profile.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <random>
+
+#include "client/column_map.h"
+#include "client/prediction_metrics.h"
+#include "model/features.h"
+#include "model/settings_checks.h"
+
+namespace neurocut {
+namespace {
+
+constexpr size_t kMaxSampleRows = 200'000;
+constexpr size_t kMaxSampleCells = 20'000'000;
+// With fewer rows of either label, a column can separate them by chance.
+constexpr uint64_t kMinRowsOfEachLabel = 10;
+constexpr uint32_t kAbsentKey = UINT32_MAX;
+
+struct CellKeys {
+  uint32_t exact = kAbsentKey;
+  uint32_t bucketed = kAbsentKey;
+};
+
+struct SampleRow {
+  uint64_t priority = 0;  // Random. The sample is the rows with the lowest ones.
+  bool label = false;
+  std::vector<CellKeys> cells;  // By column; may end early.
+};
+
+KeyStatistics ComputeKeyStatistics(const std::vector<SampleRow>& sample, size_t column_index,
+                                   uint32_t CellKeys::* member) {
+  const auto get_key = [&](const SampleRow& row) {
+    return column_index < row.cells.size() ? row.cells[column_index].*member : kAbsentKey;
+  };
+  // For each key, the rows by half of the sample and by label.
+  absl::flat_hash_map<uint32_t, std::array<std::array<uint32_t, 2>, 2>> counts;
+  KeyStatistics statistics;
+  uint64_t positive_count = 0;
+  for (const SampleRow& row : sample) {
+    ++counts[get_key(row)][row.priority % 2][row.label];
+    statistics.present_count += get_key(row) != kAbsentKey;
+    positive_count += row.label;
+  }
+  statistics.distinct_count = counts.size() - counts.count(kAbsentKey);
+  if (std::min(positive_count, sample.size() - positive_count) < kMinRowsOfEachLabel) {
+    return statistics;
+  }
+  const float prior = static_cast<float>(positive_count) / sample.size();
+  std::vector<Prediction> predictions;
+  predictions.reserve(sample.size());
+  for (const SampleRow& row : sample) {
+    const auto [negatives, positives] = counts[get_key(row)][1 - row.priority % 2];
+    predictions.push_back({(positives + prior) / (negatives + positives + 1), row.label});
+  }
+  statistics.auc = ComputeAuc(predictions);
+  return statistics;
+}
+
+class Profiler {
+ public:
+  explicit Profiler(bool has_decimal_comma) : has_decimal_comma_(has_decimal_comma) {}
+
+  Status AddRow(const TableRow& row) {
+    ++profile_.row_count;
+    profile_.positive_count += row.label;
+    SampleRow sample_row{generator_(), row.label};
+    for (const auto& [name, text] : row.other_cells) {
+      ASSIGN_OR_RETURN(const size_t index, FindColumnIndex(name));
+      sample_row.cells.resize(std::max(sample_row.cells.size(), index + 1));
+      sample_row.cells[index] = AddCell(index, text, row.line_number);
+    }
+    sample_.push_back(std::move(sample_row));
+    std::ranges::push_heap(sample_, {}, &SampleRow::priority);
+    while (sample_.size() > kMaxSampleRows || sample_.size() * states_.size() > kMaxSampleCells) {
+      std::ranges::pop_heap(sample_, {}, &SampleRow::priority);
+      sample_.pop_back();
+    }
+    return OkStatus();
+  }
+
+  TableProfile Finish() {
+    for (size_t index = 0; index < states_.size(); ++index) {
+      profile_.columns[index].exact = ComputeKeyStatistics(sample_, index, &CellKeys::exact);
+      profile_.columns[index].bucketed = ComputeKeyStatistics(sample_, index, &CellKeys::bucketed);
+    }
+    return std::move(profile_);
+  }
+
+ private:
+  struct ColumnState {
+    uint64_t last_row_number = 0;
+    std::optional<double> last_number;
+  };
+
+  StatusOr<size_t> FindColumnIndex(const std::string& name) {
+    const auto [entry, is_new] = indices_.emplace(NormalizeText(name), states_.size());
+    if (is_new) {
+      RETURN_IF_ERROR(CheckRange("the number of columns", states_.size() + 1, 1, kMaxFieldCount));
+      profile_.columns.push_back({.name = std::string(absl::StripAsciiWhitespace(name))});
+      states_.emplace_back();
+    }
+    return entry->second;
+  }
+
+  CellKeys AddCell(size_t index, std::string_view text, uint64_t line_number) {
+    ColumnProfile& column = profile_.columns[index];
+    ColumnState& state = states_[index];
+    column.has_ambiguous_name |=
+        std::exchange(state.last_row_number, profile_.row_count) == profile_.row_count;
+    const StatusOr<std::optional<double>> number = ParseNumericCell(text, has_decimal_comma_);
+    if (number.ok() && !*number) return {};
+    const Field& field = encoder_.fields().front();
+    CellKeys keys{.exact = encoder_.EncodeCategorical(field, text)};
+    if (!number.ok()) {
+      if (column.text_count++ == 0) column.first_text_line_number = line_number;
+      column.decimal_comma_count += text.contains(',') && ParseNumericCell(text, true).ok();
+      return keys;
+    }
+    const double value = **number;
+    ++column.number_count;
+    column.has_only_integers &= text.find_first_not_of("-0123456789") == std::string_view::npos;
+    column.has_leading_zero |= text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
+    column.has_rise |= value > state.last_number.value_or(value);
+    column.has_fall |= value < state.last_number.value_or(value);
+    state.last_number = value;
+    column.min_number = std::min(column.min_number, value);
+    column.max_number = std::max(column.max_number, value);
+    keys.bucketed = encoder_.EncodeNumeric(field, value);
+    return keys;
+  }
+
+  const bool has_decimal_comma_;
+  const FeatureEncoder encoder_{{.categorical = {"column"}}, kAbsentKey};
+  std::mt19937_64 generator_{1};
+  absl::flat_hash_map<std::string, size_t> indices_;
+  std::vector<ColumnState> states_;
+  std::vector<SampleRow> sample_;  // A heap.
+  TableProfile profile_;
+};
+
+}  // namespace
+
+StatusOr<TableProfile> ProfileTable(const std::string& path, TableOptions options) {
+  options.keeps_other_cells = true;
+  Profiler profiler(options.has_decimal_comma);
+  ASSIGN_OR_RETURN(const auto reader, TableReader::Open(path, std::move(options)));
+  for (TableRow row;;) {
+    ASSIGN_OR_RETURN(const bool has_row, reader->ReadRow(row));
+    if (!has_row) return profiler.Finish();
+    RETURN_IF_ERROR(profiler.AddRow(row));
+  }
+}
+
+}  // namespace neurocut
