@@ -118,11 +118,6 @@ std::vector<std::string> ClusterConfig::ListUrls() const {
   return urls;
 }
 
-std::string_view GetRoleName(Role role) {
-  if (role == Role::kServer) return "server";
-  return role == Role::kController ? "controller" : "gateway";
-}
-
 StatusOr<Role> ParseRole(std::string_view name) {
   for (const Role role : {Role::kServer, Role::kController, Role::kGateway}) {
     if (name == GetRoleName(role)) return role;

@@ -58,7 +58,6 @@ struct ClusterConfig {
   bool operator==(const ClusterConfig&) const = default;
 };
 
-std::string_view GetRoleName(Role role);
 StatusOr<Role> ParseRole(std::string_view name);
 
 // Returns a node named "<role>-<index>", without ports.

@@ -20,8 +20,8 @@ struct BearerToken {
   Rights rights;
 };
 
-// kAny is met by every valid token.
-enum class Right { kAny, kScore, kTrain, kAdmin };
+// kNone needs no token, and kAny is met by every valid token.
+enum class Right { kNone, kAny, kScore, kTrain, kAdmin };
 
 // Immutable, and so thread-safe.
 class AccessPolicy {

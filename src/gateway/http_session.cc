@@ -6,6 +6,8 @@
 
 #include "gateway/inference/rest_codec.h"
 #include "gateway/json_replies.h"
+#include "gateway/status_page/status_page.h"
+#include "gateway/status_reply.h"
 #include "http/error_codes.h"
 #include "http/json_text.h"
 
@@ -89,8 +91,9 @@ void HttpSession::HandleMessage() {
 }
 
 Status HttpSession::CheckAccess(const HttpMessage& message) const {
-  ASSIGN_OR_RETURN(const Rights rights, server_.access.Authenticate(message.authorization));
   const HttpRoute& route = GetRoute(operation_);
+  if (route.right == Right::kNone && message.method == route.method) return OkStatus();
+  ASSIGN_OR_RETURN(const Rights rights, server_.access.Authenticate(message.authorization));
   if (operation_ == Operation::kNone) {
     return MakeError(StatusCode::kNotFound, "unknown path {}", QuoteExcerpt(message.target));
   }
@@ -187,6 +190,8 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
   }
   if (code == StatusCode::kOk && request.operation == Operation::kMetrics) {
     output += "Content-Type: text/plain; version=0.0.4\r\nContent-Length: ";
+  } else if (code == StatusCode::kOk && request.operation == Operation::kPage) {
+    output += GetStatusPage().header_fields + "Content-Length: ";
   } else if (code == StatusCode::kOk && request.format.HasBinaryOutput()) {
     output += "Content-Type: application/octet-stream\r\nContent-Length: ";
   } else {
@@ -221,7 +226,10 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   } else if (const auto* producer = std::get_if<ProducerReply>(&request.reply)) {
     AppendProducerReply(*producer, body);
   } else if (request.operation == Operation::kStatus) {
-    AppendStatusReply(std::get<StatusReply>(request.reply), options.topology, now, body);
+    AppendStatusReply(std::get<StatusReply>(request.reply), options.topology,
+                      server_.metrics.GetScoreLatencies(), now, body);
+  } else if (request.operation == Operation::kPage) {
+    body = GetStatusPage().html;
   } else if (request.operation == Operation::kMetrics) {
     std::vector<MetricSample> samples;
     if (options.collect_extra_metrics) samples = options.collect_extra_metrics();
@@ -229,7 +237,8 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
                        static_cast<double>(server_.connection_count)});
     samples.push_back({"neurocut_http_buffered_bytes", "Bytes held for requests and responses.",
                        static_cast<double>(server_.buffered_bytes)});
-    body = server_.metrics.Serialize(std::get<StatusReply>(request.reply), now, std::move(samples));
+    body = server_.metrics.Serialize(std::get<StatusReply>(request.reply), options.topology, now,
+                                     samples);
   } else {
     AppendModelReply(options.settings, options.model_text, options.model_fingerprint, body);
   }

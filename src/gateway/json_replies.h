@@ -6,7 +6,6 @@
 
 #include "model/settings.h"
 #include "runtime/gateway_service.h"
-#include "runtime/topology.h"
 
 namespace neurocut {
 
@@ -15,8 +14,6 @@ int64_t GetAgeMs(const CurrentVersion& current, TimePoint now);
 
 void AppendScoreReply(const ScoreReply& reply, TimePoint now, std::string& output);
 void AppendTrainReply(const TrainReply& reply, std::string& output);
-void AppendStatusReply(const StatusReply& reply, const Topology& topology, TimePoint now,
-                       std::string& output);
 void AppendProducerReply(const ProducerReply& reply, std::string& output);
 void AppendModelReply(const ModelSettings& settings, std::string_view model_text,
                       uint64_t fingerprint, std::string& output);

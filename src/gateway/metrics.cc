@@ -5,51 +5,10 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
-#include <algorithm>
-
+#include "gateway/cluster_metrics.h"
 #include "http/error_codes.h"
 
 namespace neurocut {
-namespace {
-
-void AddStatusSamples(const StatusReply& status, TimePoint now,
-                      std::vector<MetricSample>& samples) {
-  const auto add_gauge = [&](std::string name, std::string help, auto value) {
-    samples.push_back({std::move(name), std::move(help), static_cast<double>(value)});
-  };
-  const bool is_fresh = status.current && now - status.current->committed_after < kMaxVersionAge;
-  add_gauge("neurocut_version_is_fresh", "1 if the newest version may be served.", is_fresh);
-  if (const auto& current = status.current) {
-    add_gauge("neurocut_version", "The newest committed version.", current->version.value());
-    add_gauge("neurocut_applied_rows", "Rows applied up to that version.", status.applied_rows);
-    if (current->committed_after > kDistantPast) {
-      add_gauge("neurocut_version_age_seconds", "An upper bound on that version's age.",
-                ToSeconds(now - current->committed_after));
-    }
-  }
-  if (const auto& report = status.report) {
-    add_gauge("neurocut_backlog_rows", "Rows that wait for a step.", report->backlog_rows());
-    add_gauge("neurocut_log_loss", "Recent score-before-learn log loss.", report->log_loss());
-    add_gauge("neurocut_step_seconds", "Recent mean duration of a step.", report->step_seconds());
-    add_gauge("neurocut_checkpoint_version", "The newest complete checkpoint.",
-              report->checkpoint_version());
-    add_gauge("neurocut_unhealthy_nodes", "Nodes that are down, loading or lagging.",
-              std::ranges::count_if(report->nodes(), [](const wire::NodeReport& node) {
-                return node.health() != wire::NodeReport::HEALTHY;
-              }));
-  }
-}
-
-prometheus::MetricFamily ConvertSample(const MetricSample& sample) {
-  prometheus::ClientMetric metric;
-  metric.counter.value = metric.gauge.value = sample.value;
-  return {sample.name,
-          sample.help,
-          sample.is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge,
-          {metric}};
-}
-
-}  // namespace
 
 struct GatewayMetrics::State {
   // Cached, because a lookup by labels takes a lock and allocates.
@@ -79,12 +38,18 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
                         .Help("Time from the end of a successful request to its response.")
                         .Register(state_->registry);
   const prometheus::Histogram::BucketBoundaries boundaries = {
-      0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5};
+      0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03,
+      0.04,  0.05,  0.075, 0.1,   0.25,   0.5,  1,     2,    5};
   for (const HttpRoute& route : kRoutes) {
     const std::string name(route.name);
     state_->routes.push_back({state_->responses.Add({{"route", name}, {"code", "ok"}}),
                               rows.Add({{"route", name}}),
                               latencies.Add({{"route", name}}, boundaries)});
+    if (route.right != Right::kScore && route.right != Right::kTrain) continue;
+    // A series that starts at 0 lets rate() count the first refusal.
+    for (const HttpError& error : kHttpErrors) {
+      state_->responses.Add({{"route", name}, {"code", std::string(error.name)}});
+    }
   }
 }
 
@@ -107,11 +72,26 @@ void GatewayMetrics::RecordResponse(Operation operation, StatusCode code, size_t
 
 void GatewayMetrics::RecordRescore() { state_->rescores.Increment(); }
 
-std::string GatewayMetrics::Serialize(const StatusReply& status, TimePoint now,
-                                      std::vector<MetricSample> samples) const {
-  AddStatusSamples(status, now, samples);
+std::vector<LatencyBucket> GatewayMetrics::GetScoreLatencies() const {
+  std::vector<LatencyBucket> buckets;
+  for (const Operation operation : {Operation::kScore, Operation::kInfer}) {
+    const auto route_buckets =
+        state_->routes[static_cast<size_t>(operation)].latency.Collect().histogram.bucket;
+    buckets.resize(route_buckets.size());
+    for (size_t index = 0; index < buckets.size(); ++index) {
+      buckets[index].upper_bound_seconds = route_buckets[index].upper_bound;
+      buckets[index].cumulative_count += route_buckets[index].cumulative_count;
+    }
+  }
+  return buckets;
+}
+
+std::string GatewayMetrics::Serialize(const StatusReply& status, const Topology& topology,
+                                      TimePoint now,
+                                      const std::vector<MetricSample>& samples) const {
   std::vector<prometheus::MetricFamily> families = state_->registry.Collect();
-  for (const MetricSample& sample : samples) families.push_back(ConvertSample(sample));
+  AppendClusterMetrics(status, topology, now, families);
+  for (const MetricSample& sample : samples) AppendSample(sample, families);
   return prometheus::TextSerializer().Serialize(families);
 }
 

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "gateway/routes.h"
 #include "runtime/gateway_service.h"
+#include "runtime/topology.h"
 
 namespace neurocut {
 
@@ -17,6 +18,11 @@ struct MetricSample {
   std::string help;
   double value = 0;
   bool is_counter = false;  // Otherwise a gauge.
+};
+
+struct LatencyBucket {
+  double upper_bound_seconds = 0;  // Infinite for the last bucket.
+  uint64_t cumulative_count = 0;
 };
 
 // Thread-safe.
@@ -28,9 +34,12 @@ class GatewayMetrics {
   void RecordResponse(Operation operation, StatusCode code, size_t row_count, Duration latency);
   void RecordRescore();
 
+  // Of the successful score and inference requests since the start.
+  std::vector<LatencyBucket> GetScoreLatencies() const;
+
   // Returns the Prometheus text of these metrics, of `status` and of `samples`.
-  std::string Serialize(const StatusReply& status, TimePoint now,
-                        std::vector<MetricSample> samples) const;
+  std::string Serialize(const StatusReply& status, const Topology& topology, TimePoint now,
+                        const std::vector<MetricSample>& samples) const;
 
  private:
   struct State;

@@ -17,7 +17,8 @@ Operation FindOperation(std::string_view target) {
   const std::string_view path = GetPath(target);
   if (path.empty()) return Operation::kNone;
   for (const HttpRoute& route : kRoutes) {
-    if (route.path.ends_with('/') ? path.starts_with(route.path) : path == route.path) {
+    const bool has_parameter = route.path.size() > 1 && route.path.ends_with('/');
+    if (has_parameter ? path.starts_with(route.path) : path == route.path) {
       return route.operation;
     }
   }

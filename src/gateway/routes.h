@@ -18,6 +18,7 @@ enum class Operation {
   kProducer,
   kModel,
   kMetrics,
+  kPage,
   kInfer,
   kLive,
   kReady,
@@ -32,7 +33,7 @@ struct HttpRoute {
   Operation operation;
   std::string_view name;  // The label in metrics.
   std::string_view method;
-  std::string_view path;  // A path that ends in '/' is followed by a parameter.
+  std::string_view path;  // A final '/' is followed by a parameter, except in "/".
   Right right;
 };
 
@@ -44,6 +45,7 @@ inline constexpr auto kRoutes = std::to_array<HttpRoute>({
     {Operation::kProducer, "producers", "GET", "/v1/producers/", Right::kTrain},
     {Operation::kModel, "model", "GET", "/v1/model", Right::kAny},
     {Operation::kMetrics, "metrics", "GET", "/metrics", Right::kAdmin},
+    {Operation::kPage, "page", "GET", "/", Right::kNone},
     {Operation::kInfer, "infer", "POST", "/v2/models/{name}/infer", Right::kScore},
     {Operation::kLive, "live", "GET", "/v2/health/live", Right::kAny},
     {Operation::kReady, "ready", "GET", "/v2/health/ready", Right::kAny},

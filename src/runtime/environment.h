@@ -50,6 +50,9 @@ class Environment {
   // first, either may be destroyed without a call; a running job ends before the Node is destroyed.
   virtual void RunJob(JobQueue queue, Callback job, Callback on_done) = 0;
 
+  // Bytes written to the links to other nodes, for monitoring only. 0 where they are not counted.
+  virtual uint64_t GetSentByteCount() const { return 0; }
+
   virtual void Log(Severity severity, std::string_view message) = 0;
 
   // Stops the process with `error` once the present call into the Node returns. Nothing that is

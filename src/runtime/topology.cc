@@ -2,6 +2,11 @@
 
 namespace neurocut {
 
+std::string_view GetRoleName(Role role) {
+  if (role == Role::kServer) return "server";
+  return role == Role::kController ? "controller" : "gateway";
+}
+
 std::vector<NodeId> Topology::ListControllers() const {
   std::vector<NodeId> controllers(controller_count);
   for (uint32_t index = 0; index < controller_count; ++index) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -9,6 +10,8 @@
 namespace neurocut {
 
 enum class Role { kServer, kController, kGateway };
+
+std::string_view GetRoleName(Role role);
 
 // The fixed shape of a cluster. Node ids number the servers first (model replica by model replica),
 // then the controllers, then the gateways.

@@ -100,6 +100,8 @@ class AsioEventLoop final : public EventLoop {
     return published_counters_;
   }
 
+  uint64_t GetSentByteCount() const override { return context_.counters.sent_bytes; }
+
   NodeId self() const override { return context_.options.self; }
   const Topology& topology() const override { return context_.options.topology; }
   TimePoint GetTime() const override { return BootClock::now(); }

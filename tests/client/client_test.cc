@@ -71,6 +71,29 @@ TEST_F(BlockingClientTest, StatusSummaryNamesUnhealthyNodes) {
   EXPECT_THAT(summary, HasSubstr("Down         gateway-0"));
 }
 
+TEST_F(BlockingClientTest, StatusSummaryOfAThousandNodesFitsOneScreen) {
+  options.topology = {.partition_count = 250, .replica_count = 4};
+  wire::ClusterReport report;
+  report.set_coordinator(1000);
+  for (uint32_t index = 0; index < options.topology.node_count(); ++index) {
+    options.topology.names.push_back(fmt::format("node-{}", index));
+    wire::NodeReport& node = *report.add_nodes();
+    node.set_node(index);
+    node.set_health(index < 300 ? wire::NodeReport::DOWN : wire::NodeReport::HEALTHY);
+    node.set_busy_fraction(index == 777 ? 0.8F : 0.3F);
+    if (index >= 400 && index < 450) node.set_seconds_since_view_exit(12);
+  }
+  service.SetStatus({CurrentVersion{Version(7), BootClock::now()}, 0, 0, report});
+  const std::string body = BlockingClient({GetEndpoint()}).Get("/v1/status").value();
+  const std::string summary = SummarizeStatus(body).value();
+  EXPECT_THAT(summary, HasSubstr("702 of 1002 healthy"));
+  EXPECT_THAT(summary, HasSubstr("and 294 more"));
+  EXPECT_THAT(summary, HasSubstr("Slow         node-777 (80% busy, median 30%)"));
+  EXPECT_THAT(summary, HasSubstr("node-400 (left the view 12 s ago)"));
+  EXPECT_LT(std::ranges::count(summary, '\n'), 24) << summary;
+  EXPECT_THAT(SummarizeStatus(body, {.max_named_nodes = SIZE_MAX}).value(), HasSubstr("node-299"));
+}
+
 TEST(PredictionMetricsTest, MatchesValuesComputedFromTheDefinitions) {
   const Prediction predictions[] = {{2, true}, {0, true}, {0, false}, {-1, false}, {3, false}};
   EXPECT_EQ(ComputeAuc(predictions), (2 + 1.5) / 6);

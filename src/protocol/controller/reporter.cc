@@ -13,6 +13,12 @@ void Reporter::ObserveStep(StepSummary summary, Duration duration) {
   const TimePoint now = environment_.GetTime();
   samples_.push_back({now, duration, std::move(summary)});
   while (samples_.front().time < now - kWindow) samples_.pop_front();
+  for (NodeId server; server.value() < presences_.size(); server = server.GetNext()) {
+    Presence& presence = presences_[server.value()];
+    const bool is_in_view = membership_.view().Contains(server);
+    if (presence.is_in_view && !is_in_view) presence.view_exit_time = now;
+    presence.is_in_view = is_in_view;
+  }
 }
 
 wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
@@ -57,7 +63,11 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   const wire::ServerStatus* status = membership_.FindStatus(server);
   if (status != nullptr) entry = status->report();
   entry.set_node(server.value());
+  if (const TimePoint time = presences_[server.value()].view_exit_time; time > kDistantPast) {
+    entry.set_seconds_since_view_exit(ToSeconds(environment_.GetTime() - time));
+  }
   if (status == nullptr) return;
+  entry.set_has_disk_error(status->has_disk_error());
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
                                     status->scored_rows_per_second() / topology.partition_count);

@@ -220,6 +220,7 @@ void ServerNode::SendStatus() {
   status.set_scored_rows_per_second(load_.scored_rows_per_second);
   report.set_busy_fraction(load_.busy_fraction);
   report.set_visit_count(passes_.visit_count());
+  report.set_sent_bytes(environment_.GetSentByteCount());
 
   // Any controller that is not the coordinator answers with a hint.
   if (unanswered_status_count_++ == 0) {

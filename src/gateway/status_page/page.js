@@ -1,0 +1,248 @@
+// Polls GET /v1/status and draws it. Text from the cluster reaches the page as text nodes only.
+"use strict";
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+const HISTORY_MS = 300_000;
+const MIN_CHART_SPAN_MS = 30_000;
+const MAX_LISTED_NODES = 8;
+const MAX_NAMED_SERVERS = 48;
+const PROBLEM_STATES = ["down", "lagging", "loading", "slow"];
+// Without names, cells show these symbols, so that colour is not the only signal.
+const STATE_SYMBOLS = { healthy: "", slow: "!", lagging: "<", loading: "+", down: "×" };
+const CHARTS = [
+  { title: "Load", unit: "rows/s", series: ["scored", "trained"] },
+  { title: "Score latency", unit: "ms, at this gateway", series: ["p50", "p99"] },
+  { title: "Version age", unit: "ms", series: ["age"] },
+  { title: "Log loss", unit: "score before learn", series: ["loss"] },
+];
+
+const samples = [];
+let token = "";
+
+const select = (selector) => document.querySelector(selector);
+const getState = (node) => (node.is_slow ? "slow" : node.health);
+const formatInteger = (value) => value?.toLocaleString("en") ?? "unknown";
+const formatValue = (value) =>
+  value?.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 }) ?? "none";
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return fillElement(element, attributes, children);
+}
+
+// Interpolates within a bucket, over the requests between two cumulative histograms. Returns null
+// if there were none, or if the gateway has restarted.
+function computeQuantileMs(quantile, buckets, previousBuckets) {
+  const counts = buckets.map(([, count], index) => count - previousBuckets[index][1]);
+  if (counts.at(-1) === 0 || counts.some((count) => count < 0)) return null;
+  const rank = quantile * counts.at(-1);
+  const index = counts.findIndex((count) => count >= rank);
+  const lowerBound = buckets[index - 1]?.[0] ?? 0;
+  const upperBound = buckets[index][0] ?? lowerBound;
+  const lowerCount = counts[index - 1] ?? 0;
+  const share = (rank - lowerCount) / (counts[index] - lowerCount);
+  return 1000 * (lowerBound + share * (upperBound - lowerBound));
+}
+
+function addSample(status) {
+  const buckets = status.score_latency_buckets;
+  const previousBuckets = samples.at(-1)?.buckets ?? buckets;
+  samples.push({
+    time: performance.now(),
+    buckets,
+    scored: status.scored_rows_per_second ?? null,
+    trained: status.trained_rows_per_second ?? null,
+    p50: computeQuantileMs(0.5, buckets, previousBuckets),
+    p99: computeQuantileMs(0.99, buckets, previousBuckets),
+    age: status.version_age_ms,
+    loss: status.trained_rows_per_second > 0 ? status.log_loss : null,
+  });
+  while (samples[0].time < samples.at(-1).time - HISTORY_MS) samples.shift();
+}
+
+function computeAxisMaximum(values) {
+  const maximum = Math.max(0, ...values) || 1;
+  const magnitude = 10 ** Math.floor(Math.log10(maximum));
+  return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= maximum);
+}
+
+function drawChart(section, { title, unit, series }) {
+  const [left, top, bottom] = [44, 8, 110];
+  const right = section.clientWidth - 28;
+  const newest = samples.at(-1);
+  const spanMs = Math.max(MIN_CHART_SPAN_MS, newest.time - samples[0].time);
+  const maximum = computeAxisMaximum(samples.flatMap((sample) => series.map((key) => sample[key])));
+  const getX = (time) => right - ((right - left) * (newest.time - time)) / spanMs;
+  const getY = (value) => bottom - ((bottom - top) * value) / maximum;
+  const createLabel = (x, y, anchor, text) =>
+    createSvgElement("text", { x, y, "text-anchor": anchor }, text);
+
+  const heading = createElement("h2", {}, title, createElement("small", {}, unit));
+  const svg = createSvgElement(
+    "svg",
+    { role: "img", "aria-label": `${title} over time` },
+    createLabel(left, bottom + 16, "start", `${Math.round(spanMs / 1000)} s ago`),
+    createLabel(right, bottom + 16, "end", "now"),
+  );
+  for (const value of [0, maximum / 2, maximum]) {
+    const y = getY(value);
+    svg.append(
+      createSvgElement("line", { x1: left, x2: right, y1: y, y2: y }),
+      createLabel(left - 6, y + 4, "end", formatValue(value)),
+    );
+  }
+  series.forEach((key, seriesIndex) => {
+    const commands = samples.map((sample, index) => {
+      if (sample[key] === null) return "";
+      const previous = samples[index - 1];
+      const hasGap = previous?.[key] == null || sample.time - previous.time > REQUEST_TIMEOUT_MS;
+      return `${hasGap ? "M" : "L"}${getX(sample.time)} ${getY(sample[key])}h0`;
+    });
+    const attributes = { class: `series-${seriesIndex}` };
+    svg.append(createSvgElement("path", { ...attributes, d: commands.join("") }));
+    heading.append(createElement("span", attributes, `${key} ${formatValue(newest[key])}`));
+  });
+  section.replaceChildren(heading, svg);
+}
+
+function setHeadline(state, text) {
+  select("#headline").className = state;
+  select("#headline").textContent = text;
+}
+
+function drawHeadline(status) {
+  const problemCount = status.nodes.filter((node) => getState(node) !== "healthy").length;
+  if (status.phase !== "running" || !status.is_fresh) {
+    const refusal = status.is_fresh ? "" : "Scores are refused. ";
+    setHeadline("down", `${refusal}Phase ${status.phase}${status.detail && `: ${status.detail}`}`);
+  } else if (problemCount > 0) {
+    setHeadline("slow", `Serving; check ${problemCount} of ${status.nodes.length} nodes`);
+  } else {
+    setHeadline("healthy", `Serving; all ${status.nodes.length} nodes are healthy`);
+  }
+}
+
+function drawFigures(status) {
+  const figures = {
+    Version: formatInteger(status.version),
+    Digest: status.digest ?? "unknown",
+    "Applied rows": formatInteger(status.applied_rows),
+    "Waiting rows": formatInteger(status.backlog_rows),
+    Step: status.coordinator ? `${formatValue(1000 * status.step_seconds)} ms` : "unknown",
+    "Partitions × replicas": `${status.partitions} × ${status.replicas}`,
+    Coordinator: status.coordinator ?? "none",
+  };
+  select("#figures").replaceChildren(
+    ...Object.entries(figures).map(([name, value]) =>
+      createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+    ),
+  );
+}
+
+function drawProblems(nodes) {
+  const items = PROBLEM_STATES.flatMap((state) => {
+    const names = nodes
+      .filter((node) => getState(node) === state)
+      .map((node) => (node.detail ? `${node.name} (${node.detail})` : node.name));
+    if (names.length === 0) return [];
+    const label = createElement("b", {}, `${names.length} ${state}: `);
+    const unlistedCount = names.splice(MAX_LISTED_NODES).length;
+    if (unlistedCount > 0) names.push(`and ${unlistedCount} more`);
+    return createElement("li", { class: state }, label, names.join(", "));
+  });
+  select("#problems").replaceChildren(...items);
+}
+
+// Reuses the children, so that a tooltip stays open across polls.
+function resizeChildren(parent, count, tag) {
+  while (parent.children.length > count) parent.lastChild.remove();
+  while (parent.children.length < count) parent.append(createElement(tag, {}));
+  return [...parent.children];
+}
+
+function drawCells(row, nodes, hasNames) {
+  row.className = hasNames ? "cells named" : "cells";
+  resizeChildren(row, nodes.length, "span").forEach((cell, index) => {
+    const node = nodes[index];
+    const state = getState(node);
+    const busyFraction = node.busy_fraction ?? 0;
+    const facts = [state, node.detail];
+    if (node.role === "server") facts.push(`partition ${node.partition}`);
+    if (node.role === "server" && state === "healthy") {
+      facts.push(`${Math.round(100 * busyFraction)}% busy`);
+    }
+    cell.className = state;
+    cell.style.setProperty("--busy", busyFraction);
+    cell.title = `${node.name}: ${facts.filter(Boolean).join(", ")}`;
+    cell.textContent = hasNames ? `${node.name} ${STATE_SYMBOLS[state]}` : STATE_SYMBOLS[state];
+  });
+}
+
+function drawMap({ nodes, replicas }) {
+  const servers = nodes.filter((node) => node.role === "server");
+  resizeChildren(select("#servers"), replicas, "div").forEach((row, replica) => {
+    const members = servers.filter((server) => server.replica === replica);
+    drawCells(row, members, servers.length <= MAX_NAMED_SERVERS);
+  });
+  const otherNodes = nodes.filter((node) => node.role !== "server");
+  drawCells(select("#other-nodes"), otherNodes, true);
+}
+
+function drawStatus(status) {
+  select("main").hidden = false;
+  select("main").classList.remove("outdated");
+  drawHeadline(status);
+  drawFigures(status);
+  drawProblems(status.nodes);
+  resizeChildren(select("#charts"), CHARTS.length, "section").forEach((section, index) =>
+    drawChart(section, CHARTS[index]),
+  );
+  drawMap(status);
+}
+
+function requestToken(problem) {
+  setHeadline(token ? "down" : "", token ? problem : "This cluster needs a token");
+  select("main").hidden = true;
+  select("#token-form").hidden = false;
+  select("#token").focus();
+}
+
+// Stops at a refused token; submitting the token form starts it again.
+async function pollStatus() {
+  try {
+    const response = await fetch("v1/status", {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      cache: "no-store",
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    const body = await response.json();
+    if ([401, 403].includes(response.status)) return requestToken(body.error.message);
+    if (!response.ok) throw new Error(body.error.message);
+    addSample(body);
+    drawStatus(body);
+  } catch (error) {
+    setHeadline("down", `No status from this gateway: ${error.message}`);
+    select("main").classList.add("outdated");
+  }
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+select("#token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  token = select("#token").value.trim();
+  event.target.reset();
+  event.target.hidden = true;
+  pollStatus();
+});
+pollStatus();
