@@ -3,113 +3,47 @@
 #include <toml++/toml.h>
 
 #include <limits>
-#include <optional>
-#include <set>
 #include <sstream>
 
 #include "cluster/files.h"
+#include "model/toml_reader.h"
 
 namespace neurocut {
 namespace {
 
 constexpr uint32_t kClusterFileVersion = 1;
 
-enum class Presence { kRequired, kOptional };
-
-// Reads the keys of one table, and keeps the first error.
-class KeyReader {
- public:
-  explicit KeyReader(const toml::table& table) : table_(table) {}
-
-  const toml::node* FindKey(std::string_view key, Presence presence) {
-    known_keys_.insert(key);
-    const toml::node* node = table_.get(key);
-    if (node == nullptr && presence == Presence::kRequired) RecordError(table_, key, "is missing");
-    return node;
+// Leaves `value` unchanged if the key is absent or invalid.
+template <typename Value>
+void ReadOptionalKey(TomlReader& reader, const std::string& path, Value& value) {
+  if constexpr (std::is_same_v<Value, std::string>) {
+    value = reader.ReadString(path).value_or(value);
+  } else if constexpr (std::is_same_v<Value, bool>) {
+    value = reader.ReadBoolean(path).value_or(value);
+  } else {
+    value = reader.ReadInteger(path, 0, std::numeric_limits<Value>::max()).value_or(value);
   }
-
-  template <typename T>
-  void ReadKey(std::string_view key, T& value, Presence presence = Presence::kRequired) {
-    const toml::node* node = FindKey(key, presence);
-    if (node == nullptr) return;
-    if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, bool>) {
-      if (!node->is<T>()) {
-        return RecordError(*node, key,
-                           std::is_same_v<T, bool> ? "must be true or false" : "must be a string");
-      }
-    } else if (!node->is_integer() || !node->value<T>()) {
-      return RecordError(
-          *node, key,
-          fmt::format("must be an integer from 0 to {}", std::numeric_limits<T>::max()));
-    }
-    value = *node->value<T>();
-  }
-
-  void RecordError(const toml::node& node, std::string_view key, std::string_view problem) {
-    status_.Update(MakeError(StatusCode::kInvalidArgument, "line {}: key '{}' {}",
-                             node.source().begin.line, key, problem));
-  }
-
-  Status Finish() {
-    for (const auto& [key, node] : table_) {
-      if (!known_keys_.contains(key.str())) RecordError(node, key.str(), "is unknown");
-    }
-    return status_;
-  }
-
- private:
-  const toml::table& table_;
-  std::set<std::string_view> known_keys_;
-  Status status_;
-};
-
-StatusOr<NodeConfig> ParseNode(const toml::table& table) {
-  NodeConfig node;
-  std::string role_name;
-  KeyReader reader(table);
-  reader.ReadKey("name", node.name);
-  reader.ReadKey("role", role_name);
-  reader.ReadKey("host", node.host);
-  reader.ReadKey("zone", node.zone, Presence::kOptional);
-  reader.ReadKey("port", node.port);
-  reader.ReadKey("http_port", node.http_port, Presence::kOptional);
-  reader.ReadKey("etcd_port", node.etcd_port, Presence::kOptional);
-  reader.ReadKey("threads", node.thread_count, Presence::kOptional);
-  if (node.thread_count > kMaxThreadCount) {
-    reader.RecordError(table, "threads", fmt::format("must be at most {}", kMaxThreadCount));
-  }
-  RETURN_IF_ERROR(reader.Finish());
-  ASSIGN_OR_RETURN(node.role, ParseRole(role_name));
-  return node;
 }
 
-StatusOr<ClusterConfig> ParseCluster(const toml::table& table) {
-  ClusterConfig config;
-  uint32_t format_version = kClusterFileVersion;
-  KeyReader reader(table);
-  reader.ReadKey("format_version", format_version);
-  if (format_version != kClusterFileVersion) {
-    return MakeError(StatusCode::kUnimplemented, "format_version is {}, and this program reads {}",
-                     format_version, kClusterFileVersion);
-  }
-  reader.ReadKey("cluster_id", config.cluster_id);
-  reader.ReadKey("model", config.model_path);
-  reader.ReadKey("model_name", config.model_name, Presence::kOptional);
-  reader.ReadKey("credentials", config.credentials_path, Presence::kOptional);
-  reader.ReadKey("partitions", config.partition_count);
-  reader.ReadKey("replicas", config.replica_count);
-  reader.ReadKey("checkpoint_interval_ms", config.checkpoint_interval_ms, Presence::kOptional);
-  reader.ReadKey("automatic_http_ports", config.has_automatic_http_ports, Presence::kOptional);
-  const toml::node* nodes = reader.FindKey("nodes", Presence::kRequired);
-  if (nodes != nullptr && !nodes->is_array_of_tables()) {
-    reader.RecordError(*nodes, "nodes", "must be an array of tables");
-  }
-  RETURN_IF_ERROR(reader.Finish());
-  for (const toml::node& element : *nodes->as_array()) {
-    ASSIGN_OR_RETURN(config.nodes.emplace_back(), ParseNode(*element.as_table()));
-  }
-  RETURN_IF_ERROR(ValidateClusterConfig(config));
-  return config;
+template <typename Value>
+void ReadKey(TomlReader& reader, const std::string& path, Value& value) {
+  reader.RequireKey(path);
+  ReadOptionalKey(reader, path, value);
+}
+
+StatusOr<NodeConfig> ReadNode(TomlReader& reader, const std::string& prefix) {
+  NodeConfig node;
+  std::string role_name(GetRoleName(node.role));
+  ReadKey(reader, prefix + "name", node.name);
+  ReadKey(reader, prefix + "role", role_name);
+  ReadKey(reader, prefix + "host", node.host);
+  ReadOptionalKey(reader, prefix + "zone", node.zone);
+  ReadKey(reader, prefix + "port", node.port);
+  ReadOptionalKey(reader, prefix + "http_port", node.http_port);
+  ReadOptionalKey(reader, prefix + "etcd_port", node.etcd_port);
+  node.thread_count = reader.ReadInteger(prefix + "threads", 0, kMaxThreadCount).value_or(0);
+  ASSIGN_OR_RETURN(node.role, ParseRole(role_name));
+  return node;
 }
 
 toml::table FormatNode(const NodeConfig& node) {
@@ -127,12 +61,30 @@ toml::table FormatNode(const NodeConfig& node) {
 }  // namespace
 
 StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
-  try {
-    return ParseCluster(toml::parse(text));
-  } catch (const toml::parse_error& error) {
-    return MakeError(StatusCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
-                     error.description());
+  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Parse(text));
+  ClusterConfig config;
+  uint32_t format_version = kClusterFileVersion;
+  ReadKey(reader, "format_version", format_version);
+  if (format_version != kClusterFileVersion) {
+    return MakeError(StatusCode::kUnimplemented, "format_version is {}, and this program reads {}",
+                     format_version, kClusterFileVersion);
   }
+  ReadKey(reader, "cluster_id", config.cluster_id);
+  ReadKey(reader, "model", config.model_path);
+  ReadOptionalKey(reader, "model_name", config.model_name);
+  ReadOptionalKey(reader, "credentials", config.credentials_path);
+  ReadKey(reader, "partitions", config.partition_count);
+  ReadKey(reader, "replicas", config.replica_count);
+  ReadOptionalKey(reader, "checkpoint_interval_ms", config.checkpoint_interval_ms);
+  ReadOptionalKey(reader, "automatic_http_ports", config.has_automatic_http_ports);
+  reader.RequireKey("nodes");
+  config.nodes.resize(reader.CountTables("nodes"));
+  for (size_t index = 0; index < config.nodes.size(); ++index) {
+    ASSIGN_OR_RETURN(config.nodes[index], ReadNode(reader, fmt::format("nodes[{}].", index)));
+  }
+  RETURN_IF_ERROR(reader.Finish());
+  RETURN_IF_ERROR(ValidateClusterConfig(config));
+  return config;
 }
 
 StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {

@@ -22,12 +22,12 @@ class TomlReader::Document {
     if (parent == nullptr) return nullptr;
     const toml::table* table = parent->as_table();
     if (table == nullptr) {
-      RejectType(path.substr(0, dot), "a table");
+      RejectType(*parent, path.substr(0, dot), "a table");
       return nullptr;
     }
     const std::string_view key = is_nested ? path.substr(dot + 1) : path;
-    known_keys_[table].emplace(key);
-    return table->get(key);
+    known_keys_[table].emplace(key.substr(0, key.find('[')));
+    return table->at_path(key).node();
   }
 
   // Keeps the first error. Returns status.ok().
@@ -36,35 +36,53 @@ class TomlReader::Document {
     return status.ok();
   }
 
-  std::nullopt_t RejectType(std::string_view path, std::string_view expected) {
-    Accept(MakeError(StatusCode::kInvalidArgument, "{} must be {}", path, expected));
+  std::nullopt_t RejectType(const toml::node& node, std::string_view path,
+                            std::string_view expected) {
+    Accept(AddLine(node, MakeError(StatusCode::kInvalidArgument, "{} must be {}", path, expected)));
     return std::nullopt;
+  }
+
+  template <typename Value>
+  std::optional<Value> ReadExact(std::string_view path, std::string_view expected) {
+    const toml::node* node = FindNode(path);
+    if (node == nullptr) return std::nullopt;
+    return node->is<Value>() ? node->value<Value>() : RejectType(*node, path, expected);
   }
 
   std::optional<double> ConvertNumber(const toml::node& node, std::string_view path, double minimum,
                                       double maximum) {
-    if (!node.is_number()) return RejectType(path, "a number");
+    if (!node.is_number()) return RejectType(node, path, "a number");
     const double value = node.is_integer() ? static_cast<double>(node.as_integer()->get())
                                            : node.as_floating_point()->get();
-    if (!Accept(CheckRange(path, value, minimum, maximum))) return std::nullopt;
+    if (!Accept(AddLine(node, CheckRange(path, value, minimum, maximum)))) return std::nullopt;
     return value;
   }
 
   Status Finish() const { return first_error_.ok() ? CheckKeys(root_, "") : first_error_; }
 
  private:
+  static Status AddLine(const toml::node& node, const Status& status) {
+    return status.ok() ? status
+                       : AddContext(status, fmt::format("line {}", node.source().begin.line));
+  }
+
   Status CheckKeys(const toml::table& table, const std::string& prefix) const {
     const auto known = known_keys_.find(&table);
     for (const auto& [key, node] : table) {
       const std::string name(key.str());
-      if (known == known_keys_.end()) {
-        return MakeError(StatusCode::kInvalidArgument, "unknown key {}{}", prefix, name);
-      }
-      if (!known->second.contains(name)) {
-        return MakeError(StatusCode::kInvalidArgument, "unknown key {}{}; expected one of: {}",
-                         prefix, name, fmt::join(known->second, ", "));
+      if (known == known_keys_.end() || !known->second.contains(name)) {
+        std::string message = fmt::format("unknown key {}{}", prefix, name);
+        if (known != known_keys_.end()) {
+          message += fmt::format("; expected one of: {}", fmt::join(known->second, ", "));
+        }
+        return AddLine(node, absl::InvalidArgumentError(message));
       }
       if (node.is_table()) RETURN_IF_ERROR(CheckKeys(*node.as_table(), prefix + name + "."));
+      if (!node.is_array_of_tables()) continue;
+      for (size_t index = 0; index < node.as_array()->size(); ++index) {
+        RETURN_IF_ERROR(CheckKeys(*node.as_array()->at(index).as_table(),
+                                  fmt::format("{}{}[{}].", prefix, name, index)));
+      }
     }
     return OkStatus();
   }
@@ -89,11 +107,29 @@ TomlReader::~TomlReader() = default;
 
 bool TomlReader::HasKey(std::string_view path) { return document_->FindNode(path) != nullptr; }
 
+void TomlReader::RequireKey(std::string_view path) {
+  if (HasKey(path)) return;
+  document_->Accept(MakeError(StatusCode::kInvalidArgument, "{} is missing", path));
+}
+
+size_t TomlReader::CountTables(std::string_view path) {
+  const toml::node* node = document_->FindNode(path);
+  if (node == nullptr) return 0;
+  const toml::array* array = node->as_array();
+  if (array != nullptr && (array->empty() || array->is_array_of_tables())) return array->size();
+  document_->RejectType(*node, path, "an array of tables");
+  return 0;
+}
+
+std::optional<bool> TomlReader::ReadBoolean(std::string_view path) {
+  return document_->ReadExact<bool>(path, "true or false");
+}
+
 std::optional<int64_t> TomlReader::ReadInteger(std::string_view path, int64_t minimum,
                                                int64_t maximum) {
   const toml::node* node = document_->FindNode(path);
   if (node == nullptr) return std::nullopt;
-  if (!node->is_integer()) return document_->RejectType(path, "an integer");
+  if (!node->is_integer()) return document_->RejectType(*node, path, "an integer");
   if (!document_->ConvertNumber(*node, path, minimum, maximum)) return std::nullopt;
   return node->as_integer()->get();
 }
@@ -108,7 +144,7 @@ std::optional<std::vector<double>> TomlReader::ReadNumbers(std::string_view path
                                                            double maximum) {
   const toml::node* node = document_->FindNode(path);
   if (node == nullptr) return std::nullopt;
-  if (!node->is_array()) return document_->RejectType(path, "an array of numbers");
+  if (!node->is_array()) return document_->RejectType(*node, path, "an array of numbers");
   std::vector<double> values;
   for (const toml::node& element : *node->as_array()) {
     const std::optional<double> value = document_->ConvertNumber(
@@ -126,26 +162,24 @@ std::optional<std::vector<double>> TomlReader::ReadRepeatedNumber(std::string_vi
   if (node == nullptr) return std::nullopt;
   if (const toml::array* array = node->as_array()) {
     if (array->size() == count) return ReadNumbers(path, minimum, maximum);
-    return document_->RejectType(path, fmt::format("a number or an array of {} numbers", count));
+    return document_->RejectType(*node, path,
+                                 fmt::format("a number or an array of {} numbers", count));
   }
   const std::optional<double> value = ReadNumber(path, minimum, maximum);
   return value ? std::optional(std::vector(count, *value)) : std::nullopt;
 }
 
 std::optional<std::string> TomlReader::ReadString(std::string_view path) {
-  const toml::node* node = document_->FindNode(path);
-  if (node == nullptr) return std::nullopt;
-  if (!node->is_string()) return document_->RejectType(path, "a string");
-  return node->as_string()->get();
+  return document_->ReadExact<std::string>(path, "a string");
 }
 
 std::optional<std::vector<std::string>> TomlReader::ReadStrings(std::string_view path) {
   const toml::node* node = document_->FindNode(path);
   if (node == nullptr) return std::nullopt;
-  if (!node->is_array()) return document_->RejectType(path, "an array of strings");
+  if (!node->is_array()) return document_->RejectType(*node, path, "an array of strings");
   std::vector<std::string> values;
   for (const toml::node& element : *node->as_array()) {
-    if (!element.is_string()) return document_->RejectType(path, "an array of strings");
+    if (!element.is_string()) return document_->RejectType(*node, path, "an array of strings");
     values.push_back(element.as_string()->get());
   }
   return values;

@@ -12,8 +12,8 @@
 
 namespace neurocut {
 
-// A `path` is a dotted key such as "network.seed". A Read method returns nullopt for an absent key,
-// and also for an invalid value, which Finish then reports. Not thread-safe.
+// A `path` is a dotted key such as "network.seed" or "nodes[2].name". A Read method returns nullopt
+// for an absent key, and also for an invalid value, which Finish then reports. Not thread-safe.
 class TomlReader {
  public:
   // Fails with kInvalidArgument, naming the line, on a syntax error.
@@ -23,7 +23,12 @@ class TomlReader {
   ~TomlReader();
 
   bool HasKey(std::string_view path);
+  // Makes Finish fail if the key is absent.
+  void RequireKey(std::string_view path);
+  // Returns the size of an array of tables, and 0 for an absent key or an invalid value.
+  size_t CountTables(std::string_view path);
 
+  std::optional<bool> ReadBoolean(std::string_view path);
   std::optional<int64_t> ReadInteger(std::string_view path, int64_t minimum, int64_t maximum);
   std::optional<double> ReadNumber(std::string_view path, double minimum, double maximum);
   std::optional<std::vector<double>> ReadNumbers(std::string_view path, double minimum,
