@@ -14,6 +14,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/log_rotation.h"
 #include "consensus/naming.h"
 
 namespace neurocut {
@@ -21,7 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uintmax_t kMaxLogBytes = 2 << 20;
 constexpr Duration kHeartbeatInterval = 20ms;
 // Best effort: without the privilege, etcd keeps the controller's priority.
 constexpr int kNiceValue = -10;
@@ -104,13 +104,6 @@ std::string FindFailureLine(const fs::path& log_path) {
   return (fatal_line.empty() ? last_line : fatal_line).substr(0, kMaxLineBytes);
 }
 
-void MoveLogContent(const fs::path& log_path) {
-  // The log is diagnostic, so errors are ignored. etcd appends, and continues at offset 0.
-  std::error_code error;
-  fs::copy_file(log_path, log_path.string() + ".1", fs::copy_options::overwrite_existing, error);
-  fs::resize_file(log_path, 0, error);
-}
-
 }  // namespace
 
 StatusOr<fs::path> FindEtcdBinary(const fs::path& configured_path) {
@@ -175,13 +168,13 @@ void MemberProcess::Kill() const {
 
 Status MemberProcess::CheckRunning() {
   if (pid_ == 0) return exit_status_;
-  std::error_code error;
   int status = 0;
   if (waitpid(pid_, &status, WNOHANG) == 0) {
-    if (fs::file_size(log_path_, error) > kMaxLogBytes && !error) MoveLogContent(log_path_);
+    RotateLogFile(log_path_);
     return OkStatus();
   }
   pid_ = 0;
+  std::error_code error;
   // On a full disk the log cannot name the cause, so the free space is included.
   exit_status_ =
       WIFSIGNALED(status)

@@ -19,14 +19,6 @@ StatusOr<FileDescriptor> OpenLogFile(const fs::path& path) {
   return file;
 }
 
-void RotateLogFile(const fs::path& path) {
-  std::error_code error;
-  if (fs::file_size(path, error) <= kMaxLogFileBytes || error) return;
-  // The file is truncated even if the copy fails, because the disk may be full.
-  fs::copy_file(path, path.string() + ".1", fs::copy_options::overwrite_existing, error);
-  fs::resize_file(path, 0, error);
-}
-
 std::string ReadLogTail(const fs::path& path) {
   constexpr size_t kLineCount = 6;
   const std::string content = ReadWholeFile(path).value_or("");

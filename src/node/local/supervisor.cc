@@ -11,6 +11,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/log_rotation.h"
 #include "base/thread_pool.h"
 #include "node/local/log_files.h"
 #include "node/wait_until.h"
