@@ -80,7 +80,7 @@ groups:
       - alert: NeurocutCheckpointStalled
         expr: |
           max by (job) (changes(neurocut_checkpoint_version[5m])) == 0
-            and max by (job) (increase(neurocut_applied_rows_total[1m])) > 0
+            and max by (job) (increase(neurocut_applied_rows_total[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
