@@ -94,7 +94,9 @@ def test_prometheus_scrapes_a_secured_cluster(start_cluster, start_process, tmp_
     rule_names = set(re.findall(r"neurocut_\w+", (directory / "alerts.yml").read_text()))
     for name in [*rule_names, "neurocut_active_neurons"]:
         wait_until(
-            lambda name=name: query_series(name) or not gateway.train_batch(make_batch(next(sequences))),
+            lambda name=name: (
+                query_series(name) or not gateway.train_batch(make_batch(next(sequences)))
+            ),
             f"{name} has a series",
         )
     wait_until(
@@ -115,14 +117,15 @@ def test_watch_follows_a_paused_server_and_outlasts_the_cluster(
     cluster.get_gateway().wait_until_healthy()
     output_file = tmp_path / "watch.txt"
     with output_file.open("w") as output:
-        start_process(build_command("status", url=cluster.list_urls()[0], watch=True), stdout=output)
+        start_process(
+            build_command("status", url=cluster.list_urls()[0], watch=True), stdout=output
+        )
 
     def wait_for_line(pattern):
         wait_until(lambda: re.search(pattern, output_file.read_text(), re.MULTILINE), pattern)
 
     with cluster.pause_node("server-1"):
         wait_for_line(r"^Down .*server-1")
-        cluster.get_gateway().train_batch(make_batch(0))
     wait_for_line(r"server-1 \(left the view")
     cluster.stop()
     wait_for_line(r"^No status")
@@ -143,8 +146,10 @@ def test_status_page_works_on_a_secured_cluster(browser, start_cluster):
     browser.find_element("id", "token").send_keys(gateway.token + "\n")
     wait_for_text("#servers", "server-5")
     wait_until(
-        lambda: gateway.score_rows(PROBE_ROWS)
-        and re.search(r"p99 \d", browser.find_element("id", "charts").text),
+        lambda: (
+            gateway.score_rows(PROBE_ROWS)
+            and re.search(r"p99 \d", browser.find_element("id", "charts").text)
+        ),
         "the page shows a latency",
     )
     with cluster.pause_node("server-1"):

@@ -31,6 +31,10 @@ class Membership {
   const wire::StateId& state() const { return state_; }
   const ServerSet& view() const { return view_; }
   uint64_t view_change_count() const { return view_change_count_; }
+  // kDistantPast if the server was never excluded.
+  TimePoint GetExclusionTime(NodeId server) const {
+    return servers_[server.value()].exclusion_time;
+  }
   // The partitions that have no server in the view.
   std::vector<PartitionId> ListUncoveredPartitions() const;
   bool is_every_partition_covered() const { return uncovered_partition_count_ == 0; }

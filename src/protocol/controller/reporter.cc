@@ -13,12 +13,6 @@ void Reporter::ObserveStep(StepSummary summary, Duration duration) {
   const TimePoint now = environment_.GetTime();
   samples_.push_back({now, duration, std::move(summary)});
   while (samples_.front().time < now - kWindow) samples_.pop_front();
-  for (NodeId server; server.value() < presences_.size(); server = server.GetNext()) {
-    Presence& presence = presences_[server.value()];
-    const bool is_in_view = membership_.view().Contains(server);
-    if (presence.is_in_view && !is_in_view) presence.view_exit_time = now;
-    presence.is_in_view = is_in_view;
-  }
 }
 
 wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
@@ -63,7 +57,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   const wire::ServerStatus* status = membership_.FindStatus(server);
   if (status != nullptr) entry = status->report();
   entry.set_node(server.value());
-  if (const TimePoint time = presences_[server.value()].view_exit_time; time > kDistantPast) {
+  if (const TimePoint time = membership_.GetExclusionTime(server); time > kDistantPast) {
     entry.set_seconds_since_view_exit(ToSeconds(environment_.GetTime() - time));
   }
   if (status == nullptr) return;

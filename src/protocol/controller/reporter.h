@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <span>
-#include <vector>
 
 #include "protocol/controller/membership.h"
 #include "protocol/controller/peer_tracker.h"
@@ -18,8 +17,7 @@ class Reporter {
       : environment_(environment),
         membership_(membership),
         peers_(peers),
-        start_time_(environment.GetTime()),
-        presences_(environment.topology().server_count()) {}
+        start_time_(environment.GetTime()) {}
 
   void ObserveStep(StepSummary summary, Duration duration);
   // `head` is null before the first commit.
@@ -32,11 +30,6 @@ class Reporter {
     StepSummary summary;
   };
 
-  struct Presence {
-    bool is_in_view = false;
-    TimePoint view_exit_time = kDistantPast;
-  };
-
   void AddStepFigures(wire::ClusterReport& report) const;
   void AddServer(NodeId server, const wire::Record* head,
                  std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;
@@ -45,8 +38,7 @@ class Reporter {
   const Membership& membership_;
   const PeerTracker& peers_;
   const TimePoint start_time_;
-  std::deque<StepSample> samples_;   // Those of the last few seconds before the newest.
-  std::vector<Presence> presences_;  // For each server, at the last step.
+  std::deque<StepSample> samples_;  // Those of the last few seconds before the newest.
 };
 
 }  // namespace neurocut
