@@ -32,6 +32,15 @@ struct SampleRow {
   std::vector<CellKeys> cells;  // By column; may end early.
 };
 
+bool IsFormattedNumber(std::string_view text) {
+  // Matching single bytes of the currency signs and the no-break space is enough for a warning.
+  constexpr std::string_view kMarks = ",%$\u00a3\u20ac\u00a0";
+  return text.find_first_of(kMarks) != std::string_view::npos &&
+         std::ranges::all_of(text, [&](char byte) {
+           return kMarks.contains(byte) || std::string_view("0123456789.+- ").contains(byte);
+         });
+}
+
 KeyStatistics ComputeKeyStatistics(const std::vector<SampleRow>& sample, size_t column_index,
                                    uint32_t CellKeys::* member) {
   const auto get_key = [&](const SampleRow& row) {
@@ -119,6 +128,7 @@ class Profiler {
     if (!number.ok()) {
       if (column.text_count++ == 0) column.first_text_line_number = line_number;
       column.decimal_comma_count += text.contains(',') && ParseNumericCell(text, true).ok();
+      column.formatted_number_count += IsFormattedNumber(text);
       return keys;
     }
     const double value = **number;

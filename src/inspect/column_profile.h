@@ -27,7 +27,8 @@ struct ColumnProfile {
   bool has_ambiguous_name = false;  // A row has it twice, ignoring letter case.
   uint64_t number_count = 0;
   uint64_t text_count = 0;
-  uint64_t decimal_comma_count = 0;  // Texts that --decimal-comma would make numbers.
+  uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
+  uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
   bool has_only_integers = true;  // Each number is spelled with digits and a sign only.
   bool has_leading_zero = false;  // Such as 01234.

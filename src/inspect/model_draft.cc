@@ -116,6 +116,13 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
     const bool is_numeric = IsNumeric(column);
     std::string& lines = is_numeric ? numeric_lines : categorical_lines;
     const std::string name = QuoteTomlString(column.name);
+    if (column.text_count > 0 && 2 * (column.number_count + column.formatted_number_count) >
+                                     column.number_count + column.text_count) {
+      draft.warnings.push_back(fmt::format(
+          "{} looks numeric, but {} cells are not plain numbers, the first on line {}; remove "
+          "units and separators, or it stays categorical",
+          name, column.text_count, column.first_text_line_number));
+    }
     if (const std::string reason = FindReasonToOmit(column, profile.row_count); !reason.empty()) {
       lines += fmt::format("  # {},  # Left out: {}.\n", name, reason);
       draft.warnings.push_back(fmt::format("leaving out {}: {}", name, reason));
@@ -125,11 +132,6 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
     value_count += std::max<uint64_t>(1, distinct_count);
     lines +=
         fmt::format("  {},  # {} {}\n", name, distinct_count, is_numeric ? "buckets" : "values");
-    if (column.text_count > 0 && column.number_count > column.text_count) {
-      draft.warnings.push_back(fmt::format(
-          "{} is categorical, although most cells are numbers: {} are not, the first on line {}",
-          name, column.text_count, column.first_text_line_number));
-    }
   }
   if (value_count == 0) {
     return MakeError(StatusCode::kInvalidArgument, "the file has no usable column{}{}",

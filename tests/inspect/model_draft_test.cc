@@ -102,6 +102,8 @@ TEST(ModelDraftTest, ColumnNamesStayText) {
 TEST(ModelDraftTest, WarnsAboutTextAmongNumbersAndRepeatedNames) {
   EXPECT_THAT(DraftFromText("a,b,B,y\n1.5,1,2,0\n2.5,1,2,1\n$3,1,2,0\n").value().warnings,
               ElementsAre(HasSubstr("the first on line 4"), HasSubstr("two columns")));
+  EXPECT_THAT(DraftFromText("a;y\n1.234,50 €;0\n7,00 €;1\n").value().warnings,
+              ElementsAre(HasSubstr("\"a\" looks numeric")));
 }
 
 TEST(ModelDraftTest, ErrorsNameTheCause) {
