@@ -71,7 +71,7 @@ def test_prometheus_scrapes_a_secured_cluster(start_cluster, start_process, tmp_
     run_promtool("check", "metrics", input=gateway.send_request("/metrics").text)
 
     directory = shutil.copytree(PROMETHEUS_DIRECTORY, tmp_path / "prometheus")
-    for name in ("ca.crt", "score.token"):
+    for name in ("ca.crt", "admin.token"):
         shutil.copy(cluster.client_directory / name, directory)
     config_file, log_file = directory / "prometheus.yml", directory / "log"
     config = config_file.read_text().replace("10s", "1s")
@@ -133,7 +133,7 @@ def test_watch_follows_a_paused_server_and_outlasts_the_cluster(
 
 def test_status_page_works_on_a_secured_cluster(browser, start_cluster):
     cluster = start_cluster(secure=True)
-    gateway = cluster.get_gateway(right="score")
+    gateway = cluster.get_gateway()
     browser.get(gateway.url)
 
     def wait_for_text(selector, text):
@@ -143,6 +143,8 @@ def test_status_page_works_on_a_secured_cluster(browser, start_cluster):
     wait_for_text("#headline", "needs a token")
     browser.find_element("id", "token").send_keys("wrong\n")
     wait_for_text("#headline", "not valid")
+    browser.find_element("id", "token").send_keys(cluster.get_gateway(right="score").token + "\n")
+    wait_for_text("#headline", "lacks the admin right")
     browser.find_element("id", "token").send_keys(gateway.token + "\n")
     wait_for_text("#servers", "server-5")
     wait_until(
