@@ -57,8 +57,10 @@ std::string HighlightText(std::string_view text, fmt::terminal_color color, Stat
 // Names the busiest nodes first, so that a shortened list keeps the worst of the slow servers.
 void AppendNodeList(std::string_view name, std::vector<const Json*> nodes,
                     fmt::terminal_color color, StatusStyle style, std::string& output) {
-  std::ranges::stable_sort(nodes, std::greater(), [](const Json* node) {
-    return node->at("is_slow").get<bool>() ? node->at("busy_fraction").get<double>() : 0;
+  std::ranges::sort(nodes, {}, [](const Json* node) {
+    const bool is_slow = node->at("is_slow").get<bool>();
+    // The nodes are elements of one array, so their addresses keep the cluster's order.
+    return std::pair(is_slow ? -node->at("busy_fraction").get<double>() : 0, node);
   });
   std::string line;
   for (size_t index = 0; index < nodes.size(); ++index) {
