@@ -1,43 +1,31 @@
 #pragma once
 
 #include <condition_variable>
-#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <mutex>
 #include <thread>
 
+#include "tests/support/temporary_directory.h"
 #include "transport/event_loop.h"
 
 namespace neurocut {
 
-class ScratchDirectory {
+class ScratchDirectory : public TemporaryDirectory {
  public:
-  ScratchDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "transport-XXXXXX";
-    NEUROCUT_CHECK(mkdtemp(pattern.data()) != nullptr);
-    path_ = pattern;
-  }
-  ~ScratchDirectory() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& path() const { return path_; }
-
   // Writes a certificate for `name` that `issuer` signed, in files that trust `authority`.
   TlsFiles WriteTlsFiles(const Credential& authority, const Credential& issuer,
                          const std::string& name) {
     const Credential node = IssueNodeCertificate(issuer, name, {}).value();
-    return {WriteFile(authority.certificate_pem), WriteFile(node.certificate_pem),
-            WriteFile(node.key_pem)};
+    return {AddFile(authority.certificate_pem), AddFile(node.certificate_pem),
+            AddFile(node.key_pem)};
   }
 
  private:
-  std::filesystem::path WriteFile(const std::string& content) {
-    std::filesystem::path path = path_ / std::to_string(file_count_++);
-    std::ofstream(path) << content;
-    return path;
+  std::filesystem::path AddFile(std::string_view content) {
+    return WriteFile(std::to_string(file_count_++), content);
   }
 
-  std::filesystem::path path_;
   int file_count_ = 0;
 };
 
