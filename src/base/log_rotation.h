@@ -5,10 +5,8 @@
 
 namespace neurocut {
 
-inline constexpr uint64_t kMaxLogFileBytes = 4 << 20;
-
-// If the file exceeds kMaxLogFileBytes, moves its content to "<path>.1". Writers must have opened
+// If the file exceeds `max_bytes`, moves its content to "<path>.1". Writers must have opened
 // it with O_APPEND. Errors are ignored, and lines that are written during the move are lost.
-void RotateLogFile(const std::filesystem::path& path);
+void RotateLogFile(const std::filesystem::path& path, uint64_t max_bytes);
 
 }  // namespace neurocut

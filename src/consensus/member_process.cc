@@ -22,6 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kMaxLogBytes = 2 << 20;
 constexpr Duration kHeartbeatInterval = 20ms;
 // Best effort: without the privilege, etcd keeps the controller's priority.
 constexpr int kNiceValue = -10;
@@ -170,7 +171,7 @@ Status MemberProcess::CheckRunning() {
   if (pid_ == 0) return exit_status_;
   int status = 0;
   if (waitpid(pid_, &status, WNOHANG) == 0) {
-    RotateLogFile(log_path_);
+    RotateLogFile(log_path_, kMaxLogBytes);
     return OkStatus();
   }
   pid_ = 0;

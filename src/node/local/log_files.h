@@ -10,6 +10,8 @@
 
 namespace neurocut {
 
+inline constexpr uint64_t kMaxLogFileBytes = 4 << 20;
+
 StatusOr<FileDescriptor> OpenLogFile(const std::filesystem::path& path);
 
 // Returns the last few lines, indented; nothing if the file cannot be read.

@@ -86,9 +86,9 @@ bool Supervisor::RunOnce() {
   }
   if (is_maintenance_due) {
     next_maintenance_time_ = BootClock::now() + 1s;
-    RotateLogFile(cluster_.paths.GetLogFile(std::string(kSupervisorLogName)));
+    RotateLogFile(cluster_.paths.GetLogFile(std::string(kSupervisorLogName)), kMaxLogFileBytes);
     for (const NodeConfig& node : cluster_.config.nodes) {
-      RotateLogFile(cluster_.paths.GetLogFile(node.name));
+      RotateLogFile(cluster_.paths.GetLogFile(node.name), kMaxLogFileBytes);
     }
   }
   const sigset_t signals = GetHandledSignals();
