@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "cluster/files.h"
+#include "inspect/sample_activity.h"
 #include "model/load_network.h"
 #include "partition/partitioner.h"
 #include "partition/quality.h"
@@ -17,6 +18,7 @@ struct PartitionArguments {
   std::string directory;
   PartitionOptions options;
   std::string assignment_file;
+  SampleOptions sample{.max_row_count = 100'000};
   uint32_t thread_count = CountAvailableCores();
 };
 
@@ -34,6 +36,15 @@ Status RunPartition(const PartitionArguments& arguments) {
   options.report_phase("checking the network");
   ASSIGN_OR_RETURN(const auto network, LoadNetwork(arguments.directory));
   ThreadPool threads(arguments.thread_count);
+  std::vector<float> activity;
+  if (!arguments.sample.path.empty()) {
+    options.report_phase("measuring activity");
+    SampleOptions sample = arguments.sample;
+    sample.thread_count = arguments.thread_count;
+    sample.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
+    ASSIGN_OR_RETURN(activity, MeasureNeuronActivity(*network, sample));
+  }
+  options.activity = activity;
   ASSIGN_OR_RETURN(
       const Assignment assignment,
       arguments.assignment_file.empty()
@@ -46,6 +57,11 @@ Status RunPartition(const PartitionArguments& arguments) {
   options.report_phase("measuring the assignment");
   ASSIGN_OR_RETURN(const auto stored, MeasureAssignment(*network, assignment, {}, threads));
   fmt::print("Stored: {}", FormatQuality(stored));
+  if (!activity.empty()) {
+    ASSIGN_OR_RETURN(const auto visited,
+                     MeasureAssignment(*network, assignment, activity, threads));
+    fmt::print("Visited by the mean row: {}", FormatQuality(visited));
+  }
   fmt::print("Wrote {}, which a new cluster of {} partitions uses.\n", path.string(),
              options.partition_count);
   return OkStatus();
@@ -66,6 +82,9 @@ void AddPartitionCommand(CLI::App& app) {
       .add_option("--imbalance", options.imbalance,
                   "How far a partition may exceed the mean in each layer, as a share of it")
       ->capture_default_str();
+  command.add_option("--sample", arguments->sample.path,
+                     "Rows as for `neurocut score`, of which the first 100,000 are read; active "
+                     "neurons then weigh more");
   command.add_option(
       "--assignment", arguments->assignment_file,
       "Check, measure and store this assignment: one partition on each line, by neuron id");

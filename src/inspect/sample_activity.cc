@@ -34,6 +34,14 @@ StatusOr<std::vector<LabelledRows>> ReadBatches(const ModelSettings& settings,
 
 }  // namespace
 
+StatusOr<std::vector<float>> MeasureNeuronActivity(const Network& network,
+                                                   const SampleOptions& options) {
+  ASSIGN_OR_RETURN(const auto batches, ReadBatches(network.settings(), options));
+  ThreadPool threads(options.thread_count);
+  constexpr uint64_t kCacheLimitBytes = 1 << 30;
+  return Reference(network, threads, kCacheLimitBytes).MeasureNeuronActivity(batches);
+}
+
 StatusOr<SampleActivity> MeasureActivity(const Network& network, const SampleOptions& options) {
   ASSIGN_OR_RETURN(const auto batches, ReadBatches(network.settings(), options));
   ThreadPool threads(options.thread_count);

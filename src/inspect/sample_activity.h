@@ -31,4 +31,8 @@ struct SampleActivity {
 // Fails for an invalid row, and if no row is within the work limit.
 StatusOr<SampleActivity> MeasureActivity(const Network& network, const SampleOptions& options);
 
+// For each neuron, the share of the rows in which it is active. Fails for an invalid row.
+StatusOr<std::vector<float>> MeasureNeuronActivity(const Network& network,
+                                                   const SampleOptions& options);
+
 }  // namespace neurocut

@@ -107,16 +107,21 @@ std::vector<ReferenceRowResult> Reference::Score(std::span<const RowBatch> batch
 std::vector<float> Reference::MeasureNeuronActivity(std::span<const LabelledRows> batches) {
   std::vector<float> activity(state_.settings.neuron_count());
   std::atomic<uint64_t> row_count = 0;
-  RunOverRows(thread_pool_, batches.size(), [&](size_t batch_index, size_t thread_index) {
-    const RowBatch& rows = batches[batch_index].rows;
-    RowEvaluator& evaluator = workers_[thread_index].evaluator;
-    row_count += rows.row_count();
-    for (uint32_t index = 0; index < rows.row_count(); ++index) {
-      if (evaluator.RunForward(rows.GetRow(index)).is_over_work_limit) continue;
-      for (const NeuronId id : evaluator.ListActiveNeurons()) std::atomic_ref(activity[id]) += 1;
-    }
-  });
-  state_.store.TrimCache();
+  constexpr size_t kBatchesPerTrim = 1000;
+  while (!batches.empty()) {
+    const size_t batch_count = std::min(batches.size(), kBatchesPerTrim);
+    RunOverRows(thread_pool_, batch_count, [&](size_t batch_index, size_t thread_index) {
+      const RowBatch& rows = batches[batch_index].rows;
+      RowEvaluator& evaluator = workers_[thread_index].evaluator;
+      row_count += rows.row_count();
+      for (uint32_t index = 0; index < rows.row_count(); ++index) {
+        if (evaluator.RunForward(rows.GetRow(index)).is_over_work_limit) continue;
+        for (const NeuronId id : evaluator.ListActiveNeurons()) std::atomic_ref(activity[id]) += 1;
+      }
+    });
+    state_.store.TrimCache();
+    batches = batches.subspan(batch_count);
+  }
   const auto divisor = static_cast<float>(std::max<uint64_t>(row_count, 1));
   for (float& share : activity) share /= divisor;
   return activity;

@@ -104,6 +104,14 @@ def test_cluster_uses_the_assignment_of_another_tool(start_cluster, network, tmp
     check_logits(cluster)
 
 
+def test_partition_reports_visited_connections_for_a_sample(network, tmp_path):
+    sample = tmp_path / "rows.jsonl"
+    sample.write_text("".join(json.dumps(row) + "\n" for row in ROWS))
+    report = run_neurocut("partition", network, partitions=3, sample=sample, threads=2).stdout
+    assert "Visited by the mean row" in report
+    assert set((network / "assignment-3.txt").read_text().split()) == {"0", "1", "2"}
+
+
 def test_cluster_serves_a_directory_of_another_tool(start_cluster, tmp_path):
     tensors = {
         "neuron_id": [2, 0, 1],
