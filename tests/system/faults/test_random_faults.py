@@ -118,9 +118,16 @@ def take_sample(cluster):
     return sample
 
 
-def compute_medians_of_thirds(values):
-    size = len(values) // 3
-    return [statistics.median(values[index * size :][:size]) for index in range(3)]
+def report_growth(series):
+    """Prints the median of each third of each series, and returns the labels of those that grow."""
+    growing_labels = []
+    for label, values in series.items():
+        size = len(values) // 3
+        medians = [statistics.median(values[index * size :][:size]) for index in range(3)]
+        print(f"| {label} |", *(f"{median:.1f} |" for median in medians))
+        if medians[2] > MAX_GROWTH_FACTOR * medians[1]:
+            growing_labels.append(label)
+    return growing_labels
 
 
 def test_random_faults_keep_every_promise(create_scenario):
@@ -142,14 +149,14 @@ def test_random_faults_keep_every_promise(create_scenario):
         for label, value in take_sample(cluster).items():
             series[label].append(value)
 
-    report = scenario.finish(
-        REFUSAL_CODES + CONNECTION_CODES, threads=None if is_long else 2, timeout_seconds=3600
-    )
+    allowed_failures = REFUSAL_CODES + CONNECTION_CODES
     if not is_long:
+        scenario.finish(allowed_failures)
         return
-    for key in ("p50_ms", "acknowledgement_p99_ms"):
-        series[key] = [second[key] for second in report["timeline"] if second[key] is not None]
-    thirds = {label: compute_medians_of_thirds(values) for label, values in series.items()}
-    for label, medians in thirds.items():
-        print(f"| {label} |", *(f"{median:.1f} |" for median in medians))
-    assert not [label for label, m in thirds.items() if m[2] > MAX_GROWTH_FACTOR * m[1]]
+    growing_labels = report_growth(series)
+    timeline = scenario.finish(allowed_failures, threads=None, timeout_seconds=3600)["timeline"]
+    latencies = {
+        key: [second[key] for second in timeline if second[key] is not None]
+        for key in ("p50_ms", "acknowledgement_p99_ms")
+    }
+    assert not growing_labels + report_growth(latencies)

@@ -1,0 +1,58 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulation runs the protocol code, but not etcd, the start gate, TCP, TLS or the file system. The
+real-process tests must kill nodes at exact stages of a step that lasts 20 ms, with no test switches in
+the product.
+
+## Holding a stage
+
+| Option | Verdict |
+|---|---|
+| Fail points in the product | Rejected: the tested binary would differ from the shipped one, or ship with them. |
+| Pause etcd or a server, then kill | Not built. It holds "before the commit write", but cannot separate that from "after it", or let half of the servers apply a step. |
+| Watch files and status | Used for checkpoints: poll every 0.2 ms for `incomplete-*`, pause the server, and check that the file is still there. |
+| A proxy that decodes frames and etcd requests | Chosen. The only primitive is "drop and record". A dropped etcd write can be posted later, and etcd's reply tells whether it landed. |
+
+`node --listen` lets a node advertise the proxy's address and listen on another. Links between servers
+bypass the proxy, which keeps 400 servers within what Python can forward.
+
+`verify` needs all training to come from `bench`. To send one batch through two gateways at once, an HTTP
+proxy duplicates the requests of `bench`, rather than a second client writing its own history.
+
+## Bugs found
+
+1. **A coordinator that could only send committed a step in its own zone.** It found the other servers
+   silent, removed them, staged the step on its own model replica, and its write still reached etcd over
+   the working direction. The successor's servers lacked that state, waited 3 s, and recovered from a
+   checkpoint: a gap of 4.0 s and 1,048 of 5,594 scores refused. The first guess was a disk stall,
+   because another case showed the same 4,003 ms. The simulation missed it because its register answers
+   only a controller with links in both directions. After an exclusion the coordinator now commits only
+   once it has heard a majority again: gaps of 0.5 to 0.8 s. The nftables case hit it by chance, so a proxy
+   case now forces it, and fails on the old binary.
+2. **Interrupted benchmarks** were treated as if they had run their scheduled time: the rates and the gap
+   were wrong, and `verify` required the learning check after 30 s.
+3. **Ctrl-C drained for only 3 s.** The first 30-minute run used a binary from before that fix. It ended
+   with 322 open batches, and verified only up to second 1,785.
+
+## Mistakes in the tests
+
+- The first workload (fan-out 80, 200 scores and 1,000 rows a second) took 1.4 cores for each cluster.
+  Seven at once on a saturated machine refused scores with no fault active. It cannot fit 2 cores beside
+  the proxy, so the default became fan-out 10, 50 scores and 600 rows. No assertion changed.
+- `nice` did not help: with `sched_autogroup_enabled`, it ranks only the processes of one session.
+  At a load average of 110, six clusters in one session still failed 5 of 59 cases with refused scores,
+  after commit gaps of over 2 s. The same cases pass one at a time on 2 cores of that machine.
+- "Drop the next commit write" could select the repetition of a write that had already been delivered.
+  It now skips the first version that it sees.
+- The first overload model took about 1 s for a single batch, which no step size can help.
+
+## Open
+
+- At three times the capacity, admitted scores had a p99 of 100 to 143 ms in three runs, with all servers on
+  one shared core. In the run in which refusals began, it reached 1.3 s.
+- A step that is split after a second, and is then slow again, makes the version stale, so a starved
+  cluster refuses scores that it could compute.
+- `bench` closes a training connection that is silent for 5 s and resends all its batches, which adds
+  load to a cluster that is already behind.
