@@ -343,7 +343,7 @@ class LayerKernel {
     scratch_.parameter_indices.clear();
     const ScratchArray<Candidate>& candidates = scratch_.candidates.items;
     const ScratchArray<TracedConnection>& connections = scratch_.candidate_connections.items;
-    const Cell* const neuron_cells = &store_.cells[store_.GetNeuronCell(0)];
+    const Cell* const neuron_cells = store_.cells.data() + store_.GetNeuronCell(0);
     for (const Candidate& candidate : candidates) {
       const Cell* const cells = neuron_cells + size_t{candidate.neuron} * kNeuronFieldCount;
       PrefetchLine(cells + kBiasField);

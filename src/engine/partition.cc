@@ -62,7 +62,7 @@ StatusOr<bool> Partition::ComputeStagingSlice() {
   if (!unwritten_changes_) return true;
   // Every change is validated before the first is written.
   if (const std::span<const Change> run = unwritten_changes_->GetNextRun(); !run.empty()) {
-    if (const Status status = store_.ValidateChanges(run); !status.ok()) {
+    if (Status status = store_.ValidateChanges(run); !status.ok()) {
       DiscardStagedVersion();
       return status;
     }
