@@ -55,11 +55,6 @@ differences, so the first form stayed. Repeat this on a quiet machine.
 | Linear search | 16.6, 18.0, 18.2 | 22.8, 22.9, 24.8 |
 | Linear search; 4 slots a term | 16.2, 19.4, 20.2 | 17.5, 20.7, 22.7 |
 
-## Not yet tried
+## Later work
 
-- Most targets get one term and stay inactive. A small approximate first pass could keep them out of
-  the 16-byte slots, which exceed the first-level cache.
-- A bit for each cache line that a step changed would spare most directory lookups at old versions.
-- Interleaving the two rank bitmaps would save one cache miss for each input.
-- Sorting a step's old values, growing the gradient table, `ApplyChanges`, `CutIncrement` and
-  `AcceptInputs` are not split into slices.
+See [kernel-forward.md](kernel-forward.md) and [kernel-versions.md](kernel-versions.md).
