@@ -264,6 +264,8 @@ class HighIdNetwork : public Network {
   class Slice : public ListedSlice {
     using ListedSlice::ListedSlice;
 
+    PartitionId FindPartition(NeuronId) const override { return PartitionId(0); }
+
     void AppendRows(NeuronRange sources, SourceRows& rows) const override {
       for (size_t index = 0; index + 1 < kNeurons.size(); ++index) {
         if (!sources.Contains(kNeurons[index])) continue;
