@@ -46,7 +46,8 @@ Status VisitParcels(std::string_view content, uint32_t partition_count,
     const uint64_t record_count = reader.ReadVarint();
     const std::string_view payload = reader.ReadBytes(payload_size);
     const std::string_view bytes = reader.ReadBytes(record_count * size);
-    if (!reader.ok() || record_count > payload_size ||
+    // The second condition detects an overflow of the product above.
+    if (!reader.ok() || record_count > bytes.size() ||
         std::max(origin, destination) >= partition_count) {
       return absl::DataLossError("an exchange frame is malformed");
     }
