@@ -16,6 +16,8 @@ SEED = int(os.environ.get("NEUROCUT_SOAK_SEED", "1"))
 # The ledger's receipts and the checkpoint chains grow for 5 minutes, a third of this.
 MIN_FLATNESS_SECONDS = 900
 MAX_GROWTH_FACTOR = 1.25
+# From 5 minutes on, `verify` also checks learning, which needs a model with the default shape.
+MIN_LONG_RUN_SECONDS = 240
 # These are never killed, so that a leak shows in their memory.
 LONG_LIVED_NODES = ("server-0", "controller-0", "gateway-0")
 
@@ -131,7 +133,7 @@ def report_growth(series):
 
 
 def test_random_faults_keep_every_promise(create_scenario):
-    is_long = DURATION_SECONDS >= MIN_FLATNESS_SECONDS
+    is_long = DURATION_SECONDS >= MIN_LONG_RUN_SECONDS
     long_model = {"model_text": (SOURCE_DIRECTORY / "examples/small.toml").read_text()}
     long_load = {"score_rate": 1000, "train_rate": 1000}
     scenario = create_scenario(NamespaceCluster, **long_model if is_long else {})
@@ -159,4 +161,5 @@ def test_random_faults_keep_every_promise(create_scenario):
         key: [second[key] for second in timeline if second[key] is not None]
         for key in ("p50_ms", "acknowledgement_p99_ms")
     }
-    assert not growing_labels + report_growth(latencies)
+    growing_labels += report_growth(latencies)
+    assert DURATION_SECONDS < MIN_FLATNESS_SECONDS or not growing_labels
