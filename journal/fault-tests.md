@@ -35,6 +35,11 @@ proxy duplicates the requests of `bench`, rather than a second client writing it
    were wrong, and `verify` required the learning check after 30 s.
 3. **Ctrl-C drained for only 3 s.** The first 30-minute run used a binary from before that fix. It ended
    with 322 open batches, and verified only up to second 1,785.
+4. **A valid exchange frame was refused as malformed**, in one of three runs with 400 partitions. The parcel
+   parser required a payload byte for each record, but a saturated neuron that is active in many rows packs
+   into about 3 bits. Every attempt at the step failed, and the cluster stood still for the test's 120 s. The
+   cause was found by reading the code, and a unit test covers it. Nothing ends such a loop: a batch
+   that servers decline deterministically is retried for ever.
 
 ## Mistakes in the tests
 
@@ -46,6 +51,8 @@ proxy duplicates the requests of `bench`, rather than a second client writing it
   after commit gaps of over 2 s. The same cases pass one at a time on 2 cores of that machine.
 - "Drop the next commit write" could select the repetition of a write that had already been delivered.
   It now skips the first version that it sees.
+- A 10-minute soak on the light model passed everything but `learning` (0.09768 against 0.09743 for
+  logistic regression), which `verify` checks from 5 minutes on. Such runs now use the default shape.
 - The first overload model took about 1 s for a single batch, which no step size can help.
 
 ## Open
