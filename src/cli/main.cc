@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/down_command.h"
 #include "cli/draft_command.h"
+#include "cli/export_command.h"
 #include "cli/import_command.h"
 #include "cli/init_command.h"
 #include "cli/inspect_command.h"
@@ -29,6 +30,7 @@ int main(int argc, char** argv) {
   neurocut::AddTrainCommand(app);
   neurocut::AddScoreCommand(app);
   neurocut::AddStatusCommand(app);
+  neurocut::AddExportCommand(app);
   neurocut::AddImportCommand(app);
   neurocut::AddPartitionCommand(app);
   neurocut::AddDraftCommand(app);

@@ -1,6 +1,7 @@
 #include "cluster/model_copy.h"
 
 #include "cluster/files.h"
+#include "model/directory/ledger_file.h"
 #include "model/directory/model_file.h"
 #include "model/directory/part_file.h"
 #include "partition/partitioned_directory.h"
@@ -44,6 +45,10 @@ StatusOr<std::string> InstallModel(const fs::path& model, const Network& network
   }
   const fs::path copy = directory / kDirectoryName;
   RETURN_IF_ERROR(OpenPosixDirectory(copy).status());
+  if (network.settings().initial_ledger_hash) {
+    ASSIGN_OR_RETURN(const std::string ledger, ReadLedgerFile(model, network.settings()));
+    RETURN_IF_ERROR(WriteLedgerFile(copy, ledger).status());
+  }
   ThreadPool threads(CountAvailableCores());
   ASSIGN_OR_RETURN(
       const Assignment assignment,
@@ -62,6 +67,9 @@ Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> p
     if (PathExists(part)) continue;
     RETURN_IF_ERROR(
         CopyFile(GetPartPath(installed_model, partition.value()), part, CopyMode::kHardLink));
+  }
+  if (PathExists(installed_model / kLedgerFileName) && !PathExists(copy / kLedgerFileName)) {
+    RETURN_IF_ERROR(CopyFile(installed_model / kLedgerFileName, copy / kLedgerFileName, CopyMode::kHardLink));
   }
   return CopyFile(installed_model / kModelFileName, copy / kModelFileName, CopyMode::kHardLink);
 }

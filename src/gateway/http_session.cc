@@ -138,6 +138,12 @@ Status HttpSession::StartRequest() {
     pipeline_.StartRows(BodyType::kRestInference, message.body, message.inference_header_length);
   } else if (operation_ == Operation::kReady || operation_ == Operation::kModelReady) {
     pipeline_.StartReadinessProbe();
+  } else if (operation_ == Operation::kExport) {
+    wire::ExportRequest request;
+    if (!request.ParseFromString(message.body)) {
+      return absl::InvalidArgumentError("the body is not an ExportRequest message");
+    }
+    pipeline_.StartExport(std::move(request));
   } else if (operation_ == Operation::kProducer) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
     pipeline_.StartProducerQuery(std::move(producer_id));
@@ -192,7 +198,7 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     output += "Content-Type: text/plain; version=0.0.4\r\nContent-Length: ";
   } else if (code == StatusCode::kOk && request.operation == Operation::kPage) {
     output += GetStatusPage().header_fields + "Content-Length: ";
-  } else if (code == StatusCode::kOk && request.format.HasBinaryOutput()) {
+  } else if (code == StatusCode::kOk && (request.format.HasBinaryOutput() || request.operation == Operation::kExport)) {
     output += "Content-Type: application/octet-stream\r\nContent-Length: ";
   } else {
     output += "Content-Type: application/json\r\nContent-Length: ";
@@ -225,6 +231,8 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
     AppendTrainReply(*train, body);
   } else if (const auto* producer = std::get_if<ProducerReply>(&request.reply)) {
     AppendProducerReply(*producer, body);
+  } else if (const auto* chunk = std::get_if<wire::ExportReply>(&request.reply)) {
+    chunk->SerializeToString(&body);
   } else if (request.operation == Operation::kStatus) {
     AppendStatusReply(std::get<StatusReply>(request.reply), options.topology,
                       server_.metrics.GetScoreLatencies(), now, body);

@@ -79,6 +79,12 @@ void RequestPipeline::StartProducerQuery(std::string producer_id) {
                               MakeHandler<ProducerReply>(requests_.size() - 1));
 }
 
+void RequestPipeline::StartExport(wire::ExportRequest request) {
+  // Charged for its reply, so that one connection has at most 16 chunks in memory.
+  SetSize(requests_.back(), server_.options.limits.max_pipelined_rows / 16, size_t{192} << 10);
+  server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));
+}
+
 void RequestPipeline::KeepBody(std::string body) {
   SetSize(requests_.back(), 0, body.size());
   requests_.back().body = std::move(body);

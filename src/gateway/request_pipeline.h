@@ -55,6 +55,7 @@ class RequestPipeline {
   void StartReadinessProbe();
   void StartStatusQuery();
   void StartProducerQuery(std::string producer_id);
+  void StartExport(wire::ExportRequest request);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
 

@@ -43,6 +43,9 @@ struct ModelSettings {
   uint64_t max_visits_per_row = 10'000'000;
   AdagradParameter initial_output_bias;
   Version initial_version;
+  // An export sets these two: the rows applied up to initial_version, and see ledger_file.h.
+  uint64_t initial_applied_rows = 0;
+  std::optional<uint64_t> initial_ledger_hash;
 
   uint32_t input_count() const { return layers.front().end; }
   uint32_t neuron_count() const { return layers.back().end; }

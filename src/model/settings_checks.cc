@@ -91,6 +91,8 @@ uint64_t HashSettings(const ModelSettings& settings) {
   AppendValue(bytes, settings.max_visits_per_row);
   AppendValue(bytes, settings.initial_output_bias);
   AppendValue(bytes, settings.initial_version);
+  if (settings.initial_applied_rows != 0) AppendValue(bytes, settings.initial_applied_rows);
+  if (settings.initial_ledger_hash) AppendValue(bytes, *settings.initial_ledger_hash);
   return HashBytes(bytes);
 }
 

@@ -28,6 +28,9 @@ class PostingGatewayService final : public GatewayService {
   void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) override {
     PostCall(&GatewayService::GetProducer, std::move(producer_id), std::move(on_reply));
   }
+  void Export(wire::ExportRequest request, ReplyHandler<wire::ExportReply> on_reply) override {
+    PostCall(&GatewayService::Export, std::move(request), std::move(on_reply));
+  }
 
  private:
   template <typename... Arguments>

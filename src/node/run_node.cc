@@ -11,6 +11,7 @@
 #include "cluster/files.h"
 #include "consensus/etcd_consensus.h"
 #include "gateway/http_server.h"
+#include "model/directory/ledger_file.h"
 #include "model/load_network.h"
 #include "node/cluster_file_watcher.h"
 #include "node/data_directory.h"
@@ -98,7 +99,20 @@ Status RunServer(const NodeContext& context) {
   return RunLoop(context, server);
 }
 
+StatusOr<Ledger> LoadInitialLedger(const NodeContext& context) {
+  const ModelSettings& settings = context.network.settings();
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   ReadLedgerFile(context.config_directory / context.config.model_path, settings));
+  wire::LedgerSnapshot snapshot;
+  if (!snapshot.ParseFromString(bytes)) {
+    return MakeError(StatusCode::kDataLoss, "{} is malformed", kLedgerFileName);
+  }
+  snapshot.set_version(settings.initial_version.value());
+  return Ledger::FromSnapshot(snapshot);
+}
+
 Status RunController(const NodeContext& context) {
+  ASSIGN_OR_RETURN(Ledger initial_ledger, LoadInitialLedger(context));
   const fs::path& data_directory = context.options.data_directory;
   ASSIGN_OR_RETURN(const auto log, OpenPosixDirectory(data_directory / kLogDirectoryName));
   EtcdOptions etcd_options{.data_directory = data_directory / kEtcdDirectoryName,
@@ -111,7 +125,7 @@ Status RunController(const NodeContext& context) {
                    EtcdConsensus::Create(context.loop, std::move(etcd_options)));
   ControllerNode controller(
       context.loop, context.network.settings(), *log, *consensus,
-      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)});
+      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)}, std::move(initial_ledger));
   ControllerProcess process(controller, *consensus);
   return RunLoop(context, process, consensus.get());
 }

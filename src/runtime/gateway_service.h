@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "wire/export.pb.h"
 #include "wire/log.pb.h"
 #include "wire/status.pb.h"
 
@@ -88,6 +89,10 @@ class GatewayService {
   virtual void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) = 0;
   virtual void GetStatus(ReplyHandler<StatusReply> on_reply) = 0;
   virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the request.
+  virtual void Export(wire::ExportRequest /*request*/, ReplyHandler<wire::ExportReply> on_reply) {
+    on_reply(absl::UnavailableError("this service has no parameters to export"));
+  }
 };
 
 }  // namespace neurocut

@@ -139,8 +139,8 @@ Status CheckBatchSizes(const NamedHistory& source) {
   return OkStatus();
 }
 
-void CheckAppliedRows(const Timeline& timeline, VerificationReport& report) {
-  uint64_t row_count = 0;
+void CheckAppliedRows(const Timeline& timeline, uint64_t initial_row_count, VerificationReport& report) {
+  uint64_t row_count = initial_row_count;
   std::optional<BatchRef> unsampled_batch;  // The first batch after the newest sample.
   for (const auto& [version, records] : timeline.versions) {
     row_count += records.batch_row_count;
@@ -209,7 +209,7 @@ StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
     return MakeError(StatusCode::kOutOfRange, "step {} has {} acknowledged rows; the limit is {}",
                      version.value(), records.batch_row_count, kMaxRowsPerStep);
   }
-  CheckAppliedRows(timeline, report);
+  CheckAppliedRows(timeline, settings.initial_applied_rows, report);
   return timeline;
 }
 

@@ -178,6 +178,11 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   if (const auto digest = reader.ReadString("network.digest")) {
     ASSIGN_OR_RETURN(model.digest, ParseDigest("network.digest", *digest));
   }
+  settings.initial_applied_rows =
+      reader.ReadInteger("network.applied_rows", 0, kMaxInteger).value_or(0);
+  if (const auto hash = reader.ReadString("network.applied_batches_hash")) {
+    ASSIGN_OR_RETURN(settings.initial_ledger_hash, ParseDigest("network.applied_batches_hash", *hash));
+  }
   // ReadContents calls reader.Finish(), so every other key is read before it.
   if (reader.HasKey("contents")) {
     ASSIGN_OR_RETURN(model.contents, ReadContents(reader, settings.layers));
@@ -207,6 +212,12 @@ std::string FormatModelFile(const ModelFile& model) {
     text += fmt::format("version = {}\n", settings.initial_version.value());
   }
   if (model.digest) text += fmt::format("digest = {}\n", FormatDigest(*model.digest));
+  if (settings.initial_applied_rows != 0) {
+    text += fmt::format("applied_rows = {}\n", settings.initial_applied_rows);
+  }
+  if (settings.initial_ledger_hash) {
+    text += fmt::format("applied_batches_hash = {}\n", FormatDigest(*settings.initial_ledger_hash));
+  }
   text += FormatTraining(settings);
   if (model.contents) text += FormatContents(*model.contents, settings);
   return text;

@@ -11,12 +11,12 @@ constexpr Duration kHeartbeatInterval = 25ms;
 
 ControllerNode::ControllerNode(Environment& environment, const ModelSettings& settings,
                                Directory& log, ConsensusRegister& consensus,
-                               ControllerOptions options)
+                               ControllerOptions options, std::optional<Ledger> initial_ledger)
     : environment_(environment),
       settings_(settings),
       options_(options),
       clock_(environment),
-      log_(environment, log, settings.initial_version),
+      log_(environment, log, std::move(initial_ledger).value_or(Ledger(settings.initial_version))),
       peers_(environment),
       repairer_(environment, log_, peers_),
       election_(environment, consensus, log_, peers_, clock_.incarnation()) {}
@@ -39,6 +39,8 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return repairer_.HandleReply(message.log_reply());
     case wire::Envelope::kVersionRead:
       return HandleVersionRead(sender, message.version_read());
+    case wire::Envelope::kExportRequest:
+      return HandleExportStart(sender, message.export_request());
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
     default:
@@ -80,6 +82,18 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
   message.mutable_query_reply()->set_request_id(query.request_id());
   *message.mutable_query_reply()->mutable_producer() =
       log_.ledger().GetProducer(query.producer_id());
+  environment_.Send(gateway, message);
+}
+
+// The ledger selects the exported version, because it cannot be read at an earlier one.
+void ControllerNode::HandleExportStart(NodeId gateway, const wire::ExportRequest& request) {
+  const wire::Record* record = log_.FindRecord(log_.ledger().version());
+  if (record == nullptr || record->version() < request.min_version()) return;
+  wire::Envelope message;
+  wire::ExportReply& reply = *message.mutable_export_reply();
+  reply.set_request_id(request.request_id());
+  *reply.mutable_record() = *record;
+  *reply.mutable_ledger() = log_.ledger().MakeSnapshot();
   environment_.Send(gateway, message);
 }
 

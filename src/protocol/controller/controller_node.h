@@ -23,9 +23,10 @@ struct ControllerOptions {
 // The controller role: a copy of the log, a source of version reads, and at times the coordinator.
 class ControllerNode final : public Node {
  public:
-  // The reference arguments must outlive this object.
+  // The reference arguments must outlive this object. `initial_ledger` has the batches that were
+  // applied up to settings.initial_version, if any.
   ControllerNode(Environment& environment, const ModelSettings& settings, Directory& log,
-                 ConsensusRegister& consensus, ControllerOptions options = {});
+                 ConsensusRegister& consensus, ControllerOptions options = {}, std::optional<Ledger> initial_ledger = std::nullopt);
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
@@ -34,6 +35,7 @@ class ControllerNode final : public Node {
  private:
   void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
   void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
+  void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();
   void SendHeartbeatIfDue();

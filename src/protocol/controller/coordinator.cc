@@ -189,6 +189,7 @@ void Coordinator::CommitFirstRecordIfReady() {
   }
   wire::Record record;
   record.set_version(settings_.initial_version.value());
+  record.set_applied_rows(settings_.initial_applied_rows);
   *record.mutable_state() = membership_.state();
   record.set_digest(digest);
   SetGlobalParameters(record, parameters);

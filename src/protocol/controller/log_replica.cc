@@ -15,12 +15,12 @@ constexpr int kMaxRequestedSegments = 32;
 
 uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
 
-LogReplica::LogReplica(Environment& environment, Directory& directory, Version initial_version)
+LogReplica::LogReplica(Environment& environment, Directory& directory, Ledger initial_ledger)
     : environment_(environment),
       files_(directory),
-      initial_version_(initial_version),
-      ledger_(initial_version),
-      stored_ledger_version_(initial_version) {
+      initial_version_(initial_ledger.version()),
+      ledger_(std::move(initial_ledger)),
+      stored_ledger_version_(initial_version_) {
   RunJobWithResult(
       environment_, JobQueue::kDiskWrite, [this] { return files_.Open(); },
       [this](StatusOr<LogContents> contents) {

@@ -25,7 +25,7 @@ class LogReplica {
   using SegmentHandler = std::move_only_function<void(std::vector<wire::Segment>)>;
 
   // The reference arguments must outlive this object.
-  LogReplica(Environment& environment, Directory& directory, Version initial_version);
+  LogReplica(Environment& environment, Directory& directory, Ledger initial_ledger);
 
   // The other methods may be called only once the files have been read.
   bool is_open() const { return is_open_; }

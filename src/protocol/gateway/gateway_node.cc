@@ -10,7 +10,8 @@ GatewayNode::GatewayNode(Environment& environment, const ModelSettings& settings
       dispatcher_(environment, versions_),
       scores_(environment, settings, versions_, dispatcher_),
       batches_(environment, locator_),
-      queries_(environment, versions_) {}
+      queries_(environment, versions_),
+      exports_(environment, settings, versions_) {}
 
 void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
@@ -27,6 +28,8 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return batches_.HandleOutcomes(message.outcomes());
     case wire::Envelope::kQueryReply:
       return queries_.HandleReply(*message.mutable_query_reply());
+    case wire::Envelope::kExportReply:
+      return exports_.HandleReply(sender, *message.mutable_export_reply());
     default:
       return;
   }
@@ -43,7 +46,7 @@ void GatewayNode::HandleLinkFailure(NodeId peer) {
 
 TimePoint GatewayNode::Advance() {
   // In this order, what one part starts is sent by a later part in the same call.
-  return std::min({scores_.Advance(), queries_.Advance(), dispatcher_.Advance(),
+  return std::min({scores_.Advance(), queries_.Advance(), exports_.Advance(), dispatcher_.Advance(),
                    versions_.Advance(), batches_.Advance()});
 }
 

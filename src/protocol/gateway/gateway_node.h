@@ -5,6 +5,7 @@
 #include "model/settings.h"
 #include "protocol/coordinator_locator.h"
 #include "protocol/gateway/batch_forwarder.h"
+#include "protocol/gateway/export_relay.h"
 #include "protocol/gateway/pass_dispatcher.h"
 #include "protocol/gateway/query_runner.h"
 #include "protocol/gateway/score_batcher.h"
@@ -37,6 +38,9 @@ class GatewayNode final : public Node, public GatewayService {
   void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) override {
     queries_.GetProducer(std::move(producer_id), std::move(on_reply));
   }
+  void Export(wire::ExportRequest request, ReplyHandler<wire::ExportReply> on_reply) override {
+    exports_.Export(std::move(request), std::move(on_reply));
+  }
 
  private:
   void ObserveHint(const wire::CoordinatorHint& hint);
@@ -47,6 +51,7 @@ class GatewayNode final : public Node, public GatewayService {
   ScoreBatcher scores_;
   BatchForwarder batches_;
   QueryRunner queries_;
+  ExportRelay exports_;
 };
 
 }  // namespace neurocut

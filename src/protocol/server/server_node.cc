@@ -26,6 +26,7 @@ ServerNode::ServerNode(Environment& environment, const Network& network, Directo
       attempts_(environment, replica_),
       passes_(environment, network.settings(), replica_, threads_),
       state_source_(environment, replica_),
+      export_source_(environment, replica_),
       synchronizer_(
           environment, network, replica_, thread_count, [this] { ReleaseReplica(); },
           [this] { RequestStatus(); }),
@@ -78,6 +79,10 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
                  : state_source_.HandleSnapshotRequest(sender, message.snapshot_request());
     case wire::Envelope::kSnapshotReply:
       return synchronizer_.HandleSnapshotReply(message.snapshot_reply());
+    case wire::Envelope::kExportLease:
+      return export_source_.HandleLease(message.export_lease());
+    case wire::Envelope::kExportRequest:
+      return export_source_.HandleRead(sender, message.export_request());
     case wire::Envelope::kCheckpointWrite:
       return checkpoint_store_.HandleWrite(sender, *message.mutable_checkpoint_write());
     case wire::Envelope::kCheckpointAck:
@@ -144,6 +149,7 @@ TimePoint ServerNode::Advance() {
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kCleanupInterval;
     passes_.DiscardObsoletePasses();
+    export_source_.DiscardExpiredLeases();
     replica_.TrimHistory();
   }
   if (now >= next_status_time_) SendStatus();
@@ -172,6 +178,7 @@ void ServerNode::ReleaseReplica() {
   passes_.DiscardAllPasses();
   attempts_.Abandon();
   state_source_.DiscardLeases();
+  export_source_.DiscardLeases();
   checkpoint_writer_.Reset();
 }
 

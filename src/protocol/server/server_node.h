@@ -9,6 +9,7 @@
 #include "protocol/server/attempt_participant.h"
 #include "protocol/server/checkpoint_store.h"
 #include "protocol/server/checkpoint_writer.h"
+#include "protocol/server/export_source.h"
 #include "protocol/server/pass_runner.h"
 #include "protocol/server/peer_checker.h"
 #include "protocol/server/replica.h"
@@ -59,6 +60,7 @@ class ServerNode final : public Node {
   AttemptParticipant attempts_;
   PassRunner passes_;
   StateSource state_source_;
+  ExportSource export_source_;
   Synchronizer synchronizer_;
   CheckpointStore checkpoint_store_;
   CheckpointWriter checkpoint_writer_;

@@ -1,0 +1,38 @@
+#include "cli/export_command.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/client_options.h"
+#include "cli/command.h"
+#include "export/exporter.h"
+
+namespace neurocut {
+namespace {
+
+struct ExportOptions {
+  ClientOptions client;
+  std::string output_directory;
+};
+
+Status RunExport(const ExportOptions& options) {
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
+  ASSIGN_OR_RETURN(const ModelFile model, ExportNetwork(endpoints, options.output_directory));
+  fmt::print("Wrote {}: version {}, digest {:016x}, {} applied rows, {} neurons.\n",
+             options.output_directory, model.settings.initial_version.value(),
+             model.digest.value_or(0), model.settings.initial_applied_rows,
+             model.settings.neuron_count());
+  return OkStatus();
+}
+
+}  // namespace
+
+void AddExportCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "export", "Write one committed version as a network directory, while training goes on");
+  const auto options = std::make_shared<ExportOptions>();
+  command.add_option("DIR", options->output_directory, "The directory to create")->required();
+  AddClientOptions(command, options->client);
+  SetCommandAction(command, [options] { return RunExport(*options); });
+}
+
+}  // namespace neurocut

@@ -1,0 +1,37 @@
+#include "model/directory/ledger_file.h"
+
+#include "base/files.h"
+
+namespace neurocut {
+namespace {
+
+constexpr std::string_view kHeader = "neurocut applied batches, format 1\n";
+
+}  // namespace
+
+StatusOr<uint64_t> WriteLedgerFile(const std::filesystem::path& directory,
+                                   std::string_view ledger) {
+  ASSIGN_OR_RETURN(const auto file, RandomAccessFile::Create(directory / kLedgerFileName));
+  RETURN_IF_ERROR(file.WriteBytes(0, kHeader));
+  RETURN_IF_ERROR(file.WriteBytes(kHeader.size(), ledger));
+  RETURN_IF_ERROR(file.Sync());
+  return HashBytes(ledger);
+}
+
+StatusOr<std::string> ReadLedgerFile(const std::filesystem::path& directory,
+                                     const ModelSettings& settings) {
+  if (!settings.initial_ledger_hash) return std::string();
+  ASSIGN_OR_RETURN(const auto file, RandomAccessFile::OpenForReading(directory / kLedgerFileName));
+  ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  std::string bytes(size, '\0');
+  RETURN_IF_ERROR(file.ReadArray(0, std::span(bytes)));
+  if (!bytes.starts_with(kHeader)) {
+    return MakeError(StatusCode::kDataLoss, "{} does not have format 1", file.name());
+  }
+  bytes.erase(0, kHeader.size());
+  if (HashBytes(bytes) == settings.initial_ledger_hash) return bytes;
+  return MakeError(StatusCode::kDataLoss, "{} does not match network.applied_batches_hash",
+                   file.name());
+}
+
+}  // namespace neurocut
