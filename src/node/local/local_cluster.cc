@@ -8,7 +8,9 @@
 #include "cluster/model_copy.h"
 #include "consensus/etcd_options.h"
 #include "model/load_network.h"
+#include "node/local/resize.h"
 #include "node/wait_until.h"
+#include "transport/posix_directory.h"
 
 namespace neurocut {
 namespace {
@@ -64,21 +66,14 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
                      "recover that cluster, or choose another --data-dir",
                      option, cluster.paths.root.string(), stored);
   };
-  for (const auto& [name, given, stored] :
-       {std::tuple("servers", options.server_count, config.CountNodes(Role::kServer)),
-        std::tuple("partitions", options.layout.partition_count, config.partition_count),
-        std::tuple("replicas", options.layout.replica_count, config.replica_count),
-        std::tuple("gateways", options.gateway_count, config.CountNodes(Role::kGateway))}) {
-    if (given.value_or(stored) == stored) continue;
-    return make_conflict(fmt::format("--{} {}", name, *given), std::to_string(stored));
+  if (const uint32_t stored = config.CountNodes(Role::kGateway); options.gateway_count.value_or(stored) != stored) {
+    return make_conflict(fmt::format("--gateways {}", options.gateway_count.value_or(stored)), std::to_string(stored));
   }
   if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
   if (!options.model) return OkStatus();
   ASSIGN_OR_RETURN(const auto given, LoadNetwork(*options.model, ParameterAccess::kSlicesOnly));
-  ASSIGN_OR_RETURN(const auto stored,
-                   LoadNetwork(cluster.paths.GetConfigDirectory() / config.model_path,
-                               ParameterAccess::kSlicesOnly));
-  if (given->GetFingerprint() == stored->GetFingerprint()) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string stored, GetOriginalFingerprint(cluster.paths, config));
+  if (std::to_string(given->GetFingerprint()) == stored) return OkStatus();
   return make_conflict("--model " + *options.model, "another model");
 }
 
@@ -163,16 +158,45 @@ Status KillRemainingNodes(const LocalPaths& paths, const ClusterConfig& config) 
   return OkStatus();
 }
 
+Status ResizeCluster(const LocalClusterOptions& options, ServerLayout layout,
+                     const ClusterExporter& export_cluster, LocalCluster& cluster) {
+  RETURN_IF_ERROR(ApplySettings(options, cluster));
+  // This refuses an occupied --port first, and keeps the old layout's gateways off the public ports.
+  RETURN_IF_ERROR(ReserveAllPorts(cluster));
+  const ClusterConfig public_config = cluster.config;
+  for (NodeConfig& node : cluster.config.nodes) {
+    if (node.role != Role::kGateway) continue;
+    ASSIGN_OR_RETURN(node.http_port, cluster.ports.AllocatePorts(node.host, 1));
+  }
+  const fs::path network_directory = cluster.paths.GetResizeDirectory() / "network";
+  RETURN_IF_ERROR(OpenPosixDirectory(cluster.paths.GetResizeDirectory()).status());
+  cluster.paths.is_resizing = true;
+  RETURN_IF_ERROR(WriteClusterFile(cluster.paths.GetClusterFile(), cluster.config));
+  RETURN_IF_ERROR(export_cluster(cluster, network_directory));
+  cluster.paths.is_resizing = false;
+
+  cluster.config = public_config;
+  SetLayout(layout, cluster.config);
+  cluster.ports = {};
+  RETURN_IF_ERROR(ReserveAllPorts(cluster));
+  RETURN_IF_ERROR(CommitResize(cluster.paths, network_directory, cluster.config));
+  RETURN_IF_ERROR(FinishResize(cluster.paths));
+  cluster.ports = {};
+  ASSIGN_OR_RETURN(cluster.config, ReadClusterFile(cluster.paths.GetClusterFile()));
+  return OkStatus();
+}
+
 }  // namespace
 
-StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options) {
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options, const ClusterExporter& export_cluster) {
   RaiseOpenFileLimit();  // Each reserved port takes a file descriptor.
   ASSIGN_OR_RETURN(const LocalPaths paths, GetLocalPaths(options.data_directory));
-  if (!options.model && !PathExists(paths.GetClusterFile())) {
+  if (!options.model && !PathExists(paths.GetClusterFile()) && !PathExists(paths.GetResizedConfigDirectory())) {
     return MakeError(kInvalid, "{} holds no cluster, so --model is required", paths.root.string());
   }
   ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(paths.root));
   LocalCluster cluster{paths, std::move(lock)};
+  RETURN_IF_ERROR(FinishResize(paths));
   cluster.is_new = !PathExists(paths.GetClusterFile());
   std::unique_ptr<Network> network;
   if (cluster.is_new) {
@@ -182,6 +206,8 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options) {
     ASSIGN_OR_RETURN(cluster.config, ReadClusterFile(paths.GetClusterFile()));
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
+    ASSIGN_OR_RETURN(const auto layout, ChooseNewLayout(options, cluster));
+    if (layout) RETURN_IF_ERROR(ResizeCluster(options, *layout, export_cluster, cluster));
   }
   const ClusterConfig stored_config = cluster.config;
   RETURN_IF_ERROR(ApplySettings(options, cluster));

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/status.h"
@@ -19,10 +20,11 @@ struct LocalClusterOptions {
   std::filesystem::path data_directory;
   // These must match an existing cluster.
   std::optional<std::string> model;
-  std::optional<uint32_t> server_count;
-  LayoutRequest layout;
   std::optional<uint32_t> gateway_count;
   bool is_secure = false;
+  // Other values than the stored ones resize the cluster.
+  std::optional<uint32_t> server_count;
+  LayoutRequest layout;
   // These may change with each start.
   std::optional<uint16_t> http_port;  // Of the first gateway; 0 picks free ports.
   std::optional<uint32_t> thread_count;
@@ -39,8 +41,11 @@ struct LocalCluster {
   bool is_new = false;
 };
 
-// Locks the data directory, creates or checks its configuration, and reserves its ports.
-StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options);
+// Runs the nodes of a cluster, exports its network into a directory, and stops the nodes.
+using ClusterExporter = std::function<Status(const LocalCluster&, const std::filesystem::path&)>;
+
+// Locks the data directory, creates, checks or resizes its configuration, and reserves its ports.
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options, const ClusterExporter& export_cluster);
 
 // Ends the supervisor and all nodes, and returns whether the supervisor was running.
 StatusOr<bool> StopLocalCluster(const std::filesystem::path& data_directory);

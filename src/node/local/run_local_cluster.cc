@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "cluster/credential_files.h"
+#include "export/exporter.h"
 #include "node/local/log_files.h"
 #include "node/local/readiness.h"
 #include "node/local/supervisor.h"
@@ -123,9 +124,29 @@ void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
   std::ignore = write(pipe.get(), message.data(), message.size());
 }
 
+std::vector<std::string> ListNodeArguments(const UpOptions& options) {
+  if (options.accept_bare_majority) return {"--accept-bare-majority"};
+  return {};
+}
+
+Status ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
+                       const std::filesystem::path& directory, const FileDescriptor& ready_pipe) {
+  PrintLine("Resizing: recovering the old layout, without serving clients");
+  Supervisor supervisor(cluster, ListNodeArguments(options));
+  RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  PrintLine("Resizing: exporting the network");
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
+  RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
+  if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return OkStatus();
+  return MakeError(StatusCode::kCancelled, "stopped before the resize was committed");
+}
+
 // If `ready_pipe` is open, detaches once the cluster is ready, says so on the pipe and closes it.
 Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
-  ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster));
+  const auto export_cluster = [&](const LocalCluster& old_cluster, const std::filesystem::path& directory) {
+    return ExportOldLayout(options, old_cluster, directory, ready_pipe);
+  };
+  ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));
   const ClusterConfig& config = cluster.config;
   PrintLine(
       fmt::format("{} the cluster in {}: servers {} (partitions {} x replicas {}), "
@@ -133,9 +154,7 @@ Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
                   cluster.is_new ? "Starting" : "Recovering", cluster.paths.root.string(),
                   config.CountNodes(Role::kServer), config.partition_count, config.replica_count,
                   config.CountNodes(Role::kController), config.CountNodes(Role::kGateway)));
-  std::vector<std::string> node_arguments;
-  if (options.accept_bare_majority) node_arguments.emplace_back("--accept-bare-majority");
-  Supervisor supervisor(cluster, std::move(node_arguments));
+  Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
   PrintEndpoints(cluster);
   if (ready_pipe.is_open()) {

@@ -1,0 +1,31 @@
+// The steps that give a stopped local cluster another layout (docs/export.md). The caller holds the
+// lock of the data directory, and no node is running.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "node/local/local_cluster.h"
+
+namespace neurocut {
+
+// Returns nullopt if `options` agree with the cluster's layout. A count that they leave open keeps
+// its value where possible.
+StatusOr<std::optional<ServerLayout>> ChooseNewLayout(const LocalClusterOptions& options,
+                                                      const LocalCluster& cluster);
+
+// Replaces the servers of `config`. The new ones have no ports.
+void SetLayout(ServerLayout layout, ClusterConfig& config);
+
+// Writes the configuration directory of the new cluster, whose model is `network_directory`. It
+// appears atomically in the resize directory, and that is the commit point.
+Status CommitResize(const LocalPaths& paths, const std::filesystem::path& network_directory,
+                    ClusterConfig config);
+
+// Completes a committed resize, or discards any other. May be repeated after a crash at any point.
+Status FinishResize(const LocalPaths& paths);
+
+// The fingerprint of the model that the cluster was created with, whatever resizes followed.
+StatusOr<std::string> GetOriginalFingerprint(const LocalPaths& paths, const ClusterConfig& config);
+
+}  // namespace neurocut

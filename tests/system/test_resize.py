@@ -1,0 +1,79 @@
+"""`neurocut up` with another layout on an existing directory."""
+
+import shutil
+import subprocess
+
+import pytest
+from harness.processes import build_command, get_error_output, wait_until
+from harness.workload import PROBE_ROWS, make_batch
+
+
+def get_layout(cluster):
+    replica_count = cluster.read_config()["replicas"]
+    return len(cluster.list_nodes("server")) // replica_count, replica_count
+
+
+def train_and_stop(cluster, sequence=1):
+    """Returns a function that checks that the restarted cluster has the same state."""
+    gateway = cluster.get_gateway()
+    reply = gateway.train_batch(make_batch(sequence))
+    assert not reply["duplicate"]
+    state, scores = gateway.get_model_state(), gateway.score_rows(PROBE_ROWS)
+    cluster.stop()
+
+    def check_state():
+        # `gateway` has the URL and the credentials from before the restart.
+        assert gateway.get_model_state() == state
+        new_scores = gateway.score_rows(PROBE_ROWS)
+        assert new_scores["logits"] == scores["logits"]
+        assert new_scores["version"] >= scores["version"]
+        for applied_sequence in range(1, sequence + 1):
+            assert gateway.train_batch(make_batch(applied_sequence))["duplicate"]
+        assert not (cluster.directory / "resize.partial").exists()
+
+    return check_state
+
+
+def test_resize_keeps_state_ports_and_credentials(start_cluster, payment_model):
+    cluster = start_cluster(servers=2, replicas=2, secure=True)
+    resizes = [({"servers": 4}, (2, 2)), ({"replicas": 1}, (2, 1)), ({"partitions": 3}, (3, 1))]
+    for sequence, (options, expected_layout) in enumerate(resizes, 1):
+        check_state = train_and_stop(cluster, sequence)
+        cluster.start(model=payment_model, **options)
+        assert get_layout(cluster) == expected_layout
+        check_state()
+
+
+def test_refused_or_killed_resize_leaves_the_old_cluster(start_cluster):
+    cluster = start_cluster(servers=1)
+    check_state = train_and_stop(cluster)
+    options = {"data_dir": cluster.directory, "replicas": 2}
+    assert "multiple of 2" in get_error_output("up", servers=3, **options)
+    with subprocess.Popen(build_command("up", **options)) as process:
+        try:
+            wait_until((cluster.directory / "resize.partial/nodes.json").exists, "old nodes run")
+        finally:
+            process.kill()
+    cluster.start()
+    assert get_layout(cluster) == (1, 1)
+    check_state()
+
+
+@pytest.mark.parametrize("rename_count", range(3))
+def test_committed_resize_completes_after_a_crash(start_cluster, tmp_path, rename_count):
+    """Builds the directory as it is after the commit point and `rename_count` renames."""
+    cluster = start_cluster(servers=1)
+    check_state = train_and_stop(cluster)
+    root, old_root = cluster.directory, tmp_path / "old"
+    shutil.copytree(root, old_root)
+    cluster.start(servers=2)
+    cluster.stop()
+    shutil.rmtree(root / "nodes")
+    (root / "resize.partial").mkdir()
+    (root / "cluster").rename(root / "resize.partial/cluster")
+    for index, name in enumerate(["nodes", "cluster"]):
+        is_renamed = index < rename_count
+        shutil.move(old_root / name, root / (f"resize.partial/old-{name}" if is_renamed else name))
+    cluster.start()
+    assert get_layout(cluster) == (2, 1)
+    check_state()
