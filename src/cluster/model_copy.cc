@@ -69,7 +69,8 @@ Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> p
         CopyFile(GetPartPath(installed_model, partition.value()), part, CopyMode::kHardLink));
   }
   if (PathExists(installed_model / kLedgerFileName) && !PathExists(copy / kLedgerFileName)) {
-    RETURN_IF_ERROR(CopyFile(installed_model / kLedgerFileName, copy / kLedgerFileName, CopyMode::kHardLink));
+    RETURN_IF_ERROR(
+        CopyFile(installed_model / kLedgerFileName, copy / kLedgerFileName, CopyMode::kHardLink));
   }
   return CopyFile(installed_model / kModelFileName, copy / kModelFileName, CopyMode::kHardLink);
 }

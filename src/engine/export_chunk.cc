@@ -65,12 +65,14 @@ std::vector<Edge> ReadEdges(const ParameterReader& reader, ParameterIndex begin,
   edges.reserve(weights.size());
   for (size_t word_index = FindSourceWord(store, begin); edges.size() < weights.size();
        ++word_index) {
-    VisitSources(store, word_index, [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
-      for (ParameterIndex index = std::max(first, begin); index < std::min(last, end); ++index) {
-        const NeuronId target = store.cells[store.GetNeuronCell(store.cells[index].key)].key;
-        edges.push_back({source, target, weights[index - begin]});
-      }
-    });
+    VisitSources(
+        store, word_index, [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
+          for (ParameterIndex index = std::max(first, begin); index < std::min(last, end);
+               ++index) {
+            const NeuronId target = store.cells[store.GetNeuronCell(store.cells[index].key)].key;
+            edges.push_back({source, target, weights[index - begin]});
+          }
+        });
   }
   return edges;
 }
@@ -84,8 +86,9 @@ std::vector<NeuronRecord> ReadNeurons(const ParameterReader& reader, LocalIndex 
   neurons.reserve(end - begin);
   for (LocalIndex neuron = begin; neuron < end; ++neuron) {
     const auto fields = std::span(values).subspan(neurons.size() * kNeuronFieldCount);
-    neurons.push_back({store.cells[store.GetNeuronCell(neuron)].key,
-                       {fields[kBiasField], {fields[kOutputWeightField], fields[kSquareSumField]}}});
+    neurons.push_back(
+        {store.cells[store.GetNeuronCell(neuron)].key,
+         {fields[kBiasField], {fields[kOutputWeightField], fields[kSquareSumField]}}});
   }
   return neurons;
 }

@@ -198,7 +198,8 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     output += "Content-Type: text/plain; version=0.0.4\r\nContent-Length: ";
   } else if (code == StatusCode::kOk && request.operation == Operation::kPage) {
     output += GetStatusPage().header_fields + "Content-Length: ";
-  } else if (code == StatusCode::kOk && (request.format.HasBinaryOutput() || request.operation == Operation::kExport)) {
+  } else if (code == StatusCode::kOk &&
+             (request.format.HasBinaryOutput() || request.operation == Operation::kExport)) {
     output += "Content-Type: application/octet-stream\r\nContent-Length: ";
   } else {
     output += "Content-Type: application/json\r\nContent-Length: ";

@@ -14,8 +14,8 @@
 
 namespace neurocut {
 
-using ServiceReply =
-    std::variant<Status, ScoreReply, TrainReply, StatusReply, ProducerReply, wire::ExportReply, ParsedBody>;
+using ServiceReply = std::variant<Status, ScoreReply, TrainReply, StatusReply, ProducerReply,
+                                  wire::ExportReply, ParsedBody>;
 
 // Thread-safe. Handlers share ownership of the inbox, so they may outlive the serving thread.
 class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {

@@ -125,7 +125,8 @@ Status RunController(const NodeContext& context) {
                    EtcdConsensus::Create(context.loop, std::move(etcd_options)));
   ControllerNode controller(
       context.loop, context.network.settings(), *log, *consensus,
-      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)}, std::move(initial_ledger));
+      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)},
+      std::move(initial_ledger));
   ControllerProcess process(controller, *consensus);
   return RunLoop(context, process, consensus.get());
 }

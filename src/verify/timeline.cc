@@ -139,7 +139,8 @@ Status CheckBatchSizes(const NamedHistory& source) {
   return OkStatus();
 }
 
-void CheckAppliedRows(const Timeline& timeline, uint64_t initial_row_count, VerificationReport& report) {
+void CheckAppliedRows(const Timeline& timeline, uint64_t initial_row_count,
+                      VerificationReport& report) {
   uint64_t row_count = initial_row_count;
   std::optional<BatchRef> unsampled_batch;  // The first batch after the newest sample.
   for (const auto& [version, records] : timeline.versions) {

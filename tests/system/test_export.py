@@ -54,7 +54,7 @@ def test_cluster_continues_identically_from_an_export(start_cluster, tmp_path):
 def test_export_outlasts_version_retention_and_a_server_under_training(start_cluster, tmp_path):
     model = tmp_path / "large.toml"
     model.write_text(PAYMENT_MODEL.replace("5_000", "100_000"))
-    cluster = start_cluster(model=model, servers=2, replicas=2)
+    cluster = start_cluster(model=model, servers=2, replicas=2, checkpoint_interval_ms=4000)
     gateway = cluster.get_gateway()
     applied_versions = []
     is_done = threading.Event()
@@ -71,8 +71,9 @@ def test_export_outlasts_version_retention_and_a_server_under_training(start_clu
             wait_until(lambda: list(tmp_path.glob("out*/applied-*")), "the export has a version")
             process.send_signal(signal.SIGSTOP)
             try:
-                # Servers keep a version without a lease for 3 s, and a checkpoint takes 10 s.
-                gateway.wait_for_checkpoint(gateway.get_status()["version"] + 30)
+                # Servers keep a version without a lease for 3 s; checkpoints are 4 s apart.
+                for _ in range(2):
+                    gateway.wait_for_checkpoint(gateway.get_status()["version"] + 1)
                 cluster.kill_node("server-0")
             finally:
                 process.send_signal(signal.SIGCONT)
@@ -117,7 +118,9 @@ def test_failed_export_leaves_no_directory_and_damage_is_refused(start_cluster, 
     assert not list(directory.parent.iterdir())
     gateway = cluster.get_gateway()
     assert gateway.send_request("/v1/export", b"\xff").status_code == 400
-    assert gateway.send_request("/v1/export", b"\x08\x01\x18\x07").status_code == 400  # Partition 7.
+    assert (
+        gateway.send_request("/v1/export", b"\x08\x01\x18\x07").status_code == 400
+    )  # Partition 7.
     assert "export again" in gateway.send_request("/v1/export", b"\x08\x01").text  # No lease.
 
     gateway.train_batch(make_batch(1))

@@ -181,7 +181,8 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   settings.initial_applied_rows =
       reader.ReadInteger("network.applied_rows", 0, kMaxInteger).value_or(0);
   if (const auto hash = reader.ReadString("network.applied_batches_hash")) {
-    ASSIGN_OR_RETURN(settings.initial_ledger_hash, ParseDigest("network.applied_batches_hash", *hash));
+    ASSIGN_OR_RETURN(settings.initial_ledger_hash,
+                     ParseDigest("network.applied_batches_hash", *hash));
   }
   // ReadContents calls reader.Finish(), so every other key is read before it.
   if (reader.HasKey("contents")) {

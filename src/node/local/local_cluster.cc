@@ -66,8 +66,10 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
                      "recover that cluster, or choose another --data-dir",
                      option, cluster.paths.root.string(), stored);
   };
-  if (const uint32_t stored = config.CountNodes(Role::kGateway); options.gateway_count.value_or(stored) != stored) {
-    return make_conflict(fmt::format("--gateways {}", options.gateway_count.value_or(stored)), std::to_string(stored));
+  if (const uint32_t stored = config.CountNodes(Role::kGateway);
+      options.gateway_count.value_or(stored) != stored) {
+    return make_conflict(fmt::format("--gateways {}", options.gateway_count.value_or(stored)),
+                         std::to_string(stored));
   }
   if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
   if (!options.model) return OkStatus();
@@ -161,7 +163,8 @@ Status KillRemainingNodes(const LocalPaths& paths, const ClusterConfig& config) 
 Status ResizeCluster(const LocalClusterOptions& options, ServerLayout layout,
                      const ClusterExporter& export_cluster, LocalCluster& cluster) {
   RETURN_IF_ERROR(ApplySettings(options, cluster));
-  // This refuses an occupied --port first, and keeps the old layout's gateways off the public ports.
+  // This refuses an occupied --port first, and keeps the old layout's gateways off the public
+  // ports.
   RETURN_IF_ERROR(ReserveAllPorts(cluster));
   const ClusterConfig public_config = cluster.config;
   for (NodeConfig& node : cluster.config.nodes) {
@@ -188,10 +191,12 @@ Status ResizeCluster(const LocalClusterOptions& options, ServerLayout layout,
 
 }  // namespace
 
-StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options, const ClusterExporter& export_cluster) {
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
+                                        const ClusterExporter& export_cluster) {
   RaiseOpenFileLimit();  // Each reserved port takes a file descriptor.
   ASSIGN_OR_RETURN(const LocalPaths paths, GetLocalPaths(options.data_directory));
-  if (!options.model && !PathExists(paths.GetClusterFile()) && !PathExists(paths.GetResizedConfigDirectory())) {
+  if (!options.model && !PathExists(paths.GetClusterFile()) &&
+      !PathExists(paths.GetResizedConfigDirectory())) {
     return MakeError(kInvalid, "{} holds no cluster, so --model is required", paths.root.string());
   }
   ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(paths.root));

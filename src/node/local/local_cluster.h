@@ -45,7 +45,8 @@ struct LocalCluster {
 using ClusterExporter = std::function<Status(const LocalCluster&, const std::filesystem::path&)>;
 
 // Locks the data directory, creates, checks or resizes its configuration, and reserves its ports.
-StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options, const ClusterExporter& export_cluster);
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
+                                        const ClusterExporter& export_cluster);
 
 // Ends the supervisor and all nodes, and returns whether the supervisor was running.
 StatusOr<bool> StopLocalCluster(const std::filesystem::path& data_directory);

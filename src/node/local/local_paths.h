@@ -15,11 +15,17 @@ struct LocalPaths {
 
   // Holds the cluster file, the model and any credentials.
   std::filesystem::path GetConfigDirectory() const { return root / "cluster"; }
-  std::filesystem::path GetClusterFile() const { return GetConfigDirectory() / (is_resizing ? "resize.toml" : kClusterFileName); }
+  std::filesystem::path GetClusterFile() const {
+    return GetConfigDirectory() / (is_resizing ? "resize.toml" : kClusterFileName);
+  }
   std::filesystem::path GetClientDirectory() const { return GetConfigDirectory() / "client"; }
-  std::filesystem::path GetNodeList() const { return (is_resizing ? GetResizeDirectory() : root) / "nodes.json"; }
+  std::filesystem::path GetNodeList() const {
+    return (is_resizing ? GetResizeDirectory() : root) / "nodes.json";
+  }
   std::filesystem::path GetResizeDirectory() const { return root / "resize.partial"; }
-  std::filesystem::path GetResizedConfigDirectory() const { return GetResizeDirectory() / "cluster"; }
+  std::filesystem::path GetResizedConfigDirectory() const {
+    return GetResizeDirectory() / "cluster";
+  }
   std::filesystem::path GetNodesDirectory() const { return root / "nodes"; }
   std::filesystem::path GetNodeDirectory(const std::string& name) const {
     return GetNodesDirectory() / name;

@@ -143,7 +143,8 @@ Status ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
 
 // If `ready_pipe` is open, detaches once the cluster is ready, says so on the pipe and closes it.
 Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
-  const auto export_cluster = [&](const LocalCluster& old_cluster, const std::filesystem::path& directory) {
+  const auto export_cluster = [&](const LocalCluster& old_cluster,
+                                  const std::filesystem::path& directory) {
     return ExportOldLayout(options, old_cluster, directory, ready_pipe);
   };
   ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));

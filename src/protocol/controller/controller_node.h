@@ -26,7 +26,8 @@ class ControllerNode final : public Node {
   // The reference arguments must outlive this object. `initial_ledger` has the batches that were
   // applied up to settings.initial_version, if any.
   ControllerNode(Environment& environment, const ModelSettings& settings, Directory& log,
-                 ConsensusRegister& consensus, ControllerOptions options = {}, std::optional<Ledger> initial_ledger = std::nullopt);
+                 ConsensusRegister& consensus, ControllerOptions options = {},
+                 std::optional<Ledger> initial_ledger = std::nullopt);
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
