@@ -97,7 +97,7 @@ StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
     }
     return OkStatus();
   };
-  const Status status = copy_partitions();
+  Status status = copy_partitions();
   ReleaseLease(endpoints, start.export_id());
   if (!status.ok() || !writer) return status;
   return writer->Finish();  // Compares the written parameters with the record's digest.

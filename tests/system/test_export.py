@@ -51,11 +51,11 @@ def test_cluster_continues_identically_from_an_export(start_cluster, tmp_path):
     assert copy.get_model_state() == original.get_model_state()
 
 
-def test_export_outlasts_version_retention_and_a_server_under_training(start_cluster, tmp_path):
+def test_export_outlasts_version_retention_and_node_failures_under_training(start_cluster, tmp_path):
     model = tmp_path / "large.toml"
     model.write_text(PAYMENT_MODEL.replace("5_000", "100_000"))
-    cluster = start_cluster(model=model, servers=2, replicas=2, checkpoint_interval_ms=4000)
-    gateway = cluster.get_gateway()
+    cluster = start_cluster(model=model, servers=2, replicas=2, gateways=2, checkpoint_interval_ms=4000)
+    gateway = cluster.get_gateway(1)
     applied_versions = []
     is_done = threading.Event()
 
@@ -67,7 +67,8 @@ def test_export_outlasts_version_retention_and_a_server_under_training(start_clu
         trainer = pool.submit(train_batches)
         try:
             wait_until(lambda: applied_versions, "a batch is applied")
-            process = subprocess.Popen(build_command("export", tmp_path / "out", url=gateway.url))
+            urls = [f"--url={url}" for url in cluster.list_urls()]
+            process = subprocess.Popen(build_command("export", tmp_path / "out", *urls))
             wait_until(lambda: list(tmp_path.glob("out*/applied-*")), "the export has a version")
             process.send_signal(signal.SIGSTOP)
             try:
@@ -75,6 +76,7 @@ def test_export_outlasts_version_retention_and_a_server_under_training(start_clu
                 for _ in range(2):
                     gateway.wait_for_checkpoint(gateway.get_status()["version"] + 1)
                 cluster.kill_node("server-0")
+                cluster.kill_node("gateway-0")
             finally:
                 process.send_signal(signal.SIGCONT)
             assert process.wait(TIMEOUT_SECONDS) == 0
@@ -89,6 +91,15 @@ def test_export_outlasts_version_retention_and_a_server_under_training(start_clu
     assert copy.get_model_state() == (exported["digest"], 50 * batch_count)
     assert copy.train_batch(make_batch(batch_count))["duplicate"]
     assert not copy.train_batch(make_batch(batch_count + 1))["duplicate"]
+
+
+def test_history_that_starts_at_an_export_is_verified(start_cluster, bench_model, tmp_path):
+    original = start_cluster(model=bench_model, servers=1)
+    original.run_bench(duration=1)
+    assert export_network(original, tmp_path / "export")["applied_rows"] > 0
+    copy = start_cluster(model=tmp_path / "export", servers=2, replicas=1)
+    copy.run_bench(duration=1)
+    copy.verify_histories(model=tmp_path / "export")
 
 
 def test_numpy_example_matches_served_scores(start_cluster, tmp_path):

@@ -42,7 +42,7 @@ void ExportRelay::Export(wire::ExportRequest request, ReplyHandler<wire::ExportR
     ExtendSession(request.export_id());
     call.candidates = topology.ListGroupMembers(PartitionId(request.partition()));
   }
-  std::ranges::stable_partition(call.candidates,
+  std::ranges::partition(call.candidates,
                                 [this](NodeId node) { return responsive_nodes_.contains(node); });
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);
