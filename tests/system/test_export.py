@@ -51,10 +51,14 @@ def test_cluster_continues_identically_from_an_export(start_cluster, tmp_path):
     assert copy.get_model_state() == original.get_model_state()
 
 
-def test_export_outlasts_version_retention_and_node_failures_under_training(start_cluster, tmp_path):
+def test_export_outlasts_version_retention_and_node_failures_under_training(
+    start_cluster, tmp_path
+):
     model = tmp_path / "large.toml"
     model.write_text(PAYMENT_MODEL.replace("5_000", "100_000"))
-    cluster = start_cluster(model=model, servers=2, replicas=2, gateways=2, checkpoint_interval_ms=4000)
+    cluster = start_cluster(
+        model=model, servers=2, replicas=2, gateways=2, checkpoint_interval_ms=4000
+    )
     gateway = cluster.get_gateway(1)
     applied_versions = []
     is_done = threading.Event()

@@ -43,7 +43,7 @@ void ExportRelay::Export(wire::ExportRequest request, ReplyHandler<wire::ExportR
     call.candidates = topology.ListGroupMembers(PartitionId(request.partition()));
   }
   std::ranges::partition(call.candidates,
-                                [this](NodeId node) { return responsive_nodes_.contains(node); });
+                         [this](NodeId node) { return responsive_nodes_.contains(node); });
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);
   call.deadline = environment_.GetTime() + kCallTimeout;
