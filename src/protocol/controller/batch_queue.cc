@@ -85,9 +85,9 @@ bool BatchQueue::IsThrottled(const std::string& producer_id) const {
 void BatchQueue::CountWaiting(const wire::Batch& batch, int64_t sign) {
   waiting_row_count_ += sign * batch.labels().size();
   waiting_byte_count_ += sign * batch.rows().size();
-  if ((waiting_counts_[batch.producer_id()] += sign) == 0) {
-    waiting_counts_.erase(batch.producer_id());
-  }
+  int64_t& count = waiting_counts_[batch.producer_id()];
+  count += sign;
+  if (count == 0) waiting_counts_.erase(batch.producer_id());
 }
 
 bool BatchQueue::AnswerFromLedger(const wire::Batch& batch, std::span<const Waiter> waiters) {

@@ -10,7 +10,7 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
   if (id > newest_id_) {
     Abandon();
     newest_id_ = id;
-    attempt_.emplace();
+    attempt_ = Attempt();
   }
   if (id != newest_id_ || !attempt_) return nullptr;
   ++event_count_;
