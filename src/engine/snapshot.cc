@@ -28,7 +28,13 @@ DirtyCells::DirtyCells(size_t cell_count)
     : since_cut_((cell_count + kCellsPerWord - 1) / kCellsPerWord),
       increment_(since_cut_.size()),
       before_cut_(since_cut_.size()),
-      block_cut_counts_((cell_count + kCellsPerBlock - 1) / kCellsPerBlock) {}
+      block_cut_counts_((cell_count + kCellsPerBlock - 1) / kCellsPerBlock) {
+  // The first write to a huge page can take tens of milliseconds in a virtual machine. Without
+  // this, every server would stall on them at once, at the first step and at the first checkpoint.
+  for (HugePageArray<uint64_t>* words : {&since_cut_, &increment_, &before_cut_}) {
+    std::fill_n(words->data(), words->size(), 0);
+  }
+}
 
 void DirtyCells::MarkCells(std::span<const Change> changes) {
   uint64_t* const words = since_cut_.data();
