@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cmath>
 #include <cstdio>
 #include <vector>
@@ -32,6 +33,7 @@ struct IntervalTotals {
   double row_count = 0;
   double loss = 0;
   double visit_count = 0;
+  double max_step_visit_mean = 0;  // The highest visits per row of any step.
   double gradient_count = 0;
   std::vector<double> active_counts;
 };
@@ -48,6 +50,8 @@ void TrainStep(Reference& reference, std::span<const LabelledRows> batches,
       ++totals.row_count;
     }
   }
+  totals.max_step_visit_mean = std::max(totals.max_step_visit_mean,
+                                        1.0 * result.totals.visit_count / result.totals.row_count);
   totals.gradient_count += result.totals.gradient_connection_count;
   totals.active_counts.resize(result.totals.active_counts.size());
   for (size_t index = 0; index < totals.active_counts.size(); ++index) {
@@ -80,10 +84,12 @@ void RunTraining(const Network& network, const Options& options) {
 
     for (double& count : totals.active_counts) count /= totals.row_count;
     fmt::print(
-        "rows {} loss {:.5f} baseline {:.5f} visits {:.0f} gradients {:.0f} active {:.1f} "
+        "rows {} loss {:.5f} baseline {:.5f} visits {:.0f} max_step_visits {:.0f} gradients {:.0f} "
+        "active {:.1f} "
         "thresholds {:.2f}\n",
         next_row, totals.loss / totals.row_count, baseline_totals.loss / totals.row_count,
-        totals.visit_count / totals.row_count, totals.gradient_count / totals.row_count,
+        totals.visit_count / totals.row_count, totals.max_step_visit_mean,
+        totals.gradient_count / totals.row_count,
         fmt::join(std::span(totals.active_counts).subspan(1), "/"),
         fmt::join(std::span(model.global_parameters().thresholds).subspan(1), "/"));
     std::fflush(stdout);
