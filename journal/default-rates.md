@@ -55,7 +55,7 @@ Three mantissa bits instead of two lowered the handbook's AUC by 0.001 to 0.004 
 
 ## The stand-in
 
-`docs/model.md` has the results with the sparse layers' rates unchanged from the prototype. With steps of
+These runs used the default rates, which the stand-in no longer does (`stand-in-learning.md`). With steps of
 20,000 rows the lead over the baseline narrowed steadily, and so did the connections that carry a gradient:
 
 | Rows, in millions | Lead in log loss | Connections with a gradient | Visits |
@@ -66,5 +66,3 @@ Three mantissa bits instead of two lowered the handbook's AUC by 0.001 to 0.004 
 | 8 | 0.0012 | 156 | 13475 |
 | 10 | 0.0010 | 147 | 13117 |
 | 12 | 0.0008 | 144 | 13269 |
-
-Whether a lead remains at 48 million rows is open: the reference trained about 10,000 rows a second on four cores.

@@ -46,3 +46,24 @@ Tried on `examples/small.toml`, with the same output:
 
 The profile is flat: 39% for hub draws, sorting and merging, 18% for stratified draws and 15% for weights. Vectorized
 hashing is the next thing to try.
+
+## Uneven visits
+
+With the default weights, the busiest of 40 partitions got 1.43 times the mean visits, and the busiest of 400 got 5.1
+times. The first guess was hub placement. It was wrong. These are the visits of one row to one of 40 partitions, over
+300,000 rows with frozen connections:
+
+| Source layer | Same partition: mean | Standard deviation | Other partitions: mean | Standard deviation |
+|---|---|---|---|---|
+| Input | 66 | 20 | 27 | 1.6 |
+| First hidden | 91 | 27 | 38 | 1.7 |
+| Second hidden | 83 | 25 | 40 | 1.6 |
+
+Visits to hubs come from other partitions, and are even. The spread comes from the local connections of a few frequently
+active sources with a large fan-out. The largest three cause 100 to 116 visits a row each, 70% of them in one community,
+while the mean partition gets 345 visits at 40 partitions and 34 at 400. One such source alone triples a partition's
+load at 400.
+
+The generator cannot know these sources: they are the inputs that frequent values hash to and the hidden neurons that
+those activate, and they change with drift and training. So nothing was changed. Assigning communities to partitions by
+*measured* load could help at 40 partitions; at 400, single communities would have to be split. Neither was tried.
