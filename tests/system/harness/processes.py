@@ -68,7 +68,17 @@ def read_process_state(pid):
 
 def is_running(pid):
     state = read_process_state(pid)
-    return state is not None and state[0] not in "ZX"
+    if state is None:
+        return False
+    # The main thread is a zombie as soon as it ends, while other threads may still hold sockets.
+    return state[0] not in "ZX" or count_threads(pid) > 1
+
+
+def count_threads(pid):
+    try:
+        return len(os.listdir(f"/proc/{pid}/task"))
+    except OSError:
+        return 0
 
 
 def list_descendants(pid):
