@@ -1,5 +1,6 @@
 // Times the engine on a generated network. All partitions are loaded, and take turns on the same
 // threads, so a figure is the total cost of a row over all partitions, without any network.
+#include <hwy/targets.h>
 #include <malloc.h>
 
 #include <CLI/CLI.hpp>
@@ -221,6 +222,7 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.cluster.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--load-threads", options.load_thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warmup-steps", options.warmup_step_count);
+  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
   app.add_option("--rounds", options.round_count);
   app.add_option("--step-rows", options.rows_per_step)
       ->check(CLI::Range(neurocut::kRowsPerBatch, 1U << 20));

@@ -13,10 +13,13 @@
 // This must follow foreach_target.h.
 #include <hwy/highway.h>
 
+#include "base/store_selected-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace neurocut::engine::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
+using simd::HWY_NAMESPACE::StoreSelected;
 
 // Arrays have this many spare elements, so that whole vectors can be loaded and stored.
 constexpr uint32_t kMaxLaneCount = 16;
@@ -71,12 +74,6 @@ void AppendLines(const Cell* cells, std::span<Cursor> cursors, size_t first_curs
   }
   lines.first_cells.resize(size);
   lines.cursor_indices.resize(size);
-}
-
-// Stores a whole vector at `output` that starts with the lanes in `mask`.
-template <typename Tag>
-HWY_INLINE void StoreSelected(Tag tag, hn::Vec<Tag> lanes, hn::Mask<Tag> mask, uint32_t* output) {
-  hn::StoreU(hn::Compress(lanes, mask), tag, output);
 }
 
 // Lists all visits in filter.selected_visits and, if kIsBounded, their buckets and positive terms.

@@ -11,11 +11,14 @@
 #include <hwy/foreach_target.h>  // Must precede highway.h.
 #include <hwy/highway.h>
 
+#include "base/store_selected-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace neurocut::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
+using simd::HWY_NAMESPACE::StoreSelected;
 constexpr hn::CappedTag<int32_t, kConnectionsPerChunk> kIntegers;
 constexpr hn::RebindToFloat<decltype(kIntegers)> kFloats;
 constexpr hn::RebindToUnsigned<decltype(kIntegers)> kUnsigned;
@@ -35,11 +38,6 @@ struct TermCounts {
   size_t all = 0;
   size_t positive = 0;
 };
-
-// Writes the lanes in `mask` consecutively, followed by arbitrary values up to a whole vector.
-HWY_INLINE void StoreSelected(Integers values, Mask mask, int32_t* output) {
-  hn::StoreU(hn::Compress(values, mask), kIntegers, output);
-}
 
 // The result is above kUnitsPerLimit, or at least half a unit above the term. That margin exceeds
 // the rounding errors of `units` and of ComputeTerm.
@@ -82,15 +80,16 @@ TermCounts ListTerms(std::span<TermSource> sources, const LayerSettings& layer, 
         const Integers buckets = hn::And(hn::BitCast(kIntegers, targets), bucket_mask);
         const Integers positions = hn::Add(
             hn::Iota(kIntegers, 0), hn::Set(kIntegers, chunk_count * kConnectionsPerChunk + index));
-        StoreSelected(buckets, is_term, &buffers.term_buckets[counts.all]);
-        StoreSelected(positions, is_term, &buffers.term_positions[counts.all]);
+        StoreSelected(kIntegers, buckets, is_term, &buffers.term_buckets[counts.all]);
+        StoreSelected(kIntegers, positions, is_term, &buffers.term_positions[counts.all]);
         counts.all += hn::CountTrue(kIntegers, is_term);
 
         const auto units = hn::Mul(hn::BitCast(kFloats, weight_bits), units_per_weight);
         const Mask is_positive =
             hn::And(is_term, hn::RebindMask(kIntegers, hn::Gt(units, hn::Zero(kFloats))));
-        StoreSelected(buckets, is_positive, &buffers.positive_buckets[counts.positive]);
-        StoreSelected(RoundUp(units), is_positive, &buffers.positive_bounds[counts.positive]);
+        StoreSelected(kIntegers, buckets, is_positive, &buffers.positive_buckets[counts.positive]);
+        StoreSelected(kIntegers, RoundUp(units), is_positive,
+                      &buffers.positive_bounds[counts.positive]);
         counts.positive += hn::CountTrue(kIntegers, is_positive);
       }
       buffers.chunks[chunk_count++] = {chunk, source_index};
@@ -118,7 +117,7 @@ size_t SelectPositions(size_t term_count, int32_t max_bound, TermFilterBuffers& 
   for (size_t index = 0; index < term_count; index += hn::Lanes(kIntegers)) {
     const Mask is_selected =
         hn::Gt(hn::LoadU(kIntegers, &bounds[index]), hn::Set(kIntegers, max_bound));
-    StoreSelected(hn::LoadU(kIntegers, &buffers.term_positions[index]), is_selected,
+    StoreSelected(kIntegers, hn::LoadU(kIntegers, &buffers.term_positions[index]), is_selected,
                   &buffers.selected_positions[selected_count]);
     selected_count += hn::CountTrue(kIntegers, is_selected);
   }
