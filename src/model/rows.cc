@@ -79,7 +79,7 @@ Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count)
   double mass = 0;
   for (size_t index = 0; index < inputs.size();) {
     Input merged = inputs[index];
-    while (++index < inputs.size() && inputs[index].neuron == merged.neuron) {
+    for (++index; index < inputs.size() && inputs[index].neuron == merged.neuron; ++index) {
       merged.value += inputs[index].value;
     }
     mass += std::abs(merged.value);
