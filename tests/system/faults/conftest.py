@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import time
 from pathlib import Path
 
@@ -102,8 +101,6 @@ def create_scenario(request, tmp_path, manage_cluster):
             if cluster_class is NamespaceCluster and not can_create_namespaces():
                 pytest.skip(f"needs root for network namespaces, and {REQUIRED_PROGRAMS}")
             cluster = manage_cluster(cluster_class(tmp_path / "cluster"))
-            # Each etcd member takes 130 MB.
-            resources.callback(shutil.rmtree, cluster.directory / "data", ignore_errors=True)
             resources.callback(cluster.stop)
             model = tmp_path / "model.toml"
             model.write_text(model_text)
