@@ -33,3 +33,8 @@ second where the baseline did 24,000. Memory faults were the first guess, and wr
 `Compress` in Highway 1.0.3 has a local 1 KiB table that g++ copies to the stack in every call. With
 AVX-512 disabled on the development machine (`engine_benchmark --no-avx512`, 2 million neurons, 8
 partitions), scoring took 29 to 33 ns a visit; with a static table it takes 9 to 10.
+
+With that fix, on the same kind of machine (no AVX-512) and starting at 0.6 on a new cluster, the highest
+passing load was 0.6, none and 0.6, against none in three runs of the baseline. At 0.6 the acknowledgement
+p50 fell from 1.6 to 1.8 s to 0.11 to 0.23 s. A load of 1 still saturated that machine. The development
+machine, with AVX-512, passed 1 in a single 15-second run. None of these runs was verified.

@@ -76,7 +76,7 @@ def is_running(pid):
 
 def count_threads(pid):
     try:
-        return len(os.listdir(f"/proc/{pid}/task"))
+        return len(list(Path(f"/proc/{pid}/task").iterdir()))
     except OSError:
         return 0
 
