@@ -71,7 +71,7 @@ void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& resu
   const auto found = passes_.find(result.pass_id());
   if (found == passes_.end()) return;
   if (const Status status = found->second.call.AddResult(result); !status.ok()) {
-    failure_ = {{sender}, std::string(GetMessage(status))};
+    failure_ = {{sender}, std::string(GetMessage(status)), result.error()};
     return;
   }
   if (!found->second.call.is_complete()) return;
@@ -120,7 +120,7 @@ void AttemptDriver::SendPrepare() {
 void AttemptDriver::HandlePrepared(NodeId sender, const wire::Prepared& prepared) {
   if (prepared.attempt() != plan_.id) return;
   if (prepared.is_declined()) {
-    failure_ = {{sender}, "the server declined to prepare a step"};
+    failure_ = {{sender}, "the server declined to prepare a step", prepared.error()};
     return;
   }
   for (const wire::Prepared::Entry& entry : prepared.entries()) {

@@ -14,6 +14,8 @@ namespace neurocut {
 struct StallVerdict {
   std::vector<NodeId> suspects;  // Empty if a message was lost and every server is healthy.
   std::string reason;
+  // The error of the only suspect's computation, if any. The batches may be its cause.
+  std::string computation_error;
 };
 
 // Finds out why an attempt is late. A stalled exchange makes all its servers look slow, so this

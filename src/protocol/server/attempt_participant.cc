@@ -180,7 +180,7 @@ void AttemptParticipant::StageDeltas() {
 bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
   if (slice_result.ok()) return *slice_result;
   environment_.Log(Severity::kWarning, GetMessage(slice_result.status()));
-  Decline();
+  Decline(slice_result.status());
   return false;
 }
 
@@ -197,8 +197,9 @@ void AttemptParticipant::ReportIfComplete() {
   }
 }
 
-void AttemptParticipant::Decline() {
+void AttemptParticipant::Decline(const Status& error) {
   wire::Envelope message;
+  message.mutable_prepared()->mutable_error()->assign(GetMessage(error));
   *message.mutable_prepared()->mutable_attempt() = newest_id_;
   message.mutable_prepared()->set_is_declined(true);
   environment_.Send(NodeId(attempt_->prepare.coordinator()), message);

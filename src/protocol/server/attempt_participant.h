@@ -80,7 +80,7 @@ class AttemptParticipant {
   // Returns whether the sliced work is complete. Declines the attempt on an error.
   bool CheckSliceResult(const StatusOr<bool>& slice_result);
   void ReportIfComplete();
-  void Decline();
+  void Decline(const Status& error = OkStatus());
 
   Environment& environment_;
   Replica& replica_;

@@ -34,15 +34,13 @@ void PassRunner::StartPass(NodeId sender, const wire::Envelope& message,
   const NodeId client(start.client());
   auto early_frames = early_frames_.extract(start.pass_id());
   StateHandle state = replica_.Acquire(start.state());
-  if (!state || (start.has_attempt() && !work)) return DeclinePass(client, start.pass_id());
+  if (!state || (start.has_attempt() && !work))
+    return DeclinePass(client, start.pass_id(), OkStatus());
 
   ForwardStart(sender, message, work.get());
   auto pass = RunningPass::Create(environment_, settings_, start, replica_.partition(),
                                   std::move(state), std::move(work));
-  if (!pass.ok()) {
-    environment_.Log(Severity::kWarning, GetMessage(pass.status()));
-    return DeclinePass(client, start.pass_id());
-  }
+  if (!pass.ok()) return DeclinePass(client, start.pass_id(), pass.status());
   passes_.push_back(*std::move(pass));
   if (early_frames.empty()) return;
   for (wire::PassFrame& frame : early_frames.mapped().frames) AddFrame(std::move(frame));
@@ -106,8 +104,7 @@ bool PassRunner::ComputeSlice(PassKind kind) {
 void PassRunner::SettlePass(RunningPass& pass, const Status& status) {
   if (pass.work() != nullptr) ++training_event_count_;
   if (!status.ok()) {
-    environment_.Log(Severity::kWarning, GetMessage(status));
-    DeclinePass(pass.client(), pass.id());
+    DeclinePass(pass.client(), pass.id(), status);
   } else if (!pass.is_finished()) {
     return;
   } else if (pass.work() == nullptr) {
@@ -116,8 +113,10 @@ void PassRunner::SettlePass(RunningPass& pass, const Status& status) {
   passes_.erase(std::ranges::find(passes_, pass.id(), &RunningPass::id));
 }
 
-void PassRunner::DeclinePass(NodeId client, uint64_t pass_id) {
+void PassRunner::DeclinePass(NodeId client, uint64_t pass_id, const Status& error) {
+  if (!error.ok()) environment_.Log(Severity::kWarning, GetMessage(error));
   wire::Envelope message;
+  message.mutable_pass_result()->mutable_error()->assign(GetMessage(error));
   message.mutable_pass_result()->set_pass_id(pass_id);
   message.mutable_pass_result()->set_is_declined(true);
   environment_.Send(client, message);

@@ -48,7 +48,8 @@ class PassRunner {
   RunningPass* ChoosePass(PassKind kind) const;
   // Removes `pass` if it has finished or failed.
   void SettlePass(RunningPass& pass, const Status& status);
-  void DeclinePass(NodeId client, uint64_t pass_id);
+  // `error` is OK if this server only lacks the state.
+  void DeclinePass(NodeId client, uint64_t pass_id, const Status& error);
 
   Environment& environment_;
   const ModelSettings& settings_;
