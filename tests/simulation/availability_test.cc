@@ -12,8 +12,7 @@ class AvailabilityTest : public testing::TestWithParam<uint32_t> {
   }
 
   // `inject` starts the fault. The bounds hold for the `duration` that follows.
-  void ExpectAvailability(Duration duration, absl::FunctionRef<void(Simulation&)> inject,
-                          Duration gap_limit = 1s) {
+  void ExpectAvailability(Duration duration, absl::FunctionRef<void(Simulation&)> inject) {
     const ClusterOptions options{.partition_count = GetParam(),
                                  .controller_count = GetParam() > 4 ? 5U : 3U};
     RunScenario(
@@ -27,7 +26,7 @@ class AvailabilityTest : public testing::TestWithParam<uint32_t> {
           scheduler.Expect(counters.refused_score_count == 0 && counters.served_score_count != 0,
                            "{} scores were refused", counters.refused_score_count);
           scheduler.Expect(counters.acknowledged_batch_count != 0, "no batch was acknowledged");
-          scheduler.Expect(gap < gap_limit, "no step committed for {:.3f} s", ToSeconds(gap));
+          scheduler.Expect(gap < 1s, "no step committed for {:.3f} s", ToSeconds(gap));
           max_commit_gap_ = std::max(max_commit_gap_, gap);
           max_score_latency_ = std::max(max_score_latency_, counters.max_score_latency);
         },
@@ -87,18 +86,12 @@ TEST_P(AvailabilityTest, ServerCutOff) {
 }
 
 TEST_P(AvailabilityTest, ServerIsSlow) {
-  // A server that still answers probes is removed only once a step is late by recent standards,
-  // which the server itself has lowered.
-  constexpr Duration kSlowGapLimit = 1500ms;
-  ExpectAvailability(
-      10s,
-      [](Simulation& run) {
-        int& slowdown = run.cluster.GetMachine(DrawServer(run)).cpu_slowdown;
-        slowdown = 30 << run.scheduler.random().DrawBelow(7);
-        run.scheduler.Trace("fault: a server is {} times slower", slowdown);
-        run.scheduler.Schedule(8s, [&slowdown] { slowdown = 1; });
-      },
-      kSlowGapLimit);
+  ExpectAvailability(10s, [](Simulation& run) {
+    int& slowdown = run.cluster.GetMachine(DrawServer(run)).cpu_slowdown;
+    slowdown = 30 << run.scheduler.random().DrawBelow(7);
+    run.scheduler.Trace("fault: a server is {} times slower", slowdown);
+    run.scheduler.Schedule(8s, [&slowdown] { slowdown = 1; });
+  });
 }
 
 TEST_P(AvailabilityTest, ServerFlaps) {

@@ -161,7 +161,9 @@ TimePoint AttemptDriver::GetStallTime() const {
 
 TimePoint AttemptDriver::Advance() {
   if (failure_ || is_prepared()) return kDistantFuture;
-  if (const TimePoint stall_time = GetStallTime(); environment_.GetTime() < stall_time) {
+  if (const TimePoint stall_time = GetStallTime();
+      environment_.GetTime() < stall_time &&
+      !(stall_detector_ && stall_detector_->has_straggler())) {
     stall_detector_.reset();
     return stall_time;
   }

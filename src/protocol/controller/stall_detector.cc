@@ -10,7 +10,7 @@ constexpr Duration kProbeTimeoutPerServer = 100us;
 constexpr Duration kWholePartitionTimeout = 1500ms;
 constexpr Duration kRoundInterval = 50ms;
 constexpr Duration kIdleTimeout = 400ms;
-constexpr Duration kStragglerTimeout = 400ms;
+constexpr Duration kStragglerTimeout = 350ms;
 
 // A few servers that together touch every link, chosen greedily.
 std::vector<NodeId> CoverLinks(std::vector<std::pair<NodeId, NodeId>> links) {
@@ -39,7 +39,8 @@ StallDetector::StallDetector(Environment& environment, std::vector<NodeId> serve
     : environment_(environment),
       servers_(std::move(servers)),
       timeout_scale_(timeout_scale),
-      last_event_time_(environment.GetTime()) {}
+      last_event_time_(environment.GetTime()),
+      last_round_end_time_(last_event_time_) {}
 
 void StallDetector::StartRound() {
   round_ = {.probe_id = environment_.DrawRandomBits(), .start_time = environment_.GetTime()};
@@ -59,6 +60,10 @@ void StallDetector::HandleReply(NodeId server, const wire::ProbeReply& reply) {
   if (!round_ || reply.id() != round_->probe_id) return;
   const auto entry = round_->awaited.extract(server);
   if (entry.empty()) return;
+  // While many replies are missing, the delay is this controller's or the network's.
+  if (4 * round_->awaited.size() > servers_.size()) {
+    deadline_ = std::max(deadline_, environment_.GetTime() + timeout_scale_ * kProbeTimeout);
+  }
   round_->link_failure_count -= entry.mapped() ? 1 : 0;
   round_->event_count += reply.training_event_count();
   if (reply.has_training_work()) round_->busy_servers.push_back(server);
@@ -108,6 +113,7 @@ std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
     return verdict;
   }
   const TimePoint now = environment_.GetTime();
+  const Duration round_duration = now - std::exchange(last_round_end_time_, now);
   const bool has_advanced =
       std::exchange(last_event_count_, round.event_count) != round.event_count;
   if (has_advanced || !round.busy_servers.empty()) {
@@ -118,23 +124,20 @@ std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
     return StallVerdict{.reason = "a message was lost"};
   }
 
-  // A straggler is busy alone. If its whole group is busy, the partition simply has more work.
-  if (round.busy_servers.empty()) return std::nullopt;
-  std::vector<NodeId> busy_servers = round.busy_servers;
-  std::ranges::sort(busy_servers);
-  if (busy_servers != stragglers_) {
-    stragglers_ = std::move(busy_servers);
-    straggling_start_time_ = now;
-  }
+  if (round.busy_servers.size() != 1) return std::nullopt;
+  return JudgeStraggler(round.busy_servers.front(), round_duration);
+}
+
+std::optional<StallVerdict> StallDetector::JudgeStraggler(NodeId server, Duration round_duration) {
   const Topology& topology = environment_.topology();
-  const auto is_group_peer = [&](NodeId server) {
-    return topology.GetPartition(server) == topology.GetPartition(stragglers_.front());
+  const auto is_standby = [&](NodeId other) {
+    return other != server && topology.GetPartition(other) == topology.GetPartition(server);
   };
-  if (stragglers_.size() == 1 && std::ranges::count_if(servers_, is_group_peer) > 1 &&
-      now - straggling_start_time_ > timeout_scale_ * kStragglerTimeout) {
-    return StallVerdict{stragglers_, "it is much slower than the others"};
-  }
-  return std::nullopt;
+  if (std::ranges::none_of(servers_, is_standby)) return std::nullopt;
+  const Duration duration = straggling_durations_[server] += round_duration;
+  has_straggler_ |= duration > kProbeTimeout;
+  if (duration <= timeout_scale_ * kStragglerTimeout) return std::nullopt;
+  return StallVerdict{{server}, "it is much slower than the others"};
 }
 
 }  // namespace neurocut

@@ -30,6 +30,9 @@ class StallDetector {
   void HandleLinkFailure(NodeId server);
   std::optional<StallVerdict> Advance();
   TimePoint deadline() const { return deadline_; }
+  // Whether one server has long been the only busy one. The rounds must then go on until the
+  // attempt ends, also if it is no longer late, so that the server's delays in all phases add up.
+  bool has_straggler() const { return has_straggler_; }
 
  private:
   struct Round {
@@ -45,6 +48,7 @@ class StallDetector {
   void StartRound();
   bool IsWholePartitionSilent() const;
   std::optional<StallVerdict> JudgeRound(const Round& round);
+  std::optional<StallVerdict> JudgeStraggler(NodeId server, Duration round_duration);
 
   Environment& environment_;
   const std::vector<NodeId> servers_;
@@ -54,8 +58,9 @@ class StallDetector {
   TimePoint deadline_ = kDistantPast;  // Of the round, or of the pause after it.
   uint64_t last_event_count_ = 0;
   TimePoint last_event_time_;
-  std::vector<NodeId> stragglers_;  // The few servers that have been the only busy ones since:
-  TimePoint straggling_start_time_;
+  TimePoint last_round_end_time_;
+  std::map<NodeId, Duration> straggling_durations_;  // For how long each was the only busy server.
+  bool has_straggler_ = false;
 };
 
 }  // namespace neurocut
