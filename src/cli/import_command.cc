@@ -1,13 +1,12 @@
 #include "cli/import_command.h"
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
-#include <cstring>
 #include <memory>
 
 #include "cli/command.h"
 #include "cluster/files.h"
 #include "import/importer.h"
+#include "import/layer_file_order.h"
 
 namespace neurocut {
 namespace {
@@ -20,33 +19,14 @@ struct ImportArguments {
 
 void PrintNote(const std::string& note) { fmt::print(stderr, "{}\n", note); }
 
-// A shell expands layer-*.tsv to 1, 10, 2, which would silently give another network.
-void SortNumberedFiles(std::vector<std::string>& paths) {
-  const auto remove_digits = [](std::string path) {
-    std::erase_if(path, [](char character) { return character >= '0' && character <= '9'; });
-    return path;
-  };
-  const auto is_earlier = [](const std::string& left, const std::string& right) {
-    return strverscmp(left.c_str(), right.c_str()) < 0;
-  };
-  const bool differ_in_numbers_only =
-      std::ranges::count(paths, remove_digits(paths.front()), remove_digits) == std::ssize(paths);
-  if (!differ_in_numbers_only || std::ranges::is_sorted(paths, is_earlier)) return;
-  std::ranges::sort(paths, is_earlier);
-  PrintNote(fmt::format("Taking the layer files in the order of their numbers: {}, {}, ...",
-                        paths[0], paths[1]));
-}
-
 Status RunImport(ImportArguments arguments) {
   ImportOptions& options = arguments.options;
   const std::filesystem::path directory = arguments.output_directory;
-  if (std::error_code ignored; PathExists(directory) && !(is_directory(directory, ignored) &&
-                                                          is_empty(directory, ignored))) {
-    return MakeError(StatusCode::kAlreadyExists, "--output {} exists and is not an empty directory",
-                     directory.string());
-  }
   options.has_layer_files |= options.edge_files.size() > 1 && !arguments.has_global_ids;
-  if (options.has_layer_files) SortNumberedFiles(options.edge_files);
+  if (options.has_layer_files && SortLayerFiles(options.edge_files)) {
+    PrintNote(fmt::format("Taking the layer files in the order of their numbers: {}, {}, ...",
+                          options.edge_files[0], options.edge_files[1]));
+  }
   options.on_note = PrintNote;
   ModelFile model;
   RETURN_IF_ERROR(CreateDirectoryAtomically(directory, [&](const std::filesystem::path& staging) {

@@ -43,6 +43,11 @@ Status WriteFileAtomically(const fs::path& path, std::string_view content, FileA
 
 Status CreateDirectoryAtomically(const fs::path& path,
                                  const std::function<Status(const fs::path&)>& populate) {
+  if (std::error_code ignored;
+      PathExists(path) && !(is_directory(path, ignored) && is_empty(path, ignored))) {
+    return MakeError(StatusCode::kAlreadyExists, "{} exists and is not an empty directory",
+                     path.string());
+  }
   const fs::path destination = path.has_filename() ? path : path.parent_path();
   ASSIGN_OR_RETURN(const fs::path parent, CreateParent(destination));
   std::string staging_path = destination.string() + ".partial-XXXXXX";

@@ -107,11 +107,6 @@ StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
 
 StatusOr<ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
                                   const std::filesystem::path& directory) {
-  if (std::error_code ignored; PathExists(directory) && !(is_directory(directory, ignored) &&
-                                                          is_empty(directory, ignored))) {
-    return MakeError(StatusCode::kAlreadyExists, "{} exists and is not an empty directory",
-                     directory.string());
-  }
   ModelFile model;
   RETURN_IF_ERROR(CreateDirectoryAtomically(directory, [&](const std::filesystem::path& staging) {
     ASSIGN_OR_RETURN(model, WriteExport(endpoints, staging));

@@ -151,7 +151,9 @@ class Importer {
     }
     RETURN_IF_ERROR(ReadNeuronFile(options_.bias_file, "bias", [&](NeuronId id, float value) {
       if (id < settings.input_count() && value != 0) {
-        return MakeError(kInvalid, "neuron {} is an input, so its bias must be 0",
+        return MakeError(kInvalid,
+                         "neuron {} is an input, so its bias must be 0; if it is a hidden neuron, "
+                         "give it an incoming connection of weight 0",
                          table_.DescribeNeuron(indices_[id]));
       }
       parameters_[id].bias = value;
@@ -167,24 +169,24 @@ class Importer {
                         absl::FunctionRef<Status(NeuronId, float)> set_value) {
     if (path.empty()) return OkStatus();
     NumberTableOptions table_options{{"id", value_name}, options_.allows_missing_line_feed};
-    if (options_.has_layer_files)
-      table_options.columns.insert(table_options.columns.begin(), "layer");
+    if (options_.has_layer_files) table_options.columns = {"layer", "id", value_name};
     std::vector<bool> is_listed(neuron_ids_.size());
-    return ReadNumberTable(path, table_options,
-                           [&](const NumberRow& row) {
-                             const uint64_t id = row.ids[options_.has_layer_files ? 1 : 0];
-                             const auto index =
-                                 table_.FindNeuron(options_.has_layer_files ? row.ids[0] : 0, id);
-                             if (!index)
-                               return MakeError(kInvalid, "neuron {} is in no connection", id);
-                             if (is_listed[*index]) {
-                               return MakeError(kInvalid, "neuron {} is listed twice",
-                                                table_.DescribeNeuron(*index));
-                             }
-                             is_listed[*index] = true;
-                             return set_value(neuron_ids_[*index], row.value);
-                           })
-        .status();
+    const auto add_row = [&](const NumberRow& row) {
+      const uint64_t id = row.ids[options_.has_layer_files ? 1 : 0];
+      const auto index = table_.FindNeuron(options_.has_layer_files ? row.ids[0] : 0, id);
+      if (!index) {
+        return MakeError(kInvalid,
+                         "neuron {} is in no connection; check that the files count ids alike, or "
+                         "give it an incoming connection of weight 0",
+                         id);
+      }
+      if (is_listed[*index]) {
+        return MakeError(kInvalid, "neuron {} is listed twice", table_.DescribeNeuron(*index));
+      }
+      is_listed[*index] = true;
+      return set_value(neuron_ids_[*index], row.value);
+    };
+    return ReadNumberTable(path, table_options, add_row).status();
   }
 
   Status WriteNeuronIds(const std::filesystem::path& path) {

@@ -10,6 +10,7 @@
 
 #include "client/line_reader.h"
 #include "http/json_text.h"
+#include "import/table_header.h"
 #include "model/arithmetic.h"
 
 namespace neurocut {
@@ -65,6 +66,14 @@ std::optional<float> ParseValue(std::string_view cell) {
 
 std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
+// A spreadsheet's error values, such as #N/A and #REF!, are invalid cells and not comments.
+bool IsComment(std::string_view first_cell) {
+  constexpr auto kErrorValues = std::to_array<std::string_view>(
+      {"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NUM!", "#NAME?", "#NULL!"});
+  return (first_cell.starts_with('#') || first_cell.starts_with('%')) &&
+         std::ranges::count(kErrorValues, first_cell) == 0;
+}
+
 class TableParser {
  public:
   TableParser(const NumberTableOptions& options,
@@ -75,10 +84,8 @@ class TableParser {
 
   Status ParseLine(std::string_view line, bool is_terminated) {
     SplitCells(line, cells_);
-    if (cells_.empty()) return OkStatus();
-    if (cells_[0].starts_with('%') || cells_[0].starts_with('#')) {
-      return ToLower(cells_[0]) == "%%matrixmarket" ? ParseBanner() : OkStatus();
-    }
+    if (std::ranges::all_of(cells_, &std::string_view::empty)) return OkStatus();
+    if (IsComment(cells_[0])) return ParseComment(line);
     if (!is_terminated) {
       return MakeError(kInvalid,
                        "the last line has no line feed, so the file may be truncated; if it is "
@@ -88,7 +95,7 @@ class TableParser {
       if (is_matrix_) return ParseShape();
       if (std::ranges::none_of(cells_,
                                [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
-        ParseHeader();
+        ASSIGN_OR_RETURN(header_, ParseTableHeader(line, columns_));
         return OkStatus();
       }
     }
@@ -104,6 +111,18 @@ class TableParser {
   }
 
  private:
+  // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
+  Status ParseComment(std::string_view line) {
+    if (ToLower(cells_[0]) == "%%matrixmarket") return ParseBanner();
+    if (!is_at_first_row_ || is_matrix_) return OkStatus();
+    const auto header = ParseTableHeader(line.substr(line.find_first_of("#%") + 1), columns_);
+    if (header.ok() && header->cell_count == columns_.size() && header->named_column_count >= 2 &&
+        !line.contains('>')) {
+      header_ = *header;
+    }
+    return OkStatus();
+  }
+
   Status ParseBanner() {
     const std::string type =
         ToLower(fmt::to_string(fmt::join(cells_.begin() + 1, cells_.end(), " ")));
@@ -126,27 +145,18 @@ class TableParser {
     return OkStatus();
   }
 
-  // A header with other names leaves the order as it is.
-  void ParseHeader() {
-    std::array<size_t, 3> cell_indices{};
-    for (size_t column = 0; column < columns_.size(); ++column) {
-      cell_indices[column] = std::ranges::find(cells_, columns_[column], ToLower) - cells_.begin();
-      if (cell_indices[column] >= std::min(cells_.size(), columns_.size())) return;
-    }
-    cell_indices_ = cell_indices;
-  }
-
   Status ParseRow() {
     const size_t id_count = columns_.size() - 1;
-    const size_t cell_count = is_pattern_ ? id_count : columns_.size();
+    const size_t cell_count = is_pattern_ ? id_count : header_.cell_count;
     if (cells_.size() != cell_count) {
-      return MakeError(kInvalid, "the row has {} values; expected {}: {}", cells_.size(),
-                       cell_count,
-                       fmt::join(columns_.begin(), columns_.begin() + cell_count, ", "));
+      return MakeError(
+          kInvalid, "the row has {} values; expected {}, with {}, and a point as the decimal mark",
+          cells_.size(), cell_count,
+          fmt::join(columns_.begin(), columns_.end() - (is_pattern_ ? 1 : 0), ", "));
     }
     NumberRow row;
     for (size_t column = 0; column < id_count; ++column) {
-      const std::string_view cell = cells_[cell_indices_[column]];
+      const std::string_view cell = cells_[header_.cell_indices[column]];
       const std::optional<uint64_t> id = ParseId(cell);
       if (!id) {
         return MakeError(kInvalid, "{} {} is not an integer from 0 to 2^64 - 1", columns_[column],
@@ -154,7 +164,7 @@ class TableParser {
       }
       row.ids[column] = *id;
     }
-    const std::string_view cell = is_pattern_ ? "1" : cells_[cell_indices_[id_count]];
+    const std::string_view cell = is_pattern_ ? "1" : cells_[header_.cell_indices[id_count]];
     const std::optional<float> value = ParseValue(cell);
     if (!value) {
       return MakeError(kInvalid, "{} {} is not a finite number from {} to {}", columns_.back(),
@@ -180,7 +190,7 @@ class TableParser {
   const std::vector<std::string_view>& columns_;
   absl::FunctionRef<Status(const NumberRow&)> visit_row_;
   std::vector<std::string_view> cells_;
-  std::array<size_t, 3> cell_indices_ = {0, 1, 2};  // By column.
+  TableHeader header_{.cell_count = columns_.size()};
   bool is_at_first_row_ = true;
   uint64_t row_count_ = 0;
   bool is_matrix_ = false;

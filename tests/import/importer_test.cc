@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/files.h"
+#include "import/layer_file_order.h"
 #include "model/load_network.h"
 #include "tests/model/network_checks.h"
 #include "tests/support/temporary_directory.h"
@@ -63,6 +64,10 @@ TEST_F(ImporterTest, ReadsEverySpellingOfOneNetwork) {
            "1,3,0.5\n2,3,-2\n", "1\t3\t.5\r\n\r\n2\t3\t-2\r\n", "# comment\n 1  3 5e-1\n2 3 -2 \n",
            "\xef\xbb\xbf\"from\";\"to\";\"w\"\n\"1\";\"3\";\"+0.5\"\n2;3;-2\n",
            "Weight,Target,Source\n0.5, 3, 1\n-2, 3, 2\n", "1.0e+00 3.0e+00 0.5\n2.0 3.0 -2.0\n",
+           "target,source,value\n3,1,0.5\n3,2,-2\n",
+           "To Neuron\tFrom Neuron\tw\n3\t1\t.5\n3\t2\t-2\n",
+           "# dst_id src_id weight\n3 1 0.5\n3 2 -2\n", "# source -> target\n1 3 0.5\n2 3 -2\n",
+           ",source,target,weight,kind\n0,1,3,0.5,a\n1,2,3,-2,b\n,,,,\n",
            std::string(kBanner) + "% comment\n3 3 2\n2 3 -2\n1 3 0.5\n"}) {
     ASSERT_EQ(ImportFiles({text}), "") << text;
     EXPECT_EQ(ListEdges(*network), (EdgeList{{1, 3, 0.5}, {2, 3, -2}})) << text;
@@ -130,6 +135,9 @@ TEST_F(ImporterTest, NamesTheLineOrTheNeuronsOfAnError) {
            {"1,2,1\n1,3\n", "line 2: the row has 2 values"},
            {"1,2,0,5\n", "line 1: the row has 4 values"},
            {"1,,2\n", "line 1: target"},
+           {"1,2,1\n#N/A,2,1\n", "line 2: source"},
+           {"src,source,weight\n1,2,1\n", "line 1: the header has 2 columns named source"},
+           {"index,a,b,weight\n0,1,2,1\n", "line 1: the header has 0 columns named source"},
            {"-1,2,1\n", "line 1: source"},
            {"1,2,1\n1,3,0.2", "line 2: the last line has no line feed"},
            {"source,target,weight\n", "has no rows"},
@@ -149,6 +157,25 @@ TEST_F(ImporterTest, NamesTheLineOrTheNeuronsOfAnError) {
            {"1,0.5\n", "neuron 1 is an input"}}) {
     EXPECT_THAT(ImportFiles({"1,2,1\n"}, {.bias_file = input.WriteFile("biases", text)}),
                 HasSubstr(expected_message));
+  }
+}
+
+TEST(LayerFileOrderTest, SortsLayerIndicesAndKeepsOtherNumbersInTheGivenOrder) {
+  using Paths = std::vector<std::string>;
+  for (const auto& [first_index, step] : {std::pair(0, 2), std::pair(1, 1)}) {
+    Paths expected_paths;
+    for (int index = first_index; index < 13; index += step) {
+      expected_paths.push_back(fmt::format("n1024-l{}-{}.tsv", index, index + 1));
+    }
+    Paths paths = expected_paths;
+    EXPECT_FALSE(SortLayerFiles(paths));
+    std::ranges::sort(paths);
+    EXPECT_TRUE(SortLayerFiles(paths));
+    EXPECT_EQ(paths, expected_paths);
+  }
+  for (Paths paths : {Paths{"w784x128", "w128x64", "w64x1"}, Paths{"out64", "out16", "out1"},
+                      Paths{"l3", "l2", "l1"}, Paths{"l10", "l0", "l10"}, Paths{"c", "b", "a"}}) {
+    EXPECT_FALSE(SortLayerFiles(paths)) << paths.front();
   }
 }
 
