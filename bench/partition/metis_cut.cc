@@ -5,6 +5,7 @@
 
 #include "model/load_network.h"
 #include "model/slices.h"
+#include "partition/layer_loads.h"
 #include "partition/partitioner.h"
 #include "partition/quality.h"
 
@@ -36,6 +37,7 @@ Status RunMetis(const std::string& model, idx_t partition_count, bool balances_l
     offsets.push_back(neighbors.size());
   }
   std::vector<real_t> max_imbalances(constraint_count, 1 + PartitionOptions().imbalance);
+  if (balances_layers) max_imbalances[0] = 1 + GetLayerImbalance(0, PartitionOptions().imbalance);
   std::vector<idx_t> partitions(vertex_count);
   idx_t cut = 0;
   if (METIS_PartGraphKway(&vertex_count, &constraint_count, offsets.data(), neighbors.data(),

@@ -1,6 +1,7 @@
 #include "cluster/model_copy.h"
 
 #include "cluster/files.h"
+#include "model/directory/destination_file.h"
 #include "model/directory/ledger_file.h"
 #include "model/directory/model_file.h"
 #include "model/directory/part_file.h"
@@ -62,15 +63,17 @@ Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> p
                  const fs::path& directory) {
   const fs::path copy = directory / installed_model.filename();
   if (!IsDirectory(installed_model)) return CopyFile(installed_model, copy, CopyMode::kHardLink);
+  std::vector<fs::path> sources;
   for (const PartitionId partition : partitions) {
-    const fs::path part = GetPartPath(copy, partition.value());
-    if (PathExists(part)) continue;
-    RETURN_IF_ERROR(
-        CopyFile(GetPartPath(installed_model, partition.value()), part, CopyMode::kHardLink));
+    sources.push_back(GetPartPath(installed_model, partition.value()));
+    sources.push_back(GetDestinationPath(installed_model, partition.value()));
   }
-  if (PathExists(installed_model / kLedgerFileName) && !PathExists(copy / kLedgerFileName)) {
-    RETURN_IF_ERROR(
-        CopyFile(installed_model / kLedgerFileName, copy / kLedgerFileName, CopyMode::kHardLink));
+  if (PathExists(installed_model / kLedgerFileName)) {
+    sources.push_back(installed_model / kLedgerFileName);
+  }
+  for (const fs::path& source : sources) {
+    if (PathExists(copy / source.filename())) continue;
+    RETURN_IF_ERROR(CopyFile(source, copy / source.filename(), CopyMode::kHardLink));
   }
   return CopyFile(installed_model / kModelFileName, copy / kModelFileName, CopyMode::kHardLink);
 }

@@ -44,6 +44,11 @@ inline PartitionId FindDefaultPartition(const ModelSettings& settings, NeuronId 
       FindLayerPart(settings.layers[FindLayerIndex(settings, neuron)], neuron, partition_count));
 }
 
+// See NetworkSlice::GetDestinations.
+inline uint64_t GetDestinationBit(PartitionId partition) {
+  return uint64_t{1} << partition.value() % 64;
+}
+
 inline Status CheckPartition(PartitionId partition, uint32_t partition_count) {
   if (partition.value() < partition_count) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument, "partition {} is not below partition_count {}",
@@ -66,7 +71,7 @@ class ListedSlice : public NetworkSlice {
     network_.GetConnections(neuron_ids_[index], connections);
     uint64_t destinations = 0;
     for (const Connection& connection : connections) {
-      destinations |= uint64_t{1} << FindPartition(connection.target).value() % 64;
+      destinations |= GetDestinationBit(FindPartition(connection.target));
     }
     return destinations;
   }

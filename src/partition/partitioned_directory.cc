@@ -2,27 +2,36 @@
 
 #include <algorithm>
 
+#include "model/directory/destination_file.h"
 #include "model/directory/sorted_parts.h"
 #include "partition/row_stream.h"
 
 namespace neurocut {
 namespace {
 
-StatusOr<std::vector<uint64_t>> CountConnections(const RowStream& stream,
+struct ConnectionSummary {
+  std::vector<uint64_t> connection_counts;  // By partition.
+  std::vector<uint64_t> destinations;       // By neuron id, as NetworkSlice::GetDestinations.
+};
+
+StatusOr<ConnectionSummary> SummarizeConnections(const RowStream& stream,
                                                  const Assignment& assignment,
                                                  ThreadPool& threads) {
   std::vector<uint64_t> totals(assignment.partition_count);
+  std::vector<uint64_t> destinations(assignment.partitions.size());
   std::vector thread_counts(threads.thread_count(), totals);
   RETURN_IF_ERROR(stream.VisitRows(
-      threads, [&](NeuronId, std::span<const Connection> row, size_t thread_index) {
+      threads, [&](NeuronId source, std::span<const Connection> row, size_t thread_index) {
         for (const Connection& connection : row) {
-          ++thread_counts[thread_index][assignment.partitions[connection.target]];
+          const uint32_t partition = assignment.partitions[connection.target];
+          ++thread_counts[thread_index][partition];
+          destinations[source] |= GetDestinationBit(PartitionId(partition));
         }
       }));
   for (const auto& counts : thread_counts) {
     std::ranges::transform(totals, counts, totals.begin(), std::plus());
   }
-  return totals;
+  return ConnectionSummary{std::move(totals), std::move(destinations)};
 }
 
 struct Part {
@@ -66,9 +75,11 @@ Status WritePartitionedDirectory(const Network& network, const Assignment& assig
                                  const std::filesystem::path& directory, ThreadPool& threads) {
   RaiseOpenFileLimit();
   ASSIGN_OR_RETURN(const RowStream stream, RowStream::Open(network));
-  ASSIGN_OR_RETURN(const auto connection_counts, CountConnections(stream, assignment, threads));
+  ASSIGN_OR_RETURN(const auto summary, SummarizeConnections(stream, assignment, threads));
   std::vector<std::vector<NeuronRecord>> neurons(assignment.partition_count);
+  std::vector<std::vector<uint64_t>> destinations(assignment.partition_count);
   for (NeuronId id = 0; id < assignment.partitions.size(); ++id) {
+    destinations[assignment.partitions[id]].push_back(summary.destinations[id]);
     neurons[assignment.partitions[id]].push_back({id, network.GetNeuron(id)});
   }
   std::vector<Part> parts;
@@ -76,21 +87,22 @@ Status WritePartitionedDirectory(const Network& network, const Assignment& assig
     const std::vector<NeuronRecord> records = std::move(neurons[partition]);
     ASSIGN_OR_RETURN(PartWriter writer,
                      PartWriter::Create(GetPartPath(directory, partition), records.size(),
-                                        connection_counts[partition]));
+                                        summary.connection_counts[partition]));
     parts.push_back({std::move(writer), PartChecker(network.settings())});
     RETURN_IF_ERROR(parts.back().checker.AddNeurons(records));
     RETURN_IF_ERROR(parts.back().writer.AppendNeurons(records));
   }
   RETURN_IF_ERROR(WriteEdges(stream, assignment, parts, threads));
-  RETURN_IF_ERROR(RunFallibleTasks(threads, parts.size(), [&](size_t partition, size_t) {
-    return parts[partition].writer.Finish();
-  }));
 
   DirectoryContents contents{.is_partitioned = true};
   for (uint32_t partition = 0; partition < assignment.partition_count; ++partition) {
-    contents.connection_count += connection_counts[partition];
+    contents.connection_count += summary.connection_counts[partition];
     contents.part_digests.push_back(parts[partition].checker.digest());
   }
+  RETURN_IF_ERROR(RunFallibleTasks(threads, parts.size(), [&](size_t partition, size_t) {
+    RETURN_IF_ERROR(parts[partition].writer.Finish());
+    return WriteDestinationFile(directory, contents, partition, destinations[partition]);
+  }));
   return WriteModelFile(directory, {.settings = network.settings(), .contents = contents});
 }
 

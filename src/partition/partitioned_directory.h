@@ -10,7 +10,8 @@
 namespace neurocut {
 
 // Writes `network` durably into the empty `directory`, with partition p's neurons and their
-// incoming connections in part p. A server then needs only model.toml and its own part. Streams the
+// incoming connections in part p. A server then needs only model.toml, its own part and that
+// part's destination file. Streams the
 // network twice.
 Status WritePartitionedDirectory(const Network& network, const Assignment& assignment,
                                  const std::filesystem::path& directory, ThreadPool& threads);

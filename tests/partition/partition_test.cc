@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "model/directory/destination_file.h"
 #include "model/directory/part_file.h"
 #include "model/load_network.h"
 #include "partition/partitioned_directory.h"
@@ -166,6 +167,38 @@ TEST_F(PartitionTest, ASliceNeedsOnlyItsOwnPartAndRefusesAnother) {
   EXPECT_EQ(loaded->OpenSlice(PartitionId(0), 3).status().code(), StatusCode::kNotFound);
   EXPECT_TRUE(loaded->OpenSlice(PartitionId(1), 3).ok());
   EXPECT_EQ(loaded->OpenSlice(PartitionId(2), 3).status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(PartitionTest, StoredSlicesHaveExactDestinationsAndRefuseDamagedOnes) {
+  constexpr uint32_t kPartitionCount = 70;
+  const auto network = MakeShuffledNetwork();
+  Assignment assignment{kPartitionCount, std::vector(network->settings().neuron_count(), 0U)};
+  Random random(1);
+  for (uint32_t& partition : assignment.partitions) partition = random.DrawBelow(kPartitionCount);
+  std::vector<uint64_t> expected_destinations(assignment.partitions.size());
+  for (const auto& [source, target, weight] : ListEdges(*network)) {
+    expected_destinations[source] |= uint64_t{1} << assignment.partitions[target] % 64;
+  }
+  ASSERT_TRUE(WritePartitionedDirectory(*network, assignment, directory.path(), threads).ok());
+  const auto loaded = LoadNetwork(directory.path(), ParameterAccess::kSlicesOnly).value();
+  std::vector<uint64_t> destinations(assignment.partitions.size());
+  for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+    const auto slice = loaded->OpenSlice(PartitionId(partition), kPartitionCount).value();
+    uint32_t index = 0;
+    for (const NeuronId id : slice->GetNeuronIds())
+      destinations[id] = slice->GetDestinations(index++);
+  }
+  EXPECT_TRUE(destinations == expected_destinations);
+
+  const std::string name = GetDestinationPath("", 0);
+  const std::string content = ReadWholeFile(directory.path() / name).value();
+  for (const std::string& damaged :
+       {content.substr(1), std::string(8, '\0') + content.substr(8),
+        ReadWholeFile(GetDestinationPath(directory.path(), 1)).value()}) {
+    directory.WriteFile(name, damaged);
+    EXPECT_THAT(loaded->OpenSlice(PartitionId(0), kPartitionCount).status().ToString(),
+                HasSubstr(name));
+  }
 }
 
 TEST_F(PartitionTest, ReadsAnAssignmentFile) {

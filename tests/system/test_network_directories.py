@@ -83,6 +83,10 @@ def test_history_of_a_directory_with_features_is_verified(start_cluster, network
     assert cluster.get_gateway().get_status()["applied_rows"] > 0
 
 
+def test_destination_lists_of_20_partitions_keep_every_activation(start_cluster, network):
+    check_logits(start_cluster(model=network, servers=20, replicas=1))
+
+
 def test_each_host_gets_only_the_parts_of_its_servers(create_deployment, network):
     deployment = create_deployment(host_count=4, model=network, replicas=2)
     servers = deployment.list_node_configs("server")

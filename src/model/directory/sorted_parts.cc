@@ -182,7 +182,10 @@ std::vector<NeuronId> SortedParts::SplitSources(uint64_t connection_count,
     samples.insert(samples.end(), part.sampled_sources_.begin(), part.sampled_sources_.end());
   }
   std::ranges::sort(samples);
-  const size_t step = std::max<size_t>(1, connection_count / SortedPart::kIndexStride);
+  // Reading a range costs up to one extra stride in every part. Smaller ranges would make a pass
+  // over a shuffled edge list quadratic in its size.
+  const size_t step =
+      std::max<size_t>({1, connection_count / SortedPart::kIndexStride, parts_.size()});
   std::vector<NeuronId> boundaries = {0};
   for (size_t index = step; index < samples.size(); index += step) {
     if (samples[index] > boundaries.back()) boundaries.push_back(samples[index]);

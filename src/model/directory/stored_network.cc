@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "model/directory/destination_file.h"
 #include "model/directory/network_writer.h"
 #include "model/directory/sorted_parts.h"
 #include "model/settings_checks.h"
@@ -33,28 +34,35 @@ StatusOr<SharedParameters> OpenAllParts(const fs::path& directory, const ModelFi
   return std::make_shared<const Parameters>(Parameters{std::move(parts), std::move(neurons)});
 }
 
+struct SliceData {
+  std::shared_ptr<const SortedParts> parts;
+  std::vector<NeuronId> neuron_ids;
+  std::vector<NeuronParameters> neurons;  // One for each of neuron_ids.
+  std::vector<uint64_t> destinations;     // The same, or empty if they are unknown.
+  // Selects the targets by neuron id, and is empty if all connections of `parts` belong to the
+  // slice.
+  std::vector<bool> is_member;
+};
+
 class StoredSlice final : public NetworkSlice {
  public:
-  // `is_member` selects the targets, and is empty if all connections of `parts` belong to the
-  // slice.
-  StoredSlice(std::shared_ptr<const SortedParts> parts, std::vector<NeuronId> neuron_ids,
-              std::vector<NeuronParameters> neurons, std::vector<bool> is_member)
-      : parts_(std::move(parts)),
-        neuron_ids_(std::move(neuron_ids)),
-        neurons_(std::move(neurons)),
-        is_member_(std::move(is_member)) {}
+  explicit StoredSlice(SliceData data) : data_(std::move(data)) {}
 
-  std::span<const NeuronId> GetNeuronIds() const override { return neuron_ids_; }
-  NeuronParameters GetNeuron(uint32_t index) const override { return neurons_[index]; }
+  std::span<const NeuronId> GetNeuronIds() const override { return data_.neuron_ids; }
+  NeuronParameters GetNeuron(uint32_t index) const override { return data_.neurons[index]; }
+  uint64_t GetDestinations(uint32_t index) const override {
+    return data_.destinations.empty() ? NetworkSlice::GetDestinations(index)
+                                      : data_.destinations[index];
+  }
 
   Status ReadConnections(NeuronId begin, NeuronId end, SourceRows& rows) const override {
     std::vector<Edge> edges;
-    RETURN_IF_ERROR(parts_->ReadEdges({begin, end}, edges));
+    RETURN_IF_ERROR(data_.parts->ReadEdges({begin, end}, edges));
     rows.sources.clear();
     rows.connection_counts.clear();
     rows.connections.clear();
     for (const Edge& edge : edges) {
-      if (!is_member_.empty() && !is_member_[edge.target]) continue;
+      if (!data_.is_member.empty() && !data_.is_member[edge.target]) continue;
       if (rows.sources.empty() || rows.sources.back() != edge.source) {
         rows.sources.push_back(edge.source);
         rows.connection_counts.push_back(0);
@@ -66,10 +74,7 @@ class StoredSlice final : public NetworkSlice {
   }
 
  private:
-  std::shared_ptr<const SortedParts> parts_;
-  std::vector<NeuronId> neuron_ids_;
-  std::vector<NeuronParameters> neurons_;
-  std::vector<bool> is_member_;
+  SliceData data_;
 };
 
 class StoredNetwork final : public Network {
@@ -113,20 +118,17 @@ class StoredNetwork final : public Network {
     if (parameters == nullptr) {
       ASSIGN_OR_RETURN(parameters, OpenAllParts(directory_, model_));
     }
-    std::vector<NeuronId> neuron_ids;
-    std::vector<NeuronParameters> neurons;
-    std::vector<bool> is_member(partition_count == 1 ? 0 : settings().neuron_count());
+    SliceData data{.parts = std::shared_ptr<const SortedParts>(parameters, &parameters->parts)};
+    data.is_member.resize(partition_count == 1 ? 0 : settings().neuron_count());
     for (const LayerSettings& layer : settings().layers) {
       const NeuronRange range = GetLayerPart(layer, partition.value(), partition_count);
       for (NeuronId id = range.begin; id < range.end; ++id) {
-        neuron_ids.push_back(id);
-        neurons.push_back(parameters->neurons[id]);
-        if (partition_count > 1) is_member[id] = true;
+        data.neuron_ids.push_back(id);
+        data.neurons.push_back(parameters->neurons[id]);
+        if (partition_count > 1) data.is_member[id] = true;
       }
     }
-    return std::make_unique<StoredSlice>(
-        std::shared_ptr<const SortedParts>(parameters, &parameters->parts), std::move(neuron_ids),
-        std::move(neurons), std::move(is_member));
+    return std::make_unique<StoredSlice>(std::move(data));
   }
 
  private:
@@ -139,17 +141,17 @@ class StoredNetwork final : public Network {
     ASSIGN_OR_RETURN(SortedPart part, SortedPart::Open(directory_, model_, partition.value()));
     std::vector<NeuronRecord> records;
     RETURN_IF_ERROR(part.reader().ReadNeurons(0, part.reader().neuron_count(), records));
-    std::vector<NeuronId> neuron_ids;
-    std::vector<NeuronParameters> neurons;
+    SliceData data;
     for (const auto& [id, parameters] : records) {
-      neuron_ids.push_back(id);
-      neurons.push_back(parameters);
+      data.neuron_ids.push_back(id);
+      data.neurons.push_back(parameters);
     }
+    ASSIGN_OR_RETURN(data.destinations, ReadDestinationFile(directory_, *model_.contents,
+                                                            partition.value(), records.size()));
     std::vector<SortedPart> parts;
     parts.push_back(std::move(part));
-    return std::make_unique<StoredSlice>(std::make_shared<const SortedParts>(std::move(parts)),
-                                         std::move(neuron_ids), std::move(neurons),
-                                         std::vector<bool>());
+    data.parts = std::make_shared<const SortedParts>(std::move(parts));
+    return std::make_unique<StoredSlice>(std::move(data));
   }
 
   fs::path directory_;
