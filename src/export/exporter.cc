@@ -1,6 +1,9 @@
 #include "export/exporter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <deque>
 
 #include "client/blocking_client.h"
 #include "cluster/files.h"
@@ -13,7 +16,15 @@ namespace neurocut {
 namespace {
 
 constexpr std::string_view kPath = "/v1/export";
-constexpr uint64_t kMaxChunksInFlight = 8;
+constexpr uint64_t kMaxChunksInFlight = 2;  // For each thread.
+constexpr uint64_t kChunksPerPart = 256;    // At most 48 MiB.
+
+// The chunks [begin, end) of a partition, which become one part. They arrive sorted.
+struct ChunkRange {
+  uint32_t partition = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
 
 Status MakeMalformedReplyError() {
   return absl::InternalError("the response to an export request is malformed");
@@ -50,66 +61,105 @@ StatusOr<ModelFile> WriteLedger(wire::ExportReply& start, const std::filesystem:
   return model;
 }
 
-Status CopyPartition(BlockingClient& client, uint64_t export_id, uint32_t partition,
-                     NetworkWriter& writer) {
-  wire::ExportRequest request;
-  request.set_action(wire::ExportRequest::READ);
-  request.set_export_id(export_id);
-  request.set_partition(partition);
-  uint64_t chunk_count = 1;  // Until the first reply.
-  for (uint64_t index = 0; index < chunk_count; ++index) {
-    while (request.chunk_index() < std::min(chunk_count, index + kMaxChunksInFlight)) {
-      client.EnqueuePost(kPath, request.SerializeAsString());
-      request.set_chunk_index(request.chunk_index() + 1);
+// One connection to a gateway, and the buffers of one part. Not thread-safe.
+class ChunkReader {
+ public:
+  ChunkReader(std::vector<Endpoint> endpoints, uint64_t export_id)
+      : client_(std::move(endpoints), {.retry_timeout = 30s}), export_id_(export_id) {}
+
+  // Consecutive ranges are in different partitions, which spreads the work over the servers.
+  StatusOr<std::vector<ChunkRange>> ListRanges(uint32_t partition_count) {
+    std::vector<ChunkRange> ranges;
+    for (uint32_t partition = 0; partition < partition_count; ++partition) {
+      RequestChunk(partition, UINT64_MAX);  // The reply has only chunk_count.
+      ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client_.AwaitResponse()));
+      for (uint64_t begin = 0; begin < reply.chunk_count(); begin += kChunksPerPart) {
+        ranges.push_back({partition, begin, std::min(begin + kChunksPerPart, reply.chunk_count())});
+      }
     }
-    ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client.AwaitResponse()));
-    const auto neurons = CopyArray<NeuronRecord>(reply.neurons());
-    const auto edges = CopyArray<Edge>(reply.edges());
-    if (!neurons || !edges) return MakeMalformedReplyError();
-    RETURN_IF_ERROR(writer.AddNeurons(*neurons));
-    RETURN_IF_ERROR(writer.AddEdges(*edges));
-    chunk_count = reply.chunk_count();
+    std::ranges::stable_sort(ranges, {}, &ChunkRange::begin);
+    return ranges;
   }
-  return OkStatus();
+
+  Status CopyRange(ChunkRange range, NetworkWriter& writer) {
+    neurons_.clear();
+    edges_.clear();
+    for (uint64_t index = range.begin, next_index = index; index < range.end; ++index) {
+      for (; next_index < std::min(range.end, index + kMaxChunksInFlight); ++next_index) {
+        RequestChunk(range.partition, next_index);
+      }
+      ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client_.AwaitResponse()));
+      const auto neurons = CopyArray<NeuronRecord>(reply.neurons());
+      const auto edges = CopyArray<Edge>(reply.edges());
+      if (!neurons || !edges) return MakeMalformedReplyError();
+      neurons_.insert(neurons_.end(), neurons->begin(), neurons->end());
+      edges_.insert(edges_.end(), edges->begin(), edges->end());
+    }
+    return writer.WritePart(neurons_, edges_);
+  }
+
+ private:
+  void RequestChunk(uint32_t partition, uint64_t chunk_index) {
+    wire::ExportRequest request;
+    request.set_action(wire::ExportRequest::READ);
+    request.set_export_id(export_id_);
+    request.set_partition(partition);
+    request.set_chunk_index(chunk_index);
+    client_.EnqueuePost(kPath, request.SerializeAsString());
+  }
+
+  BlockingClient client_;
+  uint64_t export_id_;
+  std::vector<NeuronRecord> neurons_;
+  std::vector<Edge> edges_;
+};
+
+Status CopyPartitions(std::vector<Endpoint> endpoints, const wire::ExportReply& start,
+                      size_t thread_count, NetworkWriter& writer) {
+  std::deque<ChunkReader> readers;
+  while (readers.size() < thread_count) {
+    readers.emplace_back(endpoints, start.export_id());
+    std::ranges::rotate(endpoints, endpoints.begin() + 1);
+  }
+  ASSIGN_OR_RETURN(const auto ranges, readers.front().ListRanges(start.partition_count()));
+  ThreadPool threads(thread_count);
+  return RunFallibleTasks(threads, ranges.size(), [&](size_t index, size_t thread_index) {
+    return readers[thread_index].CopyRange(ranges[index], writer);
+  });
 }
 
+// Every gateway that relayed a chunk renews the lease.
 void ReleaseLease(const std::vector<Endpoint>& endpoints, uint64_t export_id) {
   wire::ExportRequest request;
   request.set_action(wire::ExportRequest::RELEASE);
   request.set_export_id(export_id);
   // After a failure the lease expires by itself.
-  BlockingClient(endpoints, {.attempt_timeout = 2s})
-      .Post(kPath, request.SerializeAsString())
-      .IgnoreError();
+  for (const Endpoint& endpoint : endpoints) {
+    BlockingClient({endpoint}, {.attempt_timeout = 2s})
+        .Post(kPath, request.SerializeAsString())
+        .IgnoreError();
+  }
 }
 
 StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
-                                const std::filesystem::path& directory) {
+                                const std::filesystem::path& directory, size_t thread_count) {
   ASSIGN_OR_RETURN(wire::ExportReply start,
                    ParseReply(BlockingClient(endpoints).Post(kPath, /*json_body=*/"")));
-  std::optional<NetworkWriter> writer;
-  const auto copy_partitions = [&]() -> Status {
-    ASSIGN_OR_RETURN(ModelFile model, WriteLedger(start, directory));
-    writer.emplace(directory, std::move(model));
-    BlockingClient client(endpoints, {.retry_timeout = 30s});
-    for (uint32_t partition = 0; partition < start.partition_count(); ++partition) {
-      RETURN_IF_ERROR(CopyPartition(client, start.export_id(), partition, *writer));
-    }
-    return OkStatus();
-  };
-  Status status = copy_partitions();
-  ReleaseLease(endpoints, start.export_id());
-  if (!status.ok() || !writer) return status;
-  return writer->Finish();  // Compares the written parameters with the record's digest.
+  absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
+  ASSIGN_OR_RETURN(ModelFile model, WriteLedger(start, directory));
+  NetworkWriter writer(directory, std::move(model));
+  RETURN_IF_ERROR(CopyPartitions(endpoints, start, thread_count, writer));
+  std::move(release_lease).Invoke();
+  return writer.Finish();  // Compares the written parameters with the record's digest.
 }
 
 }  // namespace
 
 StatusOr<ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
-                                  const std::filesystem::path& directory) {
+                                  const std::filesystem::path& directory, size_t thread_count) {
   ModelFile model;
   RETURN_IF_ERROR(CreateDirectoryAtomically(directory, [&](const std::filesystem::path& staging) {
-    ASSIGN_OR_RETURN(model, WriteExport(endpoints, staging));
+    ASSIGN_OR_RETURN(model, WriteExport(endpoints, staging, thread_count));
     return OkStatus();
   }));
   return model;

@@ -9,10 +9,13 @@
 
 namespace neurocut {
 
+inline constexpr size_t kDefaultExportThreadCount = 4;
+
 // Creates the network directory `directory`, which must be absent or empty, completely or not at
-// all. Its version includes every batch that was acknowledged before the call. Memory is that of a
-// NetworkWriter. Blocks, and returns the content of model.toml.
+// all. Its version includes every batch that was acknowledged before the call. Each of the
+// `thread_count` threads holds one part of 48 MiB. Blocks, and returns the content of model.toml.
 StatusOr<ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
-                                  const std::filesystem::path& directory);
+                                  const std::filesystem::path& directory,
+                                  size_t thread_count = kDefaultExportThreadCount);
 
 }  // namespace neurocut

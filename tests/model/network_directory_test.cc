@@ -26,6 +26,21 @@ void WritePart(const std::filesystem::path& path, const std::vector<NeuronRecord
               writer.Finish().ok());
 }
 
+Status WriteNetworkDirectory(const Network& network, const std::filesystem::path& directory,
+                             size_t part_bytes = NetworkWriter::kDefaultPartBytes) {
+  NetworkWriter writer(directory, {.settings = network.settings()}, part_bytes);
+  std::vector<Connection> connections;
+  std::vector<Edge> edges;
+  for (NeuronId id = 0; id < network.settings().neuron_count(); ++id) {
+    RETURN_IF_ERROR(writer.AddNeurons(std::array{NeuronRecord{id, network.GetNeuron(id)}}));
+    network.GetConnections(id, connections);
+    edges.clear();
+    for (const auto& [target, weight] : connections) edges.push_back({id, target, weight});
+    RETURN_IF_ERROR(writer.AddEdges(edges));
+  }
+  return writer.Finish().status();
+}
+
 std::string GetLoadError(const TemporaryDirectory& directory) {
   return std::string(GetMessage(LoadNetwork(directory.path()).status()));
 }

@@ -77,3 +77,42 @@ def test_committed_resize_completes_after_a_crash(start_cluster, tmp_path, renam
     cluster.start()
     assert get_layout(cluster) == (2, 1)
     check_state()
+
+
+def test_stopped_cluster_of_hosts_restarts_with_another_layout(create_deployment, tmp_path):
+    """Follows the steps in docs/export.md."""
+    old = create_deployment(host_count=4, replicas=2)
+    old.start()
+    replies = {number: old.get_gateway().train_batch(make_batch(number)) for number in (1, 3)}
+    state, scores = old.get_gateway().get_model_state(), old.get_gateway().score_rows(PROBE_ROWS)
+    old.stop()
+
+    for right in ("score", "train"):
+        for path in old.output_directory.glob(f"hosts/*/credentials/{right}.token"):
+            path.write_text("")
+    old.start()
+    old.run_client("export", tmp_path / "network")
+    late_batch = old.get_gateway(right="train").send_until_decided("/v1/train", make_batch(2))
+    assert late_batch.status_code == 401
+    # The expected result of the next step, which the admin token can still compute.
+    old.get_gateway().train_batch(make_batch(2))
+    expected_next_state = old.get_gateway().get_model_state()
+    old.stop()
+
+    new = create_deployment(host_count=3, model=tmp_path / "network", replicas=1)
+    # A host has only its own directory.
+    for directory in (tmp_path / "network", new.output_directory / "model"):
+        shutil.rmtree(directory)
+    new.start()
+    gateway = new.get_gateway()
+    assert (old.read_config()["partitions"], new.read_config()["partitions"]) == (2, 3)
+    assert gateway.get_model_state() == state
+    new_scores = gateway.score_rows(PROBE_ROWS)
+    assert new_scores["logits"] == scores["logits"]
+    assert new_scores["version"] >= scores["version"]
+    for sequence, reply in replies.items():
+        duplicate = gateway.train_batch(make_batch(sequence))
+        assert duplicate["duplicate"]
+        assert duplicate["applied_version"] == reply["applied_version"]
+    assert not gateway.train_batch(make_batch(2))["duplicate"]
+    assert gateway.get_model_state() == expected_next_state

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "model/directory/sorted_parts.h"
-#include "model/settings_checks.h"
-
 namespace neurocut {
 namespace {
 
@@ -16,6 +13,8 @@ Status CheckWrittenParts(const std::filesystem::path& directory, const ModelFile
   constexpr size_t kMaxThreadCount = 8;
   ThreadPool threads(std::min(CountAvailableCores(), kMaxThreadCount));
   ASSIGN_OR_RETURN(const SortedParts parts, SortedParts::Open(directory, model, threads));
+  // A second copy of a connection would change the digest.
+  if (model.digest) return CheckDigest(model);
   const std::vector<NeuronId> boundaries =
       parts.SplitSources(kConnectionsPerTask, model.settings.neuron_count());
   std::vector<std::vector<Edge>> buffers(threads.thread_count());
@@ -37,13 +36,8 @@ NetworkWriter::NetworkWriter(std::filesystem::path directory, ModelFile model, s
 
 Status NetworkWriter::AddNeurons(std::span<const NeuronRecord> neurons) {
   for (const NeuronRecord& neuron : neurons) {
-    RETURN_IF_ERROR(CheckRange("neuron_id", neuron.id, 0, is_neuron_added_.size() - 1));
-    if (is_neuron_added_[neuron.id]) {
-      return MakeError(kInvalid, "neuron {} is listed twice", neuron.id);
-    }
-    is_neuron_added_[neuron.id] = true;
     neurons_.push_back(neuron);
-    RETURN_IF_ERROR(WritePartIfFull());
+    RETURN_IF_ERROR(FlushIfFull());
   }
   return OkStatus();
 }
@@ -51,45 +45,59 @@ Status NetworkWriter::AddNeurons(std::span<const NeuronRecord> neurons) {
 Status NetworkWriter::AddEdges(std::span<const Edge> edges) {
   for (const Edge& edge : edges) {
     edges_.push_back(edge);
-    RETURN_IF_ERROR(WritePartIfFull());
+    RETURN_IF_ERROR(FlushIfFull());
   }
   return OkStatus();
 }
 
-Status NetworkWriter::WritePartIfFull() {
+Status NetworkWriter::FlushIfFull() {
   const size_t byte_count = neurons_.size() * sizeof(NeuronRecord) + edges_.size() * sizeof(Edge);
-  return byte_count >= part_bytes_ ? WritePart() : OkStatus();
+  return byte_count >= part_bytes_ ? Flush() : OkStatus();
 }
 
-Status NetworkWriter::WritePart() {
-  if (!std::ranges::is_sorted(neurons_, {}, &NeuronRecord::id)) {
-    std::ranges::sort(neurons_, {}, &NeuronRecord::id);
-  }
-  SortEdges(edges_);
-  PartChecker checker(model_.settings);
-  RETURN_IF_ERROR(checker.AddNeurons(neurons_));
-  RETURN_IF_ERROR(checker.AddEdges(edges_));
-
-  DirectoryContents& contents = *model_.contents;
-  ASSIGN_OR_RETURN(PartWriter writer,
-                   PartWriter::Create(GetPartPath(directory_, contents.part_digests.size()),
-                                      neurons_.size(), edges_.size()));
-  RETURN_IF_ERROR(writer.AppendNeurons(neurons_));
-  RETURN_IF_ERROR(writer.AppendEdges(edges_));
-  RETURN_IF_ERROR(writer.Finish());
-
-  contents.part_digests.push_back(checker.digest());
-  contents.connection_count += edges_.size();
-  for (size_t index = 0; index < model_.settings.layers.size(); ++index) {
-    model_.settings.layers[index].has_outgoing_connections |= checker.IsSourceLayer(index);
-  }
+Status NetworkWriter::Flush() {
+  RETURN_IF_ERROR(WritePart(neurons_, edges_));
   neurons_.clear();
   edges_.clear();
   return OkStatus();
 }
 
+Status NetworkWriter::WritePart(std::span<NeuronRecord> neurons, std::span<Edge> edges) {
+  if (!std::ranges::is_sorted(neurons, {}, &NeuronRecord::id)) {
+    std::ranges::sort(neurons, {}, &NeuronRecord::id);
+  }
+  SortEdges(edges);
+  PartChecker checker(model_.settings);
+  RETURN_IF_ERROR(checker.AddNeurons(neurons));
+  RETURN_IF_ERROR(checker.AddEdges(edges));
+  ASSIGN_OR_RETURN(const size_t part_index, RegisterPart(neurons, edges.size(), checker));
+  ASSIGN_OR_RETURN(PartWriter writer, PartWriter::Create(GetPartPath(directory_, part_index),
+                                                         neurons.size(), edges.size()));
+  RETURN_IF_ERROR(writer.AppendNeurons(neurons));
+  RETURN_IF_ERROR(writer.AppendEdges(edges));
+  return writer.Finish();
+}
+
+StatusOr<size_t> NetworkWriter::RegisterPart(std::span<const NeuronRecord> neurons,
+                                             size_t edge_count, const PartChecker& checker) {
+  const std::scoped_lock lock(mutex_);
+  for (const NeuronRecord& neuron : neurons) {
+    if (is_neuron_added_[neuron.id]) {
+      return MakeError(kInvalid, "neuron {} is listed twice", neuron.id);
+    }
+    is_neuron_added_[neuron.id] = true;
+  }
+  for (size_t index = 0; index < model_.settings.layers.size(); ++index) {
+    model_.settings.layers[index].has_outgoing_connections |= checker.IsSourceLayer(index);
+  }
+  DirectoryContents& contents = *model_.contents;
+  contents.connection_count += edge_count;
+  contents.part_digests.push_back(checker.digest());
+  return contents.part_digests.size() - 1;
+}
+
 StatusOr<ModelFile> NetworkWriter::Finish() {
-  if (!neurons_.empty() || !edges_.empty()) RETURN_IF_ERROR(WritePart());
+  if (!neurons_.empty() || !edges_.empty()) RETURN_IF_ERROR(Flush());
   neurons_.shrink_to_fit();
   edges_.shrink_to_fit();
   const auto missing = std::find(is_neuron_added_.begin(), is_neuron_added_.end(), false);
@@ -98,24 +106,8 @@ StatusOr<ModelFile> NetworkWriter::Finish() {
                      missing - is_neuron_added_.begin(), is_neuron_added_.size());
   }
   RETURN_IF_ERROR(CheckWrittenParts(directory_, model_));
-  RETURN_IF_ERROR(CheckDigest(model_));
   RETURN_IF_ERROR(WriteModelFile(directory_, model_));
   return model_;
-}
-
-Status WriteNetworkDirectory(const Network& network, const std::filesystem::path& directory,
-                             size_t part_bytes) {
-  NetworkWriter writer(directory, {.settings = network.settings()}, part_bytes);
-  std::vector<Connection> connections;
-  std::vector<Edge> edges;
-  for (NeuronId id = 0; id < network.settings().neuron_count(); ++id) {
-    RETURN_IF_ERROR(writer.AddNeurons(std::array{NeuronRecord{id, network.GetNeuron(id)}}));
-    network.GetConnections(id, connections);
-    edges.clear();
-    for (const auto& [target, weight] : connections) edges.push_back({id, target, weight});
-    RETURN_IF_ERROR(writer.AddEdges(edges));
-  }
-  return writer.Finish().status();
 }
 
 }  // namespace neurocut

@@ -41,7 +41,10 @@ std::optional<Edge> GetDuplicateEdge(const Status& status) {
 Status PartChecker::AddNeurons(std::span<const NeuronRecord> neurons) {
   for (const auto& [id, parameters] : neurons) {
     RETURN_IF_ERROR(CheckRange("neuron_id", id, 0, settings_.neuron_count() - 1));
-    if (id < next_neuron_id_) return MakeError(kInvalid, "neuron {} is out of order", id);
+    if (id < next_neuron_id_) {
+      return MakeError(kInvalid, "neuron {} is {}", id,
+                       id + 1 == next_neuron_id_ ? "listed twice" : "out of order");
+    }
     next_neuron_id_ = uint64_t{id} + 1;
     const Status status =
         ValidateNeuron(parameters, settings_.layers[FindLayerIndex(settings_, id)]);

@@ -166,8 +166,8 @@ Status CopyPart(const fs::path& path, const ModelSettings& settings, NetworkWrit
       [&](std::span<const NeuronRecord> neurons) {
         std::vector sorted(neurons.begin(), neurons.end());
         std::ranges::sort(sorted, {}, &NeuronRecord::id);
-        RETURN_IF_ERROR(writer.AddNeurons(sorted));
-        return PartChecker(settings).AddNeurons(sorted);
+        RETURN_IF_ERROR(PartChecker(settings).AddNeurons(sorted));
+        return writer.AddNeurons(sorted);
       },
       [&](std::span<const Edge> edges) {
         for (const Edge& edge : edges) {
