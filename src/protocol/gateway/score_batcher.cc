@@ -185,16 +185,15 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
       DecodeScoringResult(settings_, work.version.record->output_bias(), work.row_count, *work.sum);
   const Status status =
       results.ok() ? CheckFreshness(current) : absl::UnavailableError(results.status().message());
-  const Request& first = batch.requests.front();
-  if (batch.has_small_requests && first.content.min_version == Version()) {
-    admission_.ObserveLatency(now, now - first.arrival_time);
-  }
 
   size_t first_row = 0;
   for (Request& request : batch.requests) {
     const size_t row_count = request.content.row_count;
     first_row += row_count;
     if (!request.on_reply) continue;
+    if (batch.has_small_requests && request.content.min_version == Version()) {
+      admission_.ObserveLatency(now, now - request.arrival_time);
+    }
     if (!status.ok()) {
       Answer(request, status);
       continue;

@@ -1,0 +1,149 @@
+#include "protocol/gateway/admission_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/random.h"
+
+namespace neurocut {
+namespace {
+
+// A queue with a fixed capacity, followed by a delay. It starts one pass each millisecond.
+class QueueModel {
+ public:
+  struct Conditions {
+    double offered_rate = 0;
+    double capacity = 20'000;
+    Duration delay{};              // Each pass takes up to 30% longer.
+    double stall_probability = 0;  // Of a further 60 ms for a pass.
+  };
+  struct Result {
+    double throughput = 0;
+    double miss_share = 0;  // Of the admitted requests.
+    uint64_t refused_count = 0;
+  };
+
+  Result RunFor(Duration duration, const Conditions& conditions) {
+    Result result;
+    double admitted_count = 0;
+    double miss_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      FinishPasses();
+      const auto offered_count =
+          random_.DrawBelow(static_cast<uint64_t>(conditions.offered_rate / 500) + 1);
+      uint32_t row_count = 0;
+      for (uint64_t index = 0; index < offered_count; ++index)
+        row_count += admission_.Admit(1) ? 1 : 0;
+      result.refused_count += offered_count - row_count;
+      idle_time_ = std::max(idle_time_, now_) +
+                   std::chrono::duration_cast<Duration>(1s * (row_count / conditions.capacity));
+      const TimePoint answer_time = idle_time_ + conditions.delay +
+                                    Duration(random_.DrawBelow(conditions.delay.count() * 3 / 10)) +
+                                    (random_.DrawBool(conditions.stall_probability) ? 60ms : 0ms);
+      passes_.emplace(answer_time, Pass{now_, row_count});
+      admitted_count += row_count;
+      if (answer_time - now_ >= 50ms) miss_count += row_count;
+    }
+    result.throughput = admitted_count / ToSeconds(duration);
+    result.miss_share = miss_count / admitted_count;
+    return result;
+  }
+
+ private:
+  struct Pass {
+    TimePoint start_time;
+    uint32_t row_count = 0;
+  };
+
+  void FinishPasses() {
+    for (; !passes_.empty() && passes_.begin()->first <= now_; passes_.erase(passes_.begin())) {
+      const Pass& pass = passes_.begin()->second;
+      for (uint32_t index = 0; index < pass.row_count; ++index) {
+        admission_.ObserveLatency(now_, now_ - pass.start_time);
+        admission_.Release(1);
+      }
+    }
+  }
+
+  AdmissionController admission_;
+  Random random_{1};
+  TimePoint now_{1000s};
+  TimePoint idle_time_;
+  std::multimap<TimePoint, Pass> passes_;  // By answer time.
+};
+
+// The parameter is the latency of an idle cluster.
+class AdmissionControllerTest : public testing::TestWithParam<Duration> {
+ protected:
+  static constexpr double kPassingRate = 16'000;
+
+  QueueModel::Result RunFor(Duration duration, QueueModel::Conditions conditions) {
+    conditions.delay += GetParam();
+    return model_.RunFor(duration, conditions);
+  }
+
+ private:
+  QueueModel model_;
+};
+
+TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+  RunFor(1s, {3 * kPassingRate});
+  for (int window = 0; window < 30; ++window) {
+    const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
+    EXPECT_LT(result.miss_share, 0.01);
+    EXPECT_GT(result.throughput, 0.9 * kPassingRate);
+  }
+  RunFor(2s, {kPassingRate});
+  EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
+  RunFor(5s, {3 * kPassingRate});
+  const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
+  EXPECT_LT(result.miss_share, 0.01);
+  EXPECT_GT(result.throughput, 0.9 * kPassingRate);
+}
+
+TEST_P(AdmissionControllerTest, PauseOfAServerCausesNoRefusal) {
+  RunFor(5s, {kPassingRate});
+  EXPECT_EQ(RunFor(100ms, {.offered_rate = kPassingRate, .delay = 150ms}).refused_count, 0);
+  EXPECT_EQ(
+      RunFor(2s, {.offered_rate = kPassingRate, .capacity = kPassingRate, .stall_probability = 0.3})
+          .refused_count,
+      0);
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
+  const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.05};
+  RunFor(5s, passing);
+  const QueueModel::Conditions overload{.offered_rate = 3 * kPassingRate,
+                                        .stall_probability = 0.05};
+  RunFor(30s, overload);
+  EXPECT_GT(RunFor(10s, overload).throughput, 0.4 * kPassingRate);
+  RunFor(2s, passing);
+  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
+  RunFor(5s, {kPassingRate});
+  const QueueModel::Conditions halved{.offered_rate = kPassingRate, .capacity = 10'000};
+  RunFor(10s, halved);
+  const QueueModel::Result result = RunFor(10s, halved);
+  EXPECT_LT(result.miss_share, 0.01);
+  EXPECT_GT(result.throughput, 0.8 * halved.capacity);
+}
+
+TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
+  RunFor(5s, {kPassingRate});
+  const QueueModel::Conditions slow{.offered_rate = kPassingRate, .delay = 60ms};
+  RunFor(30s, slow);
+  EXPECT_EQ(RunFor(10s, slow).refused_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest, testing::Values(3ms, 27ms));
+
+}  // namespace
+}  // namespace neurocut
