@@ -202,5 +202,31 @@ TEST_P(AvailabilityTest, FloodOfRowsOverTheWorkLimit) {
 
 INSTANTIATE_TEST_SUITE_P(PartitionCounts, AvailabilityTest, testing::Values(3, 10));
 
+// Virtual machines on shared hosts stall for up to 100 ms, and among many one always does.
+TEST(NoisyMachinesTest, ShortStallsRemoveNoServer) {
+  const ClusterOptions options{.partition_count = 20,
+                               .replica_count = 5,
+                               .controller_count = 5,
+                               .links = {.min_delay = 500us, .max_delay = 4500us}};
+  RunScenario(options, [](Simulation& run) {
+    const auto count_removals = [&run] {
+      return run.coverage.GetCount(Branch::kSilentServerRemoved) +
+             run.coverage.GetCount(Branch::kStragglerRemoved) +
+             run.coverage.GetCount(Branch::kBrokenLinkFound) +
+             run.coverage.GetCount(Branch::kCoordinatorChange);
+    };
+    const uint64_t initial_count = count_removals();
+    for (int index = 0; index < 100; ++index) {
+      for (const NodeId node : run.cluster.ListNodes()) {
+        if (run.scheduler.random().DrawBool(0.05))
+          run.cluster.Pause(node, run.scheduler.DrawDuration(50ms, 100ms));
+      }
+      run.scheduler.RunFor(110ms);
+    }
+    EXPECT_EQ(count_removals(), initial_count);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  });
+}
+
 }  // namespace
 }  // namespace neurocut::simulation

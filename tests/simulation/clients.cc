@@ -95,6 +95,7 @@ void Clients::SendBatch(const TrainRequest& request, std::move_only_function<voi
     }
     counters_.conflict_count += is_conflict ? 1 : 0;
     counters_.rejected_batch_count += is_rejected ? 1 : 0;
+    counters_.failed_batch_count += absl::IsUnavailable(reply.status()) ? 1 : 0;
     counters_.unknown_outcome_count += absl::IsDeadlineExceeded(reply.status()) ? 1 : 0;
     on_done(reply.ok() || is_conflict || is_rejected);
   };

@@ -25,6 +25,7 @@ struct ClientCounters {
   uint64_t duplicate_count = 0;
   uint64_t conflict_count = 0;
   uint64_t rejected_batch_count = 0;
+  uint64_t failed_batch_count = 0;
   uint64_t unknown_outcome_count = 0;
   uint64_t served_score_count = 0;  // Includes limit_exceeded, which is a correct answer.
   uint64_t refused_score_count = 0;

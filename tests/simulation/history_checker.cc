@@ -149,7 +149,8 @@ void HistoryChecker::CheckTrainReply(const TrainRequest& request, Version floor,
       expect(content.was_rejected, "got limit_exceeded, but no record rejects it");
       break;
     default:
-      expect(absl::IsResourceExhausted(reply.status()), GetMessage(reply.status()));
+      expect(absl::IsResourceExhausted(reply.status()) || absl::IsUnavailable(reply.status()),
+             GetMessage(reply.status()));
   }
   expect(--content.unrefused_request_count != 0 || !content.applied_version,
          "was refused although it was applied");

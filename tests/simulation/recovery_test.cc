@@ -10,6 +10,13 @@ void ExpectBranch(Simulation& run, Branch branch) {
                        GetBranchName(static_cast<size_t>(branch)));
 }
 
+void ExpectNewCheckpoint(Simulation& run, Duration timeout) {
+  const wire::Decision& decision = run.cluster.decision();
+  const uint64_t version = decision.record().version();
+  const auto is_complete = [&] { return decision.record().checkpoint().version() > version; };
+  run.scheduler.Expect(run.scheduler.RunUntil(is_complete, timeout), "no checkpoint has completed");
+}
+
 void WipeDisk(Simulation& run, NodeId node) {
   run.cluster.Kill(node, Crash::kPower, 100ms);
   run.cluster.GetMachine(node).disk.RestoreImage({});
@@ -78,11 +85,43 @@ TEST(RecoveryTest, CheckpointsGoOnAfterAPartnerDiesDuringOne) {
     });
     const bool has_written = run.scheduler.RunUntil([&] { return has_killed; }, 5s);
     run.cluster.set_interceptor(nullptr);
-    const wire::Decision& decision = run.cluster.decision();
-    const uint64_t version = decision.record().version();
-    const auto is_complete = [&] { return decision.record().checkpoint().version() > version; };
-    run.scheduler.Expect(has_written && run.scheduler.RunUntil(is_complete, 6s),
-                         "no checkpoint has completed");
+    run.scheduler.Expect(has_written, "no partner got a checkpoint");
+    ExpectNewCheckpoint(run, 6s);
+  });
+}
+
+TEST(RecoveryTest, CheckpointsGoOnAfterSilentLossToOrFromTheOnlyPartner) {
+  for (const auto lost_case : {wire::Envelope::kCheckpointWrite, wire::Envelope::kCheckpointAck}) {
+    RunScenario({.partition_count = 2, .replica_count = 1}, [lost_case](Simulation& run) {
+      bool has_lost = false;
+      run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+        return message.body_case() != lost_case || sender == receiver ||
+               std::exchange(has_lost, true);
+      });
+      run.scheduler.Expect(run.scheduler.RunUntil([&] { return has_lost; }, 5s),
+                           "no partner got a checkpoint");
+      run.cluster.set_interceptor(nullptr);
+      ExpectNewCheckpoint(run, 4s);
+    });
+  }
+}
+
+TEST(RecoveryTest, UnreachablePartnerIsReplaced) {
+  RunScenario({.partition_count = 3, .replica_count = 1}, [](Simulation& run) {
+    run.cluster.set_interceptor([](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      return !message.has_checkpoint_write() || sender != NodeId(0) || receiver != NodeId(1);
+    });
+    ExpectNewCheckpoint(run, 6s);
+    ExpectNewCheckpoint(run, 3s);
+  });
+}
+
+TEST(RecoveryTest, PartnerWithASlowDiskIsAwaited) {
+  RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
+    run.cluster.GetMachine(NodeId(1)).max_disk_job_duration = 100us;
+    run.cluster.GetMachine(NodeId(1)).disk_slowdown = 20'000;  // Each job takes 2 s.
+    for (int index = 0; index < 2; ++index) ExpectNewCheckpoint(run, 60s);
+    run.cluster.GetMachine(NodeId(1)).disk_slowdown = 1;
   });
 }
 

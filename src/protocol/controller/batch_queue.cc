@@ -12,6 +12,7 @@ constexpr uint64_t kMaxStepBytes = 128 << 20;
 constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
 constexpr Duration kThrottleDuration = 10s;
+constexpr Duration kQuarantineDuration = 10s;
 constexpr int64_t kMaxWaitingThrottledBatches = 4;
 
 }  // namespace
@@ -113,7 +114,9 @@ bool BatchQueue::AnswerFromLedger(const wire::Batch& batch, std::span<const Wait
 }
 
 std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
+  if (has_unassigned_failure_) return {};
   const TimePoint now = environment_.GetTime();
+  std::erase_if(quarantines_, [now](const auto& entry) { return entry.second.end_time < now; });
   std::erase_if(throttle_end_times_, [now](const auto& entry) { return entry.second < now; });
   std::erase_if(first_sequences_,
                 [this](const auto& entry) { return !waiters_.contains(BatchKey(entry)); });
@@ -122,7 +125,9 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
   absl::flat_hash_set<std::string> throttled_producers;
   uint64_t row_count = 0;
   uint64_t byte_count = 0;
-  while (!waiting_.empty() && row_count < max_row_count && byte_count < kMaxStepBytes) {
+  const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
+  while (!waiting_.empty() && taken.size() < max_batch_count && row_count < max_row_count &&
+         byte_count < kMaxStepBytes) {
     wire::Batch batch = std::move(waiting_.front());
     waiting_.pop_front();
     CountWaiting(batch, -1);
@@ -130,7 +135,10 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
     if (AnswerFromLedger(batch, waiters->second)) {
       waiters_.erase(waiters);
     } else if (const Status status = ledger_.CheckLimits(batch); !status.ok()) {
-      Reject(unassigned_answers_, batch, GetMessage(status));
+      Reject(unassigned_answers_, batch, wire::Outcome::LIMIT_EXCEEDED, GetMessage(status));
+    } else if (const auto found = quarantines_.find(batch.producer_id());
+               found != quarantines_.end()) {
+      Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
     } else if (IsThrottled(batch.producer_id()) &&
                !throttled_producers.insert(batch.producer_id()).second) {
       postponed.push_back(std::move(batch));
@@ -141,6 +149,7 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
     }
   }
   ReturnBatches(std::move(postponed));
+  suspect_count_ = waiting_.empty() ? 0 : suspect_count_ - std::min(suspect_count_, taken.size());
   return taken;
 }
 
@@ -148,6 +157,21 @@ void BatchQueue::ReturnBatches(std::vector<wire::Batch> batches) {
   for (const wire::Batch& batch : batches) CountWaiting(batch, 1);
   waiting_.insert(waiting_.begin(), std::move_iterator(batches.begin()),
                   std::move_iterator(batches.end()));
+}
+
+void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error) {
+  suspect_count_ = batch_count > 1 ? batch_count : 0;
+  if (batch_count > 1) return;
+  const wire::Batch& batch = waiting_.front();
+  Quarantine& quarantine = quarantines_[batch.producer_id()];
+  quarantine = {environment_.GetTime() + kQuarantineDuration,
+                fmt::format("this producer_id is refused for {} s, because the servers could not "
+                            "compute its batch with sequence {}: {}",
+                            kQuarantineDuration / 1s, batch.sequence(), error)};
+  Reject(unassigned_answers_, batch, wire::Outcome::FAILED, quarantine.reason);
+  CountWaiting(batch, -1);
+  waiting_.pop_front();
+  has_unassigned_failure_ = true;
 }
 
 void BatchQueue::MarkApplied(const wire::Batch& batch, std::span<const float> logits) {
@@ -168,14 +192,15 @@ void BatchQueue::MarkApplied(const wire::Batch& batch, std::span<const float> lo
 
 void BatchQueue::MarkRejected(const wire::Batch& batch, const std::string& reason) {
   throttle_end_times_[batch.producer_id()] = environment_.GetTime() + kThrottleDuration;
-  Reject(assigned_answers_.back().second, batch, reason);
+  Reject(assigned_answers_.back().second, batch, wire::Outcome::LIMIT_EXCEEDED, reason);
 }
 
-void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, std::string_view reason) {
+void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
+                        std::string_view reason) {
   const auto entry = waiters_.extract(BatchKey(batch.producer_id(), batch.sequence()));
   for (const Waiter& waiter : entry.mapped()) {
     if (waiter.content_hash == batch.content_hash()) {
-      AddOutcome(answers, waiter, wire::Outcome::LIMIT_EXCEEDED).mutable_message()->assign(reason);
+      AddOutcome(answers, waiter, kind).mutable_message()->assign(reason);
     } else {
       AddOutcome(answers, waiter, wire::Outcome::OVERLOADED)
           .set_message("another batch with this producer_id and sequence was in progress");
@@ -186,6 +211,7 @@ void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, std::string_
 void BatchQueue::AssignAnswers(Version version) {
   assigned_answers_.emplace_back(version, std::exchange(unassigned_answers_, {}));
   unassigned_answer_count_ = 0;
+  has_unassigned_failure_ = false;
 }
 
 void BatchQueue::ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published) {

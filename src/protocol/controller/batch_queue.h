@@ -35,9 +35,14 @@ class BatchQueue {
   void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows);
 
   // Removes batches of about `max_row_count` rows, oldest first. The ledger must be at the newest
-  // version. Each must later be passed to ReturnBatches, MarkApplied or MarkRejected.
+  // version. Each must later be passed to ReturnBatches, MarkApplied or MarkRejected. After a
+  // bisection has refused a batch, this returns nothing until AssignAnswers: the refusal gets an
+  // empty step, so commits go on even if every batch fails.
   std::vector<wire::Batch> TakeBatches(uint64_t max_row_count);
   void ReturnBatches(std::vector<wire::Batch> batches);
+  // Call after ReturnBatches of a step that the servers cannot compute, with its batch count. The
+  // next steps bisect those batches. A single batch is refused, and its producer is quarantined.
+  void BisectFailedBatches(size_t batch_count, std::string_view error);
   // Ties the answers so far to `version`, whose commit must begin after this call.
   void AssignAnswers(Version version);
   // Call these once `version`, the last one passed to AssignAnswers, has committed.
@@ -54,6 +59,11 @@ class BatchQueue {
     uint64_t content_hash = 0;
     bool returns_logits = false;
   };
+  // All batches of the producer are refused, because each bisection costs several attempts.
+  struct Quarantine {
+    TimePoint end_time;
+    std::string reason;
+  };
   using Answers = std::map<NodeId, wire::Envelope>;
 
   static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
@@ -63,7 +73,8 @@ class BatchQueue {
   bool ReserveFirstBatch(const wire::Batch& batch);
   // Answers the batch if the ledger settles it, and returns whether it did.
   bool AnswerFromLedger(const wire::Batch& batch, std::span<const Waiter> waiters);
-  void Reject(Answers& answers, const wire::Batch& batch, std::string_view reason);
+  void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
+              std::string_view reason);
   bool IsThrottled(const std::string& producer_id) const;
   void CountWaiting(const wire::Batch& batch, int64_t sign);
 
@@ -80,6 +91,9 @@ class BatchQueue {
   // A row over the work limit costs as much as a thousand others, so the producers that have lately
   // sent one get a single batch in each step, until this time.
   std::map<std::string, TimePoint> throttle_end_times_;
+  std::map<std::string, Quarantine> quarantines_;  // By producer.
+  size_t suspect_count_ = 0;  // One of this many oldest batches makes steps fail.
+  bool has_unassigned_failure_ = false;
 
   Answers unassigned_answers_;
   uint64_t unassigned_answer_count_ = 0;

@@ -18,7 +18,11 @@ CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership&
     : environment_(environment),
       membership_(membership),
       interval_(interval),
-      target_time_(environment.GetTime()) {}
+      target_time_(environment.GetTime()) {
+  for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
+    partner_search_starts_.push_back(environment.topology().GetServer(PartitionId(index), 0));
+  }
+}
 
 bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
   return !IsInitialState(state) &&
@@ -62,8 +66,10 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
   }
   if (!under_replicated.empty()) {
     is_target_complete_ = false;
-    if (has_settled && !IsBeingWritten(under_replicated)) StartCheckpoint(head);
-    return;
+    if (!has_settled || IsBeingWritten(under_replicated)) return;
+    // A partner may be cut off from its writer, although both reach the coordinator.
+    for (const PartitionId partition : under_replicated) ReplacePartners(partition);
+    return StartCheckpoint(head);
   }
   if (!sufficient_time_) sufficient_time_ = now;
   is_target_complete_ =
@@ -94,7 +100,17 @@ void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive)
   const PartitionId partition = topology.GetPartition(server);
   const std::vector<NodeId> members = membership_.view().ListGroupMembers(topology, partition);
   if (members.empty() || members.front() != server) return;
+  for (const NodeId partner : ChoosePartners(members)) {
+    directive.add_checkpoint_partners(partner.value());
+    if (!membership_.HoldsCheckpoint(partner, partition, target_->state())) {
+      directive.set_partner_lacks_checkpoint(true);
+    }
+  }
+}
 
+std::vector<NodeId> CheckpointPlanner::ChoosePartners(const std::vector<NodeId>& members) const {
+  if (members.empty()) return {};
+  const Topology& topology = environment_.topology();
   std::set<uint32_t> domains;
   const auto adds_domain = [&](NodeId holder) {
     const wire::ServerStatus* status = membership_.FindStatus(holder);
@@ -102,16 +118,22 @@ void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive)
            domains.insert(topology.failure_domains[holder.value()]).second;
   };
   std::ranges::for_each(members, adds_domain);
+  const NodeId search_start =
+      partner_search_starts_[topology.GetPartition(members.front()).value()];
+  std::vector<NodeId> partners;
   for (uint32_t offset = 1;
-       offset < topology.server_count() && domains.size() < membership_.required_domain_count();
+       offset <= topology.server_count() && domains.size() < membership_.required_domain_count();
        ++offset) {
-    const NodeId partner((server.value() + offset) % topology.server_count());
-    if (std::ranges::count(members, partner) != 0 || !adds_domain(partner)) continue;
-    directive.add_checkpoint_partners(partner.value());
-    if (!membership_.HoldsCheckpoint(partner, partition, target_->state())) {
-      directive.set_partner_lacks_checkpoint(true);
-    }
+    const NodeId partner((search_start.value() + offset) % topology.server_count());
+    if (adds_domain(partner)) partners.push_back(partner);
   }
+  return partners;
+}
+
+void CheckpointPlanner::ReplacePartners(PartitionId partition) {
+  const std::vector<NodeId> partners =
+      ChoosePartners(membership_.view().ListGroupMembers(environment_.topology(), partition));
+  if (!partners.empty()) partner_search_starts_[partition.value()] = partners.front();
 }
 
 }  // namespace neurocut

@@ -25,10 +25,15 @@ class CheckpointPlanner {
   bool IsMissingOnHealthyServer(const wire::StateId& state) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
   void StartCheckpoint(const wire::Record& head);
+  // The servers of other groups that get a copy from the first of `members`, a group's view.
+  std::vector<NodeId> ChoosePartners(const std::vector<NodeId>& members) const;
+  void ReplacePartners(PartitionId partition);
 
   Environment& environment_;
   const Membership& membership_;
   const Duration interval_;
+  // For each partition, the server after which the search for partners starts.
+  std::vector<NodeId> partner_search_starts_;
   std::optional<wire::Checkpoint> target_;
   TimePoint target_time_;
   std::optional<TimePoint> sufficient_time_;  // When the target first had enough copies.

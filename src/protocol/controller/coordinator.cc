@@ -28,6 +28,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       membership_(environment),
       queue_(environment, log.ledger()),
       pacer_(environment.topology()),
+      failure_classifier_(environment),
       checkpoints_(environment, membership_, checkpoint_interval),
       recovery_(environment, log, membership_),
       reporter_(environment, membership_, peers),
@@ -124,7 +125,8 @@ void Coordinator::Supervise() {
   next_supervision_time_ = now + kSupervisionInterval;
   membership_.ExcludeSilentServers();
   if (!attempt_) membership_.AdmitServers();
-  history_status_ = CheckHistory();
+  history_status_ =
+      membership_.CheckHistory(head_ ? head_->version() : settings_.initial_version.value());
   if (!history_status_.ok()) return;
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
@@ -147,25 +149,6 @@ void Coordinator::Supervise() {
       now - last_covered_time_ > GetStatusTimeout(topology)) {
     election_.Resign();
   }
-}
-
-Status Coordinator::CheckHistory() const {
-  const Topology& topology = environment_.topology();
-  const uint64_t head_version = head_ ? head_->version() : settings_.initial_version.value();
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
-    if (status == nullptr) continue;
-    uint64_t version = status->state().version();
-    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
-      version = std::max(version, checkpoint.state().version());
-    }
-    if (version <= head_version) continue;
-    return MakeError(StatusCode::kDataLoss,
-                     "{} holds version {}, but the controllers know only version {}; their data is "
-                     "missing or old, and going on would fork the history",
-                     topology.GetName(server), version, head_version);
-  }
-  return OkStatus();
 }
 
 void Coordinator::CommitFirstRecordIfReady() {
@@ -205,18 +188,8 @@ TimePoint Coordinator::AdvanceAttempt() {
   const TimePoint deadline = attempt_->Advance();
   if (attempt_->is_prepared() && membership_.is_every_partition_covered()) return kDistantFuture;
   const Duration duration = environment_.GetTime() - attempt_->start_time();
-  if (const std::optional<StallVerdict>& failure = attempt_->failure()) {
-    membership_.Exclude(failure->suspects, failure->reason);
-    last_exclusion_time_ = environment_.GetTime();
-    if (failure->suspects.empty()) {
-      environment_.Log(Severity::kWarning, "repeating an attempt: " + failure->reason);
-    }
-    // A shorter step ends the gap between commits sooner.
-    if (!recovery_.is_active() && pacer_.ObserveFailure(step_->row_count())) WithdrawStep();
-    // The second failure in a row may mean that the timeouts are too short for this cluster.
-    if (++failed_attempt_count_ > 1) {
-      timing_.timeout_scale = std::min(2 * timing_.timeout_scale, kMaxTimeoutScale);
-    }
+  if (attempt_->failure()) {
+    HandleFailedAttempt();
   } else if (membership_.is_attempt_intact()) {
     if (recovery_.is_active() || step_->batch_count() == 1 ||
         duration < timing_.timeout_scale * pacer_.GetAttemptTimeout()) {
@@ -232,7 +205,38 @@ TimePoint Coordinator::AdvanceAttempt() {
   return kDistantFuture;
 }
 
+void Coordinator::HandleFailedAttempt() {
+  const StallVerdict failure = *attempt_->failure();
+  // A replayed step has been computed before, so its batches are not at fault.
+  FailureClassifier::Blame blame{.is_on_suspects = true};
+  if (!recovery_.is_active())
+    blame = failure_classifier_.ClassifyFailure(failure, membership_.view());
+  if (blame.is_on_suspects) {
+    membership_.Exclude(failure.suspects, failure.reason);
+    last_exclusion_time_ = environment_.GetTime();
+    if (failure.suspects.empty()) {
+      environment_.Log(Severity::kWarning, "repeating an attempt: " + failure.reason);
+    }
+    // The second failure in a row may mean that the timeouts are too short for this cluster.
+    if (++failed_attempt_count_ > 1) {
+      timing_.timeout_scale = std::min(2 * timing_.timeout_scale, kMaxTimeoutScale);
+    }
+  }
+  if (blame.is_on_batches) {
+    const std::string& error = blame.is_on_suspects ? failure.reason : failure.computation_error;
+    const size_t batch_count = step_->batch_count();
+    environment_.Log(Severity::kWarning,
+                     fmt::format("cannot compute a step of {} batches: {}", batch_count, error));
+    WithdrawStep();
+    queue_.BisectFailedBatches(batch_count, error);
+  } else if (!recovery_.is_active() && pacer_.ObserveFailure(step_->row_count())) {
+    // A shorter step ends the gap between commits sooner.
+    WithdrawStep();
+  }
+}
+
 void Coordinator::WithdrawStep() {
+  step_start_time_ = kDistantPast;  // Its replacement does not wait for the step interval.
   attempt_.reset();
   std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
 }
@@ -341,6 +345,7 @@ void Coordinator::CommitStep() {
       FillRecord(settings_, *head_, step_->segments(), attempt_->result(), record);
   if (!summary.ok()) return environment_.Halt(summary.status());
   step_summary_ = *std::move(summary);
+  failure_classifier_.ObservePreparedStep();
   pacer_.ObserveAttempt(step_->row_count(), attempt_->duration());
   failed_attempt_count_ = 0;
   timing_.timeout_scale = std::max(1, timing_.timeout_scale / 2);
@@ -351,10 +356,14 @@ void Coordinator::Commit(wire::Record record) {
   record.set_epoch(epoch_.value());
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(kArithmeticVersion);
-  record.set_view(membership_.GetNextView().bytes());
-  record.set_trainers(
-      ChooseTrainers(environment_.topology(), membership_.GetNextView(), pacer_.trainer_count())
-          .bytes());
+  // `record` starts as a copy of its predecessor, whose view and trainers seldom change.
+  if (const ServerSet view = membership_.GetNextView();
+      view.bytes() != record.view() || pacer_.trainer_count() != recorded_trainer_count_) {
+    recorded_trainer_count_ = pacer_.trainer_count();
+    record.set_view(view.bytes());
+    record.set_trainers(
+        ChooseTrainers(environment_.topology(), view, recorded_trainer_count_).bytes());
+  }
   record.set_step_row_limit(pacer_.max_step_rows());
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyStamps(record);

@@ -8,6 +8,7 @@
 #include "protocol/controller/batch_queue.h"
 #include "protocol/controller/checkpoint_planner.h"
 #include "protocol/controller/election.h"
+#include "protocol/controller/failure_classifier.h"
 #include "protocol/controller/membership.h"
 #include "protocol/controller/recovery.h"
 #include "protocol/controller/reporter.h"
@@ -41,10 +42,10 @@ class Coordinator {
   void HandleStatus(NodeId server, wire::ServerStatus status);
   void SendReport(NodeId gateway, uint64_t request_id);
   void Supervise();
-  Status CheckHistory() const;
   void CommitFirstRecordIfReady();
 
   TimePoint AdvanceAttempt();
+  void HandleFailedAttempt();
   void WithdrawStep();
   void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
                     const wire::StateId* replayed_state);
@@ -67,6 +68,7 @@ class Coordinator {
   Membership membership_;
   BatchQueue queue_;
   StepPacer pacer_;
+  FailureClassifier failure_classifier_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
   Reporter reporter_;
@@ -80,6 +82,7 @@ class Coordinator {
   AttemptTiming timing_;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t attempt_count_ = 0;
+  uint32_t recorded_trainer_count_ = 0;  // Of the last record that this coordinator made.
   SegmentKey next_segment_key_;
 
   Status history_status_;

@@ -52,7 +52,8 @@ bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
          });
 }
 
-std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
+std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state,
+                                                         size_t min_domain_count) const {
   if (IsInitialState(state)) return {};
   const Topology& topology = environment_.topology();
   std::vector<std::set<uint32_t>> domains(topology.partition_count);
@@ -67,9 +68,27 @@ std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& st
   }
   std::vector<PartitionId> partitions;
   for (uint32_t index = 0; index < domains.size(); ++index) {
-    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
+    if (domains[index].size() < min_domain_count) partitions.emplace_back(index);
   }
   return partitions;
+}
+
+Status Membership::CheckHistory(uint64_t head_version) const {
+  const Topology& topology = environment_.topology();
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    const wire::ServerStatus* status = FindStatus(server);
+    if (status == nullptr) continue;
+    uint64_t version = status->state().version();
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      version = std::max(version, checkpoint.state().version());
+    }
+    if (version <= head_version) continue;
+    return MakeError(StatusCode::kDataLoss,
+                     "{} holds version {}, but the controllers know only version {}; their data is "
+                     "missing or old, and going on would fork the history",
+                     topology.GetName(server), version, head_version);
+  }
+  return OkStatus();
 }
 
 void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {

@@ -45,7 +45,13 @@ class Membership {
   // How many failure domains must hold each partition of a checkpoint: two, or the only one.
   size_t required_domain_count() const { return required_domain_count_; }
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
-  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
+  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state,
+                                               size_t min_domain_count) const;
+  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const {
+    return ListUnderReplicated(state, required_domain_count_);
+  }
+  // Fails if a server holds a state or a checkpoint that is newer than `head_version`.
+  Status CheckHistory(uint64_t head_version) const;
 
   void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.

@@ -78,20 +78,9 @@ bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
     detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
     return false;
   }
-  if (IsInitialState(checkpoint.state())) return true;
-  std::vector<bool> is_held(environment_.topology().partition_count);
-  for (NodeId server; server.value() < environment_.topology().server_count();
-       server = server.GetNext()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
-    if (status == nullptr) continue;
-    for (const wire::HeldCheckpoint& held : status->checkpoints()) {
-      if (held.state() == checkpoint.state() && held.partition() < is_held.size()) {
-        is_held[held.partition()] = true;
-      }
-    }
-  }
-  for (const PartitionId partition : partitions) {
-    if (is_held[partition.value()]) continue;
+  for (const PartitionId partition :
+       membership_.ListUnderReplicated(checkpoint.state(), /*min_domain_count=*/1)) {
+    if (std::ranges::count(partitions, partition) == 0) continue;
     detail_ = fmt::format("no running server has a checkpoint of partition {} at version {}",
                           partition.value(), checkpoint.version());
     return false;

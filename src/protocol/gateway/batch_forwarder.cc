@@ -21,6 +21,12 @@ Status MakeUnknownOutcome(std::string_view cause) {
                    "{}; the batch may or may not have been applied, so send it again", cause);
 }
 
+StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
+  if (kind == wire::Outcome::LIMIT_EXCEEDED) return StatusCode::kOutOfRange;
+  return kind == wire::Outcome::OVERLOADED ? StatusCode::kResourceExhausted
+                                           : StatusCode::kUnavailable;
+}
+
 }  // namespace
 
 void BatchForwarder::Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) {
@@ -112,12 +118,10 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
                               request.submission.batch().sequence(), outcome.applied_version()));
     case wire::Outcome::LIMIT_EXCEEDED:
     case wire::Outcome::OVERLOADED:
+    case wire::Outcome::FAILED:
       // "Nothing was applied" may be said only if no other submission can still be applied.
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome(outcome.message()));
-      return Answer(
-          found, Status(outcome.kind() == wire::Outcome::OVERLOADED ? StatusCode::kResourceExhausted
-                                                                    : StatusCode::kOutOfRange,
-                        outcome.message()));
+      return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));
     default:
       return ScheduleSubmission(
           request, std::min(request.submit_time, environment_.GetTime() + kRedirectDelay));

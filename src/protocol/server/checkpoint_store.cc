@@ -62,6 +62,7 @@ void CheckpointStore::ListCheckpoints(
 
 void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
   const uint64_t stream_id = write.stream_id();
+  if (write.is_poll()) return HandlePoll(writer, stream_id);
   if (write.has_header() && is_scanned_) {
     const wire::CheckpointHeader& header = write.header();
     if (!header.has_parent() || (header.parent().version() < header.state().version() &&
@@ -73,6 +74,7 @@ void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return Acknowledge(writer, stream_id, true);
   stream->second.last_write_time = environment_.GetTime();
+  stream->second.is_write_pending = true;
   RunJobWithResult(
       environment_, JobQueue::kDiskWrite,
       [file = stream->second.file, chunk = std::move(*write.mutable_chunk()),
@@ -80,10 +82,20 @@ void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
       std::bind_front(&CheckpointStore::FinishWrite, this, writer, stream_id, write.is_last()));
 }
 
+void CheckpointStore::HandlePoll(NodeId writer, uint64_t stream_id) {
+  const auto stream = streams_.find(stream_id);
+  if (stream == streams_.end() || !stream->second.is_write_pending) return;
+  wire::Envelope message;
+  message.mutable_checkpoint_ack()->set_stream_id(stream_id);
+  message.mutable_checkpoint_ack()->set_is_pending(true);
+  environment_.Send(writer, message);
+}
+
 void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_last,
                                   const Status& status) {
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
+  stream->second.is_write_pending = false;
   if (!status.ok()) {
     environment_.Log(Severity::kWarning,
                      fmt::format("cannot write a checkpoint: {}", GetMessage(status)));

@@ -38,12 +38,14 @@ class CheckpointStore {
   struct Stream {
     std::shared_ptr<CheckpointFileWriter> file;  // Only disk jobs call its writing methods.
     TimePoint last_write_time;
+    bool is_write_pending = false;
   };
 
   static Key GetKey(const wire::CheckpointHeader& header);
   // The files that make up a checkpoint, oldest first, or nothing if one is missing.
   std::vector<const wire::CheckpointHeader*> FindChain(PartitionId partition,
                                                        const wire::StateId& state) const;
+  void HandlePoll(NodeId writer, uint64_t stream_id);
   void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
   void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
   void DiscardStream(uint64_t stream_id);

@@ -7,7 +7,10 @@ namespace {
 
 // Reading a chunk takes about half a millisecond, so this leaves most of the time to passes.
 constexpr Duration kChunkInterval = 2ms;
-constexpr Duration kAckTimeout = 20s;
+// Polls tell a slow disk, which gets kDiskTimeout, from a lost message or a silent holder.
+constexpr Duration kPollInterval = 250ms;
+constexpr uint32_t kMaxUnansweredPollCount = 4;
+constexpr Duration kDiskTimeout = 20s;
 // Long enough for a holder's new checkpoint to show in a directive.
 constexpr Duration kRewriteDelay = 2s;
 // These bound disk use and restore time, and how long undetected damage can stay in a chain.
@@ -43,12 +46,18 @@ void CheckpointWriter::HandleDirective(const wire::Directive& directive) {
 void CheckpointWriter::HandleAck(NodeId holder, const wire::CheckpointAck& ack) {
   if (!stream_ || stream_->id != ack.stream_id()) return;
   if (ack.is_failed()) return DropHolder(holder);
-  std::erase(stream_->awaited_holders, holder);
+  const auto entry = stream_->awaited_holders.find(holder);
+  if (entry == stream_->awaited_holders.end()) return;
+  if (ack.is_pending()) {
+    entry->second = 0;
+  } else {
+    stream_->awaited_holders.erase(entry);
+  }
 }
 
 void CheckpointWriter::DropHolder(NodeId holder) {
   if (!stream_) return;
-  std::erase(stream_->awaited_holders, holder);
+  stream_->awaited_holders.erase(holder);
   std::erase(stream_->request.holders, holder);
 }
 
@@ -62,12 +71,8 @@ TimePoint CheckpointWriter::Advance() {
   if (!stream_ && request_) StartStream();
   if (!stream_) return kDistantFuture;
   const TimePoint now = environment_.GetTime();
-  if (!stream_->awaited_holders.empty()) {
-    if (now < stream_->send_time + kAckTimeout) return stream_->send_time + kAckTimeout;
-    for (const NodeId holder : std::exchange(stream_->awaited_holders, {})) {
-      std::erase(stream_->request.holders, holder);
-    }
-  }
+  if (now >= stream_->next_poll_time) PollHolders();
+  if (!stream_->awaited_holders.empty()) return stream_->next_poll_time;
   if (stream_->has_sent_last_chunk || stream_->request.holders.empty()) {
     EndStream();
     return now;
@@ -107,11 +112,28 @@ void CheckpointWriter::SendChunk() {
   stream_->cursor = chunk.next_cursor;
   stream_->byte_count += chunk.bytes.size();
   stream_->has_sent_last_chunk = chunk.is_last;
-  stream_->awaited_holders = stream_->request.holders;
+  for (const NodeId holder : stream_->request.holders) stream_->awaited_holders[holder] = 0;
   stream_->send_time = environment_.GetTime();
+  stream_->next_poll_time = stream_->send_time + kPollInterval;
   write.set_chunk(std::move(chunk.bytes));
   write.set_is_last(chunk.is_last);
   environment_.Multicast(stream_->request.holders, message);
+}
+
+void CheckpointWriter::PollHolders() {
+  const TimePoint now = environment_.GetTime();
+  stream_->next_poll_time = now + kPollInterval;
+  wire::Envelope message;
+  message.mutable_checkpoint_write()->set_stream_id(stream_->id);
+  message.mutable_checkpoint_write()->set_is_poll(true);
+  for (auto entry = stream_->awaited_holders.begin(); entry != stream_->awaited_holders.end();) {
+    auto& [holder, poll_count] = *entry++;
+    if (++poll_count > kMaxUnansweredPollCount || now - stream_->send_time > kDiskTimeout) {
+      DropHolder(holder);
+    } else {
+      environment_.Send(holder, message);
+    }
+  }
 }
 
 void CheckpointWriter::EndStream() {

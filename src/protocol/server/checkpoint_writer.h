@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -36,12 +37,13 @@ class CheckpointWriter {
     uint64_t id = 0;
     Request request;  // Loses the holders that fail.
     std::optional<wire::StateId> parent;
-    std::vector<NodeId> awaited_holders;
+    std::map<NodeId, uint32_t> awaited_holders;  // With the count of unanswered polls in a row.
     uint64_t cursor = 0;
     uint64_t byte_count = 0;
     bool has_sent_header = false;
     bool has_sent_last_chunk = false;
     TimePoint send_time = kDistantPast;
+    TimePoint next_poll_time;
   };
   // The last stream that ended. Its state is the partition's last cut.
   struct Chain {
@@ -56,6 +58,7 @@ class CheckpointWriter {
   bool CanExtendChain(const Request& request) const;
   void StartStream();
   void SendChunk();
+  void PollHolders();
   void EndStream();
 
   Environment& environment_;
