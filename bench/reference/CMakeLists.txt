@@ -1,5 +1,5 @@
 foreach(name accuracy throughput)
   add_executable(reference_${name} ${name}.cc)
   target_include_directories(reference_${name} PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(reference_${name} PRIVATE neurocut_reference neurocut_traffic)
+  target_link_libraries(reference_${name} PRIVATE neurocut_verify)
 endforeach()

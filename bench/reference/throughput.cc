@@ -1,4 +1,4 @@
-// Measures the reference's rates on generated traffic, in alternating steps and scoring calls.
+// Measures the replay of `neurocut verify` on a synthetic history with the benchmark's mix of rows.
 #include <absl/strings/numbers.h>
 
 #include <cstdio>
@@ -6,70 +6,72 @@
 
 #include "base/time.h"
 #include "model/load_network.h"
-#include "reference/reference.h"
-#include "traffic/traffic_generator.h"
+#include "verify/replay.h"
 
 namespace neurocut {
 namespace {
 
-constexpr uint64_t kRowsPerStep = 4000;
-constexpr uint64_t kStepsPerRound = 20;
+constexpr uint64_t kRowsPerBatch = 100;
+constexpr uint64_t kBatchesPerStep = 400;
+constexpr uint64_t kScoresPerStep = 25'000;
+constexpr uint64_t kStepsPerDrift = 40;
+constexpr uint64_t kStepsPerRound = 10;
 
-// The time of all threads, and the elapsed time.
-struct Cost {
-  void Measure(const auto& function) {
-    const std::clock_t start_clock = std::clock();
-    const TimePoint start_time = BootClock::now();
-    function();
-    cpu_seconds += static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC;
-    elapsed_seconds += ToSeconds(BootClock::now() - start_time);
+// Stream 0 is trained on and stream 1 is scored. The score checksums are absent.
+history::History CreateHistory(uint64_t step_count) {
+  history::History history;
+  history.mutable_generated()->set_traffic_version(kTrafficVersion);
+  history.add_producer_ids("producer");
+  for (const uint64_t rows_per_step : {kBatchesPerStep * kRowsPerBatch, kScoresPerStep}) {
+    history::Stream& stream = *history.add_streams();
+    stream.set_id(history.streams_size());
+    stream.set_drift_period(kStepsPerDrift * rows_per_step);
   }
-
-  std::string Format(uint64_t row_count) const {
-    return fmt::format("{:.1f} CPU us/row, {:.0f} rows/s", 1e6 * cpu_seconds / row_count,
-                       row_count / elapsed_seconds);
+  for (uint64_t index = 0; index < step_count * kBatchesPerStep; ++index) {
+    history::TrainingBatch& batch = *history.add_batches();
+    batch.set_sequence(index);
+    batch.set_first_row(index * kRowsPerBatch);
+    batch.set_row_count(kRowsPerBatch);
+    history::TrainingAttempt& attempt = *batch.add_attempts();
+    attempt.set_http_status(200);
+    attempt.set_applied_version(1 + index / kBatchesPerStep);
   }
-
-  double cpu_seconds = 0;
-  double elapsed_seconds = 0;
-};
+  for (uint64_t step = 0; step < step_count; ++step) {
+    history::ScoredVersion& scores = *history.add_scored_versions();
+    scores.set_version(step + 1);
+    EncodeRowRanges({{step * kScoresPerStep, kScoresPerStep}}, scores);
+  }
+  return history;
+}
 
 Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_mib,
-                    int round_count) {
+                    uint64_t round_count) {
   ASSIGN_OR_RETURN(const auto network, LoadNetwork(model_path));
-  const ModelSettings& settings = network->settings();
-  if (!settings.features) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has no [features]", model_path);
-  }
-  const TrafficGenerator traffic(*settings.features, settings.input_count(), 1);
-  ThreadPool thread_pool(thread_count);
-  Reference reference(*network, thread_pool, cache_mib << 20);
-  uint64_t first_row = 0;
-  uint64_t checksum = 0;
-  for (int round = 0; round < round_count; ++round) {
-    Cost training;
-    Cost scoring;
-    uint64_t visit_count = 0;
-    for (uint64_t step = 0; step < kStepsPerRound; ++step, first_row += kRowsPerStep) {
-      LabelledRows training_rows;
-      RowBatch scoring_rows;
-      traffic.AppendLabelledRows({.id = 0}, first_row, kRowsPerStep, training_rows);
-      traffic.AppendRows({.id = 1}, first_row, kRowsPerStep, scoring_rows);
-      training.Measure(
-          [&] { visit_count += reference.ApplyStep({&training_rows, 1}).totals.visit_count; });
-      scoring.Measure([&] {
-        for (const ReferenceRowResult& row : reference.Score(scoring_rows)) {
-          checksum = CombineHashes(checksum, std::bit_cast<uint32_t>(row.logit));
-        }
-      });
+  const NamedHistory source{"the synthetic history", CreateHistory(round_count * kStepsPerRound)};
+  VerificationReport report;
+  ASSIGN_OR_RETURN(const Timeline timeline,
+                   BuildTimeline({&source, 1}, network->settings(), report));
+  std::clock_t start_clock = 0;
+  TimePoint start_time;
+  uint64_t start_row_count = 0;
+  const auto print_round = [&](uint64_t replayed_row_count, uint64_t) {
+    if (report.totals.step_count % kStepsPerRound != 0) return;
+    if (const uint64_t row_count = replayed_row_count - start_row_count; row_count > 0) {
+      fmt::print("{} rows: {:.1f} CPU us/row, {:.0f} rows/s; {} training visits so far\n",
+                 replayed_row_count, 1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / row_count,
+                 row_count / ToSeconds(BootClock::now() - start_time),
+                 report.totals.training_visit_count);
+      std::fflush(stdout);
     }
-    const uint64_t row_count = kRowsPerStep * kStepsPerRound;
-    fmt::print(
-        "training: {}; scoring: {}; {} visits/row; {} MiB cached, {} evicted; checksum {:016x}\n",
-        training.Format(row_count), scoring.Format(row_count), visit_count / row_count,
-        reference.GetCachedBytes() >> 20, reference.GetEvictedWeightBytes() >> 20, checksum);
-    std::fflush(stdout);
-  }
+    start_clock = std::clock();
+    start_time = BootClock::now();
+    start_row_count = replayed_row_count;
+  };
+  ReplayTimeline(timeline, *network,
+                 {.thread_count = thread_count,
+                  .cache_limit_bytes = cache_mib << 20,
+                  .report_progress = print_round},
+                 report);
   return OkStatus();
 }
 
@@ -80,7 +82,7 @@ Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_
 int main(int argc, char** argv) {
   size_t thread_count = 0;
   uint64_t cache_mib = 0;
-  int round_count = 0;
+  uint64_t round_count = 0;
   if (argc != 5 || !absl::SimpleAtoi(argv[2], &thread_count) ||
       !absl::SimpleAtoi(argv[3], &cache_mib) || !absl::SimpleAtoi(argv[4], &round_count)) {
     fmt::print(stderr, "usage: reference_throughput MODEL THREAD_COUNT CACHE_MIB ROUND_COUNT\n");
