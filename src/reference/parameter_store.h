@@ -28,7 +28,7 @@ class ParameterStore {
 
   const NeuronParameters& GetNeuron(NeuronId neuron) const { return records_[neuron].parameters; }
   NeuronParameters& GetMutableNeuron(NeuronId neuron) { return records_[neuron].parameters; }
-  void PrefetchNeuron(NeuronId neuron) const { __builtin_prefetch(&records_[neuron]); }
+  void PrefetchNeuron(NeuronId neuron) const { PrefetchAddress(&records_[neuron]); }
 
   // Both return the outgoing connections by ascending target, valid until the next TrimCache.
   // `buffer` is scratch memory of the calling thread.

@@ -7,9 +7,27 @@
 namespace neurocut {
 namespace {
 
-constexpr size_t kShardsPerThread = 4;
-// The number of entries by which a prefetch precedes the entry's update.
-constexpr size_t kPrefetchDistance = 24;
+constexpr size_t kMinShardsPerThread = 4;
+constexpr size_t kMaxShardCount = 4096;
+// With one shard for this many rows, a shard's table of sums fits the second-level cache.
+constexpr size_t kRowsPerShard = 128;
+// Terms move to the shards in bulk, so that several share each TLB miss.
+constexpr size_t kMaxPendingTermCount = 16'384;
+// The neurons whose records share a 4 KiB page share a shard, for the same reason.
+constexpr size_t kNeuronsPerPage = 128;
+// About a quarter of a shard's terms have distinct keys.
+constexpr double kSlotsPerTerm = 1.25;
+
+// Prefetches get_address(index) and calls process(index) for each index below `count`. Prefetches
+// that miss the TLB overlap only if they are consecutive, so they are issued in blocks.
+void RunWithPrefetch(size_t count, auto get_address, auto process) {
+  constexpr size_t kBlockSize = 256;
+  for (size_t begin = 0; begin < count; begin += kBlockSize) {
+    const size_t end = std::min(begin + kBlockSize, count);
+    for (size_t index = begin; index < end; ++index) PrefetchAddress(get_address(index));
+    for (size_t index = begin; index < end; ++index) process(index);
+  }
+}
 
 // Calls task(row_index, thread_index) in parallel. Claiming one row at a time would make the
 // threads contend for the pool's counter and for the cache lines of the results.
@@ -21,6 +39,18 @@ void RunOverRows(ThreadPool& thread_pool, size_t row_count, ThreadPool::Task tas
                          for (size_t index = task_index * kRowsPerTask; index < end; ++index)
                            task(index, thread_index);
                        });
+}
+
+void MoveToShards(GradientTerms& terms, std::span<GradientTerms> shards) {
+  const auto find_shard = [&](NeuronId neuron) -> GradientTerms& {
+    return shards[ScaleToRange(MixBits(neuron / kNeuronsPerPage), shards.size())];
+  };
+  for (const NeuronGradient& term : terms.neurons) find_shard(term.neuron).neurons.push_back(term);
+  for (const ConnectionGradient& term : terms.connections) {
+    find_shard(term.source).connections.push_back(term);
+  }
+  terms.neurons.clear();
+  terms.connections.clear();
 }
 
 Digest HashNeuron(NeuronId neuron, const NeuronParameters& parameters) {
@@ -61,10 +91,8 @@ Reference::Reference(const Network& network, ThreadPool& thread_pool, uint64_t c
              GetInitialGlobalParameters(network.settings()),
              std::vector<BiasSummary>(network.settings().layers.size())},
       version_(network.settings().initial_version) {
-  const size_t thread_count = thread_pool.thread_count();
-  for (size_t index = 0; index < thread_count; ++index) {
-    workers_.push_back(
-        {RowEvaluator(state_), std::vector<GradientShard>(thread_count * kShardsPerThread)});
+  for (size_t index = 0; index < thread_pool.thread_count(); ++index) {
+    workers_.push_back({RowEvaluator(state_)});
   }
   const ModelSettings& settings = state_.settings;
   for (NeuronId neuron = settings.input_count(); neuron < settings.neuron_count(); ++neuron) {
@@ -132,7 +160,7 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
   ReferenceStepResult result;
   result.batches.resize(batches.size());
   if (!ComputeGradients(batches, result)) {
-    for (Worker& worker : workers_) std::ranges::fill(worker.shards, GradientShard());
+    for (Worker& worker : workers_) std::ranges::fill(worker.shards, GradientTerms());
     NEUROCUT_CHECK(ComputeGradients(batches, result));
   }
 
@@ -148,11 +176,11 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
     }
   }
 
-  std::vector<ShardUpdate> updates(totals.row_count > 0 ? workers_.front().shards.size() : 0);
+  std::vector<ShardUpdate> updates(totals.row_count > 0 ? shard_count_ : 0);
   thread_pool_.RunTasks(updates.size(), [&](size_t shard_index, size_t thread_index) {
     ShardUpdate update;
-    UpdateNeurons(shard_index, workers_[thread_index].neuron_sums, update);
-    UpdateConnections(shard_index, workers_[thread_index].connection_sums, update);
+    UpdateNeurons(shard_index, workers_[thread_index], update);
+    UpdateConnections(shard_index, workers_[thread_index], update);
     updates[shard_index] = std::move(update);
   });
   for (const ShardUpdate& update : updates) {
@@ -180,6 +208,10 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
     for (uint32_t index = 0; index < row_count; ++index) rows.emplace_back(batch_index, index);
   }
   NEUROCUT_CHECK(rows.size() <= kMaxRowsPerStep);
+  shard_count_ = std::max(std::min(rows.size() / kRowsPerShard, kMaxShardCount),
+                          kMinShardsPerThread * workers_.size());
+  for (Worker& worker : workers_)
+    worker.shards.resize(std::max(worker.shards.size(), shard_count_));
 
   RunOverRows(thread_pool_, rows.size(), [&](size_t task_index, size_t thread_index) {
     const auto [batch_index, row_index] = rows[task_index];
@@ -188,7 +220,15 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
     const ReferenceRowResult row = worker.evaluator.RunForward(batch.rows.GetRow(row_index));
     result.batches[batch_index].rows[row_index] = row;
     if (row.is_over_work_limit) return;
-    worker.evaluator.RunBackward(batch.labels[row_index] != 0, worker.shards, worker.totals);
+    worker.evaluator.RunBackward(batch.labels[row_index] != 0, worker.pending_terms, worker.totals);
+    if (worker.pending_terms.neurons.size() + worker.pending_terms.connections.size() >=
+        kMaxPendingTermCount) {
+      MoveToShards(worker.pending_terms, std::span(worker.shards).first(shard_count_));
+    }
+  });
+  thread_pool_.RunTasks(workers_.size(), [&](size_t index, size_t) {
+    MoveToShards(workers_[index].pending_terms,
+                 std::span(workers_[index].shards).first(shard_count_));
   });
 
   bool is_usable = true;
@@ -201,10 +241,11 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
   return is_usable;
 }
 
-void Reference::UpdateNeurons(size_t shard_index, SumTable<NeuronSums>& sums, ShardUpdate& update) {
+void Reference::UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& update) {
+  SumTable<NeuronSums>& sums = scratch.neuron_sums;
   size_t term_count = 0;
   for (const Worker& worker : workers_) term_count += worker.shards[shard_index].neurons.size();
-  sums.Reset(term_count);
+  sums.Reset(term_count, kSlotsPerTerm);
   for (Worker& worker : workers_) {
     for (const NeuronGradient& term : worker.shards[shard_index].neurons) {
       NeuronSums& gradient = sums.FindOrAdd(term.neuron);
@@ -214,10 +255,8 @@ void Reference::UpdateNeurons(size_t shard_index, SumTable<NeuronSums>& sums, Sh
     worker.shards[shard_index].neurons.clear();
   }
   const auto entries = sums.GetEntries();
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (index + kPrefetchDistance < entries.size()) {
-      state_.store.PrefetchNeuron(entries[index + kPrefetchDistance].key);
-    }
+  const auto get_neuron = [&](size_t index) { return &state_.store.GetNeuron(entries[index].key); };
+  RunWithPrefetch(entries.size(), get_neuron, [&](size_t index) {
     const auto& [neuron, gradient] = entries[index];
     const size_t layer_index = FindLayerIndex(neuron);
     const LayerSettings& layer = state_.settings.layers[layer_index];
@@ -232,35 +271,36 @@ void Reference::UpdateNeurons(size_t shard_index, SumTable<NeuronSums>& sums, Sh
                                CanActivateAlone(layer, parameters.bias))) {
       update.raised_biases.push_back(neuron);
     }
-  }
+  });
 }
 
-void Reference::UpdateConnections(size_t shard_index, SumTable<Fixed>& sums, ShardUpdate& update) {
+void Reference::UpdateConnections(size_t shard_index, Worker& scratch, ShardUpdate& update) {
+  SumTable<Fixed>& sums = scratch.connection_sums;
   size_t term_count = 0;
   for (const Worker& worker : workers_) term_count += worker.shards[shard_index].connections.size();
-  sums.Reset(term_count);
+  sums.Reset(term_count, kSlotsPerTerm);
   for (Worker& worker : workers_) {
     for (const ConnectionGradient& term : worker.shards[shard_index].connections) {
       sums.FindOrAdd(uint64_t{term.source} << 32 | term.connection_index) += term.weight;
     }
     worker.shards[shard_index].connections.clear();
   }
-  const auto get_connection = [&](uint64_t key) -> Connection& {
-    return state_.store.GetMutableConnections(key >> 32)[key & UINT32_MAX];
-  };
   const auto entries = sums.GetEntries();
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (index + kPrefetchDistance < entries.size()) {
-      __builtin_prefetch(&get_connection(entries[index + kPrefetchDistance].key));
-    }
+  std::vector<Connection*>& connections = scratch.summed_connections;
+  connections.clear();
+  for (const auto& [key, gradient] : entries) {
+    connections.push_back(&state_.store.GetMutableConnections(key >> 32)[key & UINT32_MAX]);
+  }
+  const auto get_connection = [&](size_t index) { return connections[index]; };
+  RunWithPrefetch(entries.size(), get_connection, [&](size_t index) {
     const auto [key, gradient] = entries[index];
     const NeuronId source = key >> 32;
-    auto& [target, weight] = get_connection(key);
+    auto& [target, weight] = *connections[index];
     const LayerSettings& layer = state_.settings.layers[FindLayerIndex(target)];
     update.digest_change -= HashConnection(source, target, weight);
     weight = ApplyClippedSgd(weight, gradient, layer.connection_rate, layer.clip);
     update.digest_change += HashConnection(source, target, weight);
-  }
+  });
 }
 
 void Reference::AddToBiasSummary(NeuronId neuron) {

@@ -66,10 +66,13 @@ class Reference {
 
   struct alignas(64) Worker {
     RowEvaluator evaluator;
-    std::vector<GradientShard> shards;  // Empty between steps.
+    // Both are empty between steps. The terms of a neuron and its connections share a shard.
+    GradientTerms pending_terms;
+    std::vector<GradientTerms> shards;
     ReferenceTotals totals;
     SumTable<NeuronSums> neuron_sums;
     SumTable<Fixed> connection_sums;
+    std::vector<Connection*> summed_connections;  // Parallel to the entries of connection_sums.
   };
 
   // What the update of one shard changed.
@@ -81,9 +84,9 @@ class Reference {
   // Evaluates the batches that `result` does not mark as rejected, and leaves their gradient terms
   // in the workers. Returns false if it rejected another batch: the terms are then not usable.
   bool ComputeGradients(std::span<const LabelledRows> batches, ReferenceStepResult& result);
-  // Both consume the shard's terms in all workers. `sums` is scratch memory.
-  void UpdateNeurons(size_t shard_index, SumTable<NeuronSums>& sums, ShardUpdate& update);
-  void UpdateConnections(size_t shard_index, SumTable<Fixed>& sums, ShardUpdate& update);
+  // Both consume the shard's terms in all workers. `scratch` is the calling thread's worker.
+  void UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& update);
+  void UpdateConnections(size_t shard_index, Worker& scratch, ShardUpdate& update);
   void AddToBiasSummary(NeuronId neuron);
   size_t FindLayerIndex(NeuronId neuron) const;
 
@@ -91,6 +94,7 @@ class Reference {
   ThreadPool& thread_pool_;
   ReferenceState state_;
   std::vector<Worker> workers_;  // One for each thread.
+  size_t shard_count_ = 0;       // Of the current step.
   Version version_;
   // Both leave out the global parameters.
   std::optional<Digest> initial_digest_;

@@ -5,9 +5,7 @@
 namespace neurocut {
 namespace {
 
-GradientShard& FindShard(std::span<GradientShard> shards, NeuronId neuron) {
-  return shards[ScaleToRange(MixBits(neuron), shards.size())];
-}
+constexpr double kCandidateSlotsPerTerm = 3;
 
 }  // namespace
 
@@ -30,8 +28,10 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
       if (layer_index + 1 == settings.layers.size()) continue;
       neuron.connections = state_.store.GetConnections(neuron.id, load_buffer_);
       sources_.emplace_back(neuron.connections, neuron.activation);
-      __builtin_prefetch(neuron.connections.data());
       result_.visit_count += neuron.connections.size();
+    }
+    for (const TermSource& source : std::span(sources_).subspan(active_begin)) {
+      PrefetchAddress(source.connections.data());
     }
     result_.is_over_work_limit =
         IsOverWorkLimit(result_.visit_count, active_neurons_.size() - row.size(),
@@ -53,7 +53,8 @@ void RowEvaluator::ActivateLayer(size_t layer_index) {
               trace.terms);
 
   trace.targets.resize(trace.terms.size());
-  trace.candidates.Reset(trace.terms.size() + biases.spontaneous_neurons.size());
+  trace.candidates.Reset(trace.terms.size() + biases.spontaneous_neurons.size(),
+                         kCandidateSlotsPerTerm);
   for (const NeuronId neuron : biases.spontaneous_neurons) trace.candidates.FindOrAdd(neuron);
   for (size_t index = 0; index < trace.terms.size(); ++index) {
     const auto [source_index, connection] = trace.terms[index];
@@ -82,8 +83,7 @@ void RowEvaluator::ActivateLayer(size_t layer_index) {
   }
 }
 
-void RowEvaluator::RunBackward(bool label, std::span<GradientShard> shards,
-                               ReferenceTotals& totals) {
+void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals) {
   const float output_error = ComputeOutputError(result_.logit, label);
   ++totals.row_count;
   totals.output_bias_gradient += ToFixed(output_error);
@@ -99,15 +99,14 @@ void RowEvaluator::RunBackward(bool label, std::span<GradientShard> shards,
         neuron.error =
             ComputeNeuronError(neuron.error_sum + ComputeErrorTerm(output_error, output_weight));
       }
-      FindShard(shards, neuron.id)
-          .neurons.emplace_back(neuron.id, ToFixed(neuron.error.value_or(0)),
-                                ComputeGradientTerm(output_error, neuron.activation));
+      terms.neurons.emplace_back(neuron.id, ToFixed(neuron.error.value_or(0)),
+                                 ComputeGradientTerm(output_error, neuron.activation));
     }
-    PropagateErrors(trace, shards, totals);
+    PropagateErrors(trace, terms, totals);
   }
 }
 
-void RowEvaluator::PropagateErrors(const LayerTrace& trace, std::span<GradientShard> shards,
+void RowEvaluator::PropagateErrors(const LayerTrace& trace, GradientTerms& terms,
                                    ReferenceTotals& totals) {
   for (size_t index = 0; index < trace.terms.size(); ++index) {
     const uint32_t target_index = trace.targets[index]->active_index;
@@ -117,9 +116,8 @@ void RowEvaluator::PropagateErrors(const LayerTrace& trace, std::span<GradientSh
     const auto [source_index, connection] = trace.terms[index];
     ActiveNeuron& source = active_neurons_[source_index];
     source.error_sum += ComputeErrorTerm(*error, connection->weight);
-    FindShard(shards, source.id)
-        .connections.emplace_back(source.id, connection - source.connections.data(),
-                                  ComputeGradientTerm(*error, source.activation));
+    terms.connections.emplace_back(source.id, connection - source.connections.data(),
+                                   ComputeGradientTerm(*error, source.activation));
     ++totals.gradient_connection_count;
   }
 }

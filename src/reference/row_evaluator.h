@@ -52,8 +52,8 @@ struct ConnectionGradient {
   Fixed weight = 0;
 };
 
-// Unsummed gradient terms. All terms of one neuron and its outgoing connections share a shard.
-struct GradientShard {
+// Unsummed gradient terms.
+struct GradientTerms {
   std::vector<NeuronGradient> neurons;
   std::vector<ConnectionGradient> connections;
 };
@@ -79,8 +79,8 @@ class RowEvaluator {
   }
 
   // Backpropagates the row of the last RunForward, which must be within the work limit. Appends to
-  // `shards` and adds to `totals`, whose active_counts must have one element for each layer.
-  void RunBackward(bool label, std::span<GradientShard> shards, ReferenceTotals& totals);
+  // `terms` and adds to `totals`, whose active_counts must have one element for each layer.
+  void RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals);
 
  private:
   struct ActiveNeuron {
@@ -111,8 +111,7 @@ class RowEvaluator {
   // Appends the layer's active neurons to active_neurons_.
   void ActivateLayer(size_t layer_index);
   // Propagates the errors of the layer's neurons to their sources.
-  void PropagateErrors(const LayerTrace& trace, std::span<GradientShard> shards,
-                       ReferenceTotals& totals);
+  void PropagateErrors(const LayerTrace& trace, GradientTerms& terms, ReferenceTotals& totals);
 
   ReferenceState& state_;
   ReferenceRowResult result_;

@@ -20,9 +20,9 @@ class SumTable {
     Value value{};
   };
 
-  // Removes all entries, and makes room for `max_key_count` keys.
-  void Reset(size_t max_key_count) {
-    slots_.resize(std::bit_ceil(3 * max_key_count + 1));
+  // Removes all entries, and makes room for `max_key_count` keys. Requires slots_per_key >= 1.
+  void Reset(size_t max_key_count, double slots_per_key) {
+    slots_.resize(std::bit_ceil(static_cast<size_t>(slots_per_key * max_key_count) + 1));
     std::ranges::fill(slots_, 0);
     if (entries_.size() < max_key_count + 2) entries_.resize(max_key_count + 2);
     key_count_ = 0;

@@ -27,7 +27,7 @@ using Mask = hn::Mask<decltype(kIntegers)>;
 
 // Bounds are integers, in units of limit / kUnitsPerLimit.
 constexpr int32_t kUnitsPerLimit = 64;
-static_assert(kMaxVisitLimit * (kUnitsPerLimit + 1) < INT32_MAX);
+constexpr size_t kBucketsPerTerm = 4;
 // Below this limit, the rounding of ComputeTerm is not negligible against one unit.
 constexpr Fixed kMinLimit = 1 << 10;
 
@@ -46,12 +46,11 @@ HWY_INLINE Integers RoundUp(hn::Vec<decltype(kFloats)> units) {
                                           hn::Set(kFloats, kUnitsPerLimit + 1)));
 }
 
-// Unless it is inlined, g++ infers that the function has no effect and removes its calls.
 HWY_INLINE void PrefetchConnections(std::span<const Connection> connections) {
   // The hardware prefetcher takes over in longer lists.
   const size_t count = std::min<size_t>(connections.size(), 256);
   for (size_t index = 0; index < count; index += 64 / sizeof(Connection)) {
-    __builtin_prefetch(&connections[index]);
+    PrefetchAddress(&connections[index]);
   }
 }
 
@@ -105,6 +104,18 @@ TermCounts ListTerms(std::span<TermSource> sources, const LayerSettings& layer, 
   return counts;
 }
 
+// Adds the positive terms to the buffers' bucket_bounds, which saturate above kUnitsPerLimit.
+void SumBounds(size_t positive_count, TermFilterBuffers& buffers) {
+  // A store of a byte may alias the vectors' pointers, so they are read once.
+  const int32_t* const buckets = buffers.positive_buckets.data();
+  const int32_t* const bounds = buffers.positive_bounds.data();
+  uint8_t* const sums = buffers.bucket_bounds.data();
+#pragma GCC unroll 4
+  for (size_t index = 0; index < positive_count; ++index) {
+    sums[buckets[index]] = std::min(sums[buckets[index]] + bounds[index], kUnitsPerLimit + 1);
+  }
+}
+
 // Fills the buffers' selected_positions, and returns their number.
 size_t SelectPositions(size_t term_count, int32_t max_bound, TermFilterBuffers& buffers) {
   // Replaces each term's bucket with the bucket's bound. A vector gather is no faster.
@@ -141,15 +152,13 @@ void SelectTermsForTarget(std::span<TermSource> sources, const LayerSettings& la
   // With a limit that is too low for bounds, every term is selected.
   const float units_per_sum = limit >= kMinLimit ? kUnitsPerLimit / ToFloat(limit) : 0;
   const int32_t max_bound = limit >= kMinLimit ? kUnitsPerLimit : -1;
-  const size_t bucket_count = std::bit_ceil(std::min<size_t>(max_term_count, layer.size()));
+  const size_t bucket_count =
+      std::bit_ceil(std::min<size_t>(kBucketsPerTerm * max_term_count, layer.size()));
   const TermCounts counts = ListTerms(sources, layer, units_per_sum, bucket_count, buffers);
 
   buffers.bucket_bounds.resize(std::max(bucket_count, buffers.bucket_bounds.size()));
   std::fill_n(buffers.bucket_bounds.begin(), bucket_count, 0);
-#pragma GCC unroll 4
-  for (size_t index = 0; index < counts.positive; ++index) {
-    buffers.bucket_bounds[buffers.positive_buckets[index]] += buffers.positive_bounds[index];
-  }
+  SumBounds(counts.positive, buffers);
 
   selected.resize(SelectPositions(counts.all, max_bound, buffers));
   for (size_t index = 0; index < selected.size(); ++index) {

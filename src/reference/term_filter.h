@@ -33,7 +33,7 @@ struct TermFilterBuffers {
   // For each positive term.
   std::vector<int32_t> positive_buckets;
   std::vector<int32_t> positive_bounds;
-  std::vector<int32_t> bucket_bounds;
+  std::vector<uint8_t> bucket_bounds;
   std::vector<int32_t> selected_positions;
 };
 
