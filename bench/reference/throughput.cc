@@ -57,22 +57,21 @@ Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_
   const auto print_round = [&](uint64_t replayed_row_count, uint64_t) {
     if (report.totals.step_count % kStepsPerRound != 0) return;
     if (const uint64_t row_count = replayed_row_count - start_row_count; row_count > 0) {
-      fmt::print("{} rows: {:.1f} CPU us/row, {:.0f} rows/s; {} training visits so far\n",
-                 replayed_row_count, 1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / row_count,
-                 row_count / ToSeconds(BootClock::now() - start_time),
-                 report.totals.training_visit_count);
+      fmt::print(
+          "{} rows: {:.1f} CPU us/row, {:.0f} rows/s; {} training visits so far\n",
+          replayed_row_count, 1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / row_count,
+          row_count / ToSeconds(BootClock::now() - start_time), report.totals.training_visit_count);
       std::fflush(stdout);
     }
     start_clock = std::clock();
     start_time = BootClock::now();
     start_row_count = replayed_row_count;
   };
-  ReplayTimeline(timeline, *network,
-                 {.thread_count = thread_count,
-                  .cache_limit_bytes = cache_mib << 20,
-                  .report_progress = print_round},
-                 report);
-  return OkStatus();
+  const ReplayOptions options = {.thread_count = thread_count,
+                                 .cache_limit_bytes = cache_mib << 20,
+                                 .report_progress = print_round};
+  ReplayState state(*network, options);
+  return ReplayTimeline(timeline, options, state, report);
 }
 
 }  // namespace

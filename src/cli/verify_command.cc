@@ -2,6 +2,7 @@
 
 #include <CLI/Validators.hpp>
 #include <cstdio>
+#include <iostream>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ constexpr Duration kProgressInterval = 10s;
 struct VerifyArguments {
   std::vector<std::string> history_paths;
   std::string model_path;
+  bool follows_input = false;
   uint64_t cache_gib = Reference::kDefaultCacheLimitBytes >> 30;
   VerifyOptions options;
 };
@@ -28,7 +30,10 @@ auto CreateProgressPrinter() {
   return [previous_time = BootClock::now(), previous_row_count = uint64_t{0}](
              uint64_t replayed_row_count, uint64_t total_row_count) mutable {
     const TimePoint now = BootClock::now();
-    if (replayed_row_count == 0) previous_time = now;  // Leaves the setup out of the first rate.
+    if (replayed_row_count == 0) {  // Leaves the setup out of the first rate.
+      previous_time = now;
+      previous_row_count = 0;
+    }
     if (now - previous_time < kProgressInterval || replayed_row_count == previous_row_count ||
         replayed_row_count == total_row_count) {
       return;
@@ -42,13 +47,27 @@ auto CreateProgressPrinter() {
   };
 }
 
-Status RunVerify(const VerifyArguments& arguments) {
-  std::vector<NamedHistory> histories;
-  ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListHistoryFiles(arguments.history_paths));
-  for (const std::string& path : paths) {
+Status AppendHistories(std::span<const std::string> paths, std::vector<NamedHistory>& histories) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, ListHistoryFiles(paths));
+  for (const std::string& path : files) {
     ASSIGN_OR_RETURN(history::History content, ReadHistory(path));
     histories.push_back({path, std::move(content)});
   }
+  return OkStatus();
+}
+
+void PrintReport(const VerificationReport& report) {
+  fmt::print("{}", FormatReport(report));
+  if (report.HasPassed()) {
+    fmt::print("Verification passed{}.\n",
+               report.totals.skipped_score_row_count > 0 ? " on a sample of the scores" : "");
+  }
+  std::fflush(stdout);
+}
+
+Status RunVerify(const VerifyArguments& arguments) {
+  std::vector<NamedHistory> histories;
+  RETURN_IF_ERROR(AppendHistories(arguments.history_paths, histories));
   VerifyOptions options = arguments.options;
   options.replay.cache_limit_bytes = arguments.cache_gib << 30;
   options.replay.report_progress = CreateProgressPrinter();
@@ -57,15 +76,18 @@ Status RunVerify(const VerifyArguments& arguments) {
     ASSIGN_OR_RETURN(network, LoadNetwork(arguments.model_path));
     options.network = network.get();
   }
-  ASSIGN_OR_RETURN(const VerificationReport report, VerifyHistories(histories, options));
-  fmt::print("{}", FormatReport(report));
-  if (report.HasPassed()) {
-    fmt::print("Verification passed{}.\n",
-               report.totals.skipped_score_row_count > 0 ? " on a sample of the scores" : "");
-    return OkStatus();
+  Verifier verifier(options);
+  while (true) {
+    ASSIGN_OR_RETURN(const VerificationReport report, verifier.VerifyHistories(histories));
+    PrintReport(report);
+    std::string path;
+    if (!arguments.follows_input || !std::getline(std::cin >> std::ws, path)) {
+      return report.HasPassed() ? OkStatus()
+                                : MakeError(StatusCode::kFailedPrecondition, "verification failed");
+    }
+    fmt::print("\nWith {}:\n", path);
+    RETURN_IF_ERROR(AppendHistories({&path, 1}, histories));
   }
-  std::fflush(stdout);
-  return MakeError(StatusCode::kFailedPrecondition, "verification failed");
 }
 
 }  // namespace
@@ -82,6 +104,9 @@ void AddVerifyCommand(CLI::App& app) {
   command.add_option(
       "--model", arguments->model_path,
       "The model that the cluster was created from; required for a network directory");
+  command.add_flag("--follow", arguments->follows_input,
+                   "Then read the path of each later run from a line of standard input, and "
+                   "continue the replay with that run");
   ScoreSample& sample = arguments->options.replay.score_sample;
   CLI::Option* fraction =
       command.add_option("--sample-scores", sample.version_fraction,

@@ -32,50 +32,63 @@ std::vector<ScoredChunk> SplitIntoChunks(std::span<const ScoresRef> groups) {
   return chunks;
 }
 
-double SumLogLoss(std::span<const LabelledRows> batches, const ReferenceStepResult& result) {
+double SumLogLoss(std::span<const uint8_t> labels, const ReferenceBatchResult& result) {
   double sum = 0;
-  for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
-    const std::vector<uint8_t>& labels = batches[batch_index].labels;
-    for (size_t index = 0; index < labels.size(); ++index) {
-      const double logit = result.batches[batch_index].rows[index].logit;
-      const double margin = labels[index] != 0 ? logit : -logit;
-      sum += std::max(-margin, 0.0) + std::log1p(std::exp(-std::abs(margin)));
-    }
+  for (size_t index = 0; index < labels.size(); ++index) {
+    const double logit = result.rows[index].logit;
+    const double margin = labels[index] != 0 ? logit : -logit;
+    sum += std::max(-margin, 0.0) + std::log1p(std::exp(-std::abs(margin)));
   }
   return sum;
 }
 
+Status CheckContinuation(const Timeline& timeline, const ReplayState& state) {
+  if (!state.last_version) return OkStatus();
+  const Version last_step =
+      state.step_losses.empty() ? Version() : state.step_losses.rbegin()->first;
+  for (const auto& [version, records] : timeline.versions) {
+    if (records.batches.empty() ? version >= last_step : version > *state.last_version) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "an added history has version {}, but the replay has reached version {}; pass "
+                     "histories that overlap in time together",
+                     version.value(), state.last_version->value());
+  }
+  return OkStatus();
+}
+
 class Replayer {
  public:
-  Replayer(const Timeline& timeline, const Network& network, const ReplayOptions& options,
-           VerificationReport& report)
+  Replayer(const Timeline& timeline, ReplayState& state, VerificationReport& report)
       : timeline_(timeline),
         report_(report),
-        thread_pool_(options.thread_count),
-        reference_(network, thread_pool_, options.cache_limit_bytes),
-        baseline_network_(CreateBaselineNetwork(network.settings())),
-        baseline_(*baseline_network_, thread_pool_, options.cache_limit_bytes) {}
+        thread_pool_(state.thread_pool),
+        reference_(state.reference),
+        baseline_(state.baseline) {}
 
-  void ApplyStep(std::span<const BatchRef> batches, bool is_in_last_quarter) {
+  LossSums ApplyStep(std::span<const BatchRef> batches) {
     std::vector<LabelledRows> rows(batches.size());
     thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
       rows[index] = GetBatchRows(timeline_, batches[index]);
     });
     const ReferenceStepResult result = reference_.ApplyStep(rows);
     const ReferenceStepResult baseline_result = baseline_.ApplyStep(rows);
+    std::vector<LossSums> batch_losses(batches.size());
+    thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
+      const std::vector<uint8_t>& labels = rows[index].labels;
+      batch_losses[index] = {labels.size(), SumLogLoss(labels, result.batches[index]),
+                             SumLogLoss(labels, baseline_result.batches[index])};
+    });
+    LossSums step_loss;
     ReplayTotals& totals = report_.totals;
     for (size_t index = 0; index < batches.size(); ++index) {
       CheckTrainingScores(batches[index], result.batches[index]);
       totals.trained_row_count += batches[index]->row_count();
-      if (is_in_last_quarter) totals.loss_row_count += batches[index]->row_count();
+      step_loss.Add(batch_losses[index]);
     }
     ++totals.step_count;
     totals.training_visit_count += result.totals.visit_count;
     totals.gradient_connection_count += result.totals.gradient_connection_count;
-    if (is_in_last_quarter) {
-      totals.model_loss_sum += SumLogLoss(rows, result);
-      totals.baseline_loss_sum += SumLogLoss(rows, baseline_result);
-    }
+    return step_loss;
   }
 
   void CheckScores(std::span<const ScoresRef> groups) {
@@ -106,6 +119,11 @@ class Replayer {
 
  private:
   struct GroupResult {
+    void Add(GroupResult other) {
+      checksum += other.checksum;
+      is_over_work_limit |= other.is_over_work_limit;
+    }
+
     uint64_t checksum = 0;
     bool is_over_work_limit = false;
   };
@@ -120,14 +138,22 @@ class Replayer {
     });
     const std::vector<ReferenceRowResult> scores = reference_.Score(rows);
     report_.totals.scored_row_count += scores.size();
-    auto score = scores.begin();
-    for (const auto& [group_index, range] : chunks) {
-      GroupResult& result = results[group_index];
-      for (uint64_t offset = 0; offset < range.row_count; ++offset, ++score) {
-        result.checksum +=
-            HashScore(range.first_row + offset, score->logit, ComputeScore(score->logit));
-        result.is_over_work_limit |= score->is_over_work_limit;
+    std::vector<size_t> offsets = {0};
+    for (const RowBatch& chunk_rows : rows)
+      offsets.push_back(offsets.back() + chunk_rows.row_count());
+    std::vector<GroupResult> chunk_results(chunks.size());
+    thread_pool_.RunTasks(chunks.size(), [&](size_t index, size_t) {
+      const auto [first_row, row_count] = chunks[index].range;
+      GroupResult result;
+      for (uint64_t offset = 0; offset < row_count; ++offset) {
+        const ReferenceRowResult& score = scores[offsets[index] + offset];
+        result.Add({HashScore(first_row + offset, score.logit, ComputeScore(score.logit)),
+                    score.is_over_work_limit});
       }
+      chunk_results[index] = result;
+    });
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      results[chunks[index].group_index].Add(chunk_results[index]);
     }
   }
 
@@ -151,16 +177,22 @@ class Replayer {
 
   const Timeline& timeline_;
   VerificationReport& report_;
-  ThreadPool thread_pool_;
-  Reference reference_;
-  std::unique_ptr<Network> baseline_network_;
-  Reference baseline_;
+  ThreadPool& thread_pool_;
+  Reference& reference_;
+  Reference& baseline_;
 };
 
 }  // namespace
 
-void ReplayTimeline(const Timeline& timeline, const Network& network, const ReplayOptions& options,
-                    VerificationReport& report) {
+ReplayState::ReplayState(const Network& network, const ReplayOptions& options)
+    : thread_pool(options.thread_count),
+      reference(network, thread_pool, options.cache_limit_bytes),
+      baseline_network(CreateBaselineNetwork(network.settings())),
+      baseline(*baseline_network, thread_pool, options.cache_limit_bytes) {}
+
+Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, ReplayState& state,
+                      VerificationReport& report) {
+  RETURN_IF_ERROR(CheckContinuation(timeline, state));
   uint64_t training_row_count = 0;
   uint64_t scored_row_count = 0;
   for (const auto& [version, records] : timeline.versions) {
@@ -169,24 +201,24 @@ void ReplayTimeline(const Timeline& timeline, const Network& network, const Repl
                                             : report.totals.skipped_score_row_count) +=
         records.scored_row_count;
   }
-  Replayer replayer(timeline, network, options, report);
+  Replayer replayer(timeline, state, report);
   const ReplayTotals& totals = report.totals;
+  const uint64_t earlier_row_count = totals.trained_row_count + totals.scored_row_count;
   const auto report_progress = [&] {
     if (!options.report_progress) return;
-    options.report_progress(totals.trained_row_count + totals.scored_row_count,
+    options.report_progress(totals.trained_row_count + totals.scored_row_count - earlier_row_count,
                             training_row_count + scored_row_count);
   };
   report_progress();
   // Empty steps change nothing, so they are skipped.
   for (const auto& [version, records] : timeline.versions) {
-    if (!records.batches.empty()) {
-      const uint64_t end_row = totals.trained_row_count + records.batch_row_count;
-      replayer.ApplyStep(records.batches, 4 * end_row > 3 * training_row_count);
-    }
+    if (!records.batches.empty()) state.step_losses[version] = replayer.ApplyStep(records.batches);
     if (options.score_sample.Includes(version)) replayer.CheckScores(records.scores);
     for (const SampleRef sample : records.samples) replayer.CheckDigest(sample);
+    state.last_version = std::max(state.last_version.value_or(version), version);
     report_progress();
   }
+  return OkStatus();
 }
 
 }  // namespace neurocut

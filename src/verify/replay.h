@@ -3,11 +3,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 
 #include "base/random.h"
 #include "base/thread_pool.h"
 #include "model/network.h"
 #include "reference/reference.h"
+#include "verify/learning.h"
 #include "verify/report.h"
 #include "verify/timeline.h"
 
@@ -33,8 +35,21 @@ struct ReplayOptions {
   std::function<void(uint64_t replayed_row_count, uint64_t total_row_count)> report_progress;
 };
 
-// Fills in the checks scores, training_scores and digests, and the totals.
-void ReplayTimeline(const Timeline& timeline, const Network& network, const ReplayOptions& options,
-                    VerificationReport& report);
+// The models that a replay trains. `network` must outlive it.
+struct ReplayState {
+  ReplayState(const Network& network, const ReplayOptions& options);
+
+  ThreadPool thread_pool;
+  Reference reference;
+  std::unique_ptr<Network> baseline_network;
+  Reference baseline;                   // Logistic regression.
+  StepLosses step_losses;               // Of all steps that were applied.
+  std::optional<Version> last_version;  // The newest that was checked.
+};
+
+// Adds to the checks scores, training_scores and digests, and to the totals. Fails, changing
+// nothing, if `timeline` has a step or a version that `state` has already passed.
+Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, ReplayState& state,
+                      VerificationReport& report);
 
 }  // namespace neurocut

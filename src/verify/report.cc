@@ -26,19 +26,24 @@ std::string FormatTotals(const ReplayTotals& totals) {
                         totals.skipped_score_row_count,
                         totals.skipped_score_row_count + totals.scored_row_count);
   }
-  if (totals.loss_row_count == 0) return text;
+  if (totals.trained_row_count == 0) return text;
   const auto row_count = static_cast<double>(totals.trained_row_count);
   text += fmt::format(
       "The mean training row visited {:.0f} connections, of which {:.0f} carried a gradient.\n",
       totals.training_visit_count / row_count, totals.gradient_connection_count / row_count);
-  text += fmt::format(
-      "Log loss before learning over the last {} rows: {:.5f}; logistic regression: {:.5f}.\n",
-      totals.loss_row_count, totals.model_loss_sum / totals.loss_row_count,
-      totals.baseline_loss_sum / totals.loss_row_count);
   return text;
 }
 
 }  // namespace
+
+std::string FormatRunLoss(const RunLoss& run) {
+  const auto [row_count, model, baseline] = run.last_quarter;
+  return fmt::format(
+      "Log loss before learning over the last {} rows: {:.5f}; logistic regression: {:.5f} (steps "
+      "{} to {}, the run of {}).",
+      row_count, model / row_count, baseline / row_count, run.first_step.value(),
+      run.last_step.value(), run.history_name);
+}
 
 std::vector<const Check*> VerificationReport::GetChecks() const {
   return {&initial_state,   &resolved_batches, &exactly_once, &applied_rows,
@@ -58,6 +63,7 @@ std::string FormatReport(const VerificationReport& report) {
         FormatCheck(*check, check == &report.scores && report.totals.skipped_score_row_count > 0);
   }
   text += "\n" + FormatTotals(report.totals);
+  for (const RunLoss& run : report.runs) text += FormatRunLoss(run) + "\n";
   for (const Check* check : report.GetChecks()) {
     if (check->failure_count == 0) continue;
     text += fmt::format("\nFirst failure of \"{}\": {}\n", check->name, check->first_failure);

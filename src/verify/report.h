@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
+
 namespace neurocut {
 
 struct Check {
@@ -30,11 +32,29 @@ struct ReplayTotals {
   uint64_t trained_row_count = 0;
   uint64_t training_visit_count = 0;
   uint64_t gradient_connection_count = 0;
-  // Score-before-learn log loss over the steps that hold the last quarter of the trained rows.
-  uint64_t loss_row_count = 0;
-  double model_loss_sum = 0;
-  double baseline_loss_sum = 0;
 };
+
+// Sums of the log loss before learning.
+struct LossSums {
+  void Add(const LossSums& other) {
+    row_count += other.row_count;
+    model += other.model;
+    baseline += other.baseline;
+  }
+
+  uint64_t row_count = 0;
+  double model = 0;
+  double baseline = 0;  // Logistic regression.
+};
+
+struct RunLoss {
+  std::string history_name;  // Of one of the run's processes.
+  Version first_step;
+  Version last_step;
+  LossSums last_quarter;  // Over the steps that hold the last quarter of the run's rows.
+};
+
+std::string FormatRunLoss(const RunLoss& run);
 
 struct VerificationReport {
   std::vector<const Check*> GetChecks() const;
@@ -53,6 +73,7 @@ struct VerificationReport {
   Check final_digest{"final digest", "samples"};
   Check learning{"learning", "comparisons"};
   ReplayTotals totals;
+  std::vector<RunLoss> runs;  // Those that trained, by first_step.
 };
 
 // A table of the checks, the replay's figures, and the first failure of each failed check.

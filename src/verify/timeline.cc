@@ -185,6 +185,29 @@ LabelledRows GetBatchRows(const Timeline& timeline, BatchRef batch) {
   return rows;
 }
 
+void RemoveRecords(std::span<const NamedHistory> histories, Timeline& timeline) {
+  for (const NamedHistory& source : histories) timeline.rows.erase(&source);
+  const auto is_removed = [&](const auto& record) {
+    return !timeline.rows.contains(record.source);
+  };
+  for (auto& [version, records] : timeline.versions) {
+    std::erase_if(records.batches, is_removed);
+    std::erase_if(records.scores, is_removed);
+    std::erase_if(records.samples, is_removed);
+    records.batch_row_count = records.scored_row_count = 0;
+    for (const BatchRef batch : records.batches) records.batch_row_count += batch->row_count();
+    for (const ScoresRef scores : records.scores) {
+      for (const RowRange& range : DecodeRowRanges(*scores.record)) {
+        records.scored_row_count += range.row_count;
+      }
+    }
+  }
+  std::erase_if(timeline.versions, [](const auto& entry) {
+    const VersionRecords& records = entry.second;
+    return records.batches.empty() && records.scores.empty() && records.samples.empty();
+  });
+}
+
 StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
                                  const ModelSettings& settings, VerificationReport& report) {
   Timeline timeline;

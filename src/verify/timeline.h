@@ -36,6 +36,9 @@ struct Timeline {
 StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
                                  const ModelSettings& settings, VerificationReport& report);
 
+// Removes the records of `histories`, and the versions that have no others.
+void RemoveRecords(std::span<const NamedHistory> histories, Timeline& timeline);
+
 // Reproduces the rows and labels of `batch`. Thread-safe.
 LabelledRows GetBatchRows(const Timeline& timeline, BatchRef batch);
 

@@ -1,6 +1,5 @@
 #include "verify/verify.h"
 
-#include <algorithm>
 #include <cmath>
 #include <map>
 #include <memory>
@@ -13,9 +12,6 @@
 
 namespace neurocut {
 namespace {
-
-// Over a shorter run, the model need not have overtaken logistic regression.
-constexpr uint32_t kLearningCheckSeconds = 300;
 
 Status CheckCompatible(std::span<const NamedHistory> histories) {
   if (histories.empty()) return MakeError(StatusCode::kInvalidArgument, "no history was given");
@@ -59,58 +55,39 @@ StatusOr<std::unique_ptr<Network>> GenerateNetwork(const NamedHistory& source) {
                    source.name, GetMessage(network.status()));
 }
 
-// An interrupted run is shorter than its settings say.
-bool IsLongRun(const NamedHistory& source) {
-  const history::History& history = source.content;
-  if (!history.was_interrupted()) {
-    return history.settings().duration_seconds() >= kLearningCheckSeconds;
-  }
-  return std::ranges::any_of(history.batches(), [&](const history::TrainingBatch& batch) {
-    return (batch.scheduled_time_us() - history.start_time_us()) / 1'000'000 >=
-           kLearningCheckSeconds;
-  });
-}
-
-void CheckLearning(const ReplayTotals& totals, Check& check) {
-  check.Expect(totals.model_loss_sum < totals.baseline_loss_sum, [&] {
-    if (totals.loss_row_count == 0) return std::string("no training batch was acknowledged");
-    return fmt::format("the log loss {:.5f} is not below that of logistic regression, {:.5f}",
-                       totals.model_loss_sum / totals.loss_row_count,
-                       totals.baseline_loss_sum / totals.loss_row_count);
-  });
-}
-
 }  // namespace
 
-StatusOr<VerificationReport> VerifyHistories(std::span<const NamedHistory> histories,
-                                             const VerifyOptions& options) {
+StatusOr<VerificationReport> Verifier::VerifyHistories(std::span<const NamedHistory> histories) {
   RETURN_IF_ERROR(CheckCompatible(histories));
-  if (const double fraction = options.replay.score_sample.version_fraction;
+  if (const double fraction = options_.replay.score_sample.version_fraction;
       std::isnan(fraction) || fraction < 0 || fraction > 1) {
     return MakeError(StatusCode::kInvalidArgument, "--sample-scores is {}; it must be from 0 to 1",
                      fraction);
   }
-  std::unique_ptr<Network> generated_network;
-  if (options.network == nullptr) {
-    ASSIGN_OR_RETURN(generated_network, GenerateNetwork(histories.front()));
+  if (options_.network == nullptr && !generated_network_) {
+    ASSIGN_OR_RETURN(generated_network_, GenerateNetwork(histories.front()));
   }
-  const Network& network = generated_network ? *generated_network : *options.network;
+  const Network& network = generated_network_ ? *generated_network_ : *options_.network;
   RETURN_IF_ERROR(CheckFingerprints(
       histories, network,
-      generated_network
+      generated_network_
           ? "this program has another generator or other default settings than the cluster's"
           : "--model is not the model that the cluster was created from, or this program has "
             "other default settings"));
 
   VerificationReport report;
-  ASSIGN_OR_RETURN(const Timeline timeline, BuildTimeline(histories, network.settings(), report));
+  ASSIGN_OR_RETURN(Timeline timeline, BuildTimeline(histories, network.settings(), report));
   CheckVersionOrder(histories, report);
   if (report.initial_state.failure_count > 0) return report;
-  ReplayTimeline(timeline, network, options.replay, report);
-  if (options.require_learning ||
-      (report.totals.loss_row_count > 0 && std::ranges::any_of(histories, IsLongRun))) {
-    CheckLearning(report.totals, report.learning);
-  }
+  if (!state_) state_.emplace(network, options_.replay);
+  RemoveRecords(histories.first(replayed_history_count_), timeline);
+  RETURN_IF_ERROR(ReplayTimeline(timeline, options_.replay, *state_, replay_report_));
+  replayed_history_count_ = histories.size();
+  report.scores = replay_report_.scores;
+  report.training_scores = replay_report_.training_scores;
+  report.digests = replay_report_.digests;
+  report.totals = replay_report_.totals;
+  CheckLearning(histories, state_->step_losses, options_.require_learning, report);
   return report;
 }
 

@@ -30,7 +30,7 @@ class VerifyTest : public testing::Test {
 
   // Returns the names of the failed checks.
   std::vector<std::string_view> Verify(const std::vector<NamedHistory>& histories) {
-    report = VerifyHistories(histories, options).value();
+    report = Verifier(options).VerifyHistories(histories).value();
     std::vector<std::string_view> names;
     for (const Check* check : report.GetChecks()) {
       if (check->failure_count > 0) names.push_back(check->name);
@@ -66,7 +66,7 @@ TEST_F(VerifyTest, PassesACorrectHistory) {
   EXPECT_THAT(FinishAndVerify(), IsEmpty()) << FormatReport(report);
   EXPECT_EQ(report.totals.scored_row_count, 165);
   EXPECT_EQ(report.totals.trained_row_count, 100);
-  EXPECT_EQ(report.totals.loss_row_count, 40);
+  EXPECT_EQ(report.runs.at(0).last_quarter.row_count, 40);
   EXPECT_EQ(report.training_scores.case_count, 5);
   EXPECT_EQ(report.digests.case_count, 2);
   EXPECT_EQ(report.learning.case_count, 0);
@@ -219,8 +219,9 @@ TEST_F(VerifyTest, ComparesWithLogisticRegressionOnRequestAndInLongRuns) {
   options.require_learning = true;
   FinishAndVerify();
   EXPECT_EQ(report.learning.case_count, 1);
-  EXPECT_NE(report.totals.model_loss_sum, report.totals.baseline_loss_sum);
-  EXPECT_EQ(report.HasPassed(), report.totals.model_loss_sum < report.totals.baseline_loss_sum);
+  const LossSums loss = report.runs.at(0).last_quarter;
+  EXPECT_NE(loss.model, loss.baseline);
+  EXPECT_EQ(report.HasPassed(), loss.model < loss.baseline);
 
   options.require_learning = false;
   run.GetHistory().mutable_settings()->set_duration_seconds(300);
@@ -233,6 +234,43 @@ TEST_F(VerifyTest, ComparesWithLogisticRegressionOnRequestAndInLongRuns) {
 
   options.require_learning = true;
   EXPECT_THAT(Verify(RecordedRun().GetHistories()), ElementsAre("learning"));
+}
+
+TEST_F(VerifyTest, ComparesTheLastQuarterOfEachRunSeparately) {
+  run.StartClient("machine-a");
+  run.GetHistory().mutable_settings()->set_seed(2);
+  run.GetHistory().mutable_settings()->set_duration_seconds(300);
+  for (int step = 0; step < 4; ++step) run.Train(1);
+  FinishAndVerify();
+  ASSERT_EQ(report.runs.size(), 2);
+  EXPECT_EQ(report.runs[0].last_quarter.row_count, 40);
+  EXPECT_EQ(report.runs[1].last_quarter.row_count, 20);
+  EXPECT_LT(report.runs[0].last_step, report.runs[1].first_step);
+  EXPECT_EQ(report.learning.case_count, 1);
+}
+
+TEST_F(VerifyTest, ContinuesWithALaterRunAndReportsAsForOneCall) {
+  run.GetHistory().mutable_scored_versions(1)->set_checksum(0);
+  run.SampleStatus();
+  Verifier verifier(options);
+  ASSERT_EQ(verifier.VerifyHistories(run.GetHistories())->scores.failure_count, 1);
+  run.StartClient("machine-a");
+  run.Score(5);
+  run.Train(2);
+  run.Score(5);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("scores"));
+  EXPECT_EQ(FormatReport(verifier.VerifyHistories(run.GetHistories()).value()),
+            FormatReport(report));
+}
+
+TEST_F(VerifyTest, RefusesToContinueWithAnOverlappingRun) {
+  run.SampleStatus();
+  Verifier verifier(options);
+  ASSERT_TRUE(verifier.VerifyHistories(run.GetHistories())->HasPassed());
+  run.StartClient("machine-b");
+  run.Score(5).set_version(0);
+  EXPECT_THAT(GetMessage(verifier.VerifyHistories(run.GetHistories()).status()),
+              HasSubstr("has version 0"));
 }
 
 TEST_F(VerifyTest, SampleChecksAllTrainingAndTheScoresOfTheSelectedVersions) {
@@ -264,13 +302,13 @@ TEST_F(VerifyTest, ReplaysAGivenNetworkFromItsInitialVersion) {
   EXPECT_EQ(report.scores.case_count, 2);
   resumed_run.GetHistory().mutable_status_samples(0)->set_version(39);
   EXPECT_THAT(Verify(resumed_run.GetHistories()), ElementsAre("version order"));
-  EXPECT_THAT(GetMessage(VerifyHistories(run.GetHistories(), options).status()),
+  EXPECT_THAT(GetMessage(Verifier(options).VerifyHistories(run.GetHistories()).status()),
               HasSubstr("--model is not the model"));
 }
 
 TEST_F(VerifyTest, RefusesHistoriesThatCannotBeInterpreted) {
   const auto get_error = [&](const std::vector<NamedHistory>& histories) {
-    return std::string(GetMessage(VerifyHistories(histories, options).status()));
+    return std::string(GetMessage(Verifier(options).VerifyHistories(histories).status()));
   };
   const NamedHistory original = run.GetHistories()[0];
   EXPECT_THAT(get_error({}), HasSubstr("no history"));
