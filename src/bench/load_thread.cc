@@ -37,16 +37,20 @@ DriverContext LoadThread::CreateContext(const LoadPlan& plan, bool is_training,
 }
 
 void LoadThread::Tick() {
-  if (const int interrupt_count = interrupt_count_; interrupt_count > 0) {
+  if (interrupt_count_ > 0) {
     score_driver_.CancelSchedule();
     train_driver_.CancelSchedule();
-    deadline_ =
-        std::min(deadline_, BootClock::now() + (interrupt_count == 1 ? drain_timeout_ : 0s));
+    deadline_ = std::min(deadline_, BootClock::now() + drain_timeout_);
   }
   const TimePoint now = BootClock::now();
   score_driver_.Tick(now);
   train_driver_.Tick(now);
-  if ((score_driver_.IsFinished() && train_driver_.IsFinished()) || now >= deadline_) {
+  // One batch with an unknown outcome makes all later versions unverifiable, so such batches get a
+  // second drain timeout, without the rest of the backlog.
+  if (now >= deadline_) train_driver_.DropUnappliedBatches();
+  const bool is_scoring_over = score_driver_.IsFinished() || now >= deadline_;
+  if ((is_scoring_over && train_driver_.IsFinished()) || interrupt_count_ > 1 ||
+      now >= deadline_ + drain_timeout_) {
     score_driver_.AbandonRequests();
     train_driver_.AbandonRequests();
     io_context_.stop();

@@ -56,6 +56,13 @@ void TrainDriver::Tick(TimePoint now) {
   if (count > 0) pool_.Flush();
 }
 
+void TrainDriver::DropUnappliedBatches() {
+  if (std::exchange(drops_unapplied_batches_, true)) return;
+  std::erase_if(ready_indices_, [&](uint64_t index) { return !batches_[index].may_be_applied; });
+  std::erase_if(delayed_indices_,
+                [&](const auto& entry) { return !batches_[entry.second].may_be_applied; });
+}
+
 bool TrainDriver::IsFinished() const {
   return context_.schedule.IsFinished() && ready_indices_.empty() && delayed_indices_.empty() &&
          pool_.outstanding_count() == 0;
@@ -106,7 +113,8 @@ void TrainDriver::HandleOutcome(const PoolOutcome& outcome) {
       http_status == 200 ? parser_.ParseTrainReply(outcome.response.body) : nullptr;
   if (reply == nullptr || (!reply->scores.empty() && reply->scores.size() != kRowsPerBatch)) {
     attempt.set_http_status(http_status == 200 ? 0 : http_status);
-    if (IsRejection(http_status)) return;
+    batch.may_be_applied |= http_status / 100 != 4;
+    if (IsRejection(http_status) || (drops_unapplied_batches_ && !batch.may_be_applied)) return;
     const int doubling_count = std::min(batch.message.attempts_size() - 1, kMaxRetryDoublings);
     delayed_indices_.emplace(outcome.reply_time + kMinRetryDelay * (1 << doubling_count),
                              outcome.request.id);

@@ -27,7 +27,9 @@ class TrainDriver {
   // Sends the batches that are due, oldest first.
   void Tick(TimePoint now);
   void CancelSchedule() { context_.schedule.Cancel(); }
-  // Whether every scheduled batch was acknowledged or rejected.
+  // From now on, sends only the batches that may have been applied without an acknowledgement.
+  void DropUnappliedBatches();
+  // Whether every scheduled batch was acknowledged, rejected or dropped.
   bool IsFinished() const;
   // Ends the outstanding attempts without a reply. Tick must not be called afterwards.
   void AbandonRequests() { pool_.AbandonRequests(); }
@@ -40,6 +42,7 @@ class TrainDriver {
     history::TrainingBatch message;
     TimePoint scheduled_time;
     std::bitset<kRowsPerBatch> labels;
+    bool may_be_applied = false;  // An attempt ended with a 5xx status or without a reply.
   };
 
   void AddBatch(TimePoint scheduled_time);
@@ -54,6 +57,7 @@ class TrainDriver {
   ReplyParser parser_;
   std::string body_;
   std::deque<Batch> batches_;
+  bool drops_unapplied_batches_ = false;
   // An unfinished batch is in exactly one of ready_indices_, delayed_indices_ and pool_.
   std::set<uint64_t> ready_indices_;
   std::multimap<TimePoint, uint64_t> delayed_indices_;  // By the time of the next attempt.

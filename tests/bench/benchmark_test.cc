@@ -123,6 +123,19 @@ TEST_F(BenchmarkTest, BatchesAreResentUntilAcknowledged) {
   EXPECT_EQ(report_["training"]["unacknowledged_count"], 0);
 }
 
+TEST_F(BenchmarkTest, OnlyBatchesWithAnUnknownOutcomeAreResentAfterTheDrainTimeout) {
+  // The tenth attempt follows the first by at least 3.975 s of retry delays.
+  options_.drain_timeout = 2950ms;
+  for (const StatusCode code : {StatusCode::kUnavailable, StatusCode::kResourceExhausted}) {
+    endpoints_.clear();
+    gateways_.clear();
+    StartCluster({.train_errors = std::vector(9, code)});
+    RunLoad();
+    EXPECT_EQ(report_["training"]["unacknowledged_count"],
+              code == StatusCode::kUnavailable ? 0 : history_.batches_size());
+  }
+}
+
 TEST_F(BenchmarkTest, RefusalsAndRejectionsFailTheGates) {
   StartCluster({.refuses_scores = true, .train_errors = {StatusCode::kAlreadyExists}});
   RunLoad();
