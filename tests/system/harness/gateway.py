@@ -14,8 +14,9 @@ RETRYABLE_STATUS_CODES = (429, 503, 504)
 
 
 @functools.cache
-def load_tls_context(ca_file):
-    return ssl.create_default_context(cafile=ca_file)
+def load_tls_context(ca_text):
+    """Cached by content, because pytest reuses the path of a removed directory."""
+    return ssl.create_default_context(cadata=ca_text)
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,7 @@ class Gateway:
         """Sends one GET, or one POST of `body`, which is bytes or a JSON value."""
         address = urlsplit(self.url).netloc
         if self.url.startswith("https:"):
-            context = load_tls_context(self.ca_file)
+            context = load_tls_context(self.ca_file.read_text())
             connection = http.client.HTTPSConnection(
                 address, timeout=TIMEOUT_SECONDS, context=context
             )
