@@ -1,0 +1,271 @@
+// Accounts for the CPU time and the bytes of training steps, phase by phase. One copy of each
+// partition stands for all its replicas, and the partitions take turns on one thread.
+#include <hwy/targets.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <deque>
+#include <exception>
+
+#include "base/time.h"
+#include "model/load_network.h"
+#include "tests/engine/local_cluster.h"
+#include "traffic/traffic_generator.h"
+
+namespace neurocut {
+namespace {
+
+struct Options {
+  std::string model_path;
+  uint32_t partition_count = 40;
+  uint32_t trainer_count = 4;
+  uint32_t load_thread_count = 8;
+  uint32_t round_count = 3;
+  uint32_t steps_per_round = 4;
+  uint32_t passes_per_step = 20;
+  uint32_t rows_per_pass = 2000;
+};
+
+struct PhaseCost {
+  std::string_view name;
+  std::vector<Duration> slice_times;
+  uint64_t item_count = 0;
+  uint64_t byte_count = 0;
+  int64_t page_fault_count = 0;
+};
+
+int64_t GetPageFaultCount() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+// Calls `compute_slice` until it returns true.
+void TimeSlices(PhaseCost& cost, absl::FunctionRef<bool()> compute_slice) {
+  cost.page_fault_count -= GetPageFaultCount();
+  for (bool is_complete = false; !is_complete;) {
+    const TimePoint start = BootClock::now();
+    is_complete = compute_slice();
+    cost.slice_times.push_back(BootClock::now() - start);
+  }
+  cost.page_fault_count += GetPageFaultCount();
+}
+
+void TimeCall(PhaseCost& cost, absl::FunctionRef<void()> call) {
+  TimeSlices(cost, [&] {
+    call();
+    return true;
+  });
+}
+
+class StepBenchmark {
+ public:
+  StepBenchmark(const Network& network, const Options& options)
+      : settings_(network.settings()),
+        options_(options),
+        traffic_(*settings_.features, settings_.input_count(), 1),
+        cluster_(network, {.partition_count = options.partition_count}, options.load_thread_count),
+        version_(cluster_.version()),
+        parameters_(cluster_.parameters()) {}
+
+  // Runs some steps and one checkpoint increment.
+  void RunRound() {
+    costs_.clear();
+    for (uint32_t step = 0; step < options_.steps_per_round; ++step) RunStep();
+    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+      WriteIncrement(cluster_.GetPartition(0, index));
+    }
+  }
+
+  // A figure for a row is the sum over all partitions, with one replica of each.
+  void PrintCosts() {
+    const double row_count =
+        1.0 * options_.steps_per_round * options_.passes_per_step * options_.rows_per_pass;
+    fmt::print("\n{:18} {:>8} {:>9} {:>9} {:>8} {:>12} {:>11}\n", "phase", "us/row", "bytes/row",
+               "items/row", "ns/item", "slice p99 ms", "page faults");
+    for (PhaseCost& cost : costs_) {
+      std::ranges::sort(cost.slice_times);
+      const double seconds =
+          ToSeconds(std::reduce(cost.slice_times.begin(), cost.slice_times.end()));
+      fmt::print("{:18} {:8.2f} {:9.0f} {:9.1f} {:8.1f} {:12.2f} {:11}\n", cost.name,
+                 seconds * 1e6 / row_count, cost.byte_count / row_count,
+                 cost.item_count / row_count,
+                 cost.item_count == 0 ? 0 : seconds * 1e9 / cost.item_count,
+                 ToSeconds(cost.slice_times[cost.slice_times.size() * 99 / 100]) * 1e3,
+                 cost.page_fault_count);
+    }
+    std::fflush(stdout);
+  }
+
+ private:
+  using Accumulators = std::vector<GradientAccumulator>;  // By partition.
+
+  PhaseCost& GetCost(std::string_view name) {
+    const auto found = std::ranges::find(costs_, name, &PhaseCost::name);
+    return found != costs_.end() ? *found : costs_.emplace_back(PhaseCost{name});
+  }
+
+  void RunStep() {
+    std::vector<Accumulators> trainers(options_.trainer_count);
+    for (Accumulators& accumulators : trainers) {
+      for (uint32_t index = 0; index < options_.partition_count; ++index) {
+        accumulators.emplace_back(cluster_.GetPartition(0, index));
+      }
+    }
+    StepTotals totals;
+    totals.active_counts.resize(settings_.layers.size());
+    for (uint32_t pass = 0; pass < options_.passes_per_step; ++pass) {
+      RunPass(trainers[pass % trainers.size()], totals);
+    }
+    previous_version_ = std::exchange(version_, version_.GetNext());
+    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+      UpdatePartition(index, trainers);
+    }
+    parameters_ = UpdateGlobalParameters(settings_, parameters_, totals);
+  }
+
+  void RunPass(Accumulators& accumulators, StepTotals& totals) {
+    const uint32_t row_count = options_.rows_per_pass;
+    LabelledRows batch;
+    traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + row_count), row_count,
+                                batch);
+    const std::string encoded_rows = batch.rows.Encode();
+    std::vector<PassEvaluator> evaluators;
+    PhaseCost& decoding = GetCost("decode rows");
+    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+      RowBatch rows;
+      TimeCall(decoding, [&] {
+        NEUROCUT_CHECK(rows.AppendEncoded(encoded_rows, settings_.input_count()).ok());
+      });
+      decoding.byte_count += encoded_rows.size();
+      decoding.item_count += rows.input_count();
+      evaluators.emplace_back(cluster_.GetPartition(0, index), version_, parameters_,
+                              std::move(rows), TrainingInput{batch.labels, {row_count}},
+                              accumulators[index]);
+    }
+
+    // A slice of these two phases covers every partition.
+    LocalPass pass(std::move(evaluators), next_row_);
+    TimeSlices(GetCost("forward"), [&] {
+      pass.Advance(cluster_.workspace());
+      return std::ranges::count(pass.stage_kinds(), StageOutputKind::kSum) != 0;
+    });
+    const uint64_t forward_byte_count = pass.payload_byte_count();
+    GetCost("forward").byte_count += forward_byte_count;
+    TimeSlices(GetCost("backward"), [&] { return pass.Advance(cluster_.workspace()); });
+    GetCost("backward").byte_count += pass.payload_byte_count() - forward_byte_count;
+
+    const TrainingResult result =
+        DecodeTrainingResult(settings_, parameters_.output_bias.value, row_count, pass.result())
+            .value();
+    totals.row_count += row_count;
+    std::ranges::transform(totals.active_counts, result.active_counts, totals.active_counts.begin(),
+                           std::plus());
+    for (uint32_t row = 0; row < row_count; ++row) {
+      totals.output_bias_gradient +=
+          ToFixed(ComputeOutputError(result.rows[row].logit, batch.labels[row] != 0));
+    }
+  }
+
+  void UpdatePartition(uint32_t index, std::span<Accumulators> trainers) {
+    Partition& partition = cluster_.GetPartition(0, index);
+    std::vector<ShardUpdater> updaters;
+    while (updaters.size() < trainers.size()) updaters.emplace_back(partition);
+    for (Accumulators& accumulators : trainers) {
+      std::vector<std::string> shards(trainers.size());
+      PhaseCost& cost = GetCost("encode gradients");
+      TimeSlices(cost, [&] { return accumulators[index].EncodeShards(shards); });
+      for (size_t shard = 0; shard < shards.size(); ++shard) {
+        cost.byte_count += shards[shard].size();
+        updaters[shard].AddGradients(std::move(shards[shard]));
+      }
+    }
+
+    std::vector<Change> changes;
+    PhaseCost& updating = GetCost("update");
+    for (ShardUpdater& updater : updaters) {
+      TimeSlices(updating, [&] { return updater.ComputeSlice().value(); });
+      updating.byte_count += updater.changes().size() * sizeof(Change);
+      TimeCall(GetCost("stage"), [&] {
+        changes.insert(changes.end(), updater.changes().begin(), updater.changes().end());
+      });
+    }
+    PhaseCost& staging = GetCost("stage");
+    TimeCall(staging, [&] { partition.StageChanges(version_, std::move(changes)); });
+    TimeSlices(staging, [&] { return partition.ComputeStagingSlice().value(); });
+    NEUROCUT_CHECK(partition.PromoteStagedVersion().ok());
+    const size_t change_count = partition.GetChanges(version_).size();
+    updating.item_count += change_count;
+    staging.item_count += change_count;
+    TimeCall(GetCost("drop versions"), [&] { partition.DropVersionsBefore(previous_version_); });
+  }
+
+  // Reads one version behind, since a cluster goes on training during a checkpoint.
+  void WriteIncrement(Partition& partition) {
+    TimeCall(GetCost("cut increment"), [&] { partition.CutIncrement(previous_version_); });
+    PhaseCost& cost = GetCost("read increment");
+    for (SnapshotChunk chunk; !chunk.is_last;) {
+      TimeCall(cost, [&] {
+        chunk = partition.ReadSnapshotChunk(previous_version_, SnapshotScope::kSinceLastCut,
+                                            chunk.next_cursor);
+      });
+      cost.byte_count += chunk.bytes.size();
+      cost.item_count += DecodeSnapshotChunk(chunk.bytes)->size();
+    }
+  }
+
+  const ModelSettings& settings_;
+  Options options_;
+  TrafficGenerator traffic_;
+  LocalCluster cluster_;
+  Version previous_version_;
+  Version version_;
+  GlobalParameters parameters_;
+  uint64_t next_row_ = 0;
+  std::deque<PhaseCost> costs_;
+};
+
+Status RunBenchmark(const Options& options) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(options.model_path));
+  if (!network->settings().features) {
+    return MakeError(StatusCode::kInvalidArgument, "{} has no [features]", options.model_path);
+  }
+  StepBenchmark benchmark(*network, options);
+  benchmark.RunRound();  // Warm-up.
+  for (uint32_t round = 0; round < options.round_count; ++round) {
+    benchmark.RunRound();
+    benchmark.PrintCosts();
+  }
+  return OkStatus();
+}
+
+}  // namespace
+}  // namespace neurocut
+
+int main(int argc, char** argv) try {
+  // As in a node process: freed buffers are reused rather than returned to the system.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
+  neurocut::Options options;
+  CLI::App app("Times each phase of a training step, and counts its bytes.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("model", options.model_path, "Model file")->required();
+  for (const auto& [name, value] : {std::pair{"--partitions", &options.partition_count},
+                                    {"--trainers", &options.trainer_count},
+                                    {"--load-threads", &options.load_thread_count},
+                                    {"--rounds", &options.round_count},
+                                    {"--round-steps", &options.steps_per_round},
+                                    {"--step-passes", &options.passes_per_step},
+                                    {"--pass-rows", &options.rows_per_pass}}) {
+    app.add_option(name, *value)->check(CLI::PositiveNumber);
+  }
+  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
+  CLI11_PARSE(app, argc, argv);
+  const neurocut::Status status = neurocut::RunBenchmark(options);
+  if (!status.ok()) fmt::print(stderr, "{}\n", neurocut::GetMessage(status));
+  return status.ok() ? 0 : 1;
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
+}
