@@ -124,29 +124,6 @@ class Benchmark {
     fmt::print("\n");
   }
 
-  // Stages the changes of the newest version of partition 0 again, in random order.
-  void TimeStaging() {
-    Partition& partition = cluster_.GetPartition(0, 0);
-    std::vector<Change> changes = partition.GetChanges(cluster_.version());
-    Random random(next_row_);
-    for (size_t count = changes.size(); count > 1; --count) {
-      std::swap(changes[count - 1], changes[random.DrawBelow(count)]);
-    }
-    partition.StageChanges(cluster_.version().GetNext(), changes);
-    double total_milliseconds = 0;
-    double max_milliseconds = 0;
-    for (bool is_complete = false; !is_complete;) {
-      const double start = ReadMilliseconds(1);
-      is_complete = partition.ComputeStagingSlice().value();
-      const double milliseconds = ReadMilliseconds(1) - start;
-      total_milliseconds += milliseconds;
-      max_milliseconds = std::max(max_milliseconds, milliseconds);
-    }
-    partition.DiscardStagedVersion();
-    fmt::print("{:16} {:6.2f} ns/change {:6} changes {:6.2f} ms in the longest slice\n", "stage",
-               total_milliseconds * 1e6 / changes.size(), changes.size(), max_milliseconds);
-  }
-
  private:
   // As many rows as a step has.
   std::vector<RowBatch> MakeScoringPasses() {
@@ -202,7 +179,6 @@ Status RunBenchmark(const Options& options) {
     benchmark.TimeScoring(false);
     benchmark.TimeScoring(true);
     benchmark.TimeOneServer();
-    benchmark.TimeStaging();
   }
   return OkStatus();
 }

@@ -182,20 +182,17 @@ class StepBenchmark {
       }
     }
 
-    std::vector<Change> changes;
+    std::vector<std::string> deltas;
     PhaseCost& updating = GetCost("update");
     for (ShardUpdater& updater : updaters) {
       TimeSlices(updating, [&] { return updater.ComputeSlice().value(); });
-      updating.byte_count += updater.changes().size() * sizeof(Change);
-      TimeCall(GetCost("stage"), [&] {
-        changes.insert(changes.end(), updater.changes().begin(), updater.changes().end());
-      });
+      updating.byte_count += deltas.emplace_back(updater.TakeDelta()).size();
     }
     PhaseCost& staging = GetCost("stage");
-    TimeCall(staging, [&] { partition.StageChanges(version_, std::move(changes)); });
+    TimeCall(staging, [&] { partition.StageDeltas(version_, std::move(deltas)); });
     TimeSlices(staging, [&] { return partition.ComputeStagingSlice().value(); });
     NEUROCUT_CHECK(partition.PromoteStagedVersion().ok());
-    const size_t change_count = partition.GetChanges(version_).size();
+    const size_t change_count = partition.GetLastChangeCount();
     updating.item_count += change_count;
     staging.item_count += change_count;
     TimeCall(GetCost("drop versions"), [&] { partition.DropVersionsBefore(previous_version_); });

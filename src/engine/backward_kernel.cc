@@ -35,17 +35,17 @@ void BackpropagateRow(const PassState& pass, uint32_t layer_index, uint32_t row,
       trace.connections.GetRow(row - range.row_begin);
   Appender gradients(range.gradients, 2 * neurons.size() + connections.size());
   for (const ActiveNeuron& neuron : neurons) {
-    gradients.Append(store.GetNeuronCell(neuron.index, kOutputWeightField), neuron.index,
-                     NeuronId{0}, ComputeGradientTerm(output_error, neuron.activation));
+    gradients.Append(store.GetNeuronCell(neuron.index, kOutputWeightField), NeuronId{0},
+                     ComputeGradientTerm(output_error, neuron.activation));
     if (layer_index == 0) continue;
     gradients.AppendIf(neuron.activation < cap, store.GetNeuronCell(neuron.index, kBiasField),
-                       neuron.index, NeuronId{0}, ToFixed(ComputeError(neuron, output_error)));
+                       NeuronId{0}, ToFixed(ComputeError(neuron, output_error)));
   }
   for (const TracedConnection& connection : connections) {
     const ActiveNeuron& target = neurons[connection.target_position];
     const Source& source = connection.source;
     const float error = ComputeError(target, output_error);
-    gradients.Append(connection.index, target.index, source.neuron,
+    gradients.Append(connection.index, source.neuron,
                      ComputeGradientTerm(error, source.activation));
     if (source.neuron >= pass.settings.input_count() && IsInLinearRange(source.activation, cap)) {
       AddErrorTerm(row, source, ComputeErrorTerm(error, connection.weight), range.errors);

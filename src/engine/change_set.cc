@@ -6,47 +6,38 @@
 #include <ranges>
 #include <utility>
 
+#include "engine/delta.h"
+
 namespace neurocut {
 
-ChangeSet::ChangeSet(Version previous_version, Version version, size_t change_count,
+ChangeSet::ChangeSet(Version previous_version, Version version, std::vector<std::string> deltas,
                      uint32_t cell_count)
-    : previous_version_(previous_version),
-      version_(version),
-      // One bucket for every one to two changes.
-      bucket_shift_(std::bit_width(cell_count / (change_count + 1))) {
+    : previous_version_(previous_version), version_(version), deltas_(std::move(deltas)) {
+  const size_t change_count = ListMerger<CellDifference>(deltas_).record_count();
+  // One bucket for every one to two changes.
+  bucket_shift_ = std::bit_width(cell_count / (change_count + 1));
   old_values_.reserve(change_count);
-  new_values_.reserve(change_count);
   bucket_offsets_.reserve(GetBucket(cell_count) + 2);
 }
 
 uint64_t ChangeSet::GetMemoryBytes() const {
-  return old_values_.capacity() * sizeof(Change) + new_values_.capacity() * sizeof(float) +
-         bucket_offsets_.capacity() * sizeof(uint32_t);
-}
-
-std::vector<Change> ChangeSet::GetChanges() const {
-  std::vector<Change> changes = old_values_;
-  for (size_t position = 0; position < changes.size(); ++position) {
-    changes[position].value = new_values_[position];
-  }
-  return changes;
+  uint64_t byte_count =
+      old_values_.capacity() * sizeof(Change) + bucket_offsets_.capacity() * sizeof(uint32_t);
+  for (const std::string& delta : deltas_) byte_count += delta.capacity();
+  return byte_count;
 }
 
 void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store) {
   if (changes.empty()) return;
   Cell* const cells = store.cells.data();
-  for (const Change& change : changes) PrefetchLine(cells + change.index);
-
   const size_t first_position = old_values_.size();
   old_values_.insert(old_values_.end(), changes.begin(), changes.end());
-  new_values_.resize(old_values_.size());
   // The last element ends the last bucket so far, which may gain more changes.
   const size_t last_offset = bucket_offsets_.size() - 1;
   bucket_offsets_.resize(GetBucket(changes.back().index) + 2);
   float max_weight_change = max_weight_change_;
   for (size_t position = first_position; position < old_values_.size(); ++position) {
     auto& [index, value] = old_values_[position];
-    new_values_[position] = value;
     if (store.IsConnection(index)) {
       max_weight_change = std::max(max_weight_change, std::abs(value - cells[index].value));
     }

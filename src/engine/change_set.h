@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -16,14 +17,15 @@ namespace neurocut {
 // methods are thread-safe.
 class ChangeSet {
  public:
-  // Reserves memory for `change_count` changes to a store of `cell_count` cells.
-  ChangeSet(Version previous_version, Version version, size_t change_count, uint32_t cell_count);
+  // Reserves memory for the changes of `deltas` to a store of `cell_count` cells.
+  ChangeSet(Version previous_version, Version version, std::vector<std::string> deltas,
+            uint32_t cell_count);
 
   Version previous_version() const { return previous_version_; }
   Version version() const { return version_; }
-  // These two ascend by index.
+  const std::vector<std::string>& deltas() const { return deltas_; }
+  // By ascending index.
   std::span<const Change> old_values() const { return old_values_; }
-  std::vector<Change> GetChanges() const;
   float max_weight_change() const { return max_weight_change_; }
   uint64_t GetMemoryBytes() const;
 
@@ -62,10 +64,10 @@ class ChangeSet {
 
   Version previous_version_;
   Version version_;
-  uint32_t bucket_shift_;
+  std::vector<std::string> deltas_;
+  uint32_t bucket_shift_ = 0;
   float max_weight_change_ = 0;
   std::vector<Change> old_values_;
-  std::vector<float> new_values_;
   std::vector<uint32_t> bucket_offsets_ = {0};  // Up to the end of the last non-empty bucket.
 };
 

@@ -2,60 +2,139 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <utility>
 
 namespace neurocut {
+namespace {
+
+constexpr size_t kSlotsPerSlice = 1 << 15;
+
+// Moves the used ones of `slots` to `output`, which is not after them, and returns them.
+std::span<const Gradient> MoveUsedSlots(std::span<const Gradient> slots, Gradient* output) {
+  size_t count = 0;
+  for (const Gradient slot : slots) {
+    output[count] = slot;
+    count += slot.index != kNoParameterIndex ? 1 : 0;
+  }
+  return {output, count};
+}
+
+}  // namespace
+
+void Gradient::AppendFields(std::string& output, std::span<const Gradient> block) {
+  BlockColumn source_gaps;
+  BlockColumn sums;
+  NeuronId source = 0;
+  for (size_t position = 0; position < block.size(); ++position) {
+    source_gaps[position] = block[position].source - source;
+    source = block[position].source;
+    sums[position] = EncodeZigzag(block[position].sum);
+  }
+  AppendColumn(output, std::span(source_gaps).first(block.size()));
+  AppendColumn(output, std::span(sums).first(block.size()));
+}
+
+bool Gradient::ReadFields(ByteReader& reader, std::span<Gradient> block) {
+  BlockColumn source_gaps;
+  BlockColumn sums;
+  if (!ReadColumn(reader, std::span(source_gaps).first(block.size())) ||
+      !ReadColumn(reader, std::span(sums).first(block.size()))) {
+    return false;
+  }
+  NeuronId source = 0;
+  for (size_t position = 0; position < block.size(); ++position) {
+    source += static_cast<NeuronId>(source_gaps[position]);
+    block[position].source = source;
+    block[position].sum = DecodeZigzag(sums[position]);
+  }
+  return true;
+}
 
 void GradientTable::AddGradients(std::span<const Gradient> gradients) {
   constexpr size_t kBlockSize = 256;
-  while (!gradients.empty()) {
-    const std::span<const Gradient> block = gradients.first(std::min(kBlockSize, gradients.size()));
-    gradients = gradients.subspan(block.size());
-    Reserve(gradients_.size() + block.size());
-    for (const Gradient& gradient : block) PrefetchLine(&slots_[GetHomeSlot(gradient.index)]);
-
-    // Whether a parameter is new cannot be predicted, so both cases run the same instructions.
-    uint32_t positions[kBlockSize];
-    {
-      Appender entries(gradients_, block.size());
-      for (size_t offset = 0; offset < block.size(); ++offset) {
-        const Gradient& gradient = block[offset];
-        Slot& slot = FindSlot(gradient.index);
-        const bool is_new = slot.index == kNoIndex;
-        slot.index = gradient.index;
-        slot.position += static_cast<uint32_t>(entries.size()) & -uint32_t{is_new};
-        positions[offset] = slot.position;
-        entries.AppendIf(is_new, gradient.index, gradient.neuron, gradient.source, Fixed{0});
-      }
-    }
-    for (size_t offset = 0; offset < block.size(); ++offset) {
-      Fixed& sum = gradients_[positions[offset]].sum;
-      sum = AddFixed(sum, block[offset].sum);
-    }
+  NEUROCUT_CHECK(pass_ == 0 && read_count_ == 0);
+  for (size_t first = 0; first < gradients.size(); first += kBlockSize) {
+    const size_t count = std::min(kBlockSize, gradients.size() - first);
+    Reserve(std::max(expected_count_, gradient_count_ + count));
+    InsertGradients(gradients.subspan(first, count));
   }
 }
 
-inline GradientTable::Slot& GradientTable::FindSlot(ParameterIndex index) {
-  size_t position = GetHomeSlot(index);
-  // One test for "neither this index nor empty".
-  while (std::min(slots_[position].index ^ index, ~slots_[position].index) != 0) {
-    position = (position + 1) & (slots_.size() - 1);
+void GradientTable::InsertGradients(std::span<const Gradient> gradients) {
+  Gradient* const slots = slots_.data();
+  const size_t mask = slots_.size() - 1;
+  const auto get_home_slot = [shift = std::countl_zero(mask)](ParameterIndex index) {
+    return index * kGoldenRatio64 >> shift;
+  };
+  for (const Gradient& gradient : gradients) PrefetchLine(slots + get_home_slot(gradient.index));
+  size_t new_count = 0;
+  for (const auto [index, source, sum] : gradients) {
+    size_t position = get_home_slot(index);
+    // Whether a parameter is new cannot be predicted, so one test covers "this index" and "empty".
+    while (std::min(slots[position].index ^ index, ~slots[position].index) != 0) {
+      position = (position + 1) & mask;
+    }
+    Gradient& slot = slots[position];
+    new_count += slot.index != index ? 1 : 0;
+    slot = {index, source, AddFixed(slot.sum, sum)};
   }
-  return slots_[position];
+  gradient_count_ += new_count;
 }
 
 void GradientTable::Reserve(size_t gradient_count) {
   if (2 * gradient_count <= slots_.size()) return;
-  std::vector<Slot> old_slots =
-      std::exchange(slots_, std::vector<Slot>(std::bit_ceil(2 * gradient_count)));
-  hash_shift_ = 64 - std::countr_zero(slots_.size());
-  size_t used_count = 0;
-  for (const Slot slot : old_slots) {
-    old_slots[used_count] = slot;
-    used_count += slot.index != kNoIndex ? 1 : 0;
-  }
+  std::vector<Gradient> old_slots = std::exchange(
+      slots_, std::vector(std::bit_ceil(2 * gradient_count), Gradient{kNoParameterIndex, 0, 0}));
+  gradient_count_ = 0;
   // Home slots come from the high bits of the hash, so this writes nearly sequentially.
-  for (const Slot slot : std::span(old_slots).first(used_count)) FindSlot(slot.index) = slot;
+  InsertGradients(MoveUsedSlots(old_slots, old_slots.data()));
+}
+
+bool GradientTable::ComputeSortingSlice() {
+  if (pass_ > kDigitCount) return true;
+  // A small table takes all its passes in one slice.
+  do {
+    pass_ == 0 ? CompactSlots() : SortByDigit();
+  } while (pass_ <= kDigitCount && slots_.size() < kSlotsPerSlice);
+  return pass_ > kDigitCount;
+}
+
+void GradientTable::CompactSlots() {
+  bucket_offsets_.resize(kDigitCount << kDigitBits);
+  const size_t count = std::min(kSlotsPerSlice, slots_.size() - read_count_);
+  const std::span<const Gradient> gradients = MoveUsedSlots(
+      std::span(slots_).subspan(read_count_, count), slots_.data() + compacted_count_);
+  for (const Gradient gradient : gradients) {
+#pragma GCC unroll kDigitCount
+    for (uint32_t digit = 0; digit < kDigitCount; ++digit) {
+      ++bucket_offsets_[GetBucket(gradient.index, digit)];
+    }
+  }
+  compacted_count_ += gradients.size();
+  read_count_ += count;
+  if (read_count_ < slots_.size()) return;
+  read_count_ = 0;
+  ++pass_;
+}
+
+void GradientTable::SortByDigit() {
+  const uint32_t digit = pass_ - 1;
+  if (read_count_ == 0) {
+    const auto sizes = std::span(bucket_offsets_).subspan(GetBucket(0, digit), 1U << kDigitBits);
+    std::exclusive_scan(sizes.begin(), sizes.end(), sizes.begin(), 0U);
+  }
+  const size_t count = std::min(kSlotsPerSlice, gradient_count_ - read_count_);
+  Gradient* const output = slots_.data() + GetPassOffset(pass_);
+  uint32_t* const offsets = bucket_offsets_.data();
+  for (const Gradient& gradient :
+       std::span(slots_).subspan(GetPassOffset(pass_ - 1) + read_count_, count)) {
+    output[offsets[GetBucket(gradient.index, digit)]++] = gradient;
+  }
+  read_count_ += count;
+  if (read_count_ < gradient_count_) return;
+  read_count_ = 0;
+  ++pass_;
 }
 
 }  // namespace neurocut

@@ -1,17 +1,13 @@
 #include "engine/gradients.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
-
-#include "base/bytes.h"
-#include "engine/signed_varint.h"
 
 namespace neurocut {
 namespace {
 
 // Encoding, decoding or applying a gradient takes some tens of nanoseconds.
-constexpr size_t kGradientsPerSlice = 6'000;
+constexpr size_t kGradientsPerSlice = 4'096;
 
 // Connections, output weights and the biases of hidden neurons have gradients.
 bool HasGradient(const CellStore& store, ParameterIndex index) {
@@ -22,85 +18,104 @@ bool HasGradient(const CellStore& store, ParameterIndex index) {
          (field == kBiasField && store.GetNeuron(index) >= store.layer_offsets[1]);
 }
 
-// Unlike ==, this distinguishes -0 from +0, as the digest does.
-bool HasSameBits(float left, float right) {
-  return std::bit_cast<uint32_t>(left) == std::bit_cast<uint32_t>(right);
+// Adds up the neighbours with equal indices in the non-empty `gradients`, and returns the sums.
+std::span<const Gradient> SumByIndex(std::span<Gradient> gradients) {
+  size_t last = 0;
+  Gradient total = gradients.front();
+  for (const Gradient gradient : gradients.subspan(1)) {
+    const bool is_same = gradient.index == total.index;
+    last += is_same ? 0 : 1;
+    total = {gradient.index, gradient.source, AddFixed(gradient.sum, total.sum & -Fixed{is_same})};
+    gradients[last] = total;
+  }
+  return gradients.first(last + 1);
 }
 
 }  // namespace
 
-void GradientAccumulator::AddGradients(std::span<const Gradient> gradients) {
-  NEUROCUT_CHECK(encoded_count_ == 0);
-  table_.AddGradients(gradients);
-}
+// One server's share of a step has gradients for a quarter or more of the cells that change.
+GradientAccumulator::GradientAccumulator(const Partition& partition)
+    : partition_(&partition), table_(partition.GetLastChangeCount() / 4) {}
 
 bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards) {
   NEUROCUT_CHECK(!shards.empty());
-  const std::span<const Gradient> gradients = table_.gradients();
-  const size_t end = std::min(gradients.size(), encoded_count_ + kGradientsPerSlice);
-  for (; encoded_count_ < end; ++encoded_count_) {
-    const Gradient& gradient = gradients[encoded_count_];
-    if (gradient.sum == 0) continue;
-    std::string& shard = shards[MixBits(gradient.neuron) % shards.size()];
-    AppendValue(shard, gradient.index);
-    if (partition_->store().IsConnection(gradient.index)) AppendValue(shard, gradient.source);
-    AppendSignedVarint(shard, gradient.sum);
+  if (!table_.ComputeSortingSlice()) return false;
+  std::span<const Gradient> gradients = table_.sorted_gradients().subspan(split_count_);
+  if (split_count_ == 0) {
+    unencoded_gradients_.resize(shards.size());
+    constexpr size_t kBytesPerGradient = 6;
+    for (std::string& shard : shards) {
+      shard.reserve(gradients.size() * kBytesPerGradient / shards.size());
+    }
   }
-  return encoded_count_ == gradients.size();
+  const bool is_last_slice = gradients.size() <= kGradientsPerSlice;
+  if (!is_last_slice) gradients = gradients.first(kGradientsPerSlice);
+  split_count_ += gradients.size();
+
+  const auto encode_block = [&](size_t shard) {
+    AppendRecords<Gradient>(shards[shard], unencoded_gradients_[shard]);
+    unencoded_gradients_[shard].clear();
+  };
+  const CellStore& store = partition_->store();
+  const Cell* const cells = store.cells.data();
+  for (const Gradient& gradient : gradients) {
+    if (store.IsConnection(gradient.index)) PrefetchLine(cells + gradient.index);
+  }
+  for (const Gradient& gradient : gradients) {
+    if (gradient.sum == 0) continue;
+    const LocalIndex neuron = store.IsConnection(gradient.index) ? cells[gradient.index].key
+                                                                 : store.GetNeuron(gradient.index);
+    const size_t shard = ScaleToRange(MixBits(neuron), shards.size());
+    unencoded_gradients_[shard].push_back(gradient);
+    if (unencoded_gradients_[shard].size() == kMaxRecordsPerBlock) encode_block(shard);
+  }
+  for (size_t shard = 0; is_last_slice && shard < shards.size(); ++shard) encode_block(shard);
+  return is_last_slice;
 }
 
 void ShardUpdater::AddGradients(std::string encoded_shard) {
-  NEUROCUT_CHECK(decoded_byte_count_ == 0 && updated_count_ == 0);
+  NEUROCUT_CHECK(!merger_);
   encoded_shards_.push_back(std::move(encoded_shard));
 }
 
 StatusOr<bool> ShardUpdater::ComputeSlice() {
-  size_t remaining_count = kGradientsPerSlice;
-  while (!encoded_shards_.empty()) {
-    if (remaining_count == 0) return false;
-    ASSIGN_OR_RETURN(const size_t decoded_count, DecodeGradients(remaining_count));
-    remaining_count -= decoded_count;
+  if (!merger_) {
+    constexpr size_t kDeltaBytesPerGradient = 5;
+    delta_.reserve(merger_.emplace(encoded_shards_).record_count() * kDeltaBytesPerGradient);
   }
+  bool is_complete = false;
+  for (size_t count = 0; count < kGradientsPerSlice && !is_complete;) {
+    ASSIGN_OR_RETURN(const std::span<Gradient> gradients, merger_->MergeNext());
+    count += gradients.size();
+    is_complete = gradients.empty();
+    if (!is_complete) RETURN_IF_ERROR(UpdateParameters(SumByIndex(gradients)));
+  }
+  AppendRecords<CellDifference>(delta_, unencoded_differences_);
+  unencoded_differences_.clear();
+  return is_complete;
+}
 
+Status ShardUpdater::UpdateParameters(std::span<const Gradient> gradients) {
   const ParameterReader reader = partition_->OpenVersion(partition_->newest_version());
   const CellStore& store = reader.store();
-  changes_.reserve(2 * table_.gradients().size());
-  std::span<const Gradient> gradients = table_.gradients().subspan(updated_count_);
-  gradients = gradients.first(std::min(gradients.size(), remaining_count));
+  for (const Gradient& gradient : gradients) {
+    if (HasGradient(store, gradient.index)) continue;
+    return MakeError(StatusCode::kDataLoss, "parameter index {} cannot have a gradient",
+                     gradient.index);
+  }
   const Cell* const cells = store.cells.data();
   for (const Gradient& gradient : gradients) PrefetchLine(cells + gradient.index);
   // The digest term of a connection needs the id in its target's cell.
   for (const Gradient& gradient : gradients) {
-    const ParameterIndex target_cell = store.GetNeuronCell(cells[gradient.index].key);
-    PrefetchLine(cells + (store.IsConnection(gradient.index) ? target_cell : gradient.index + 1));
+    PrefetchLine(cells + (store.IsConnection(gradient.index)
+                              ? store.GetNeuronCell(cells[gradient.index].key)
+                              : gradient.index + 1));
   }
   for (const Gradient& gradient : gradients) UpdateParameter(reader, gradient);
-  updated_count_ += gradients.size();
-  return updated_count_ == table_.gradients().size();
+  return OkStatus();
 }
 
-StatusOr<size_t> ShardUpdater::DecodeGradients(size_t max_count) {
-  const CellStore& store = partition_->store();
-  const std::string_view shard = encoded_shards_.back();
-  ByteReader reader(shard.substr(decoded_byte_count_));
-  decoded_gradients_.clear();
-  while (!reader.empty() && decoded_gradients_.size() < max_count) {
-    Gradient gradient{.index = reader.ReadValue<ParameterIndex>()};
-    if (store.IsConnection(gradient.index)) gradient.source = reader.ReadValue<NeuronId>();
-    gradient.sum = ReadSignedVarint(reader);
-    if (!reader.ok() || !HasGradient(store, gradient.index)) {
-      return MakeError(StatusCode::kDataLoss, "the gradient of parameter index {} is malformed",
-                       gradient.index);
-    }
-    decoded_gradients_.push_back(gradient);
-  }
-  table_.AddGradients(decoded_gradients_);
-  decoded_byte_count_ = reader.empty() ? 0 : shard.size() - reader.remaining().size();
-  if (reader.empty()) encoded_shards_.pop_back();
-  return decoded_gradients_.size();
-}
-
-void ShardUpdater::UpdateParameter(const ParameterReader& reader, const Gradient& gradient) {
+inline void ShardUpdater::UpdateParameter(const ParameterReader& reader, const Gradient& gradient) {
   const CellStore& store = reader.store();
   const ParameterIndex index = gradient.index;
   const Cell cell = reader.ReadCell(index);
@@ -124,20 +139,23 @@ void ShardUpdater::UpdateParameter(const ParameterReader& reader, const Gradient
   }
 }
 
-void ShardUpdater::SetConnection(const Gradient& gradient, Cell cell, float weight) {
+inline void ShardUpdater::AppendDifference(ParameterIndex index, float old_value, float new_value) {
+  const auto difference = CellDifference::Compute(index, old_value, new_value);
+  if (difference.difference != 0) unencoded_differences_.emplace_back() = difference;
+}
+
+inline void ShardUpdater::SetConnection(const Gradient& gradient, Cell cell, float weight) {
   const CellStore& store = partition_->store();
-  if (HasSameBits(cell.value, weight)) return;
+  AppendDifference(gradient.index, cell.value, weight);
   const NeuronId target = store.cells[store.GetNeuronCell(cell.key)].key;
-  changes_.push_back({gradient.index, weight});
   digest_change_ += HashConnection(gradient.source, target, weight) -
                     HashConnection(gradient.source, target, cell.value);
 }
 
-void ShardUpdater::SetNeuronCell(ParameterIndex index, Cell cell, float value) {
+inline void ShardUpdater::SetNeuronCell(ParameterIndex index, Cell cell, float value) {
   const CellStore& store = partition_->store();
-  if (HasSameBits(cell.value, value)) return;
+  AppendDifference(index, cell.value, value);
   const NeuronField field = store.GetField(index);
-  changes_.push_back({index, value});
   digest_change_ += HashNeuronCell(field, {cell.key, value}) - HashNeuronCell(field, cell);
 }
 

@@ -1,15 +1,15 @@
-// From the gradients of one attempt to the changes of a step. A shard's gradients are encoded as:
-//
-//   shard    = gradient*
-//   gradient = uint32(cell index) [uint32(source id), for a connection] signed_varint(sum)
+// From the gradients of one attempt to the deltas of a step. A shard's gradients are encoded as a
+// sorted list (sorted_list.h) of Gradient.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "engine/delta.h"
 #include "engine/gradient_table.h"
 #include "engine/partition.h"
 
@@ -19,10 +19,10 @@ namespace neurocut {
 class GradientAccumulator {
  public:
   // `partition` must outlive it.
-  explicit GradientAccumulator(const Partition& partition) : partition_(&partition) {}
+  explicit GradientAccumulator(const Partition& partition);
 
   // Must not be called after EncodeShards.
-  void AddGradients(std::span<const Gradient> gradients);
+  void AddGradients(std::span<const Gradient> gradients) { table_.AddGradients(gradients); }
 
   // Splits the sums by the shard of the neuron that each parameter belongs to (for a connection,
   // its target). Does one slice of the work, and returns true once `shards` is complete. The caller
@@ -32,7 +32,8 @@ class GradientAccumulator {
  private:
   const Partition* partition_;
   GradientTable table_;
-  size_t encoded_count_ = 0;
+  size_t split_count_ = 0;
+  std::vector<std::vector<Gradient>> unencoded_gradients_;  // By shard.
 };
 
 // Computes one shard's new values from the partition's newest version. Not thread-safe.
@@ -47,25 +48,23 @@ class ShardUpdater {
   // results are complete. Fails on malformed gradients.
   StatusOr<bool> ComputeSlice();
 
-  // Omits the parameters whose value stays the same.
-  const std::vector<Change>& changes() const { return changes_; }
+  // Omits the parameters whose value stays the same. Call it once.
+  std::string TakeDelta() { return std::move(delta_); }
   // What the changes add to the digest.
   Digest digest_change() const { return digest_change_; }
 
  private:
-  // Decodes at most `max_count` gradients of encoded_shards_.back(), and returns their number.
-  StatusOr<size_t> DecodeGradients(size_t max_count);
+  Status UpdateParameters(std::span<const Gradient> gradients);
   void UpdateParameter(const ParameterReader& reader, const Gradient& gradient);
+  void AppendDifference(ParameterIndex index, float old_value, float new_value);
   void SetConnection(const Gradient& gradient, Cell cell, float weight);
   void SetNeuronCell(ParameterIndex index, Cell cell, float value);
 
   const Partition* partition_;
-  std::vector<std::string> encoded_shards_;  // Those that are not yet wholly in table_.
-  size_t decoded_byte_count_ = 0;            // Of encoded_shards_.back().
-  std::vector<Gradient> decoded_gradients_;
-  GradientTable table_;
-  size_t updated_count_ = 0;
-  std::vector<Change> changes_;
+  std::vector<std::string> encoded_shards_;
+  std::optional<ListMerger<Gradient>> merger_;  // Reads encoded_shards_.
+  std::vector<CellDifference> unencoded_differences_;
+  std::string delta_;
   Digest digest_change_ = 0;
 };
 

@@ -43,43 +43,55 @@ Digest Partition::ComputeDigest(ThreadPool& threads) const {
   return store_.ComputeDigest(threads);
 }
 
-Status Partition::ApplyChanges(Version version, std::span<const Change> changes) {
-  StageChanges(version, {changes.begin(), changes.end()});
+Status Partition::ApplyDeltas(Version version, std::vector<std::string> deltas) {
+  StageDeltas(version, std::move(deltas));
   return PromoteStagedVersion();
 }
 
-void Partition::StageChanges(Version version, std::vector<Change> changes) {
+void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
   NEUROCUT_CHECK(!is_restoring_ && version > newest_version_);
   DiscardStagedVersion();
-  steps_.push_back(
-      std::make_unique<ChangeSet>(newest_version_, version, changes.size(), store_.cells.size()));
-  unwritten_changes_.emplace(std::move(changes));
+  steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas),
+                                               store_.cells.size()));
+  unwritten_changes_.emplace(steps_.back()->deltas());
 }
 
 StatusOr<bool> Partition::ComputeStagingSlice() {
   constexpr size_t kChangesPerSlice = 6'000;
   NEUROCUT_CHECK(HasStagedVersion());
-  if (!unwritten_changes_) return true;
-  // Every change is validated before the first is written.
-  if (const std::span<const Change> run = unwritten_changes_->GetNextRun(); !run.empty()) {
-    if (Status status = store_.ValidateChanges(run); !status.ok()) {
+  for (size_t count = 0; unwritten_changes_ && count < kChangesPerSlice;) {
+    const StatusOr<std::span<CellDifference>> differences = unwritten_changes_->MergeNext();
+    if (Status status = differences.ok() ? WriteDifferences(*differences) : differences.status();
+        !status.ok()) {
       DiscardStagedVersion();
       return status;
     }
-    unwritten_changes_->SortRun();
-    return false;
+    count += differences->size();
+    if (differences->empty()) unwritten_changes_.reset();
   }
-  std::vector<Change> changes;
-  for (size_t count = 0; count < kChangesPerSlice / 2; count += changes.size()) {
-    unwritten_changes_->MergeNext(kChangesPerSlice, changes);
-    if (changes.empty()) {
-      unwritten_changes_.reset();
-      return true;
+  return !unwritten_changes_;
+}
+
+Status Partition::WriteDifferences(std::span<const CellDifference> differences) {
+  if (differences.empty()) return OkStatus();
+  // The last index is the highest.
+  RETURN_IF_ERROR(store_.ValidateChanges(std::array{Change{differences.back().index, 0}}));
+  const Cell* const cells = store_.cells.data();
+  for (const CellDifference& difference : differences) PrefetchLine(cells + difference.index);
+  change_buffer_.resize(differences.size());
+  Change* change = change_buffer_.data();
+  ParameterIndex previous_index = kNoParameterIndex;
+  for (const CellDifference difference : differences) {
+    if (std::exchange(previous_index, difference.index) == difference.index) {
+      return MakeError(StatusCode::kDataLoss, "two deltas change parameter index {}",
+                       change[-1].index);
     }
-    steps_.back()->WriteCells(changes, store_);
-    RecordChanges(changes);
+    *change++ = {difference.index, difference.ComputeNewValue(cells[difference.index].value)};
   }
-  return false;
+  RETURN_IF_ERROR(store_.ValidateChanges(change_buffer_));
+  steps_.back()->WriteCells(change_buffer_, store_);
+  RecordChanges(change_buffer_);
+  return OkStatus();
 }
 
 Status Partition::PromoteStagedVersion() {
@@ -93,15 +105,15 @@ void Partition::DiscardStagedVersion() {
   if (!HasStagedVersion()) return;
   // The dirty cells and the bias bounds may stay wider than they need to be.
   steps_.back()->RestoreCells(store_);
-  steps_.pop_back();
   unwritten_changes_.reset();
+  steps_.pop_back();
 }
 
-std::vector<Change> Partition::GetChanges(Version version) const {
+const std::vector<std::string>& Partition::GetDeltas(Version version) const {
   const auto step = std::ranges::lower_bound(steps_, version, {}, &ChangeSet::version);
   NEUROCUT_CHECK(step != steps_.end() && (*step)->version() == version &&
                  version <= newest_version_);
-  return (*step)->GetChanges();
+  return (*step)->deltas();
 }
 
 void Partition::DropVersionsBefore(Version version) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -14,7 +15,7 @@
 #include "engine/bias_bounds.h"
 #include "engine/cell_store.h"
 #include "engine/change_set.h"
-#include "engine/change_sorter.h"
+#include "engine/delta.h"
 #include "engine/snapshot.h"
 #include "model/network.h"
 
@@ -41,12 +42,13 @@ class Partition {
   Digest ComputeDigest(ThreadPool& threads) const;
 
   // Makes `version`, which exceeds newest_version(), the newest. The previous one stays readable.
-  // `changes` names each parameter at most once. Discards a staged version. Fails, changing no
-  // readable version, on an index or a value that is out of range.
-  Status ApplyChanges(Version version, std::span<const Change> changes);
+  // `deltas` must have been computed from the newest version. Discards a staged version. Fails,
+  // changing no readable version, if a delta is malformed, if two name the same parameter, or if an
+  // index or a value is out of range.
+  Status ApplyDeltas(Version version, std::vector<std::string> deltas);
 
-  // ApplyChanges in slices. The staged version is not readable, and every other version stays so.
-  void StageChanges(Version version, std::vector<Change> changes);
+  // ApplyDeltas in slices. The staged version is not readable, and every other version stays so.
+  void StageDeltas(Version version, std::vector<std::string> deltas);
   // Does about 0.3 ms of the work, and returns true once it is complete. Requires a staged version,
   // and discards it on a failure.
   StatusOr<bool> ComputeStagingSlice();
@@ -55,8 +57,12 @@ class Partition {
   // Does nothing if no version is staged.
   void DiscardStagedVersion();
 
-  // The changes that made `version`, by index. The version before it must still be readable.
-  std::vector<Change> GetChanges(Version version) const;
+  // The deltas that made `version`. The version before it must still be readable.
+  const std::vector<std::string>& GetDeltas(Version version) const;
+  // The number of cells that the last retained step wrote, or 0.
+  size_t GetLastChangeCount() const {
+    return steps_.empty() ? 0 : steps_.back()->old_values().size();
+  }
   // Makes the versions before `version`, which must be readable, unreadable and frees their memory.
   void DropVersionsBefore(Version version);
 
@@ -90,6 +96,8 @@ class Partition {
   bool HasStagedVersion() const {
     return !steps_.empty() && steps_.back()->version() > newest_version_;
   }
+  // Writes the next part of the staged version. Fails, writing nothing, if it is invalid.
+  Status WriteDifferences(std::span<const CellDifference> differences);
   // Updates dirty_cells_ and bias_bounds_.
   void RecordChanges(std::span<const Change> changes);
 
@@ -101,7 +109,8 @@ class Partition {
   DirtyCells dirty_cells_;
   Version newest_version_;
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
-  std::optional<ChangeSorter> unwritten_changes_;  // Of the staged version.
+  std::optional<ListMerger<CellDifference>> unwritten_changes_;  // Of the staged version.
+  ScratchArray<Change> change_buffer_;
   bool is_restoring_ = false;
 };
 

@@ -20,6 +20,23 @@ std::string SumPayloads(const std::vector<StageOutput>& outputs) {
 
 }  // namespace
 
+std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<const Change> changes,
+                                      size_t shard_count) {
+  const ParameterReader reader = partition.OpenVersion(partition.newest_version());
+  std::vector<std::string> deltas(shard_count);
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    std::vector<CellDifference> differences;
+    for (size_t position = shard; position < changes.size(); position += shard_count) {
+      const auto [index, value] = changes[position];
+      const float old_value = index < reader.store().cells.size() ? reader.ReadValue(index) : 0;
+      differences.push_back(CellDifference::Compute(index, old_value, value));
+    }
+    std::ranges::sort(differences, {}, &CellDifference::index);
+    AppendRecords<CellDifference>(deltas[shard], differences);
+  }
+  return deltas;
+}
+
 LocalPass::LocalPass(std::vector<PassEvaluator> evaluators, uint64_t seed)
     : evaluators_(std::move(evaluators)), is_stage_complete_(evaluators_.size()), random_(seed) {}
 
@@ -131,10 +148,10 @@ LocalStepResult LocalCluster::ApplyStep(std::span<const LabelledRows> batches,
   }
   version_ = version_.GetNext();
   for (uint32_t partition = 0; partition < options_.partition_count; ++partition) {
-    const std::vector<Change> changes = ComputeChanges(partition, gradients);
-    step.change_count += changes.size();
+    const std::vector<std::string> deltas = ComputeDeltas(partition, gradients);
+    step.change_count += ListMerger<CellDifference>(deltas).record_count();
     for (auto& replica : replicas_) {
-      NEUROCUT_CHECK(replica[partition]->ApplyChanges(version_, changes).ok());
+      NEUROCUT_CHECK(replica[partition]->ApplyDeltas(version_, deltas).ok());
     }
   }
   parameters_ = UpdateGlobalParameters(settings_, parameters_, step.totals);
@@ -185,7 +202,7 @@ void LocalCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint32
   }
 }
 
-std::vector<Change> LocalCluster::ComputeChanges(
+std::vector<std::string> LocalCluster::ComputeDeltas(
     uint32_t partition, std::vector<std::vector<GradientAccumulator>>& gradients) {
   std::vector<ShardUpdater> updaters;
   updaters.reserve(replicas_.size());
@@ -198,14 +215,14 @@ std::vector<Change> LocalCluster::ComputeChanges(
       updaters[shard].AddGradients(std::move(shards[shard]));
     }
   }
-  std::vector<Change> changes;
+  std::vector<std::string> deltas;
   for (ShardUpdater& updater : updaters) {
     while (!updater.ComputeSlice().value()) {
     }
-    changes.insert(changes.end(), updater.changes().begin(), updater.changes().end());
+    deltas.push_back(updater.TakeDelta());
     digest_change_ += updater.digest_change();
   }
-  return changes;
+  return deltas;
 }
 
 }  // namespace neurocut

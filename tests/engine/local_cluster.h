@@ -14,6 +14,13 @@
 
 namespace neurocut {
 
+// The deltas of `shard_count` shards that make `changes`, in any order, to the newest version.
+std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<const Change> changes,
+                                      size_t shard_count = 3);
+inline Status ApplyChanges(Partition& partition, Version version, std::span<const Change> changes) {
+  return partition.ApplyDeltas(version, EncodeDeltas(partition, changes));
+}
+
 // One pass on every partition of a model replica.
 class LocalPass {
  public:
@@ -90,8 +97,8 @@ class LocalCluster {
   void RunTrainingPass(std::span<const LabelledRows> batches, uint32_t replica,
                        std::span<GradientAccumulator> gradients, LocalStepResult& step);
   // `gradients` is indexed by replica and then by partition.
-  std::vector<Change> ComputeChanges(uint32_t partition,
-                                     std::vector<std::vector<GradientAccumulator>>& gradients);
+  std::vector<std::string> ComputeDeltas(uint32_t partition,
+                                         std::vector<std::vector<GradientAccumulator>>& gradients);
 
   const ModelSettings& settings_;
   LocalClusterOptions options_;

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "model/explicit_network.h"
+#include "tests/engine/local_cluster.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {
@@ -37,7 +38,7 @@ class PartitionTest : public testing::Test {
   // Records the digest that results.
   std::vector<Change> ApplyRandomChanges(Version version, size_t count) {
     const std::vector<Change> changes = MakeRandomChanges(count);
-    EXPECT_TRUE(partition_->ApplyChanges(version, changes).ok());
+    EXPECT_TRUE(ApplyChanges(*partition_, version, changes).ok());
     digests_[version] = partition_->ComputeDigest(threads_);
     return changes;
   }
@@ -85,9 +86,9 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
   for (const size_t count : {3000, 0, 1, 40'000, 200}) {
     expected_cells[partition_->newest_version()].assign(cells.span().begin(), cells.span().end());
     const Version version(partition_->newest_version().value() + 3);
-    std::vector<Change> changes = ApplyRandomChanges(version, count);
-    std::ranges::sort(changes, {}, &Change::index);
-    EXPECT_EQ(partition_->GetChanges(version), changes);
+    const std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(count));
+    ASSERT_TRUE(partition_->ApplyDeltas(version, deltas).ok());
+    EXPECT_EQ(partition_->GetDeltas(version), deltas);
   }
   for (const auto& [version, expected] : expected_cells) {
     const ParameterReader reader = partition_->OpenVersion(version);
@@ -113,7 +114,7 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
   size_t slice_count = 0;
   for (; !is_complete; slice_count += 3) {
     changes = MakeRandomChanges(200'000);
-    partition_->StageChanges(Version(2), changes);
+    partition_->StageDeltas(Version(2), EncodeDeltas(*partition_, changes));
     for (size_t slice = 0; slice < slice_count; ++slice) {
       is_complete = partition_->ComputeStagingSlice().value();
     }
@@ -127,7 +128,7 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
   partition_->DiscardStagedVersion();
   EXPECT_EQ(partition_->ComputeDigest(threads_), digests_.at(Version(1)));
 
-  partition_->StageChanges(Version(2), changes);
+  partition_->StageDeltas(Version(2), EncodeDeltas(*partition_, changes));
   ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
   for (const Change& change : changes) expected[change.index] = change.value;
   EXPECT_EQ(read_values(Version(2)), expected);
@@ -135,7 +136,7 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
 
 TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyStagedAtThePreviousCut) {
   const std::unique_ptr<Partition> restored = LoadPartition();
-  partition_->StageChanges(Version(1), MakeRandomChanges(20'000));
+  partition_->StageDeltas(Version(1), EncodeDeltas(*partition_, MakeRandomChanges(20'000)));
   for (int slice = 0; slice < 2; ++slice) ASSERT_FALSE(partition_->ComputeStagingSlice().value());
   partition_->CutIncrement(Version(0));
   ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
@@ -162,19 +163,30 @@ TEST_F(PartitionTest, RefusesOutOfRangeChangesWithoutApplyingAny) {
   const Digest digest = partition_->ComputeDigest(threads_);
   for (const Change invalid :
        {Change{static_cast<ParameterIndex>(store.cells.size()), 0}, Change{1, std::nanf("")},
-        Change{1, -2 * kMaxParameter}, Change{store.GetNeuronCell(0, kOutputWeightField), 1e9},
+        Change{0, 3}, Change{1, -2 * kMaxParameter},
+        Change{store.GetNeuronCell(0, kOutputWeightField), 1e9},
         Change{store.GetNeuronCell(0, kSquareSumField), -1}}) {
-    EXPECT_FALSE(partition_->ApplyChanges(Version(1), std::array{Change{0, 7}, invalid}).ok());
+    EXPECT_FALSE(ApplyChanges(*partition_, Version(1), std::array{Change{0, 7}, invalid}).ok());
     EXPECT_EQ(partition_->newest_version(), Version(0));
     EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
   }
   const Change square_sum = {store.GetNeuronCell(0, kSquareSumField), 1e9};
-  EXPECT_TRUE(partition_->ApplyChanges(Version(1), {&square_sum, 1}).ok());
+  EXPECT_TRUE(ApplyChanges(*partition_, Version(1), {&square_sum, 1}).ok());
+}
+
+TEST_F(PartitionTest, RollsBackADeltaWhoseLastBlockIsTruncated) {
+  const Digest digest = partition_->ComputeDigest(threads_);
+  std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(30'000));
+  deltas.back().pop_back();
+  partition_->StageDeltas(Version(1), deltas);
+  ASSERT_FALSE(partition_->ComputeStagingSlice().value());
+  EXPECT_EQ(partition_->PromoteStagedVersion().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
 }
 
 TEST_F(PartitionTest, SnapshotRestoresItsVersionOverAnyEarlierOne) {
   const std::unique_ptr<Partition> lagging = LoadPartition();
-  ASSERT_TRUE(lagging->ApplyChanges(Version(1), ApplyRandomChanges(Version(1), 30'000)).ok());
+  ASSERT_TRUE(ApplyChanges(*lagging, Version(1), ApplyRandomChanges(Version(1), 30'000)).ok());
   partition_->CutIncrement(Version(1));
   ApplyRandomChanges(Version(2), 30'000);
   for (uint64_t version = 3; version < 55; ++version) ApplyRandomChanges(Version(version), 500);
@@ -219,7 +231,8 @@ TEST_F(PartitionTest, IncrementOmitsCellsOfEarlierIncrements) {
 }
 
 TEST_F(PartitionTest, ChunkHasTheDocumentedLayout) {
-  ASSERT_TRUE(partition_->ApplyChanges(Version(1), std::array<Change, 2>{{{200, 2}, {5, 1}}}).ok());
+  ASSERT_TRUE(
+      ApplyChanges(*partition_, Version(1), std::array<Change, 2>{{{200, 2}, {5, 1}}}).ok());
   EXPECT_EQ(partition_->ReadSnapshotChunk(Version(1), SnapshotScope::kSinceLoad, 0).bytes,
             std::string("\x01"
                         "\x05\x00\x00\x80\x3f"

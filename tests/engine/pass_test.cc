@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "engine/activation_codec.h"
 #include "engine/pass_codec.h"
-#include "engine/signed_varint.h"
 #include "model/explicit_network.h"
 #include "model/slices.h"
 #include "tests/engine/local_cluster.h"
@@ -89,13 +88,13 @@ TEST(PassTest, DoesNotBroadcastALayerWithoutOutgoingConnections) {
 
 TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) {
   const ParameterIndex bias = partition_.store().GetNeuronCell(7, kBiasField);
-  ASSERT_TRUE(partition_.ApplyChanges(Version(1), std::array{Change{bias, 0.25}}).ok());
+  ASSERT_TRUE(ApplyChanges(partition_, Version(1), std::array{Change{bias, 0.25}}).ok());
   const auto restored = std::make_unique<LocalCluster>(*network_, LocalClusterOptions{});
   const SnapshotChunk chunk =
       partition_.ReadSnapshotChunk(Version(1), SnapshotScope::kSinceLoad, 0);
   ASSERT_TRUE(restored->GetPartition(0, 0).RestoreSnapshotChunk(chunk.bytes).ok());
   restored->GetPartition(0, 0).FinishRestore(Version(1));
-  ASSERT_TRUE(partition_.ApplyChanges(Version(2), std::array{Change{bias, -1}}).ok());
+  ASSERT_TRUE(ApplyChanges(partition_, Version(2), std::array{Change{bias, -1}}).ok());
 
   const auto compute_logit = [&](LocalCluster& cluster, uint64_t version, float threshold) {
     LocalPass pass =
@@ -174,8 +173,7 @@ TEST_F(ChainPassTest, RefusesMalformedTotalsAndErrors) {
 TEST_F(ChainPassTest, RefusesMalformedGradients) {
   const auto update = [&](ParameterIndex index, size_t max_size = 100) {
     std::string shard;
-    AppendValue(shard, index);
-    AppendSignedVarint(shard, -1000);
+    AppendRecords<Gradient>(shard, std::array{Gradient{index, 0, -1000}});
     ShardUpdater updater(partition_);
     updater.AddGradients(shard.substr(0, max_size));
     return updater.ComputeSlice().status();
@@ -186,7 +184,6 @@ TEST_F(ChainPassTest, RefusesMalformedGradients) {
   EXPECT_FALSE(update(store.GetNeuronCell(0, kBiasField)).ok());
   EXPECT_FALSE(update(store.GetNeuronCell(2, kSquareSumField)).ok());
   EXPECT_FALSE(update(store.cells.size()).ok());
-  EXPECT_FALSE(update(0).ok());  // A connection without its source.
 }
 
 TEST(PassTest, VisitCountsOfManyPartitionsDoNotOverflow) {
@@ -286,7 +283,7 @@ TEST(PassTest, TrainsWithTheHighestNeuronIds) {
   EXPECT_EQ(cluster.ApplyStep({&batch, 1}).batches[0][0].logit, 1 + 0.5 + 0.25);
   // Both weights and both biases fell by the clip.
   EXPECT_EQ(cluster.ScoreRows(batch.rows)[0].logit, 1 + 0.25);
-  EXPECT_EQ(cluster.GetPartition(0, 0).GetChanges(Version(1)).size(), 4 + 3);
+  EXPECT_EQ(cluster.GetPartition(0, 0).GetLastChangeCount(), 4 + 3);
 }
 
 TEST(PassTest, RefusesAPartitionWithTooManyParameters) {

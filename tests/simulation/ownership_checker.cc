@@ -1,6 +1,6 @@
 #include "tests/simulation/ownership_checker.h"
 
-#include "base/bytes.h"
+#include "engine/delta.h"
 
 namespace neurocut::simulation {
 
@@ -47,11 +47,15 @@ void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) 
                     "{} sent a delta without owning a shard, or twice", topology_.GetName(sender));
   attempt.delta_senders.Insert(sender);
   const PartitionId partition = topology_.GetPartition(sender);
-  const std::vector<Change> changes = CopyArray<Change>(delta.changes()).value();
-  for (const Change& change : changes) {
-    scheduler_.Expect(attempt.written_parameters.emplace(partition, change.index).second,
-                      "two owners computed parameter {} of partition {}", change.index,
-                      partition.value());
+  ListMerger<CellDifference> merger({&delta.changes(), 1});
+  for (size_t count = 0; count < merger.record_count();) {
+    const std::span<const CellDifference> changes = merger.MergeNext().value();
+    count += changes.size();
+    for (const CellDifference& change : changes) {
+      scheduler_.Expect(attempt.written_parameters.emplace(partition, change.index).second,
+                        "two owners computed parameter {} of partition {}", change.index,
+                        partition.value());
+    }
   }
 }
 

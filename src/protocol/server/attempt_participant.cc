@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-
 namespace neurocut {
 
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
@@ -84,13 +82,11 @@ void AttemptParticipant::HandleGradients(wire::ShardGradients& gradients) {
   }
 }
 
-void AttemptParticipant::HandleDelta(const wire::ShardDelta& delta) {
+void AttemptParticipant::HandleDelta(wire::ShardDelta& delta) {
   Attempt* attempt = EnterAttempt(delta.attempt());
-  const auto changes = CopyArray<Change>(delta.changes());
-  if (attempt == nullptr || !changes) return;
-  attempt->changes.insert(attempt->changes.end(), changes->begin(), changes->end());
+  if (attempt == nullptr) return;
+  attempt->deltas.push_back(std::move(*delta.mutable_changes()));
   attempt->digest_change += delta.digest_change();
-  ++attempt->delta_count;
 }
 
 void AttemptParticipant::HandlePrepared(const wire::Prepared& prepared) {
@@ -109,7 +105,7 @@ bool AttemptParticipant::HasWork() const {
     case Phase::kUpdatingShard:
       return attempt_->updater || attempt_->incoming_gradients.size() == attempt_->owners.size();
     case Phase::kCollectingDeltas:
-      return attempt_->delta_count == attempt_->owners.size();
+      return attempt_->deltas.size() == attempt_->owners.size();
     default:
       return false;
   }
@@ -156,7 +152,7 @@ void AttemptParticipant::UpdateShard() {
   wire::Envelope message;
   wire::ShardDelta& delta = *message.mutable_shard_delta();
   *delta.mutable_attempt() = newest_id_;
-  delta.mutable_changes()->assign(ViewBytes(attempt_->updater->changes()));
+  delta.set_changes(attempt_->updater->TakeDelta());
   delta.set_digest_change(attempt_->updater->digest_change());
   environment_.Multicast(attempt_->members, message);
   attempt_->phase = Phase::kCollectingDeltas;
@@ -165,7 +161,7 @@ void AttemptParticipant::UpdateShard() {
 void AttemptParticipant::StageDeltas() {
   const Digest digest = attempt_->base->digest + attempt_->digest_change;
   if (attempt_->phase == Phase::kCollectingDeltas) {
-    replica_.Stage({attempt_->prepare.result(), digest}, std::move(attempt_->changes));
+    replica_.Stage({attempt_->prepare.result(), digest}, std::move(attempt_->deltas));
     attempt_->phase = Phase::kStaging;
   }
   if (!CheckSliceResult(replica_.ComputeStagingSlice())) return;

@@ -32,7 +32,7 @@ class AttemptParticipant {
   std::shared_ptr<AttemptWork> JoinPass(const wire::PassStart& start);
   void HandlePrepare(const wire::Envelope& message);
   void HandleGradients(wire::ShardGradients& gradients);
-  void HandleDelta(const wire::ShardDelta& delta);
+  void HandleDelta(wire::ShardDelta& delta);
   void HandlePrepared(const wire::Prepared& prepared);
 
   bool HasWork() const;
@@ -64,8 +64,7 @@ class AttemptParticipant {
     std::vector<std::string> outgoing_gradients;
     std::vector<std::string> incoming_gradients;
     std::optional<ShardUpdater> updater;
-    size_t delta_count = 0;
-    std::vector<Change> changes;
+    std::vector<std::string> deltas;
     Digest digest_change = 0;
     wire::Envelope report;  // The entries of this server, and of its subtree if it leads one.
   };

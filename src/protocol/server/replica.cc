@@ -38,8 +38,8 @@ StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
   return nullptr;
 }
 
-void Replica::Stage(ReplicaState state, std::vector<Change> changes) {
-  partition_->StageChanges(state.version(), std::move(changes));
+void Replica::Stage(ReplicaState state, std::vector<std::string> deltas) {
+  partition_->StageDeltas(state.version(), std::move(deltas));
   staged_ = std::move(state);
 }
 
@@ -49,8 +49,8 @@ StatusOr<bool> Replica::ComputeStagingSlice() {
   return is_complete;
 }
 
-void Replica::Append(ReplicaState state, std::span<const Change> changes) {
-  const Status status = partition_->ApplyChanges(state.version(), changes);
+void Replica::Append(ReplicaState state, std::vector<std::string> deltas) {
+  const Status status = partition_->ApplyDeltas(state.version(), std::move(deltas));
   AddToHistory(std::move(state), status);
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -44,14 +45,14 @@ class Replica {
   // The state that followed `id`, or nullptr.
   StateHandle FindSuccessor(const wire::StateId& id) const;
 
-  // Holds `changes` to the newest state, invisibly. This discards an earlier staged state: a later
+  // Holds `deltas` to the newest state, invisibly. This discards an earlier staged state: a later
   // attempt on the same base starts only once the earlier one can no longer commit.
-  void Stage(ReplicaState state, std::vector<Change> changes);
+  void Stage(ReplicaState state, std::vector<std::string> deltas);
   // Writes a part of the staged changes, so that promoting them takes no time, and returns true
   // once all are written. Requires a staged state, and discards it if its changes are malformed.
   StatusOr<bool> ComputeStagingSlice();
   // Makes a committed successor of the newest state readable. Halts the node on malformed changes.
-  void Append(ReplicaState state, std::span<const Change> changes);
+  void Append(ReplicaState state, std::vector<std::string> deltas);
 
   // Frees the states that are old and have no handle.
   void TrimHistory();

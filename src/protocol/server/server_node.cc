@@ -57,7 +57,7 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kShardGradients:
       return attempts_.HandleGradients(*message.mutable_shard_gradients());
     case wire::Envelope::kShardDelta:
-      return attempts_.HandleDelta(message.shard_delta());
+      return attempts_.HandleDelta(*message.mutable_shard_delta());
     case wire::Envelope::kPrepared:
       return attempts_.HandlePrepared(message.prepared());
     case wire::Envelope::kProbe:

@@ -1,7 +1,5 @@
 #include "protocol/server/state_source.h"
 
-#include "base/bytes.h"
-
 namespace neurocut {
 namespace {
 
@@ -59,7 +57,8 @@ void StateSource::Advance() {
     *reply.mutable_after() = lease.state->id;
     *reply.mutable_state() = next->id;
     reply.set_digest(next->digest);
-    reply.mutable_changes()->assign(ViewBytes(replica_.partition().GetChanges(next->version())));
+    const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next->version());
+    reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
     reply.set_is_newest(next == replica_.newest());
     environment_.Send(reader, message);
     lease.awaits_delta = false;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-
 namespace neurocut {
 namespace {
 
@@ -135,9 +133,8 @@ void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
     is_following_ = false;
     return;
   }
-  const auto changes = CopyArray<Change>(reply.changes());
-  if (!changes || reply.state().version() <= reply.after().version()) return;
-  replica_.Append({reply.state(), reply.digest()}, *changes);
+  if (reply.state().version() <= reply.after().version()) return;
+  replica_.Append({reply.state(), reply.digest()}, {reply.deltas().begin(), reply.deltas().end()});
   if (reply.is_newest() && !is_following_) report_progress_();
   is_following_ = reply.is_newest();
 }

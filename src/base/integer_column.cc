@@ -1,0 +1,167 @@
+#include "base/integer_column.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+namespace neurocut {
+namespace {
+
+constexpr uint32_t kMaxOrder = 48;
+// This many bits fit in one 64-bit word at any bit offset within a byte.
+constexpr uint32_t kMaxWordWidth = 56;
+
+// Element n has the lowest n bits set.
+constexpr std::array<uint64_t, 64> kMasks = [] {
+  std::array<uint64_t, 64> masks{};
+  for (size_t width = 0; width < masks.size(); ++width) masks[width] = (uint64_t{1} << width) - 1;
+  return masks;
+}();
+
+// Unlike std::bit_width, this needs no branch on any CPU.
+uint32_t GetBitWidth(uint64_t value) { return std::bit_width(value | 1) - (value == 0 ? 1 : 0); }
+
+// Overwrites up to 8 bytes after the last bit.
+class BitWriter {
+ public:
+  explicit BitWriter(char* output) : output_(output) {}
+
+  // `bits` must be below 2^width, and `width` at most 32 + kMaxWordWidth.
+  [[gnu::always_inline]] void WriteBits(uint64_t bits, uint32_t width) {
+    if (width > kMaxWordWidth) [[unlikely]] {
+      WriteWord(bits & kMasks[32], 32);
+      bits >>= 32;
+      width -= 32;
+    }
+    WriteWord(bits, width);
+  }
+
+ private:
+  [[gnu::always_inline]] void WriteWord(uint64_t bits, uint32_t width) {
+    pending_bits_ |= bits << pending_width_;
+    pending_width_ += width;
+    std::memcpy(output_, &pending_bits_, sizeof(pending_bits_));
+    output_ += pending_width_ / 8;
+    pending_bits_ >>= pending_width_ & ~7U;
+    pending_width_ %= 8;
+  }
+
+  char* output_;
+  uint64_t pending_bits_ = 0;
+  uint32_t pending_width_ = 0;
+};
+
+// The bytes past the end of `bytes` are zeros.
+uint64_t LoadWord(std::string_view bytes, size_t offset) {
+  uint64_t word = 0;
+  if (offset + sizeof(word) <= bytes.size()) {
+    std::memcpy(&word, bytes.data() + offset, sizeof(word));
+  } else {
+    for (size_t index = bytes.size(); index > offset; --index) {
+      word = word << 8 | static_cast<uint8_t>(bytes[index - 1]);
+    }
+  }
+  return word;
+}
+
+[[gnu::noinline]] uint64_t LoadBits(std::string_view bytes, size_t bit_offset) {
+  const __uint128_t high_word = LoadWord(bytes, bit_offset / 8 + 8);
+  return static_cast<uint64_t>((high_word << 64 | LoadWord(bytes, bit_offset / 8)) >>
+                               bit_offset % 8);
+}
+
+// Sets each element of `positions` to the offset of the next bit that is set among the first
+// `byte_count` of `bytes`. Returns false unless their number is positions.size().
+bool FindSetBits(std::string_view bytes, size_t byte_count, std::span<uint64_t> positions) {
+  uint64_t* next = positions.data();
+  const uint64_t* const end = next + positions.size();
+  for (size_t offset = 0; offset < byte_count; offset += 8) {
+    uint64_t word = LoadWord(bytes, offset);
+    if (byte_count - offset < 8) word &= kMasks[(byte_count - offset) * 8];
+    for (; word != 0; word &= word - 1) {
+      if (next == end) return false;
+      *next++ = offset * 8 + std::countr_zero(word);
+    }
+  }
+  return next == end;
+}
+
+}  // namespace
+
+void AppendColumn(std::string& output, std::span<const uint64_t> values) {
+  if (values.empty()) return;
+  std::array<uint32_t, 65> width_counts{};
+  uint64_t all_bits = 0;
+  for (const uint64_t value : values) {
+    ++width_counts[GetBitWidth(value)];
+    all_bits |= value;
+  }
+  // The next order adds a bit to each value of at most `order` bits, and takes one from each value
+  // of over `order` + 1 bits.
+  uint32_t order = 0;
+  for (size_t narrow_count = width_counts[0];
+       order < kMaxOrder && 2 * narrow_count + width_counts[order + 1] < values.size();) {
+    narrow_count += width_counts[++order];
+  }
+  size_t prefix_bit_count = values.size();
+  size_t suffix_bit_count = values.size() * order;
+  for (size_t width = order + 1; width <= GetBitWidth(all_bits); ++width) {
+    prefix_bit_count += width_counts[width] * (width - order);
+    suffix_bit_count += width_counts[width] * (width - order - 1);
+  }
+
+  const size_t prefix_size = (prefix_bit_count + 7) / 8;
+  AppendValue(output, static_cast<uint8_t>(order));
+  AppendVarint(output, prefix_size);
+  const size_t begin = output.size();
+  const size_t end = begin + prefix_size + (suffix_bit_count + 7) / 8;
+  output.resize(end + sizeof(uint64_t));
+  auto* const prefixes = reinterpret_cast<uint8_t*>(output.data() + begin);
+  BitWriter suffixes(output.data() + begin + prefix_size);
+  size_t position = 0;
+  for (const uint64_t value : values) {
+    const uint32_t width = std::bit_width(value | (kMasks[order] + 1)) - 1;
+    position += width - order + (value > kMasks[order] ? 1 : 0);
+    prefixes[position / 8] |= 1U << position % 8;
+    ++position;
+    suffixes.WriteBits(value & kMasks[width], width);
+  }
+  output.resize(end);
+}
+
+bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
+  if (values.empty()) return reader.ok();
+  const uint64_t order = reader.ReadValue<uint8_t>();
+  const uint64_t prefix_size = reader.ReadVarint();
+  const std::string_view prefixes = reader.remaining();
+  reader.ReadBytes(prefix_size);
+  if (!reader.ok() || order > kMaxOrder || !FindSetBits(prefixes, prefix_size, values)) {
+    return false;
+  }
+
+  const std::string_view suffixes = reader.remaining();
+  const size_t word_load_end = suffixes.size() < 8 ? 0 : (suffixes.size() - 7) * 8;
+  size_t prefix_offset = 0;
+  size_t suffix_offset = 0;
+  for (uint64_t& value : values) {
+    const uint64_t zero_count = value - prefix_offset;
+    prefix_offset = value + 1;
+    const uint64_t high_bit = zero_count != 0 ? 1 : 0;
+    const uint64_t width = order + zero_count - high_bit;
+    uint64_t bits = 0;
+    if (width <= kMaxWordWidth && suffix_offset < word_load_end) [[likely]] {
+      std::memcpy(&bits, suffixes.data() + suffix_offset / 8, sizeof(bits));
+      bits >>= suffix_offset % 8;
+    } else {
+      if (width >= kMasks.size()) return false;
+      bits = LoadBits(suffixes, suffix_offset);
+    }
+    value = (bits & kMasks[width]) | high_bit << width;
+    suffix_offset += width;
+  }
+  reader.ReadBytes((suffix_offset + 7) / 8);
+  return reader.ok();
+}
+
+}  // namespace neurocut
