@@ -54,12 +54,41 @@ bool DecodeRow(ByteReader& reader, uint32_t input_neuron_count, std::span<Input>
   return (inputs.empty() || neuron < input_neuron_count) && mass <= kMaxInputMass;
 }
 
+constexpr size_t kMaxVarintBytes = 5;
+
+// Writes a varint of at most kMaxVarintBytes with no branch on its size, and returns its end.
+// `output` must have room for 8 bytes.
+inline char* WriteVarint(uint64_t value, char* output) {
+  const unsigned last_index = (std::bit_width(value | 1) - 1) / 7;
+  const uint64_t word = (value & 0x7f) | (value << 1 & 0x7f00) | (value << 2 & 0x7f0000) |
+                        (value << 3 & 0x7f000000) | (value << 4 & 0x7f00000000) |
+                        uint64_t{0x80808080} >> (32 - 8 * last_index);
+  std::memcpy(output, &word, sizeof(word));
+  return output + last_index + 1;
+}
+
+// Whether the neurons ascend strictly and all values are 1.
+bool IsSortedUnitRow(std::span<const Input> inputs) {
+  int64_t previous = -1;
+  for (const Input& input : inputs) {
+    if (input.value != 1 || int64_t{input.neuron} <= previous) return false;
+    previous = input.neuron;
+  }
+  return true;
+}
+
 }  // namespace
 
 Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count) {
   if (inputs.size() > kMaxInputsPerRow) {
     return MakeError(StatusCode::kOutOfRange, "the row has {} inputs; the limit is {}",
                      inputs.size(), kMaxInputsPerRow);
+  }
+  if (!inputs.empty() && static_cast<double>(inputs.size()) <= kMaxInputMass &&
+      inputs.back().neuron < input_neuron_count && IsSortedUnitRow(inputs)) {
+    inputs_.insert(inputs_.end(), inputs.begin(), inputs.end());
+    offsets_.push_back(inputs_.size());
+    return OkStatus();
   }
   for (const Input& input : inputs) {
     if (input.neuron >= input_neuron_count) {
@@ -97,18 +126,26 @@ Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count)
 
 std::string RowBatch::Encode() const {
   std::string bytes;
-  bytes.reserve(row_count() + inputs_.size() * 4);
+  size_t size = 0;
   for (uint32_t row_index = 0; row_index < row_count(); ++row_index) {
     const std::span<const Input> row = GetRow(row_index);
-    AppendVarint(bytes, row.size());
+    const size_t max_size = size + (row.size() + 1) * (kMaxVarintBytes + sizeof(float));
+    if (row_index == 0) bytes.reserve(max_size + (inputs_.size() - row.size()) * 3 + row_count());
+    if (bytes.size() < max_size) bytes.resize(max_size);
+    char* output = WriteVarint(row.size(), bytes.data() + size);
     NeuronId previous = 0;
-    for (const Input& input : row) {
+    for (const Input input : row) {
       const bool has_value = input.value != 1;
-      AppendVarint(bytes, uint64_t{input.neuron - previous} << 1 | uint64_t{has_value});
-      if (has_value) AppendValue(bytes, input.value);
+      output = WriteVarint(uint64_t{input.neuron - previous} << 1 | uint64_t{has_value}, output);
+      if (has_value) {
+        std::memcpy(output, &input.value, sizeof(float));
+        output += sizeof(float);
+      }
       previous = input.neuron;
     }
+    size = output - bytes.data();
   }
+  bytes.resize(size);
   return bytes;
 }
 
