@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <cmath>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "base/random.h"
@@ -58,8 +58,29 @@ double HashToEffect(uint64_t key) {
 
 double ConvertOddsToProbability(double odds) { return odds / (1 + odds); }
 
-char* FormatInteger(uint32_t value, char* output) {
-  return std::to_chars(output, output + kMaxValueTextSize, value).ptr;
+// Writes 8 bytes, and returns the end of the digits. Requires `value` < 10^8. Unlike to_chars it
+// has no branch on the number of digits, which is unpredictable here.
+inline char* FormatInteger(uint32_t value, char* output) {
+  // Each step splits every lane into its quotient and remainder, in lanes of half the width.
+  const uint64_t quads = value / 10'000 | uint64_t{value % 10'000} << 32;
+  const uint64_t hundreds = (quads * 10'486 >> 20) & 0x0000007f0000007f;
+  const uint64_t pairs = hundreds | (quads - 100 * hundreds) << 16;
+  const uint64_t tens = (pairs * 103 >> 10) & 0x000f000f000f000f;
+  const uint64_t digits = tens | (pairs - 10 * tens) << 8;
+  const int leading_zero_count = std::countr_zero(digits | uint64_t{1} << 56) / 8;
+  const uint64_t text = (digits | 0x3030303030303030) >> 8 * leading_zero_count;
+  std::memcpy(output, &text, sizeof(text));
+  return output + sizeof(text) - leading_zero_count;
+}
+
+// Copies whole words, so both buffers need room up to a multiple of 8 bytes.
+char* CopyWords(const char* source, size_t size, char* output) {
+  size_t offset = 0;
+  do {
+    std::memcpy(output + offset, source + offset, sizeof(uint64_t));
+    offset += sizeof(uint64_t);
+  } while (offset < size);
+  return output + size;
 }
 
 }  // namespace
@@ -71,8 +92,11 @@ TrafficGenerator::TrafficGenerator(const FeatureSettings& features, uint32_t inp
   const size_t small_count = features.categorical.size() / 3;
   const size_t large_count = features.categorical.size() - small_count;
   for (const Field& field : encoder_.fields()) {
+    const std::string prefix =
+        (field.index == 0 ? "{" : ",") + nlohmann::json(field.name).dump() + ":";
     fields_.push_back({
-        .json_prefix = (field.index == 0 ? "{" : ",") + nlohmann::json(field.name).dump() + ":",
+        .json_prefix = prefix + std::string(sizeof(uint64_t), ' '),
+        .json_prefix_size = prefix.size(),
         .value_count = field.is_numeric
                            ? kAmountCount
                            : GetCategoricalValueCount(field.index, small_count, large_count),
@@ -80,7 +104,7 @@ TrafficGenerator::TrafficGenerator(const FeatureSettings& features, uint32_t inp
         .has_drift = !field.is_numeric && field.index >= small_count,
         .seed = CombineHashes(seed_, field.index),
     });
-    max_json_size_ += fields_.back().json_prefix.size() + kMaxValueTextSize;
+    max_json_size_ += prefix.size() + kMaxValueTextSize;
   }
   odds_scale_ = CalibrateOddsScale();
 }
@@ -159,10 +183,11 @@ void TrafficGenerator::FormatValues(std::span<const uint32_t> values, std::strin
   const size_t old_size = json.size();
   json.resize(old_size + max_json_size_);
   char* output = json.data() + old_size;
-  for (size_t index = 0; index < fields_.size(); ++index) {
+  for (size_t index = 0; index < values.size(); ++index) {
     const uint32_t value = values[index];
-    output = std::ranges::copy(fields_[index].json_prefix, output).out;
-    if (fields_[index].is_numeric) {
+    const FieldDistribution& field = fields_[index];
+    output = CopyWords(field.json_prefix.data(), field.json_prefix_size, output);
+    if (field.is_numeric) {
       output = FormatInteger(value / 100, output);
       *output++ = '.';
       *output++ = static_cast<char>('0' + value / 10 % 10);

@@ -43,7 +43,8 @@ class TrafficGenerator {
 
  private:
   struct FieldDistribution {
-    std::string json_prefix;  // The separator, the quoted name and the colon.
+    std::string json_prefix;      // The separator, the quoted name, the colon and padding.
+    size_t json_prefix_size = 0;  // Without the padding.
     uint32_t value_count = 0;
     bool is_numeric = false;
     bool has_drift = false;
