@@ -1,5 +1,6 @@
 #include "gateway/json_request_parser.h"
 
+#include <cstring>
 #include <utility>
 #include <vector>
 
@@ -28,13 +29,36 @@ Status ReadLabel(JsonValue& value, std::string& labels) {
   return OkStatus();
 }
 
+// A field's name as it is spelled in JSON, with the closing quote.
+class RawKey {
+ public:
+  explicit RawKey(std::string_view name) {
+    AppendJsonString(name, text_);
+    text_.erase(0, 1);
+    const size_t prefix_size = std::min(text_.size(), sizeof(prefix_));
+    std::memcpy(&prefix_, text_.data(), prefix_size);
+    std::memset(&prefix_mask_, 0xff, prefix_size);
+  }
+
+  // `remainder` is the rest of a padded document, so 8 bytes can be read from it.
+  bool IsPrefixOf(std::string_view remainder) const {
+    if (text_.size() > sizeof(prefix_)) return remainder.starts_with(text_);
+    uint64_t word = 0;
+    std::memcpy(&word, &remainder.front(), sizeof(word));
+    return (word & prefix_mask_) == prefix_;
+  }
+
+ private:
+  std::string text_;
+  uint64_t prefix_ = 0;
+  uint64_t prefix_mask_ = 0;
+};
+
 class OnDemandParser final : public JsonRequestParser {
  public:
   explicit OnDemandParser(const ModelSettings& settings) : builder_(settings) {
     for (const Field& field : builder_.fields()) {
-      std::string key;
-      AppendJsonString(field.name, key);
-      raw_keys_.push_back(key.substr(1));
+      raw_keys_.emplace_back(field.name);
       next_field_indices_.push_back(field.index);
     }
     next_field_indices_.push_back(0);
@@ -96,12 +120,12 @@ class OnDemandParser final : public JsonRequestParser {
     return status;
   }
 
-  Status ReadTransaction(JsonValue& row, std::string_view body) {
+  [[gnu::flatten]] Status ReadTransaction(JsonValue& row, std::string_view body) {
     size_t position = 0;
     RETURN_IF_ERROR(ReadObject(row, [&](JsonMember& member) -> Status {
       uint32_t& field_index = next_field_indices_[position];
       const std::string_view remainder(member.key().raw(), body.end());
-      if (raw_keys_.empty() || !remainder.starts_with(raw_keys_[field_index])) {
+      if (raw_keys_.empty() || !raw_keys_[field_index].IsPrefixOf(remainder)) {
         std::string_view name;
         RETURN_IF_ERROR(ReadKey(member, name));
         ASSIGN_OR_RETURN(const Field* found, builder_.FindField(name));
@@ -145,8 +169,7 @@ class OnDemandParser final : public JsonRequestParser {
 
   simdjson::ondemand::parser parser_;
   RequestBuilder builder_;
-  // For each field, its name as it is spelled in JSON, with the closing quote.
-  std::vector<std::string> raw_keys_;
+  std::vector<RawKey> raw_keys_;  // By field index.
   // Entry 0 is the field that came first in the last transaction, and entry i + 1 the field that
   // last followed field i. A client that keeps any one order thus needs no lookup of names.
   std::vector<uint32_t> next_field_indices_;

@@ -64,16 +64,11 @@ StatusOr<const Field*> RequestBuilder::FindField(std::string_view name) const {
   return MakeError(StatusCode::kInvalidArgument, "unknown field {}", QuoteExcerpt(name));
 }
 
-Status RequestBuilder::SetField(const Field& field, std::string_view text) {
-  if (std::exchange(field_row_serials_[field.index], row_serial_) == row_serial_) {
-    return MakeError(StatusCode::kInvalidArgument, "field {} is repeated",
-                     QuoteExcerpt(field.name));
-  }
-  if (text.empty()) return OkStatus();
-  if (!field.is_numeric) {
-    inputs_.push_back({encoder_.EncodeCategorical(field, text), 1});
-    return OkStatus();
-  }
+Status RequestBuilder::MakeRepeatedFieldError(const Field& field) {
+  return MakeError(StatusCode::kInvalidArgument, "field {} is repeated", QuoteExcerpt(field.name));
+}
+
+Status RequestBuilder::SetNumericField(const Field& field, std::string_view text) {
   const std::optional<double> value = ParseFiniteNumber(text);
   if (!value) {
     return MakeError(StatusCode::kInvalidArgument,

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -45,7 +46,15 @@ class RequestBuilder {
 
   // Sets a field of the present row. Empty `text` sets no input. A numeric field takes the text of
   // a number.
-  Status SetField(const Field& field, std::string_view text);
+  Status SetField(const Field& field, std::string_view text) {
+    if (std::exchange(field_row_serials_[field.index], row_serial_) == row_serial_) {
+      return MakeRepeatedFieldError(field);
+    }
+    if (text.empty()) return OkStatus();
+    if (field.is_numeric) return SetNumericField(field, text);
+    inputs_.push_back({encoder_.EncodeCategorical(field, text), 1});
+    return OkStatus();
+  }
   Status FinishTransaction();
 
   Status AppendInputs(std::span<const uint64_t> indices, std::span<const float> values);
@@ -54,6 +63,8 @@ class RequestBuilder {
   StatusOr<TrainRequest> BuildTrainRequest(TrainParameters parameters) const;
 
  private:
+  static Status MakeRepeatedFieldError(const Field& field);
+  Status SetNumericField(const Field& field, std::string_view text);
   Status FinishRow();
   Status CheckHasRows() const;
 

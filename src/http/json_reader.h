@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -18,7 +19,7 @@ namespace neurocut {
 using JsonValue = simdjson::ondemand::value;
 using JsonMember = simdjson::ondemand::field;
 
-inline Status MakeSyntaxError(simdjson::error_code error) {
+[[gnu::cold, gnu::noinline]] inline Status MakeSyntaxError(simdjson::error_code error) {
   return MakeError(StatusCode::kInvalidArgument, "malformed JSON: {}",
                    simdjson::error_message(error));
 }
@@ -33,15 +34,29 @@ inline std::string_view GetToken(JsonValue& value) {
   return token;
 }
 
+// `text` must be part of a padded document, because up to 7 bytes after it are read. A backslash
+// among those also counts. For short text this is quicker than a call of memchr.
+inline bool MayContainBackslash(std::string_view text) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  uint64_t match_flags = 0;
+  for (size_t offset = 0; offset < text.size(); offset += sizeof(uint64_t)) {
+    uint64_t word = 0;
+    std::memcpy(&word, &text[offset], sizeof(word));
+    word ^= kOnes * '\\';
+    match_flags |= (word - kOnes) & ~word;
+  }
+  return (match_flags & kOnes << 7) != 0;
+}
+
 // Sets `text` to a string's content, or to the spelling of a number, true or false. Null is empty.
 // `text` is valid until the parser's next document.
 inline Status ReadScalarText(JsonValue& value, std::string_view& text) {
   text = GetToken(value);
   if (text.starts_with('"')) {
-    const bool has_escape = text.contains('\\');
     text = text.substr(1, text.size() - 2);
-    const simdjson::error_code error =
-        has_escape ? value.get_string().get(text) : value.get_raw_json_string().error();
+    const simdjson::error_code error = MayContainBackslash(text)
+                                           ? value.get_string().get(text)
+                                           : value.get_raw_json_string().error();
     return error ? MakeSyntaxError(error) : OkStatus();
   }
   if (IsJsonNumber(text) || text == "true" || text == "false") return OkStatus();

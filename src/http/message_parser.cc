@@ -14,6 +14,8 @@ constexpr uint32_t kMaxResponseHeaderBytes = 64 << 10;
 constexpr size_t kMaxResponseBodyBytes = 256 << 20;
 // A larger body buffer is freed between messages.
 constexpr size_t kRetainedBodyBytes = 4 << 10;
+// Spare capacity, so that the JSON parser need not copy a body to pad it.
+constexpr size_t kBodyPaddingBytes = 64;
 
 // Parses one message into an HttpMessage.
 template <bool kIsRequest>
@@ -50,7 +52,9 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
   void on_header_impl(Error&) override { message_.is_keep_alive = this->keep_alive(); }
   void on_body_init_impl(const boost::optional<uint64_t>&, Error&) override {}
   size_t on_body_impl(Text bytes, Error&) override {
-    if (!is_discarding_) message_.body.append(bytes.data(), bytes.size());
+    if (is_discarding_) return bytes.size();
+    message_.body.reserve(message_.body.size() + bytes.size() + kBodyPaddingBytes);
+    message_.body.append(bytes.data(), bytes.size());
     return bytes.size();
   }
   void on_chunk_header_impl(uint64_t, Text, Error&) override {}
