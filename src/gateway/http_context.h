@@ -50,6 +50,9 @@ struct ThreadContext {
   std::shared_ptr<ReplyInbox> inbox;
   // Runs jobs in order on another thread, with that thread's parser.
   std::move_only_function<void(ParseJob)> run_in_background;
+  // Calls GatewayService::Score, at once or later on this thread. Keeps the order of the calls.
+  std::move_only_function<void(ScoreRequest, ReplyHandler<ScoreReply>)> submit_score =
+      std::bind_front(&GatewayService::Score, &server.service);
   BodyParser parser{server.options.settings, server.options.model_name};
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
   absl::flat_hash_map<uint64_t, Recipient> recipients;

@@ -30,13 +30,15 @@ class Worker {
  public:
   Worker(ServerContext& server, std::optional<TlsContext> tls)
       : tls_(std::move(tls)),
-        context_{server, std::make_shared<ReplyInbox>([this] {
-                   asio::post(io_context_, [this] { DeliverReplies(context_); });
-                 }),
+        context_{server,
+                 std::make_shared<ReplyInbox>(
+                     [this] { asio::post(io_context_, [this] { DeliverReplies(context_); }); },
+                     server.options.post_to_service),
                  [this](ThreadContext::ParseJob job) {
                    asio::post(background_thread_,
                               [this, job = std::move(job)]() mutable { job(background_parser_); });
-                 }},
+                 },
+                 std::bind_front(&Worker::QueueScore, this)},
         background_parser_(server.options.settings, server.options.model_name) {}
 
   ~Worker() {
@@ -82,6 +84,19 @@ class Worker {
   }
 
  private:
+  // The scores of one read are submitted together, so the service's thread wakes once for them.
+  void QueueScore(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
+    queued_scores_.emplace_back(std::move(request), std::move(on_reply));
+    if (queued_scores_.size() == 1) asio::post(io_context_, [this] { SubmitQueuedScores(); });
+  }
+
+  void SubmitQueuedScores() {
+    for (auto& [request, on_reply] : queued_scores_) {
+      context_.server.service.Score(std::move(request), std::move(on_reply));
+    }
+    queued_scores_.clear();
+  }
+
   void RemoveSession(uint64_t id) {
     --session_count_;
     --context_.server.connection_count;
@@ -105,6 +120,7 @@ class Worker {
   asio::io_context io_context_{1};
   asio::steady_timer expiry_timer_{io_context_};
   ThreadContext context_;
+  std::vector<std::pair<ScoreRequest, ReplyHandler<ScoreReply>>> queued_scores_;
   BodyParser background_parser_;
   asio::thread_pool background_thread_{1};
   absl::flat_hash_map<uint64_t, std::unique_ptr<ClientConnection>> sessions_;

@@ -37,6 +37,9 @@ struct HttpServerOptions {
   uint64_t model_fingerprint = 0;
   // Optional. Called for each GET /metrics, on any of the server's threads.
   std::function<std::vector<MetricSample>()> collect_extra_metrics;
+  // Optional and thread-safe. Runs a task on the service's thread after its present work, so that
+  // all replies of that work share one write on each connection.
+  std::function<void(std::move_only_function<void()>)> post_to_service;
   HttpLimits limits;
 };
 

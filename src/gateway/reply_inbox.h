@@ -25,9 +25,12 @@ class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
     ServiceReply reply;
   };
 
-  // `wake` is called, with a lock held, only when the inbox stops being empty. So a burst of
-  // replies costs one wake-up.
-  explicit ReplyInbox(std::function<void()> wake) : wake_(std::move(wake)) {}
+  using PostTask = std::function<void(std::move_only_function<void()>)>;
+
+  // `wake` is called, with a lock held, only when the inbox stops being empty. If `post_task` is
+  // set, the call goes through it, which delays the wake-up until a burst of replies is complete.
+  explicit ReplyInbox(std::function<void()> wake, PostTask post_task = nullptr)
+      : post_task_(std::move(post_task)), wake_(std::move(wake)) {}
 
   template <typename Reply>
   ReplyHandler<Reply> MakeHandler(uint64_t ticket) {
@@ -51,12 +54,21 @@ class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
 
  private:
   void Deliver(uint64_t ticket, ServiceReply reply) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (!wake_) return;
     deliveries_.push_back({ticket, std::move(reply)});
-    if (deliveries_.size() == 1) wake_();
+    if (deliveries_.size() > 1) return;
+    lock.unlock();
+    if (!post_task_) return Wake();
+    post_task_([inbox = shared_from_this()] { inbox->Wake(); });
   }
 
+  void Wake() {
+    const std::lock_guard lock(mutex_);
+    if (wake_) wake_();
+  }
+
+  const PostTask post_task_;
   std::mutex mutex_;
   std::function<void()> wake_;
   std::vector<Delivery> deliveries_;

@@ -127,7 +127,7 @@ void RequestPipeline::SubmitScore(size_t request_index, Version min_version, Tim
   ScoreRequest score = request.score;
   score.min_version = std::max(score.min_version, min_version);
   score.timeout -= now - request.received_at;
-  server_.service.Score(std::move(score), MakeHandler<ScoreReply>(request_index));
+  thread_.submit_score(std::move(score), MakeHandler<ScoreReply>(request_index));
 }
 
 bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {

@@ -153,7 +153,8 @@ Status RunGateway(const NodeContext& context) {
       .topology = context.loop.topology(),
       .model_name = context.config.model_name,
       .model_fingerprint = context.network.GetFingerprint(),
-      .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); }};
+      .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); },
+      .post_to_service = std::bind_front(&EventLoop::Post, &context.loop)};
   ASSIGN_OR_RETURN(http_options.model_text,
                    ReadModelText(context.config_directory / context.config.model_path));
   if (context.config.is_secure()) {
