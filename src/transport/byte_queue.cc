@@ -57,7 +57,8 @@ ByteQueue::Block ByteQueue::AcquireBlock(size_t min_capacity) {
 }
 
 void ByteQueue::MoveToBlock(Block block) {
-  std::ranges::copy(view(), block.data.get());
+  // std::ranges::copy of g++ 12 copies one byte at a time here.
+  view().copy(block.data.get(), size());
   end_ -= std::exchange(begin_, 0);
   std::swap(block, block_);
   Block& smallest = *std::ranges::min_element(GetCachedBlocks(), {}, &Block::capacity);
