@@ -35,8 +35,9 @@ void AddUpCommand(CLI::App& app) {
   command.add_flag("--secure", cluster.is_secure, "Create credentials, and use TLS and tokens");
   add_count("--threads", cluster.thread_count, kMaxThreadCount,
             "Threads of each node (default: the cores divided among the nodes)");
-  add_count("--gateway-threads", cluster.gateway_thread_count, kMaxThreadCount,
-            "Threads of each gateway (default: as for other nodes)");
+  add_count(
+      "--gateway-threads", cluster.gateway_thread_count, kMaxThreadCount,
+      "Threads of each gateway (default: as for other nodes, but a tenth of the cores in all)");
   add_count("--checkpoint-interval-ms", cluster.checkpoint_interval_ms, UINT32_MAX,
             "Time between checkpoints (default: 10000)");
   command

@@ -102,9 +102,14 @@ bool Supervisor::IsFailing(NodeId node) const {
 }
 
 StatusOr<pid_t> Supervisor::SpawnNode(const NodeConfig& node) const {
+  // The gateways parse the rows of all servers, which takes up to a tenth of the cores.
+  const size_t share_count =
+      node.role == Role::kGateway
+          ? std::min(children_.size(), 10 * cluster_.config.ListUrls().size())
+          : children_.size();
   const size_t thread_count = node.thread_count != 0
                                   ? node.thread_count
-                                  : std::max<size_t>(1, CountAvailableCores() / children_.size());
+                                  : std::max<size_t>(1, CountAvailableCores() / share_count);
   std::vector<std::string> arguments = {executable_,  "node",
                                         "--cluster",  cluster_.paths.GetClusterFile(),
                                         "--name",     node.name,
