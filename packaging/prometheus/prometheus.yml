@@ -1,4 +1,4 @@
-# Scrapes a secured neurocut cluster (docs/monitoring.md). Copy ca.crt and admin.token from the
+# Scrapes a secured neurocut cluster (docs/monitoring.md). Copy ca.crt and monitor.token from the
 # cluster's client directory to this file's directory, and list every gateway under targets.
 global:
   scrape_interval: 10s
@@ -10,6 +10,6 @@ scrape_configs:
   - job_name: neurocut
     scheme: https
     tls_config: {ca_file: ca.crt}
-    authorization: {credentials_file: admin.token}
+    authorization: {credentials_file: monitor.token}
     static_configs:
       - targets: ["gateway.example.com:8470"]

@@ -18,8 +18,9 @@ struct TokenFile {
   Rights rights;
 };
 
-constexpr std::array<TokenFile, 3> kTokenFiles = {{{"score.token", {.can_score = true}},
+constexpr std::array<TokenFile, 4> kTokenFiles = {{{"score.token", {.can_score = true}},
                                                    {"train.token", {.can_train = true}},
+                                                   {"monitor.token", {.can_monitor = true}},
                                                    {kAdminTokenFileName, {.is_admin = true}}}};
 
 Status WriteCredential(const Credential& credential, const fs::path& certificate_path,

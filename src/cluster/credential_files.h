@@ -2,7 +2,7 @@
 //   ca.crt                                  the authority's certificate
 //   ca.key                                  its key, in the operator's directory only
 //   <node>.crt, <node>.key                  one node's certificate and key
-//   score.token, train.token, admin.token   bearer tokens, one on each line
+//   {score,train,monitor,admin}.token       bearer tokens, one on each line
 #pragma once
 
 #include <filesystem>

@@ -29,14 +29,15 @@ StatusOr<Rights> AccessPolicy::Authenticate(std::string_view authorization) cons
 }
 
 Status CheckRight(Rights granted, Right required) {
-  if (required == Right::kAny || granted.is_admin) return OkStatus();
-  if (required == Right::kAdmin) {
-    return MakeError(StatusCode::kPermissionDenied, "the bearer token lacks the admin right");
-  }
-  const bool is_score = required == Right::kScore;
-  if (is_score ? granted.can_score : granted.can_train) return OkStatus();
-  return MakeError(StatusCode::kPermissionDenied, "the bearer token lacks the {} right",
-                   is_score ? "score" : "train");
+  const auto check_grant = [&](bool is_granted, std::string_view name) {
+    if (is_granted || granted.is_admin) return OkStatus();
+    return MakeError(StatusCode::kPermissionDenied, "the bearer token lacks the {} right", name);
+  };
+  if (required == Right::kAny) return OkStatus();
+  if (required == Right::kScore) return check_grant(granted.can_score, "score");
+  if (required == Right::kTrain) return check_grant(granted.can_train, "train");
+  if (required == Right::kMonitor) return check_grant(granted.can_monitor, "monitor");
+  return check_grant(granted.is_admin, "admin");
 }
 
 }  // namespace neurocut

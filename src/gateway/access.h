@@ -12,6 +12,7 @@ namespace neurocut {
 struct Rights {
   bool can_score = false;
   bool can_train = false;
+  bool can_monitor = false;
   bool is_admin = false;  // Includes the other rights.
 };
 
@@ -21,7 +22,7 @@ struct BearerToken {
 };
 
 // kNone needs no token, and kAny is met by every valid token.
-enum class Right { kNone, kAny, kScore, kTrain, kAdmin };
+enum class Right { kNone, kAny, kScore, kTrain, kMonitor, kAdmin };
 
 // Immutable, and so thread-safe.
 class AccessPolicy {

@@ -42,10 +42,10 @@ struct HttpRoute {
 inline constexpr auto kRoutes = std::to_array<HttpRoute>({
     {Operation::kScore, "score", "POST", "/v1/score", Right::kScore},
     {Operation::kTrain, "train", "POST", "/v1/train", Right::kTrain},
-    {Operation::kStatus, "status", "GET", "/v1/status", Right::kAdmin},
+    {Operation::kStatus, "status", "GET", "/v1/status", Right::kMonitor},
     {Operation::kProducer, "producers", "GET", "/v1/producers/", Right::kTrain},
     {Operation::kModel, "model", "GET", "/v1/model", Right::kAny},
-    {Operation::kMetrics, "metrics", "GET", "/metrics", Right::kAdmin},
+    {Operation::kMetrics, "metrics", "GET", "/metrics", Right::kMonitor},
     {Operation::kPage, "page", "GET", "/", Right::kNone},
     {Operation::kExport, "export", "POST", "/v1/export", Right::kAdmin},
     {Operation::kInfer, "infer", "POST", "/v2/models/{name}/infer", Right::kScore},

@@ -143,13 +143,17 @@ TEST_F(HttpProtocolTest, RefusesBadFramingAndCloses) {
 }
 
 TEST_F(HttpProtocolTest, EnforcesRights) {
-  options.tokens = {
-      {"s", {.can_score = true}}, {"t", {.can_train = true}}, {"a", {.is_admin = true}}};
+  options.tokens = {{"s", {.can_score = true}},
+                    {"t", {.can_train = true}},
+                    {"m", {.can_monitor = true}},
+                    {"a", {.is_admin = true}}};
   SocketClient client(GetEndpoint());
-  const std::tuple<std::string, int, int, int> cases[] = {
-      {"", 401, 401, 401},         {"Bearer", 401, 401, 401},   {"Bearer x", 401, 401, 401},
-      {"bearer s", 200, 403, 403}, {"Bearer t", 403, 200, 403}, {"Bearer a", 200, 200, 200}};
-  for (const auto& [value, score_code, train_code, admin_code] : cases) {
+  const std::tuple<std::string, int, int, int, int> cases[] = {
+      {"", 401, 401, 401, 401},         {"Bearer", 401, 401, 401, 401},
+      {"Bearer x", 401, 401, 401, 401}, {"bearer s", 200, 403, 403, 403},
+      {"Bearer t", 403, 200, 403, 403}, {"Bearer m", 403, 403, 200, 403},
+      {"Bearer a", 200, 200, 200, 200}};
+  for (const auto& [value, score_code, train_code, monitor_code, admin_code] : cases) {
     const std::string field = "Authorization: " + value + "\r\n";
     EXPECT_EQ(client.Exchange(FormatPost("/v1/score", kScoreBody, field)).status_code, score_code);
     EXPECT_EQ(client.Exchange(FormatPost("/v1/train", kTrainBody, field)).status_code, train_code);
@@ -157,7 +161,9 @@ TEST_F(HttpProtocolTest, EnforcesRights) {
       return client.Exchange(FormatGet(path, field)).status_code;
     };
     EXPECT_EQ(get("/v1/producers/p"), train_code);
-    for (const char* path : {"/v1/status", "/metrics"}) EXPECT_EQ(get(path), admin_code) << path;
+    for (const char* path : {"/v1/status", "/metrics"}) EXPECT_EQ(get(path), monitor_code) << path;
+    EXPECT_EQ(client.Exchange(FormatPost("/v1/export", "{}", field)).status_code,
+              admin_code == 200 ? 400 : admin_code);
     for (const char* path :
          {"/v1/model", "/v2", "/v2/health/live", "/v2/health/ready", "/v2/models/fraud"}) {
       EXPECT_EQ(get(path), admin_code == 401 ? 401 : 200) << path;

@@ -31,7 +31,7 @@ def test_each_host_gets_only_its_own_secrets(create_deployment):
         nodes = [node for node in deployment.list_node_configs() if node["host"] == host]
         expected_names = {f"{node['name']}.key" for node in nodes}
         if any(node["role"] == "gateway" for node in nodes):
-            expected_names |= {"score.token", "train.token", "admin.token"}
+            expected_names |= {"score.token", "train.token", "monitor.token", "admin.token"}
         directory = deployment.get_host_directory(host)
         secrets = [*directory.rglob("*.key"), *directory.rglob("*.token")]
         assert {path.name for path in secrets} == expected_names

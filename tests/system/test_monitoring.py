@@ -71,7 +71,7 @@ def test_prometheus_scrapes_a_secured_cluster(start_cluster, start_process, tmp_
     run_promtool("check", "metrics", input=gateway.send_request("/metrics").text)
 
     directory = shutil.copytree(PROMETHEUS_DIRECTORY, tmp_path / "prometheus")
-    for name in ("ca.crt", "admin.token"):
+    for name in ("ca.crt", "monitor.token"):
         shutil.copy(cluster.client_directory / name, directory)
     config_file, log_file = directory / "prometheus.yml", directory / "log"
     config = config_file.read_text().replace("10s", "1s")
@@ -144,8 +144,8 @@ def test_status_page_works_on_a_secured_cluster(browser, start_cluster):
     browser.find_element("id", "token").send_keys("wrong\n")
     wait_for_text("#headline", "not valid")
     browser.find_element("id", "token").send_keys(cluster.get_gateway(right="score").token + "\n")
-    wait_for_text("#headline", "lacks the admin right")
-    browser.find_element("id", "token").send_keys(gateway.token + "\n")
+    wait_for_text("#headline", "lacks the monitor right")
+    browser.find_element("id", "token").send_keys(cluster.get_gateway(right="monitor").token + "\n")
     wait_for_text("#servers", "server-5")
     wait_until(
         lambda: (

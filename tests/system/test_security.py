@@ -68,6 +68,10 @@ def test_gateway_needs_tls_and_a_token_with_the_right(start_cluster, create_depl
             assert (response.status_code, list(response.body)) == (401, ["error"])
     assert scorer.send_request("/v1/train", requests["/v1/train"]).status_code == 403
     assert trainer.send_request("/v1/score", requests["/v1/score"]).status_code == 403
+    monitor = cluster.get_gateway(right="monitor")
+    for path, body in requests.items():
+        expected_code = 200 if path in ("/v1/status", "/v1/model", "/metrics") else 403
+        assert monitor.send_request(path, body).status_code == expected_code
     node = cluster.list_node_configs("gateway")[0]
     assert fetch_application_data((node["host"], node["http_port"]), None) == b""
     with pytest.raises(ssl.SSLCertVerificationError):

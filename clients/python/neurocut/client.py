@@ -145,7 +145,7 @@ class Client:
         return dict(self._send_request("/v1/model"))
 
     def get_status(self) -> dict[str, Any]:
-        """Returns the body of GET /v1/status, which needs the admin right."""
+        """Returns the body of GET /v1/status, which needs the monitor right."""
         return dict(self._send_request("/v1/status"))
 
     def is_ready(self) -> bool:
