@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/bytes.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {
@@ -36,6 +37,19 @@ TEST(RowBatchTest, EncodingRoundTrips) {
   RowBatch decoded;
   ASSERT_TRUE(decoded.AppendEncoded(rows.Encode(), settings.input_count()).ok());
   EXPECT_EQ(decoded, rows);
+}
+
+TEST(RowBatchTest, EncodesNeuronsAtEveryVarintBoundary) {
+  for (uint64_t power = 1; power < kMaxNeuronCount; power *= 2) {
+    for (const uint64_t neuron : {power - 1, power}) {
+      std::vector<Input> inputs = {{static_cast<NeuronId>(neuron), 1}};
+      RowBatch rows;
+      ASSERT_TRUE(rows.AppendRow(inputs, kMaxNeuronCount).ok());
+      std::string expected = "\1";
+      AppendVarint(expected, neuron << 1);
+      EXPECT_EQ(rows.Encode(), expected) << neuron;
+    }
+  }
 }
 
 TEST(RowBatchTest, RefusesMalformedEncodings) {
