@@ -77,9 +77,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
                       .accept_bare_majority = options_.accept_bare_majority,
                       .random_seed = loop.DrawRandomBits()}),
         register_(loop.io_context(), tls_) {
-    for (const NodeId controller : loop.topology().ListControllers()) {
-      if (controller != loop.self()) loop.KeepConnected(controller);
-    }
+    loop.KeepConnected(loop.topology().ListControllers());
   }
 
   void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) override {

@@ -31,6 +31,7 @@ class Route {
 
   uint32_t partition_count() const { return partition_count_; }
   uint32_t group_count() const { return group_count_; }
+  bool uses_relays() const { return uses_relays_; }
 
   PartitionId GetLeader(PartitionId partition) const;
   std::vector<PartitionId> ListLeaders() const;

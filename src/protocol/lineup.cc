@@ -1,87 +1,61 @@
 #include "protocol/lineup.h"
 
 #include <algorithm>
-#include <cmath>
-#include <ranges>
+#include <numeric>
 
 namespace neurocut {
+namespace {
 
-LineupSet::LineupSet(const Topology& topology, const ServerSet& servers) {
-  std::vector<uint32_t> group_sizes;
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    groups_.push_back(servers.ListGroupMembers(topology, PartitionId(index)));
-    group_sizes.push_back(groups_.back().size());
+// The most complete positions, ascending.
+std::vector<uint32_t> ChoosePositions(const Topology& topology, const Roster& roster,
+                                      const ServerSet& servers) {
+  std::vector<uint32_t> group_sizes(topology.partition_count);
+  std::vector<uint32_t> position_sizes(topology.replica_count);
+  for (uint32_t partition = 0; partition < topology.partition_count; ++partition) {
+    for (uint32_t position = 0; position < topology.replica_count; ++position) {
+      if (!servers.Contains(roster.GetServer(PartitionId(partition), position))) continue;
+      ++group_sizes[partition];
+      ++position_sizes[position];
+    }
   }
   std::ranges::sort(group_sizes);
-  size_ = group_sizes.front() == 0 ? 0 : group_sizes[group_sizes.size() / 2];
+  if (group_sizes.front() == 0) return {};
+  std::vector<uint32_t> positions(topology.replica_count);
+  std::iota(positions.begin(), positions.end(), 0);
+  std::ranges::stable_sort(positions, std::greater(),
+                           [&](uint32_t position) { return position_sizes[position]; });
+  positions.resize(group_sizes[group_sizes.size() / 2]);
+  std::ranges::sort(positions);
+  return positions;
 }
 
-Lineup LineupSet::BuildLineup(uint32_t index, uint32_t rotation) const {
+}  // namespace
+
+LineupSet::LineupSet(const Topology& topology, const Roster& roster, const ServerSet& servers) {
+  const std::vector<uint32_t> positions = ChoosePositions(topology, roster, servers);
+  candidates_.resize(positions.size());
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    // A member that is in no lineup is the better substitute.
+    std::vector<NodeId> substitutes = roster.ListMembers(partition, servers);
+    for (const uint32_t position : positions) {
+      std::erase(substitutes, roster.GetServer(partition, position));
+    }
+    if (substitutes.empty()) substitutes = roster.ListMembers(partition, servers);
+    for (size_t index = 0; index < positions.size(); ++index) {
+      const NodeId server = roster.GetServer(partition, positions[index]);
+      candidates_[index].push_back(servers.Contains(server) ? std::vector{server} : substitutes);
+    }
+  }
+}
+
+Lineup LineupSet::BuildLineup(uint32_t index, uint32_t pass_index) const {
   Lineup lineup;
-  lineup.reserve(groups_.size());
-  for (const std::vector<NodeId>& members : groups_) {
-    lineup.push_back(members[index < members.size() ? index : rotation % members.size()]);
+  lineup.reserve(candidates_[index].size());
+  for (const std::vector<NodeId>& candidates : candidates_[index]) {
+    lineup.push_back(candidates[(index + pass_index) % candidates.size()]);
   }
   return lineup;
-}
-
-ServerSet ChooseTrainers(const Topology& topology, const ServerSet& view, uint32_t count) {
-  ServerSet trainers;
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    const std::vector<NodeId> members = view.ListGroupMembers(topology, PartitionId(index));
-    for (const NodeId member : members | std::views::reverse | std::views::take(count)) {
-      trainers.Insert(member);
-    }
-  }
-  return trainers;
-}
-
-ServerSet ChooseScorers(const Topology& topology, const ServerSet& usable,
-                        const ServerSet& trainers) {
-  ServerSet scorers = usable;
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    std::vector<NodeId> members = usable.ListGroupMembers(topology, PartitionId(index));
-    const size_t member_count = members.size();
-    std::erase_if(members, [&](NodeId member) { return !trainers.Contains(member); });
-    if (member_count - members.size() < 2) continue;
-    for (const NodeId trainer : members) scorers.Erase(trainer);
-  }
-  return scorers;
-}
-
-wire::Routing ChooseRouting(uint32_t partition_count, bool /*is_training*/, uint32_t rotation) {
-  constexpr uint32_t kMaxDirectPartitionCount = 6;
-  constexpr uint32_t kMaxGridPartitionCount = 16;
-  wire::Routing routing;
-  routing.set_rotation(rotation);
-  routing.set_uses_relays(partition_count > kMaxGridPartitionCount);
-  routing.set_group_count(partition_count <= kMaxDirectPartitionCount
-                              ? partition_count
-                              : static_cast<uint32_t>(std::sqrt(partition_count * 0.75)));
-  return routing;
-}
-
-Route MakeRoute(uint32_t partition_count, const wire::Routing& routing) {
-  return {partition_count, routing.group_count(), routing.uses_relays(), routing.rotation()};
-}
-
-std::vector<NodeId> ListPossiblePeers(const Topology& topology, NodeId server) {
-  const PartitionId own_partition = topology.GetPartition(server);
-  ServerSet peers;
-  const auto insert_group = [&](PartitionId partition) {
-    for (const NodeId member : topology.ListGroupMembers(partition)) peers.Insert(member);
-  };
-  insert_group(own_partition);
-  for (const bool is_training : {false, true}) {
-    wire::Routing routing = ChooseRouting(topology.partition_count, is_training, 0);
-    routing.set_uses_relays(false);  // The grid has the links of every rotation of the relays.
-    for (const Hop& hop :
-         MakeRoute(topology.partition_count, routing).PlanAllToAll(own_partition)) {
-      std::ranges::for_each(hop.receivers, insert_group);
-    }
-  }
-  peers.Erase(server);
-  return peers.ListServers();
 }
 
 }  // namespace neurocut

@@ -1,6 +1,7 @@
 #include "protocol/pass_call.h"
 
 #include "exchange/exchange.h"
+#include "protocol/routing.h"
 
 namespace neurocut {
 
@@ -27,7 +28,7 @@ PassCall::PassCall(Environment& environment, wire::Envelope message, const wire:
   *start.mutable_thresholds() = record.thresholds();
   start.set_output_bias(record.output_bias());
   for (const NodeId server : lineup_) start.add_lineup(server.value());
-  *start.mutable_routing() = ChooseRouting(lineup_.size(), start.has_attempt(), rotation);
+  *start.mutable_routing() = ChooseRouting(lineup_.size(), rotation);
   // All training rows leave one coordinator, so it sends them once. Gateways save the extra hop.
   start.set_has_single_entry(start.has_attempt());
 

@@ -43,8 +43,9 @@ class Environment {
   virtual void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) = 0;
   void Send(NodeId peer, const wire::Envelope& message) { Multicast({&peer, 1}, message); }
 
-  // Opens a link before its first use, and reopens it whenever it closes.
-  virtual void KeepConnected(NodeId peer) = 0;
+  // Opens links to `peers` before their first use, and reopens them whenever they close. It
+  // replaces the peers of the last call. Other links open when a message needs them.
+  virtual void KeepConnected(std::span<const NodeId> peers) = 0;
 
   // Runs `job` off the node's thread, and then `on_done` on the node's thread. If the node stops
   // first, either may be destroyed without a call; a running job ends before the Node is destroyed.

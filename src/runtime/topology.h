@@ -49,6 +49,9 @@ struct Topology {
   uint32_t GetControllerIndex(NodeId controller) const {
     return controller.value() - server_count();
   }
+  uint32_t GetGatewayIndex(NodeId gateway) const {
+    return gateway.value() - server_count() - controller_count;
+  }
   const std::string& GetName(NodeId node) const { return names[node.value()]; }
 
   std::vector<NodeId> ListControllers() const;

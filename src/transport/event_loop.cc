@@ -124,8 +124,8 @@ class AsioEventLoop final : public EventLoop {
     }
   }
 
-  void KeepConnected(NodeId peer) override {
-    if (peer != self() && links_) links_->KeepConnected(peer);
+  void KeepConnected(std::span<const NodeId> peers) override {
+    if (links_) links_->KeepConnected(peers);
   }
 
   void RunJob(JobQueue queue, Callback job, Callback on_done) override {

@@ -13,6 +13,9 @@ constexpr Duration kMaxBackoff = 500ms;
 constexpr Duration kAcknowledgementTimeout = 2250ms;
 constexpr Duration kMinKeepaliveInterval = 15s;
 constexpr Duration kKeepaliveJitter = 5s;
+// A link that is no longer needed only has to outlast the idle timeouts of firewalls. Tunnels spend
+// CPU on each peer that was recently sent to.
+constexpr Duration kUnneededKeepaliveDelay = 280s;
 
 // A peer that takes nothing for kQueueStallTimeout may have kStalledQueueBytes waiting.
 constexpr Duration kQueueStallTimeout = 500ms;
@@ -192,7 +195,8 @@ void Link::CheckHealth(TimePoint now) {
     Fail(Status(StatusCode::kUnavailable, "the peer acknowledges no TCP segment"));
   } else if (state_ != State::kOpen && now - dial_time_ > kHandshakeTimeout) {
     Fail(Status(StatusCode::kDeadlineExceeded, "the handshake timed out"));
-  } else if (state_ == State::kOpen && now >= keepalive_time_ && frames_.empty()) {
+  } else if (state_ == State::kOpen && frames_.empty() &&
+             now >= keepalive_time_ + (is_kept_connected_ ? 0s : kUnneededKeepaliveDelay)) {
     Enqueue(
         std::make_shared<std::string>(*EncodeFrame(wire::Envelope(), context_.has_checksums())));
   }

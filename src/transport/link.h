@@ -26,7 +26,7 @@ class Link {
   // Closes the connection, drops the queued frames and reports a link failure.
   void Fail(const Status& cause);
 
-  void KeepConnected() { is_kept_connected_ = true; }
+  void SetKeptConnected(bool is_kept_connected) { is_kept_connected_ = is_kept_connected; }
   // Returns true if it started a dial for KeepConnected.
   bool DialIfKeptConnected();
   // Applies timeouts and sends keepalives. Call it a few times a second.

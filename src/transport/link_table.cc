@@ -29,10 +29,16 @@ void LinkTable::FlushLinks() {
   for (const NodeId peer : std::exchange(context_.unflushed_peers, {})) GetLink(peer).Flush();
 }
 
-void LinkTable::KeepConnected(NodeId peer) {
-  Link& link = GetLink(peer);
-  link.KeepConnected();
-  if (dial_quota_ > 0 && link.DialIfKeptConnected()) --dial_quota_;
+void LinkTable::KeepConnected(std::span<const NodeId> peers) {
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (link) link->SetKeptConnected(false);
+  }
+  for (const NodeId peer : peers) {
+    if (peer == context_.options.self) continue;
+    Link& link = GetLink(peer);
+    link.SetKeptConnected(true);
+    if (dial_quota_ > 0 && link.DialIfKeptConnected()) --dial_quota_;
+  }
 }
 
 void LinkTable::UpdateAddresses(std::vector<Address> addresses) {

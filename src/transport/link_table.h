@@ -18,7 +18,7 @@ class LinkTable {
   void UpdateAddresses(std::vector<Address> addresses);
   // Applies timeouts and starts some KeepConnected dials. Call it a few times a second.
   void CheckHealth(TimePoint now);
-  void KeepConnected(NodeId peer);
+  void KeepConnected(std::span<const NodeId> peers);
 
  private:
   struct PendingConnection {

@@ -33,7 +33,7 @@ class FakeEnvironment final : public Environment {
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override {
     for (const NodeId peer : peers) messages_.push_back({peer, message});
   }
-  void KeepConnected(NodeId /*peer*/) override {}
+  void KeepConnected(std::span<const NodeId> /*peers*/) override {}
   void RunJob(JobQueue /*queue*/, Callback job, Callback on_done) override {
     callbacks_.push_back(std::move(job));
     callbacks_.push_back(std::move(on_done));

@@ -74,7 +74,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       return Count(Branch::kDeclinedPass, message.pass_result().is_declined());
     case wire::Envelope::kPrepare:
       return Count(Branch::kPrepareWithJoiner,
-                   !ServerSet(message.prepare().joiners()).ListServers().empty());
+                   !ServerSet(message.prepare().followers()).ListServers().empty());
     case wire::Envelope::kPrepared:
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
     case wire::Envelope::kDeltaReply:

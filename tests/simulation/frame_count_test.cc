@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/lineup.h"
+#include "protocol/routing.h"
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
@@ -71,7 +71,7 @@ TEST_P(FrameCountTest, DoesNotDependOnNeurons) {
 
 TEST_P(FrameCountTest, GrowsByOneExchangeForEachLayerAndDirection) {
   const auto [partition_count, is_training] = GetParam();
-  const Route route = MakeRoute(partition_count, ChooseRouting(partition_count, is_training, 0));
+  const Route route = ChooseRoute(partition_count, 0);
   uint64_t pair_count = 0;
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
     for (const Hop& hop : route.PlanAllToAll(PartitionId(partition))) {

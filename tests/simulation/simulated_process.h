@@ -58,7 +58,7 @@ class SimulatedProcess final : public Environment,
   TimePoint GetTime() const override { return scheduler_.now() + machine_.clock_offset; }
   uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
-  void KeepConnected(NodeId /*peer*/) override {}
+  void KeepConnected(std::span<const NodeId> /*peers*/) override {}
   void RunJob(JobQueue queue, Callback job, Callback on_done) override;
   void Log(Severity severity, std::string_view message) override;
   void Halt(Status error) override;

@@ -20,18 +20,22 @@ AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& sett
       timing_(timing),
       start_time_(environment.GetTime()),
       servers_(plan_.participants.owners.ListServers()),
-      lineups_(environment.topology(), plan_.participants.owners),
+      scheduler_(environment.topology(), plan_.roster, plan_.participants.owners, plan_.speeds,
+                 plan_.id.number() * (plan_.segments.size() + 1)),
       pass_counts_(environment.topology().server_count()) {
-  std::ranges::copy(plan_.participants.joiners.ListServers(), std::back_inserter(servers_));
+  std::ranges::copy(plan_.participants.followers.ListServers(), std::back_inserter(servers_));
   result_.segments.resize(plan_.segments.size());
-  for (uint32_t index = 0; index < plan_.passes_in_flight * lineups_.size(); ++index) {
-    StartPass((plan_.id.number() + index) % lineups_.size());
-  }
+  StartPasses();
 }
 
-// Each lineup gets its next segment when it finishes one, so a slow lineup gets fewer.
-void AttemptDriver::StartPass(uint32_t lineup_index) {
-  if (next_segment_index_ == plan_.segments.size()) return;
+void AttemptDriver::StartPasses() {
+  const size_t count = std::min(plan_.passes_in_flight - passes_.size(),
+                                plan_.segments.size() - next_segment_index_);
+  if (count == 0) return;
+  for (ScheduledPass& schedule : scheduler_.SchedulePasses(count)) StartPass(std::move(schedule));
+}
+
+void AttemptDriver::StartPass(ScheduledPass schedule) {
   const size_t segment_index = next_segment_index_++;
   wire::Envelope message;
   wire::PassStart& start = *message.mutable_pass_start();
@@ -42,12 +46,10 @@ void AttemptDriver::StartPass(uint32_t lineup_index) {
     start.add_batch_row_counts(batch.labels().size());
   }
   const auto row_count = static_cast<uint32_t>(start.labels().size());
-  const auto rotation = static_cast<uint32_t>(plan_.id.number() + segment_index / lineups_.size());
-  PassCall call(environment_, std::move(message), plan_.base,
-                lineups_.BuildLineup(lineup_index, rotation), rotation);
+  PassCall call(environment_, std::move(message), plan_.base, schedule.lineup, schedule.rotation);
   for (const NodeId server : call.lineup()) ++pass_counts_[server.value()];
   const uint64_t pass_id = call.id();
-  passes_.emplace(pass_id, Pass{std::move(call), segment_index, lineup_index, row_count});
+  passes_.emplace(pass_id, Pass{std::move(call), segment_index, std::move(schedule), row_count});
 }
 
 void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) {
@@ -60,7 +62,7 @@ void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) 
 }
 
 void AttemptDriver::HandleLinkFailure(NodeId peer) {
-  if (!plan_.participants.owners.Contains(peer) && !plan_.participants.joiners.Contains(peer)) {
+  if (!plan_.participants.owners.Contains(peer) && !plan_.participants.followers.Contains(peer)) {
     return;
   }
   has_link_failure_ = true;
@@ -84,7 +86,8 @@ void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& resu
     return;
   }
   result_.segments[pass.segment_index] = *std::move(decoded);
-  StartPass(pass.lineup_index);
+  scheduler_.FinishPass(pass.schedule);
+  StartPasses();
   if (passes_.empty()) SendPrepare();
 }
 
@@ -97,7 +100,7 @@ void AttemptDriver::SendPrepare() {
   *prepare.mutable_base() = plan_.base.state();
   *prepare.mutable_result() = plan_.result;
   prepare.set_owners(plan_.participants.owners.bytes());
-  prepare.set_joiners(plan_.participants.joiners.bytes());
+  prepare.set_followers(plan_.participants.followers.bytes());
   // Each subtree is one or more replica groups, whose links are open anyway.
   const Topology& topology = environment_.topology();
   const auto subtree_count = std::min(

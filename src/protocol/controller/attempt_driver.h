@@ -9,6 +9,7 @@
 #include "engine/pass_result.h"
 #include "protocol/controller/membership.h"
 #include "protocol/controller/stall_detector.h"
+#include "protocol/controller/trainer_scheduler.h"
 #include "protocol/pass_call.h"
 
 namespace neurocut {
@@ -26,7 +27,9 @@ struct AttemptPlan {
   wire::StateId result;
   std::span<const wire::Segment> segments;  // They must outlive the driver.
   Participants participants;                // The owners cover every partition.
-  uint32_t passes_in_flight = 1;            // For each lineup.
+  Roster roster;
+  std::vector<float> speeds;  // For each server; see TrainerScheduler.
+  uint32_t passes_in_flight = 1;
 };
 
 struct AttemptResult {
@@ -61,11 +64,12 @@ class AttemptDriver {
   struct Pass {
     PassCall call;
     size_t segment_index = 0;
-    uint32_t lineup_index = 0;
+    ScheduledPass schedule;
     uint32_t row_count = 0;
   };
 
-  void StartPass(uint32_t lineup_index);
+  void StartPasses();
+  void StartPass(ScheduledPass schedule);
   void HandlePassResult(NodeId sender, const wire::PassResult& result);
   void SendPrepare();
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
@@ -77,8 +81,8 @@ class AttemptDriver {
   const AttemptPlan plan_;
   AttemptTiming& timing_;
   const TimePoint start_time_;
-  std::vector<NodeId> servers_;  // The owners and the joiners.
-  const LineupSet lineups_;
+  std::vector<NodeId> servers_;  // The owners and the followers.
+  TrainerScheduler scheduler_;
 
   size_t next_segment_index_ = 0;
   std::map<uint64_t, Pass> passes_;    // In flight, by id.

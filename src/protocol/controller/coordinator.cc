@@ -14,6 +14,13 @@ constexpr Duration kSupervisionInterval = 25ms;
 constexpr Duration kStartupTimeout = 5s;
 constexpr int kMaxTimeoutScale = 16;
 
+wire::Roster GetInitialRoster(const wire::Record* head, const StepPacer& pacer) {
+  if (head != nullptr) return head->roster();
+  wire::Roster roster;
+  roster.set_trainer_count(pacer.trainer_count());
+  return roster;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Environment& environment, const ModelSettings& settings, LogReplica& log,
@@ -29,6 +36,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       queue_(environment, log.ledger()),
       pacer_(environment.topology()),
       failure_classifier_(environment),
+      roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
       checkpoints_(environment, membership_, checkpoint_interval),
       recovery_(environment, log, membership_),
       reporter_(environment, membership_, peers),
@@ -40,8 +48,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
   } else {
     head_ = *log.head();
     membership_.Reset(head_->state(), ServerSet(head_->view()));
-    pacer_.ResumeFrom(head_->step_row_limit(),
-                      LineupSet(environment.topology(), ServerSet(head_->trainers())).size());
+    pacer_.ResumeFrom(head_->step_row_limit(), head_->roster().trainer_count());
   }
   environment.Log(Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
 }
@@ -70,6 +77,8 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   wire::Envelope message;
   wire::Directive& directive = *message.mutable_directive();
   *directive.mutable_stamp() = status.stamp();
+  roster_planner_.ObserveDelays(status);
+  for (const NodeId peer : roster_planner_.ListPeers(server)) directive.add_peers(peer.value());
   membership_.HandleStatus(server, std::move(status));
   directive.set_epoch(epoch_.value());
   *directive.mutable_state() = membership_.state();
@@ -127,6 +136,8 @@ void Coordinator::Supervise() {
   if (!attempt_) membership_.AdmitServers();
   history_status_ =
       membership_.CheckHistory(head_ ? head_->version() : settings_.initial_version.value());
+  roster_planner_.Advance(membership_.view(), pacer_.trainer_count());
+  history_status_ = CheckHistory();
   if (!history_status_.ok()) return;
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
@@ -243,13 +254,19 @@ void Coordinator::WithdrawStep() {
 
 void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
                                const wire::StateId* replayed_state) {
-  // No score is served during a replay, so every server trains.
-  const uint32_t trainer_count =
-      replayed_state != nullptr ? environment_.topology().replica_count : pacer_.trainer_count();
+  Roster roster = roster_planner_.roster();
+  std::vector<float> speeds = roster_planner_.EstimateSpeeds();
+  if (replayed_state != nullptr) {
+    // No score is served during a replay, so every server trains, over the links that it has.
+    roster.SetTrainerCount(environment_.topology().replica_count);
+    std::ranges::fill(speeds, 1);
+  }
   AttemptPlan plan{.base = base,
                    .segments = segments,
-                   .participants = membership_.BeginAttempt(trainer_count),
-                   .passes_in_flight = pacer_.GetPassesInFlight()};
+                   .participants = membership_.BeginAttempt(roster),
+                   .roster = roster,
+                   .speeds = std::move(speeds),
+                   .passes_in_flight = pacer_.GetPassesInFlight() * roster.trainer_count()};
   plan.id.set_epoch(epoch_.value());
   plan.id.set_number(++attempt_count_);
   if (replayed_state != nullptr) {
@@ -326,7 +343,8 @@ void Coordinator::ProposeStep() {
   uint64_t row_count = 0;
   for (const wire::Batch& batch : batches) row_count += batch.labels().size();
   step_.emplace(environment_, log_, Version(head_->version()).GetNext(), std::move(batches),
-                pacer_.ChooseSegmentCount(row_count), next_segment_key_);
+                pacer_.ChooseSegmentCount(row_count), pacer_.GetLogWriteDuration(),
+                next_segment_key_);
 }
 
 wire::Record Coordinator::MakeNextRecord() {
@@ -364,6 +382,8 @@ void Coordinator::Commit(wire::Record record) {
     record.set_trainers(
         ChooseTrainers(environment_.topology(), view, recorded_trainer_count_).bytes());
   }
+  record.set_view(membership_.GetNextView().bytes());
+  *record.mutable_roster() = roster_planner_.roster().message();
   record.set_step_row_limit(pacer_.max_step_rows());
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyStamps(record);

@@ -12,6 +12,7 @@
 #include "protocol/controller/membership.h"
 #include "protocol/controller/recovery.h"
 #include "protocol/controller/reporter.h"
+#include "protocol/controller/roster_planner.h"
 #include "protocol/controller/step.h"
 #include "protocol/controller/step_pacer.h"
 
@@ -69,6 +70,7 @@ class Coordinator {
   BatchQueue queue_;
   StepPacer pacer_;
   FailureClassifier failure_classifier_;
+  RosterPlanner roster_planner_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
   Reporter reporter_;

@@ -187,7 +187,7 @@ void Membership::AdmitServers() {
                                                 DescribeNodes(environment_.topology(), admitted)));
 }
 
-Participants Membership::BeginAttempt(uint32_t trainer_count) {
+Participants Membership::BeginAttempt(const Roster& roster) {
   AdmitServers();
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
@@ -195,9 +195,8 @@ Participants Membership::BeginAttempt(uint32_t trainer_count) {
     }
   }
   is_attempt_intact_ = true;
-  Participants participants{ChooseTrainers(environment_.topology(), view_, trainer_count),
-                            GetNextView()};
-  for (const NodeId owner : participants.owners.ListServers()) participants.joiners.Erase(owner);
+  Participants participants{roster.ChooseTrainers(view_), GetNextView()};
+  for (const NodeId owner : participants.owners.ListServers()) participants.followers.Erase(owner);
   return participants;
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/identifiers.h"
-#include "protocol/server_set.h"
+#include "protocol/roster.h"
 #include "runtime/environment.h"
 
 namespace neurocut {
@@ -16,7 +16,7 @@ struct Participants {
   ServerSet owners;  // They run the passes and compute the new values.
   // They only stage the new values: the rest of the view, and the servers that are about to hold
   // the base state and enter the view if the attempt commits.
-  ServerSet joiners;
+  ServerSet followers;
 };
 
 // The coordinator's knowledge of the servers: their last reports, and the view.
@@ -63,8 +63,8 @@ class Membership {
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
 
-  // Each group gets at most `trainer_count` owners.
-  Participants BeginAttempt(uint32_t trainer_count);
+  // The owners are the roster's trainers.
+  Participants BeginAttempt(const Roster& roster);
   // Whether every participant of the present attempt is still in it.
   bool is_attempt_intact() const { return is_attempt_intact_; }
   // The view after the present attempt has committed.

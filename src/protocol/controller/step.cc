@@ -71,8 +71,13 @@ StatusOr<StepSummary> FillRecord(const ModelSettings& settings, const wire::Reco
 }
 
 Step::Step(Environment& environment, LogReplica& log, Version version,
-           std::vector<wire::Batch> batches, size_t segment_count, SegmentKey& next_key)
-    : environment_(environment), log_(log), batch_count_(batches.size()) {
+           std::vector<wire::Batch> batches, size_t segment_count, Duration write_duration,
+           SegmentKey& next_key)
+    : environment_(environment),
+      log_(log),
+      batch_count_(batches.size()),
+      send_interval_(write_duration / segment_count),
+      send_time_(environment.GetTime()) {
   for (const wire::Batch& batch : batches) row_count_ += batch.labels().size();
   uint64_t assigned_row_count = 0;
   for (wire::Batch& batch : batches) {
@@ -100,27 +105,28 @@ void Step::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
 
 TimePoint Step::Advance() {
   if (is_durable()) return kDistantFuture;
-  if (environment_.GetTime() >= resend_time_) {
-    SendSegments();
-    resend_time_ = environment_.GetTime() + resend_delay_;
+  while (environment_.GetTime() >= send_time_) {
+    SendSegment(send_index_++);
+    send_time_ += send_interval_;
+    if (send_index_ < segments_.size()) continue;
+    send_index_ = 0;
+    send_time_ = environment_.GetTime() + resend_delay_;
     resend_delay_ = std::min(2 * resend_delay_, kMaxResendDelay);
   }
-  return resend_time_;
+  return send_time_;
 }
 
-void Step::SendSegments() {
+void Step::SendSegment(size_t index) {
   const Topology& topology = environment_.topology();
-  for (size_t index = 0; index < segments_.size(); ++index) {
-    std::vector<NodeId> receivers = lacking_controllers_[index];
-    if (receivers.size() <= topology.controller_count - topology.majority()) continue;
-    if (std::erase(receivers, environment_.self()) != 0) {
-      log_.AddSegment(segments_[index], environment_.self());
-    }
-    wire::Envelope message;
-    message.mutable_segment()->Swap(&segments_[index]);
-    environment_.Multicast(receivers, message);
-    message.mutable_segment()->Swap(&segments_[index]);
+  std::vector<NodeId> receivers = lacking_controllers_[index];
+  if (receivers.size() <= topology.controller_count - topology.majority()) return;
+  if (std::erase(receivers, environment_.self()) != 0) {
+    log_.AddSegment(segments_[index], environment_.self());
   }
+  wire::Envelope message;
+  message.mutable_segment()->Swap(&segments_[index]);
+  environment_.Multicast(receivers, message);
+  message.mutable_segment()->Swap(&segments_[index]);
 }
 
 void Step::ReturnBatches(BatchQueue& queue) {

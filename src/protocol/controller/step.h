@@ -28,8 +28,9 @@ StatusOr<StepSummary> FillRecord(const ModelSettings& settings, const wire::Reco
 class Step {
  public:
   // Splits `batches` into about `segment_count` segments, with keys counting up from `next_key`.
+  // They are sent at even intervals over `write_duration`.
   Step(Environment& environment, LogReplica& log, Version version, std::vector<wire::Batch> batches,
-       size_t segment_count, SegmentKey& next_key);
+       size_t segment_count, Duration write_duration, SegmentKey& next_key);
 
   const std::vector<wire::Segment>& segments() const { return segments_; }
   uint64_t row_count() const { return row_count_; }
@@ -38,7 +39,7 @@ class Step {
   bool is_durable() const { return durable_segment_count_ == segments_.size(); }
 
   void HandleSegmentStored(NodeId controller, const wire::SegmentId& id);
-  // Sends segments again that may have been lost.
+  // Sends the segments, and later again those that may have been lost.
   TimePoint Advance();
 
   // Each of these ends the step.
@@ -46,7 +47,7 @@ class Step {
   void AnswerBatches(const ModelSettings& settings, const AttemptResult& result, BatchQueue& queue);
 
  private:
-  void SendSegments();
+  void SendSegment(size_t index);
 
   Environment& environment_;
   LogReplica& log_;
@@ -56,7 +57,9 @@ class Step {
   uint64_t row_count_ = 0;
   size_t batch_count_;
   Duration resend_delay_ = 250ms;
-  TimePoint resend_time_ = kDistantPast;
+  Duration send_interval_;
+  TimePoint send_time_;  // Of segment send_index_.
+  size_t send_index_ = 0;
 };
 
 }  // namespace neurocut

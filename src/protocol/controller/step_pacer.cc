@@ -4,6 +4,7 @@
 
 #include "model/arithmetic.h"
 #include "model/rows.h"
+#include "protocol/routing.h"
 
 namespace neurocut {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration kIntervalPerServer = 400us;
 // less for each row. Below that rate steps stay small, and small steps learn better.
 constexpr Duration kIntervalPerRow = 30us;
 constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
+constexpr uint32_t kMinReplicasForDedicatedRelayTrainers = 3;
 constexpr uint32_t kAttemptsBeforeAddingTrainers = 3;
 constexpr uint32_t kAttemptsBeforeRemovingTrainers = 40;
 
@@ -26,7 +28,9 @@ constexpr uint32_t kAttemptsBeforeRemovingTrainers = 40;
 
 StepPacer::StepPacer(const Topology& topology)
     : topology_(topology),
-      max_trainer_count_(topology.replica_count < kMinReplicasForDedicatedTrainers
+      max_trainer_count_(topology.replica_count < (UsesRelays(topology.partition_count)
+                                                       ? kMinReplicasForDedicatedRelayTrainers
+                                                       : kMinReplicasForDedicatedTrainers)
                              ? topology.replica_count
                              : topology.replica_count / 2),
       trainer_count_(has_dedicated_trainers() ? (topology.replica_count + 2) / 3

@@ -26,7 +26,11 @@ class StepPacer {
   // An attempt that takes longer endangers freshness, and is retried with fewer batches.
   Duration GetAttemptTimeout() const;
   size_t ChooseSegmentCount(uint64_t row_count) const;
+  // For each trainer of a group.
   uint32_t GetPassesInFlight() const;
+  // The time over which a step's segments are sent to the other controllers. A burst would delay
+  // the passes, which leave over the same network interface.
+  Duration GetLogWriteDuration() const { return typical_duration_ / 3; }
 
   // Takes over what an earlier coordinator had learned.
   void ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count);

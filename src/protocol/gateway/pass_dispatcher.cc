@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/routing.h"
+
 namespace neurocut {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr uint32_t kMaxOrdinaryRowCount = 1000;
 constexpr Duration kExtraDelayPerRow = 100us;
 // A pass that is this late on responsive servers has probably lost a frame.
 constexpr Duration kLostPassMargin = 250ms;
+// With many lineups the others can carry the load of a late one, and its probes would open links to
+// servers that the gateway otherwise never contacts.
+constexpr int kMinTimelyLineupsForDeferredProbes = 3;
+constexpr Duration kDeferredProbeDelay = 600ms;
 constexpr Duration kPassLifetime = 2s;
 constexpr Duration kCheckInterval = 10ms;
 
@@ -22,7 +28,7 @@ PassDispatcher::PassDispatcher(Environment& environment, const VersionReader& ve
     : environment_(environment),
       versions_(versions),
       monitor_(environment),
-      rotations_(environment.topology().replica_count, environment.self().value()) {}
+      pass_indices_(environment.topology().replica_count, environment.self().value()) {}
 
 void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   jobs_.push_back(std::make_shared<Job>(Job{work}));
@@ -34,23 +40,28 @@ Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {
          (row_count > kMaxOrdinaryRowCount ? row_count * kExtraDelayPerRow : 0us);
 }
 
+std::vector<PassDispatcher::LineupLoad> PassDispatcher::MeasureLoads() const {
+  const TimePoint now = environment_.GetTime();
+  std::vector<LineupLoad> loads(monitor_.lineups().size());
+  for (const auto& [id, pass] : passes_) {
+    if (!pass.is_live || pass.lineup_index >= loads.size()) continue;
+    loads[pass.lineup_index].late_pass_count += now >= pass.late_time ? 1 : 0;
+    loads[pass.lineup_index].row_count += pass.row_count;
+  }
+  return loads;
+}
+
 std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge) {
   const uint32_t lineup_count = monitor_.lineups().size();
   if (lineup_count == 0) return std::nullopt;
   // One late pass is enough to avoid a lineup. Among the rest, the one with fewest rows wins.
-  const TimePoint now = environment_.GetTime();
-  std::vector<std::pair<uint32_t, uint64_t>> loads(environment_.topology().replica_count);
-  for (const auto& [id, pass] : passes_) {
-    if (!pass.is_live) continue;
-    loads[pass.lineup_index].first += now >= pass.late_time ? 1 : 0;
-    loads[pass.lineup_index].second += pass.row_count;
-  }
+  const std::vector<LineupLoad> loads = MeasureLoads();
   uint32_t best = pass_count_ % lineup_count;
   for (uint32_t offset = 1; offset < lineup_count; ++offset) {
     const uint32_t candidate = (pass_count_ + offset) % lineup_count;
     if (loads[candidate] < loads[best]) best = candidate;
   }
-  if (is_hedge && loads[best].first != 0) return std::nullopt;
+  if (is_hedge && loads[best].late_pass_count != 0) return std::nullopt;
   return best;
 }
 
@@ -58,13 +69,15 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
   const std::optional<uint32_t> lineup_index = ChooseLineup(job->live_pass_count != 0);
   if (!lineup_index) return false;
   ++pass_count_;
-  // Taking turns keeps a server from leading several passes at once.
-  const uint32_t rotation = rotations_[*lineup_index]++;
+  const uint32_t pass_index = pass_indices_[*lineup_index]++;
+  const Topology& topology = environment_.topology();
+  const uint32_t rotation =
+      ChooseGatewayRotation(topology, topology.GetGatewayIndex(environment_.self()), pass_index);
   const VersionSnapshot& version = versions_.snapshot();
   wire::Envelope message;
   message.mutable_pass_start()->set_rows(work.rows);
   PassCall call(environment_, std::move(message), *version.record,
-                monitor_.lineups().BuildLineup(*lineup_index, rotation), rotation);
+                monitor_.lineups().BuildLineup(*lineup_index, pass_index), rotation);
   const Duration delay = GetHedgeDelay(work.row_count);
   job->hedge_time = call.start_time() + delay * (1 << std::min(job->pass_count, 8U));
   ++job->pass_count;
@@ -109,12 +122,17 @@ TimePoint PassDispatcher::CheckPasses() {
     const Pass& pass = entry.second;
     return !pass.is_live && now - pass.call.start_time() > kPassLifetime;
   });
+  const Duration min_probe_delay =
+      std::ranges::count(MeasureLoads(), 0U, &LineupLoad::late_pass_count) >=
+              kMinTimelyLineupsForDeferredProbes
+          ? kDeferredProbeDelay
+          : 0ms;
   TimePoint deadline = kDistantFuture;
   for (auto& [id, pass] : passes_) {
     if (!pass.is_live) continue;
     const Duration delay = pass.late_time - pass.call.start_time();
     // Most late passes complete soon, so probes wait for a second delay.
-    const TimePoint probe_time = pass.late_time + delay;
+    const TimePoint probe_time = pass.late_time + std::max(delay, min_probe_delay);
     // Without another lineup, a pass on a suspect is still the best chance.
     if ((!monitor_.IsUsable(pass.call.lineup()) && monitor_.lineups().size() != 0) ||
         now > probe_time + (delay + kLostPassMargin) * pass.job->pass_count) {

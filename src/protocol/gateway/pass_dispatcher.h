@@ -61,6 +61,14 @@ class PassDispatcher {
     bool is_live = true;
   };
 
+  struct LineupLoad {
+    uint32_t late_pass_count = 0;
+    uint64_t row_count = 0;
+
+    auto operator<=>(const LineupLoad&) const = default;
+  };
+
+  std::vector<LineupLoad> MeasureLoads() const;
   Duration GetHedgeDelay(uint32_t row_count) const;
   // Returns nullopt if there is no lineup, or if `is_hedge` and each has a late pass.
   std::optional<uint32_t> ChooseLineup(bool is_hedge);
@@ -75,7 +83,7 @@ class PassDispatcher {
   std::map<uint64_t, Pass> passes_;  // By id.
   LatencyWindow latencies_{15ms};
   uint32_t pass_count_ = 0;
-  std::vector<uint32_t> rotations_;  // For each lineup.
+  std::vector<uint32_t> pass_indices_;  // The next one for each lineup.
   // Each pass earns a part of a hedge, which bounds the extra load when every pass is late.
   double hedge_credit_ = 10;
 };

@@ -16,17 +16,18 @@ bool ServerMonitor::IsUsable(const Lineup& lineup) const {
 }
 
 void ServerMonitor::SetView(const wire::Record& record) {
-  if (record.view() == view_.bytes() && record.trainers() == trainers_.bytes()) return;
+  if (std::exchange(version_, record.version()) == record.version()) return;
+  Roster roster(environment_.topology(), record.roster());
+  if (record.view() == view_.bytes() && roster == roster_) return;
   view_ = ServerSet(record.view());
-  trainers_ = ServerSet(record.trainers());
+  roster_ = std::move(roster);
   UpdateUsable();
 }
 
 void ServerMonitor::UpdateUsable() {
   usable_ = view_;
   for (const NodeId server : suspects_.ListServers()) usable_.Erase(server);
-  const Topology& topology = environment_.topology();
-  lineups_ = LineupSet(topology, ChooseScorers(topology, usable_, trainers_));
+  lineups_ = LineupSet(environment_.topology(), roster_, roster_.ChooseScorers(view_, usable_));
   next_check_time_ = std::min(next_check_time_, environment_.GetTime() + kCheckInterval);
 }
 

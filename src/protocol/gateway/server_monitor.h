@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <map>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "protocol/lineup.h"
@@ -15,7 +15,8 @@ namespace neurocut {
 class ServerMonitor {
  public:
   // The argument must outlive this object.
-  explicit ServerMonitor(Environment& environment) : environment_(environment) {}
+  explicit ServerMonitor(Environment& environment)
+      : environment_(environment), roster_(environment.topology(), {}) {}
 
   // The lineups to score on.
   const LineupSet& lineups() const { return lineups_; }
@@ -36,7 +37,8 @@ class ServerMonitor {
 
   Environment& environment_;
   ServerSet view_;
-  ServerSet trainers_;
+  Roster roster_;
+  std::optional<uint64_t> version_;  // Of the record that the view and the roster are from.
   ServerSet suspects_;
   ServerSet usable_;
   LineupSet lineups_;

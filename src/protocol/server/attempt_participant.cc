@@ -61,7 +61,7 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   const PartitionId partition = topology.GetPartition(self);
   attempt->prepare = prepare;
   attempt->owners = ServerSet(prepare.owners()).ListGroupMembers(topology, partition);
-  attempt->members = ServerSet(prepare.joiners()).ListGroupMembers(topology, partition);
+  attempt->members = ServerSet(prepare.followers()).ListGroupMembers(topology, partition);
   std::ranges::copy(attempt->owners, std::back_inserter(attempt->members));
   if (!IsOwner()) {
     attempt->phase = Phase::kWaitingForBase;

@@ -60,7 +60,7 @@ class AttemptParticipant {
     std::shared_ptr<AttemptWork> work;
     wire::Prepare prepare;
     std::vector<NodeId> owners;   // Of this group; owner i has shard i.
-    std::vector<NodeId> members;  // The owners and the joiners of this group.
+    std::vector<NodeId> members;  // The owners and the followers of this group.
     std::vector<std::string> outgoing_gradients;
     std::vector<std::string> incoming_gradients;
     std::optional<ShardUpdater> updater;

@@ -43,7 +43,7 @@ void PassRunner::StartPass(NodeId sender, const wire::Envelope& message,
   if (!pass.ok()) return DeclinePass(client, start.pass_id(), pass.status());
   passes_.push_back(*std::move(pass));
   if (early_frames.empty()) return;
-  for (wire::PassFrame& frame : early_frames.mapped().frames) AddFrame(std::move(frame));
+  for (auto& [peer, frame] : early_frames.mapped().frames) HandleFrame(peer, std::move(frame));
 }
 
 void PassRunner::ForwardStart(NodeId sender, const wire::Envelope& message, AttemptWork* work) {
@@ -65,15 +65,16 @@ void PassRunner::ForwardStart(NodeId sender, const wire::Envelope& message, Atte
   if (!peers.empty()) environment_.Multicast(peers, message);
 }
 
-void PassRunner::AddFrame(wire::PassFrame frame) {
+void PassRunner::HandleFrame(NodeId sender, wire::PassFrame frame) {
   const auto found = std::ranges::find(passes_, frame.pass_id(), &RunningPass::id);
   if (found == passes_.end()) {
     EarlyFrames& early = early_frames_[frame.pass_id()];
     early.arrival_time = environment_.GetTime();
-    early.frames.push_back(std::move(frame));
+    early.frames.emplace_back(sender, std::move(frame));
     return;
   }
   RunningPass& pass = **found;
+  pass.RecordDelay(sender, frame, delays_);
   SettlePass(pass, pass.AddFrame(std::move(frame)));
 }
 

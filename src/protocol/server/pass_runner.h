@@ -21,13 +21,14 @@ class PassRunner {
 
   uint64_t visit_count() const { return workspace_.visit_count(); }
   uint64_t scored_row_count() const { return scored_row_count_; }
+  DelayRecorder& delays() { return delays_; }
   // Grows whenever a training pass advances.
   uint64_t training_event_count() const { return training_event_count_; }
 
   // Forwards the PassStart in `message` and starts the pass, or declines it if its state is not
   // readable. A training pass is declined too if `work` is null.
   void StartPass(NodeId sender, const wire::Envelope& message, std::shared_ptr<AttemptWork> work);
-  void AddFrame(wire::PassFrame frame);
+  void HandleFrame(NodeId sender, wire::PassFrame frame);
 
   bool HasRunnablePass(PassKind kind) const { return ChoosePass(kind) != nullptr; }
   // Returns false if no pass of this kind can run.
@@ -40,7 +41,7 @@ class PassRunner {
  private:
   struct EarlyFrames {
     TimePoint arrival_time;
-    std::vector<wire::PassFrame> frames;
+    std::vector<std::pair<NodeId, wire::PassFrame>> frames;  // With their senders.
   };
 
   bool IsValid(const wire::PassStart& start) const;
@@ -55,6 +56,7 @@ class PassRunner {
   const ModelSettings& settings_;
   Replica& replica_;
   Workspace workspace_;
+  DelayRecorder delays_;
   std::vector<std::unique_ptr<RunningPass>> passes_;  // Oldest first.
   std::map<uint64_t, EarlyFrames> early_frames_;      // For passes that have not started, by id.
   uint64_t scored_row_count_ = 0;

@@ -60,7 +60,8 @@ RunningPass::RunningPass(Environment& environment, const wire::PassStart& start,
       route_(MakeRoute(lineup_.size(), start.routing())),
       partition_id_(environment.topology().GetPartition(environment.self())),
       state_(std::move(state)),
-      work_(std::move(work)) {}
+      work_(std::move(work)),
+      stage_start_time_(start_time_) {}
 
 Status RunningPass::ComputeSlice(Workspace& workspace) {
   if (!evaluator_->ComputeSlice(workspace)) return OkStatus();
@@ -84,6 +85,15 @@ Status RunningPass::ComputeSlice(Workspace& workspace) {
   return AdvanceExchange();
 }
 
+void RunningPass::RecordDelay(NodeId sender, const wire::PassFrame& frame,
+                              DelayRecorder& recorder) {
+  if (!route_.uses_relays() || frame.hop_index() != 0) return;
+  member_delays_.push_back({sender, environment_.GetTime() - stage_start_time_});
+  if (member_delays_.size() < route_.PlanGather(partition_id_).sender_count) return;
+  recorder.AddStage(work_ != nullptr, member_delays_);
+  member_delays_.clear();
+}
+
 Status RunningPass::AddFrame(wire::PassFrame frame) {
   if (!exchange_ || frame.exchange_index() != exchange_index_) {
     early_frames_.push_back(std::move(frame));
@@ -97,6 +107,7 @@ Status RunningPass::AdvanceExchange() {
   ASSIGN_OR_RETURN(const bool is_complete,
                    exchange_->Advance(std::bind_front(&RunningPass::SendFrame, this)));
   if (!is_complete) return OkStatus();
+  stage_start_time_ = environment_.GetTime();
   ASSIGN_OR_RETURN(const std::vector<Parcel> parcels, exchange_->GetParcels());
   if (is_last_exchange_) {
     is_finished_ = true;

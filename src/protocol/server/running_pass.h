@@ -8,6 +8,8 @@
 #include "engine/pass_evaluator.h"
 #include "exchange/exchange.h"
 #include "protocol/lineup.h"
+#include "protocol/routing.h"
+#include "protocol/server/delay_recorder.h"
 #include "protocol/server/replica.h"
 #include "protocol/server_set.h"
 #include "runtime/environment.h"
@@ -46,6 +48,8 @@ class RunningPass {
 
   // Requires is_runnable().
   Status ComputeSlice(Workspace& workspace);
+  // Call it before AddFrame.
+  void RecordDelay(NodeId sender, const wire::PassFrame& frame, DelayRecorder& recorder);
   Status AddFrame(wire::PassFrame frame);
 
  private:
@@ -68,6 +72,8 @@ class RunningPass {
   uint32_t exchange_index_ = 0;       // Of the exchange that is under way or comes next.
   std::optional<Exchange> exchange_;  // Absent while a stage is being computed.
   std::vector<wire::PassFrame> early_frames_;
+  TimePoint stage_start_time_;
+  std::vector<MemberDelay> member_delays_;  // Of this stage, if this server relays it.
   bool is_last_exchange_ = false;
   bool is_finished_ = false;
 };

@@ -35,13 +35,7 @@ ServerNode::ServerNode(Environment& environment, const Network& network, Directo
       peer_checker_(environment),
       locator_(environment.topology()),
       load_{environment.GetTime()} {
-  const Topology& topology = environment.topology();
-  for (const NodeId peer : ListPossiblePeers(topology, environment.self())) {
-    if (peer > environment.self()) environment.KeepConnected(peer);
-  }
-  for (uint32_t index = topology.server_count(); index < topology.node_count(); ++index) {
-    environment.KeepConnected(NodeId(index));
-  }
+  environment.KeepConnected(environment.topology().ListControllers());
 }
 
 void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
@@ -49,7 +43,7 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kPassStart:
       return HandlePassStart(sender, message);
     case wire::Envelope::kPassFrame:
-      return passes_.AddFrame(std::move(*message.mutable_pass_frame()));
+      return passes_.HandleFrame(sender, std::move(*message.mutable_pass_frame()));
     case wire::Envelope::kPrepare:
       ObserveCoordinator(Epoch(message.prepare().attempt().epoch()),
                          NodeId(message.prepare().coordinator()));
@@ -138,10 +132,21 @@ void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive
   if (is_news && (directive.is_in_view() ? !has_state : has_state || directive.sources().empty())) {
     RequestStatus();
   }
+  if (!directive_ || !std::ranges::equal(directive_->peers(), directive.peers())) {
+    ConnectToPeers(directive);
+  }
   directive_ = directive;
   synchronizer_.HandleDirective(directive);
   checkpoint_store_.RemoveBefore(Version(directive.oldest_needed_version()));
   checkpoint_writer_.HandleDirective(directive);
+}
+
+void ServerNode::ConnectToPeers(const wire::Directive& directive) {
+  std::vector<NodeId> peers = environment_.topology().ListControllers();
+  for (const uint32_t peer : directive.peers()) {
+    if (peer < environment_.topology().node_count()) peers.emplace_back(peer);
+  }
+  environment_.KeepConnected(peers);
 }
 
 TimePoint ServerNode::Advance() {
@@ -225,6 +230,7 @@ void ServerNode::SendStatus() {
   status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
   status.set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);
+  passes_.delays().FillStatus(status);
   report.set_busy_fraction(load_.busy_fraction);
   report.set_visit_count(passes_.visit_count());
   report.set_sent_bytes(environment_.GetSentByteCount());

@@ -48,6 +48,7 @@ class ServerNode final : public Node {
   void HandleDirective(NodeId sender, const wire::Directive& directive);
   void ObserveCoordinator(Epoch epoch, NodeId coordinator);
   bool ComputeSlice();
+  void ConnectToPeers(const wire::Directive& directive);
   void ReleaseReplica();
   void RequestStatus();
   void SendStatus();

@@ -1,0 +1,105 @@
+#include "protocol/roster.h"
+
+#include <algorithm>
+
+#include "protocol/routing.h"
+
+namespace neurocut {
+
+Roster::Roster(const Topology& topology, wire::Roster message)
+    : topology_(&topology), message_(std::move(message)) {
+  SetTrainerCount(trainer_count());
+  if (static_cast<uint32_t>(message_.replica_indices_size()) == topology.server_count()) return;
+  message_.clear_replica_indices();
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    message_.add_replica_indices(topology.GetReplicaIndex(server));
+  }
+}
+
+bool Roster::operator==(const Roster& other) const {
+  return trainer_count() == other.trainer_count() &&
+         std::ranges::equal(message_.replica_indices(), other.message_.replica_indices());
+}
+
+void Roster::SetTrainerCount(uint32_t count) {
+  message_.set_trainer_count(std::clamp(count, 1U, topology_->replica_count));
+}
+
+NodeId Roster::GetServer(PartitionId partition, uint32_t position) const {
+  return topology_->GetServer(
+      partition, message_.replica_indices(topology_->GetServer(partition, position).value()));
+}
+
+uint32_t Roster::GetPosition(NodeId server) const {
+  uint32_t position = 0;
+  while (GetServer(topology_->GetPartition(server), position) != server) ++position;
+  return position;
+}
+
+void Roster::SwapPositions(PartitionId partition, uint32_t first, uint32_t second) {
+  message_.mutable_replica_indices()->SwapElements(topology_->GetServer(partition, first).value(),
+                                                   topology_->GetServer(partition, second).value());
+}
+
+std::vector<NodeId> Roster::ListMembers(PartitionId partition, const ServerSet& servers) const {
+  std::vector<NodeId> members;
+  for (uint32_t position = 0; position < topology_->replica_count; ++position) {
+    const NodeId server = GetServer(partition, position);
+    if (servers.Contains(server)) members.push_back(server);
+  }
+  return members;
+}
+
+ServerSet Roster::ChooseTrainers(const ServerSet& view) const {
+  ServerSet trainers;
+  for (uint32_t partition = 0; partition < topology_->partition_count; ++partition) {
+    uint32_t chosen_count = 0;
+    for (uint32_t position = topology_->replica_count; position-- > 0;) {
+      if (position < first_trainer_position() && 2 * chosen_count >= trainer_count()) break;
+      const NodeId server = GetServer(PartitionId(partition), position);
+      if (!view.Contains(server)) continue;
+      trainers.Insert(server);
+      ++chosen_count;
+    }
+  }
+  return trainers;
+}
+
+ServerSet Roster::ChooseScorers(const ServerSet& view, const ServerSet& usable) const {
+  const ServerSet trainers = ChooseTrainers(view);
+  ServerSet scorers = usable;
+  for (uint32_t partition = 0; partition < topology_->partition_count; ++partition) {
+    std::vector<NodeId> members = ListMembers(PartitionId(partition), usable);
+    const size_t member_count = members.size();
+    std::erase_if(members, [&](NodeId member) { return !trainers.Contains(member); });
+    if (member_count - members.size() < 2) continue;
+    for (const NodeId trainer : members) scorers.Erase(trainer);
+  }
+  return scorers;
+}
+
+void Roster::AppendPeers(NodeId server, std::vector<NodeId>& peers) const {
+  const PartitionId own_partition = topology_->GetPartition(server);
+  const uint32_t position = GetPosition(server);
+  const bool is_trainer = position >= first_trainer_position();
+  const uint32_t replica_count = topology_->replica_count;
+  const auto append_positions = [&](PartitionId partition, uint32_t begin, uint32_t end) {
+    for (uint32_t index = begin; index < end; ++index) peers.push_back(GetServer(partition, index));
+  };
+  append_positions(own_partition, is_trainer ? 0 : first_trainer_position(), replica_count);
+  for (const PartitionId peer : ListPeerPartitions(topology_->partition_count, own_partition)) {
+    if (is_trainer) {
+      append_positions(peer, first_trainer_position(), replica_count);
+    } else {
+      append_positions(peer, position, position + 1);
+    }
+  }
+  if (is_trainer && has_dedicated_trainers()) return;
+  for (uint32_t gateway = 0; gateway < topology_->gateway_count; ++gateway) {
+    if (LeadsForGateway(*topology_, own_partition, gateway)) {
+      peers.push_back(topology_->GetGateway(gateway));
+    }
+  }
+}
+
+}  // namespace neurocut

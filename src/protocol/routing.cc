@@ -1,0 +1,69 @@
+#include "protocol/routing.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut {
+namespace {
+
+// journal/routing.md has the measurements behind these limits and the group count.
+constexpr uint32_t kMaxDirectPartitionCount = 6;
+constexpr uint32_t kMaxGridPartitionCount = 16;
+
+uint32_t GetGroupCount(uint32_t partition_count) {
+  return partition_count <= kMaxDirectPartitionCount
+             ? partition_count
+             : static_cast<uint32_t>(std::sqrt(partition_count * 0.75));
+}
+
+uint32_t GetRotationCount(uint32_t partition_count) {
+  const uint32_t group_count = GetGroupCount(partition_count);
+  return (partition_count + group_count - 1) / group_count;
+}
+
+}  // namespace
+
+bool UsesRelays(uint32_t partition_count) { return partition_count > kMaxGridPartitionCount; }
+
+wire::Routing ChooseRouting(uint32_t partition_count, uint32_t rotation) {
+  wire::Routing routing;
+  routing.set_rotation(rotation);
+  routing.set_uses_relays(UsesRelays(partition_count));
+  routing.set_group_count(GetGroupCount(partition_count));
+  return routing;
+}
+
+Route ChooseRoute(uint32_t partition_count, uint32_t rotation) {
+  return {partition_count, GetGroupCount(partition_count), UsesRelays(partition_count), rotation};
+}
+
+Route MakeRoute(uint32_t partition_count, const wire::Routing& routing) {
+  return {partition_count, routing.group_count(), routing.uses_relays(), routing.rotation()};
+}
+
+std::vector<PartitionId> ListPeerPartitions(uint32_t partition_count, PartitionId partition) {
+  // The grid has the links of every rotation of the relays.
+  const Route grid(partition_count, GetGroupCount(partition_count), /*uses_relays=*/false, 0);
+  std::vector<PartitionId> peers;
+  for (const Hop& hop : grid.PlanAllToAll(partition)) {
+    std::ranges::copy(hop.receivers, std::back_inserter(peers));
+  }
+  return peers;
+}
+
+uint32_t ChooseGatewayRotation(const Topology& topology, uint32_t gateway_index,
+                               uint32_t pass_index) {
+  const uint32_t rotation_count = GetRotationCount(topology.partition_count);
+  return (gateway_index * rotation_count + pass_index % rotation_count) / topology.gateway_count;
+}
+
+bool LeadsForGateway(const Topology& topology, PartitionId partition, uint32_t gateway_index) {
+  const uint32_t partition_count = topology.partition_count;
+  for (uint32_t index = 0; index < GetRotationCount(partition_count); ++index) {
+    const uint32_t rotation = ChooseGatewayRotation(topology, gateway_index, index);
+    if (ChooseRoute(partition_count, rotation).GetLeader(partition) == partition) return true;
+  }
+  return false;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <utility>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "wire/messages.pb.h"
+
+namespace neurocut {
+
+// The time from when a relay sends a member the input of a stage until it has that member's output.
+// No other server takes part in it.
+struct MemberDelay {
+  NodeId member;
+  Duration delay;
+};
+
+// Collects how late the members of the passes that this server relays are, relative to each other.
+class DelayRecorder {
+ public:
+  // `delays` are those of all members in one stage.
+  void AddStage(bool is_training, std::span<const MemberDelay> delays) {
+    Duration total = 1ns;
+    for (const MemberDelay& entry : delays) total += entry.delay;
+    for (const auto& [member, delay] : delays) {
+      wire::PeerDelay& sum = sums_[{member, is_training}];
+      sum.set_server(member.value());
+      sum.set_is_training(is_training);
+      sum.set_sample_count(sum.sample_count() + 1);
+      sum.set_relative_delay_sum(
+          sum.relative_delay_sum() +
+          static_cast<float>(ToSeconds(delay * std::ssize(delays)) / ToSeconds(total)));
+    }
+  }
+
+  // Moves what was added since the last call into `status`.
+  void FillStatus(wire::ServerStatus& status) {
+    for (auto& [key, sum] : std::exchange(sums_, {})) *status.add_peer_delays() = std::move(sum);
+  }
+
+ private:
+  std::map<std::pair<NodeId, bool>, wire::PeerDelay> sums_;
+};
+
+}  // namespace neurocut
