@@ -63,8 +63,8 @@ class Benchmark {
     previous_version_ = cluster_.version();
     previous_parameters_ = cluster_.parameters();
     StartTimer();
-    cluster_.DropVersionsBefore(previous_version_);
     const LocalStepResult step = cluster_.ApplyStep(batches, kBatchesPerPass);
+    cluster_.DropVersionsBefore(previous_version_);
     if (!is_reported) return;
     PrintTime("train", step.totals.row_count);
     fmt::print("{:6} changes/row\n", step.change_count / step.totals.row_count);

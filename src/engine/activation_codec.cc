@@ -128,8 +128,8 @@ bool ScatterRecords(const Payload& payload, PartitionId origin, const Position* 
     const uint64_t neuron = base + (code >> 1);
     max_neuron = std::max(max_neuron, neuron);
     max_previous_bits = std::max(max_previous_bits, bits - 1);
-    new (items + offsets[positions[index].row] + positions[index].index_in_row)
-        Source{static_cast<NeuronId>(neuron), std::bit_cast<float>(bits), origin};
+    new (items + offsets[positions[index].row] + positions[index].index_in_row) Source{
+        static_cast<NeuronId>(neuron), std::bit_cast<float>(bits), origin, positions[index].row};
   }
   return value == neurons + bytes.size() && base >= layer.begin && max_neuron < layer.end &&
          max_previous_bits < cap_bits;

@@ -54,7 +54,8 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
   const uint64_t neuron_cell_count = slice.GetNeuronIds().size() * kNeuronFieldCount;
   std::vector<Task> task_buffer(threads.thread_count() * kTasksPerThread);
 
-  store.source_offsets.Append(0);
+  RankBitmap sources(neuron_count);
+  HugePageArray<ParameterIndex> source_offsets(1);
   for (uint64_t begin = 0; begin < source_end; begin += task_buffer.size() * sources_per_task) {
     const std::span tasks =
         std::span(task_buffer)
@@ -72,8 +73,8 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
       store.cells.Grow(task.rows.connections.size());
       for (size_t index = 0; index < task.rows.sources.size(); ++index) {
         store.connection_count += task.rows.connection_counts[index];
-        store.sources.Append(task.rows.sources[index]);
-        store.source_offsets.Append(store.connection_count);
+        sources.Append(task.rows.sources[index]);
+        source_offsets.Append(store.connection_count);
       }
       NEUROCUT_CHECK(store.connection_count == store.cells.size());
     }
@@ -83,17 +84,8 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
     });
     for (const Task& task : tasks) RETURN_IF_ERROR(task.status);
   }
+  store.sources = SourceIndex(std::move(sources), source_offsets.span());
   return OkStatus();
-}
-
-void IndexOffsetsById(uint32_t neuron_count, CellStore& store) {
-  HugePageArray<ParameterIndex> offsets(size_t{neuron_count} + 1);
-  for (NeuronId id = 0; id < neuron_count; ++id) {
-    const auto [is_member, rank] = store.sources.Find(id);
-    offsets[id + 1] = is_member ? store.source_offsets[rank + 1] : offsets[id];
-  }
-  store.source_offsets = std::move(offsets);
-  store.has_offsets_by_id = true;
 }
 
 // Calls visit(begin, end) in parallel on ranges that cover [0, count).
@@ -118,14 +110,20 @@ void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& stor
   });
 }
 
-void LoadDestinations(const NetworkSlice& slice, ThreadPool& threads, CellStore& store) {
+void LoadDestinations(const ModelSettings& settings, const NetworkSlice& slice, ThreadPool& threads,
+                      CellStore& store) {
   const LocalIndex first_hidden = store.layer_offsets[1];
-  store.destinations.resize(store.layer_offsets.back() - first_hidden);
-  VisitRanges(store.destinations.size(), threads, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      store.destinations[index] = slice.GetDestinations(first_hidden + index);
-    }
-  });
+  for (uint32_t layer_index = 1; layer_index < settings.layers.size(); ++layer_index) {
+    if (!IsBroadcastLayer(settings, layer_index)) continue;
+    const LocalIndex first = store.layer_offsets[layer_index];
+    const LocalIndex last = store.layer_offsets[layer_index + 1];
+    store.destinations.Grow(last - first_hidden - store.destinations.size());
+    VisitRanges(last - first, threads, [&](size_t begin, size_t end) {
+      for (LocalIndex neuron = first + begin; neuron < first + end; ++neuron) {
+        store.destinations[neuron - first_hidden] = slice.GetDestinations(neuron);
+      }
+    });
+  }
 }
 
 }  // namespace
@@ -148,11 +146,10 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
   }
   RETURN_IF_ERROR(LoadConnections(network, *slice, partition_count, threads, store));
-  if (store.source_offsets.size() > network.settings().neuron_count() / 2) {
-    IndexOffsetsById(network.settings().neuron_count(), store);
-  }
   LoadNeurons(*slice, threads, store);
-  if (partition_count >= kMinPartitionsForDestinations) LoadDestinations(*slice, threads, store);
+  if (partition_count >= kMinPartitionsForDestinations) {
+    LoadDestinations(network.settings(), *slice, threads, store);
+  }
   return store;
 }
 
@@ -181,13 +178,13 @@ Digest CellStore::ComputeDigest(ThreadPool& threads) const {
   VisitRanges(sources.word_count(), threads, [&](size_t begin, size_t end) {
     Digest sum = 0;
     for (size_t word_index = begin; word_index < end; ++word_index) {
-      sources.VisitWord(word_index, [&](NeuronId source, uint32_t rank) {
-        if (has_offsets_by_id) rank = source;
-        for (size_t index = source_offsets[rank]; index < source_offsets[rank + 1]; ++index) {
-          const NeuronId target = cells[GetNeuronCell(cells[index].key)].key;
-          sum += HashConnection(source, target, cells[index].value);
-        }
-      });
+      sources.VisitWord(word_index,
+                        [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
+                          for (size_t index = first; index < last; ++index) {
+                            const NeuronId target = cells[GetNeuronCell(cells[index].key)].key;
+                            sum += HashConnection(source, target, cells[index].value);
+                          }
+                        });
     }
     digest += sum;
   });
@@ -202,8 +199,8 @@ Digest CellStore::ComputeDigest(ThreadPool& threads) const {
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
-  return cells.size_bytes() + sources.size_bytes() + source_offsets.size_bytes() +
-         neurons.size_bytes() + destinations.size() * sizeof(uint64_t);
+  return cells.size_bytes() + sources.size_bytes() + neurons.size_bytes() +
+         destinations.size_bytes();
 }
 
 }  // namespace neurocut

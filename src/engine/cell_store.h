@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/thread_pool.h"
 #include "engine/huge_page_array.h"
 #include "engine/rank_bitmap.h"
+#include "engine/source_index.h"
 #include "model/network.h"
 
 namespace neurocut {
@@ -34,8 +36,21 @@ struct Cell {
   float value;
 };
 
+// The cells of one cache line, and the position of such a line in its partition.
+inline constexpr uint32_t kCellsPerLine = kCacheLineBytes / sizeof(Cell);
+inline constexpr uint32_t kFullLineMask = (1U << kCellsPerLine) - 1;
+using CellLine = std::array<Cell, kCellsPerLine>;
+using LineIndex = uint32_t;
+
 // The offsets of one neuron's adjacent cells.
 enum NeuronField : uint32_t { kBiasField, kOutputWeightField, kSquareSumField, kNeuronFieldCount };
+
+// Whether a stage ends with this layer because its activations are broadcast. Every partition has
+// the inputs already.
+inline bool IsBroadcastLayer(const ModelSettings& settings, uint32_t layer_index) {
+  return layer_index > 0 && layer_index + 1 < settings.layers.size() &&
+         settings.layers[layer_index].has_outgoing_connections;
+}
 
 // Only the values of `cells` change after loading.
 struct CellStore {
@@ -43,9 +58,9 @@ struct CellStore {
   static StatusOr<CellStore> Load(const Network& network, PartitionId partition,
                                   uint32_t partition_count, ThreadPool& threads);
 
-  explicit CellStore(uint32_t network_neuron_count)
-      : sources(network_neuron_count), neurons(network_neuron_count) {}
+  explicit CellStore(uint32_t network_neuron_count) : neurons(network_neuron_count) {}
 
+  const CellLine* lines() const { return reinterpret_cast<const CellLine*>(cells.data()); }
   ParameterIndex GetNeuronCell(LocalIndex neuron, NeuronField field = kBiasField) const {
     return connection_count + neuron * kNeuronFieldCount + field;
   }
@@ -69,19 +84,14 @@ struct CellStore {
   // The connections by source and then by target, followed by the neurons.
   HugePageArray<Cell> cells;
   uint32_t connection_count = 0;
-  // The neurons with a connection into this partition. The connections of the source with rank r
-  // are the cells [source_offsets[r], source_offsets[r + 1]).
-  RankBitmap sources;
-  HugePageArray<ParameterIndex> source_offsets;
-  // If most neurons are sources, every neuron has an offset and r is its id. That spares a lookup.
-  bool has_offsets_by_id = false;
+  SourceIndex sources;
   // The neurons of this partition. The rank is the LocalIndex.
   RankBitmap neurons;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
   std::vector<LocalIndex> layer_offsets;
-  // NetworkSlice::GetDestinations of the hidden neurons, from local index layer_offsets[1] on. It
+  // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It
   // is empty if there are so few partitions that nearly every neuron reaches all of them.
-  std::vector<uint64_t> destinations;
+  HugePageArray<uint64_t> destinations;
 };
 
 // The digest term of a neuron cell.

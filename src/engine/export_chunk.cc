@@ -26,15 +26,6 @@ std::vector<float> ReadValues(const ParameterReader& reader, ParameterIndex begi
   return values;
 }
 
-// Calls visit(source, begin, end) with the cell range of each source in a word of store.sources.
-template <typename Visitor>
-void VisitSources(const CellStore& store, size_t word_index, Visitor visit) {
-  store.sources.VisitWord(word_index, [&](NeuronId source, uint32_t rank) {
-    if (store.has_offsets_by_id) rank = source;
-    visit(source, store.source_offsets[rank], store.source_offsets[rank + 1]);
-  });
-}
-
 // The index of the word of store.sources that has the source of the connection `cell`.
 size_t FindSourceWord(const CellStore& store, ParameterIndex cell) {
   size_t low = 0;
@@ -44,7 +35,7 @@ size_t FindSourceWord(const CellStore& store, ParameterIndex cell) {
     std::optional<ParameterIndex> first_cell;
     size_t word_index = middle;
     for (; word_index < high && !first_cell; ++word_index) {
-      VisitSources(store, word_index, [&](NeuronId, ParameterIndex begin, ParameterIndex) {
+      store.sources.VisitWord(word_index, [&](NeuronId, ParameterIndex begin, ParameterIndex) {
         first_cell = first_cell.value_or(begin);
       });
     }
@@ -65,14 +56,13 @@ std::vector<Edge> ReadEdges(const ParameterReader& reader, ParameterIndex begin,
   edges.reserve(weights.size());
   for (size_t word_index = FindSourceWord(store, begin); edges.size() < weights.size();
        ++word_index) {
-    VisitSources(
-        store, word_index, [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
-          for (ParameterIndex index = std::max(first, begin); index < std::min(last, end);
-               ++index) {
-            const NeuronId target = store.cells[store.GetNeuronCell(store.cells[index].key)].key;
-            edges.push_back({source, target, weights[index - begin]});
-          }
-        });
+    store.sources.VisitWord(word_index, [&](NeuronId source, ParameterIndex first,
+                                            ParameterIndex last) {
+      for (ParameterIndex index = std::max(first, begin); index < std::min(last, end); ++index) {
+        const NeuronId target = store.cells[store.GetNeuronCell(store.cells[index].key)].key;
+        edges.push_back({source, target, weights[index - begin]});
+      }
+    });
   }
   return edges;
 }

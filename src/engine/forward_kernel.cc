@@ -1,35 +1,34 @@
 #include "engine/forward_kernel.h"
 
 #include <algorithm>
-#include <cmath>
+#include <bit>
+#include <numeric>
 #include <utility>
 
 namespace neurocut::engine {
 namespace {
 
 // Estimated costs; see kSliceWork.
-constexpr int64_t kRowWork = 200;
-constexpr int64_t kSourceWork = 6;
-constexpr int64_t kCursorWork = 25;
-constexpr int64_t kLineWork = 16;
-constexpr int64_t kTermWork = 6;
+constexpr int64_t kRowWork = 20;
+constexpr int64_t kSourceWork = 10;
+constexpr int64_t kLineWork = 18;
 constexpr int64_t kCandidateWork = 25;
 constexpr int64_t kOldValueWork = 25;
 
 // Rows are evaluated in groups of about this many sources. Each kind of dependent memory access
-// (bitmap word, offset, cells, neuron) is prefetched for many sources before any is used.
+// (offset, cells, neuron) is prefetched for the whole group before any is used.
 constexpr size_t kGroupSourceCount = 512;
 // Bounds the work that a group does after its last check of the budget.
 constexpr size_t kMaxGroupLineCount = 4096;
+// A group is summed in tiles of whole rows, which end once they have this many cells.
+constexpr size_t kTileCellCount = 600;
 
-using FoundSource = ForwardScratch::FoundSource;
-using Candidate = ForwardScratch::Candidate;
-
-// Evaluates one layer for the rows of one range.
+// Evaluates one layer for the rows of one range. With many partitions a row has only a few items in
+// each phase, so each loop covers a tile or a group.
 class LayerKernel {
  public:
-  LayerKernel(PassState& pass, const ParameterReader& reader, RowRange& range,
-              ForwardScratch& scratch, uint32_t layer_index)
+  LayerKernel(PassState& pass, const LineReader& reader, RowRange& range, ForwardScratch& scratch,
+              uint32_t layer_index)
       : pass_(pass),
         reader_(reader),
         store_(reader.store()),
@@ -37,25 +36,27 @@ class LayerKernel {
         scratch_(scratch),
         trace_(range.traces[pass.GetTraceIndex(layer_index)]),
         layer_index_(layer_index),
+        target_begin_(store_.layer_offsets[layer_index]),
         target_end_(store_.layer_offsets[layer_index + 1]),
         threshold_(pass.parameters.thresholds[layer_index]),
-        sum_bound_(ToFixed(threshold_) -
-                   ToFixed(pass.partition.bias_bounds().GetMaxBias(layer_index))),
-        max_weight_change_(reader.GetMaxWeightChange()) {}
+        old_line_work_(static_cast<int64_t>(reader.searched_step_count()) * kOldValueWork) {}
 
   // Advances range.next_row until the range ends or `work_budget` is spent, and returns the rest.
   int64_t ComputeRows(int64_t work_budget) {
     work_budget_ = work_budget;
     if (range_.next_row == range_.row_begin) StartLayer();
     while (range_.next_row < range_.row_end && work_budget_ > 0) {
-      const uint32_t group_begin = range_.next_row;
-      scratch_.candidates.Clear();
-      scratch_.candidate_connections.Clear();
-      range_.next_row = layer_index_ == 0 ? FindOwnedInputs(group_begin) : SumGroup(group_begin);
-      PrefetchCandidates();
-      for (uint32_t row = group_begin; row < range_.next_row; ++row) {
-        ActivateCandidates(row, row - group_begin);
+      SelectGroup();
+      if (layer_index_ == 0) {
+        FindOwnedInputs();
+      } else {
+        FindRanges();
+        ListLines();
+        SumTiles();
       }
+      ActivateCandidates();
+      if (pass_.is_training()) TraceConnections();
+      range_.next_row = group_end_;
     }
     return work_budget_;
   }
@@ -63,174 +64,136 @@ class LayerKernel {
  private:
   void StartLayer() {
     trace_.neurons.Clear();
-    std::swap(range_.cursors, range_.next_cursors);
-    range_.next_cursors.Clear();
+    range_.skip_ranges.Clear();
+    range_.skip_ranges.AppendRows(std::exchange(range_.later_skip_ranges[layer_index_], {}),
+                                  range_.row_begin, range_.row_end);
   }
 
-  // Calls visit(source) for each neuron that became available to `row` just before this layer.
-  template <typename Visitor>
-  [[gnu::always_inline]] void VisitNewSources(uint32_t row, Visitor visit) const {
-    if (pass_.is_stopped[row] != 0) return;
-    if (layer_index_ <= 1) {
-      for (const Input& input : pass_.rows.GetRow(row)) visit(Source{input.neuron, input.value});
-    } else if (layer_index_ == pass_.layer_begin) {
-      for (const Source& source : pass_.sources.GetRow(row)) visit(source);
-    }
+  // The neurons that became available to `row` just before this layer.
+  size_t CountNewSources(uint32_t row) const {
+    if (layer_index_ <= 1) return pass_.rows.GetRow(row).size();
+    return layer_index_ == pass_.layer_begin ? pass_.sources.GetRow(row).size() : 0;
   }
 
-  std::span<const Cursor> GetOldCursors(uint32_t row) const {
-    if (layer_index_ <= 1) return {};
-    return range_.cursors.GetRow(row - range_.row_begin);
+  // Of the group's rows before `row`.
+  std::span<const SkipRange> GetSkipRanges(uint32_t row) const {
+    return range_.skip_ranges.GetRows(group_begin_ - range_.row_begin, row - range_.row_begin);
   }
 
-  // Chooses the rows of a group and calls prefetch(id) for their new sources. Returns the group's
-  // end and its number of new sources.
-  template <typename Function>
-  std::pair<uint32_t, size_t> StartGroup(uint32_t group_begin, Function prefetch) {
-    uint32_t row = group_begin;
-    size_t source_count = 0;
-    for (size_t other_count = 0;
-         row < range_.row_end && source_count + other_count < kGroupSourceCount; ++row) {
-      VisitNewSources(row, [&](const Source& source) {
-        prefetch(source.neuron);
-        ++source_count;
-      });
-      other_count += 1 + GetOldCursors(row).size();
-    }
-    work_budget_ -= static_cast<int64_t>(source_count) * kSourceWork;
-    return {row, source_count};
-  }
-
-  // Makes the group's inputs that this partition owns the candidates, and returns the group's end.
-  uint32_t FindOwnedInputs(uint32_t group_begin) {
-    const uint32_t group_end =
-        StartGroup(group_begin, [&](NeuronId id) { store_.neurons.Prefetch(id); }).first;
-    for (uint32_t row = group_begin; row < group_end; ++row) {
-      {
-        Appender candidates(scratch_.candidates.items, pass_.rows.GetRow(row).size());
-        VisitNewSources(row, [&](const Source& input) {
-          const auto [is_member, rank] = store_.neurons.Find(input.neuron);
-          candidates.AppendIf(is_member, rank, input.activation);
-        });
-      }
-      FinishCandidates();
-    }
-    return group_end;
-  }
-
-  // Finds the candidates of the group's rows while work remains, and returns the first row left.
-  uint32_t SumGroup(uint32_t group_begin) {
-    const uint32_t group_end =
-        ListLines(group_begin, store_.has_offsets_by_id ? PrefetchOffsets(group_begin)
-                                                        : FindSources(group_begin));
-    const Cell* const cells = store_.cells.data();
-    for (const ParameterIndex index : scratch_.lines.first_cells) PrefetchLine(cells + index);
-    for (uint32_t row = group_begin; row < group_end; ++row) {
-      if (pass_.is_stopped[row] == 0) {
-        const RowVisits visits = {cells,
-                                  scratch_.cursors.items.data(),
-                                  scratch_.lines,
-                                  scratch_.line_offsets[row - group_begin],
-                                  scratch_.line_offsets[row - group_begin + 1],
-                                  target_end_,
-                                  max_weight_change_,
-                                  sum_bound_};
-        FilterVisits(visits, scratch_.filter);
-        scratch_.visit_count += scratch_.filter.visit_offsets.end()[-1];
-        if (HasLaterLayers()) KeepUnfinishedCursors(row, row - group_begin);
-        SumSelectedVisits(visits);
-        AddCandidates();
-        if (pass_.is_training() || !reader_.is_current()) TraceConnections(visits);
-      }
-      range_.next_cursors.FinishRow();
-      FinishCandidates();
-    }
-    return group_end;
-  }
-
-  bool HasLaterLayers() const { return target_end_ < store_.layer_offsets.back(); }
-
-  // Replaces FindSources if the offsets are indexed by id.
-  uint32_t PrefetchOffsets(uint32_t group_begin) {
-    const auto prefetch = [offsets = store_.source_offsets.data()](NeuronId id) {
-      PrefetchLine(offsets + id);
-      PrefetchLine(offsets + id + 1);
-    };
-    return StartGroup(group_begin, prefetch).first;
-  }
-
-  // Fills scratch_.found_sources for a group, and returns the group's end.
-  uint32_t FindSources(uint32_t group_begin) {
-    const auto [group_end, source_count] =
-        StartGroup(group_begin, [&](NeuronId id) { store_.sources.Prefetch(id); });
-    scratch_.found_sources.Clear();
-    Appender found_sources(scratch_.found_sources.items, source_count);
-    const ParameterIndex* const offsets = store_.source_offsets.data();
-    for (uint32_t row = group_begin; row < group_end; ++row) {
-      VisitNewSources(row, [&](const Source& source) {
-        const auto [is_member, rank] = store_.sources.Find(source.neuron);
-        found_sources.AppendIf(is_member, rank, source.neuron, source.activation, source.owner);
-      });
-      scratch_.found_sources.offsets.push_back(found_sources.size());
-    }
-    const FoundSource* const found = scratch_.found_sources.items.data();
-    for (size_t index = 0; index < found_sources.size(); ++index) {
-      const ParameterIndex* const offset = offsets + found[index].rank;
-      PrefetchLine(offset);
-      PrefetchLine(offset + 1);
-    }
-    return group_end;
-  }
-
-  // Fills scratch_.cursors and scratch_.lines while work remains, and returns the first row left.
-  uint32_t ListLines(uint32_t group_begin, uint32_t group_end) {
-    RowLists<Cursor>& cursors = scratch_.cursors;
-    LineList& lines = scratch_.lines;
-    cursors.Clear();
-    lines.first_cells.clear();
-    scratch_.line_offsets.assign(1, 0);
-    uint32_t row = group_begin;
+  void SelectGroup() {
+    group_begin_ = group_end_ = range_.next_row;
+    std::vector<size_t>& offsets = scratch_.new_source_offsets;
+    offsets.assign(1, 0);
     do {
-      const size_t first_cursor = cursors.items.size();
-      AppendCursors(row, row - group_begin);
-      if (StopIfOverWorkLimit(row)) cursors.items.resize(first_cursor);
-      cursors.FinishRow();
-      AppendLines(store_.cells.data(), cursors.items, first_cursor, target_end_, lines);
-      work_budget_ -= static_cast<int64_t>(cursors.items.size() - first_cursor) * kCursorWork +
-                      static_cast<int64_t>(lines.size() - scratch_.line_offsets.back()) * kLineWork;
-      scratch_.line_offsets.push_back(lines.size());
-    } while (++row < group_end && work_budget_ > 0 && lines.size() < kMaxGroupLineCount);
-    return row;
+      offsets.push_back(offsets.back() + CountNewSources(group_end_++));
+    } while (group_end_ < range_.row_end &&
+             offsets.size() + offsets.back() + GetSkipRanges(group_end_).size() <
+                 kGroupSourceCount);
+    scratch_.candidates.clear();
+    scratch_.candidate_connections.clear();
   }
 
-  // Also counts the connections of the new sources as visits of `row`.
-  void AppendCursors(uint32_t row, uint32_t row_in_group) {
-    const std::span<const Cursor> old_cursors = GetOldCursors(row);
-    size_t source_count = 0;
-    VisitNewSources(row, [&](const Source&) { ++source_count; });
-    Appender cursors(scratch_.cursors.items, old_cursors.size() + source_count);
-    const LocalIndex target_end = target_end_;
-    for (const Cursor& cursor : old_cursors) {
-      cursors.AppendIf(cursor.next_target < target_end, cursor);
-    }
-    const ParameterIndex* const offsets = store_.source_offsets.data();
-    uint64_t visit_count = 0;
-    const auto append_cursor = [&](uint32_t rank,
-                                   const Source& source) __attribute__((always_inline)) {
-      const ParameterIndex begin = offsets[rank];
-      const ParameterIndex end = offsets[rank + 1];
-      visit_count += end - begin;
-      cursors.AppendIf(begin != end, begin, end, LocalIndex{0}, source.neuron, source.activation,
-                       source.owner);
-    };
-    if (store_.has_offsets_by_id) {
-      VisitNewSources(row, [&](const Source& source) { append_cursor(source.neuron, source); });
-    } else if (source_count > 0) {
-      for (const auto& [rank, source] : scratch_.found_sources.GetRow(row_in_group)) {
-        append_cursor(rank, source);
+  // Makes the group's inputs that this partition owns the candidates.
+  [[gnu::noinline]] void FindOwnedInputs() {
+    if (target_end_ == 0) return;
+    const NeuronId first_id = store_.cells[store_.GetNeuronCell(0)].key;
+    const NeuronId last_id = store_.cells[store_.GetNeuronCell(target_end_ - 1)].key;
+    ScratchArray<Source>& inputs = scratch_.sources;
+    inputs.clear();
+    for (uint32_t row = group_begin_; row < group_end_; ++row) {
+      Appender appender(inputs, pass_.rows.GetRow(row).size());
+      for (const auto [id, value] : pass_.rows.GetRow(row)) {
+        appender.AppendIf(id - first_id <= last_id - first_id, id, value, PartitionId(), row);
       }
     }
-    pass_.totals[row].visit_count += visit_count;
+    for (const Source& input : inputs) store_.neurons.Prefetch(input.neuron);
+    Appender candidates(scratch_.candidates, inputs.size());
+    for (const Source& input : inputs) {
+      const auto [is_member, rank] = store_.neurons.Find(input.neuron);
+      candidates.AppendIf(is_member, input.row, rank, Fixed{0}, input.activation);
+    }
+    work_budget_ -= static_cast<int64_t>(scratch_.new_source_offsets.back());
+  }
+
+  // Fills scratch_.sources and scratch_.ranges.
+  [[gnu::noinline]] void FindRanges() {
+    const size_t new_count = scratch_.new_source_offsets.back();
+    const std::span<const SkipRange> skip_ranges = GetSkipRanges(group_end_);
+    const size_t count = new_count + skip_ranges.size();
+    CellRanges& ranges = scratch_.ranges;
+    scratch_.sources.resize(count);
+    ranges.begins.resize(count + kCellsPerLine);
+    ranges.sizes.resize(count + kCellsPerLine);
+    ranges.size_sums.resize(count + 1);
+    Source* const sources = scratch_.sources.data();
+    if (layer_index_ == 1) {
+      Source* source = sources;
+      for (uint32_t row = group_begin_; row < group_end_; ++row) {
+        for (const auto [id, value] : pass_.rows.GetRow(row)) {
+          new (source++) Source{id, value, PartitionId(), row};
+        }
+      }
+    } else if (new_count > 0) {
+      std::ranges::copy(pass_.sources.GetRows(group_begin_, group_end_), sources);
+    }
+    std::transform(sources, sources + new_count, ranges.begins.data(),
+                   [](const Source& source) { return source.neuron; });
+    store_.sources.FindRanges({ranges.begins.data(), new_count}, ranges.sizes.data(),
+                              scratch_.buffer);
+    for (size_t position = new_count; const SkipRange& skip_range : skip_ranges) {
+      sources[position] = skip_range.source;
+      ranges.begins[position] = skip_range.begin;
+      ranges.sizes[position++] = skip_range.size;
+    }
+    ranges.size_sums[0] = 0;
+    std::inclusive_scan(ranges.sizes.begin(), ranges.sizes.begin() + count,
+                        ranges.size_sums.begin() + 1, std::plus(), uint64_t{0});
+    work_budget_ -= static_cast<int64_t>(count) * kSourceWork;
+  }
+
+  // The positions in scratch_.sources where the two kinds of sources of `row` start.
+  size_t GetNewPosition(uint32_t row) const {
+    return scratch_.new_source_offsets[row - group_begin_];
+  }
+  size_t GetSkipPosition(uint32_t row) const {
+    return scratch_.new_source_offsets.back() + GetSkipRanges(row).size();
+  }
+
+  // Cuts the group into tiles and fills scratch_.lines. Shortens the group if it has too much work.
+  [[gnu::noinline]] void ListLines() {
+    LineList& lines = scratch_.lines;
+    const CellRanges& ranges = scratch_.ranges;
+    lines.Resize(0);
+    scratch_.tiles.clear();
+    const uint32_t max_row_count = TileSummer::kMaxKeyCount / (target_end_ - target_begin_ + 1);
+    const auto row_cell_count = 1 + GetBiasActivatedNeurons().size();
+    uint32_t row = group_begin_;
+    do {
+      const uint32_t begin = row;
+      const size_t first_line = lines.size();
+      bool is_stopped = false;
+      for (uint64_t cell_count = 0;
+           row < group_end_ && row - begin < max_row_count && cell_count < kTileCellCount; ++row) {
+        const uint64_t new_count = ranges.CountCells(GetNewPosition(row), GetNewPosition(row + 1));
+        if (pass_.is_stopped[row] == 0) pass_.totals[row].visit_count += new_count;
+        is_stopped = StopIfOverWorkLimit(row);
+        if (is_stopped) break;
+        cell_count += row_cell_count + new_count +
+                      ranges.CountCells(GetSkipPosition(row), GetSkipPosition(row + 1));
+        work_budget_ -= std::ssize(GetBiasActivatedNeurons()) * kCandidateWork;
+      }
+      AppendLines(ranges, GetNewPosition(begin), GetNewPosition(row), lines, scratch_.buffer);
+      AppendLines(ranges, GetSkipPosition(begin), GetSkipPosition(row), lines, scratch_.buffer);
+      if (row > begin) scratch_.tiles.push_back({begin, row, first_line, lines.size()});
+      work_budget_ -=
+          static_cast<int64_t>(lines.size() - first_line) * (kLineWork + old_line_work_);
+      if (is_stopped) ++row;  // A stopped row is in no tile.
+    } while (row < group_end_ && work_budget_ > 0 && lines.size() < kMaxGroupLineCount);
+    group_end_ = row;
+  }
+
+  std::span<const LocalIndex> GetBiasActivatedNeurons() const {
+    return pass_.bias_activated_neurons[layer_index_ - pass_.layer_begin];
   }
 
   // Returns whether `row` is stopped. In training, a row over the limit stops the rows of its batch
@@ -251,195 +214,128 @@ class LayerKernel {
     return true;
   }
 
-  // Appends to range_.next_cursors the row's cursors that have targets in later layers.
-  void KeepUnfinishedCursors(uint32_t row, uint32_t row_in_group) {
-    const std::span<const Cursor> old_cursors = GetOldCursors(row);
-    const std::span<const Cursor> cursors = scratch_.cursors.GetRow(row_in_group);
-    Appender next_cursors(range_.next_cursors.items, old_cursors.size() + cursors.size());
-    const LocalIndex target_end = target_end_;
-    for (const Cursor& cursor : old_cursors) {
-      next_cursors.AppendIf(cursor.next_target >= target_end, cursor);
-    }
-    const Cell* const cells = store_.cells.data();
-    const uint32_t* visit_offset = scratch_.filter.visit_offsets.data();
-    for (const Cursor& cursor : cursors) {
-      const uint32_t first_visit = *visit_offset;
-      visit_offset += cursor.line_count;
-      const ParameterIndex begin = cursor.begin + (*visit_offset - first_visit);
-      next_cursors.AppendIf(begin < cursor.end, begin, cursor.end,
-                            cells[std::min(begin, cursor.end - 1)].key, cursor.source);
-    }
-  }
-
-  // The sums are exact at the newest version, and upper bounds at an earlier one.
-  void SumSelectedVisits(const RowVisits& row) {
-    const std::span<const uint32_t> visits = scratch_.filter.selected_visits;
-    const std::span<const LocalIndex> bias_activated =
-        pass_.bias_activated_neurons[layer_index_ - pass_.layer_begin];
-    const float max_weight_change = max_weight_change_;
-    const VisitDecoder decoder(row);
-    scratch_.sums.SumTerms(
-        visits.size() + bias_activated.size(), target_end_ - store_.layer_offsets[layer_index_],
-        [=](size_t position) -> SumTable::Term {
-          if (position >= visits.size()) return {bias_activated[position - visits.size()], 0};
-          const float activation = decoder.GetSource(visits[position]).activation;
-          auto [target, weight] = decoder.GetCell(visits[position]);
-          if (max_weight_change != 0) {
-            weight = std::clamp(weight + std::copysign(max_weight_change, activation),
-                                -kMaxParameter, kMaxParameter);
-          }
-          return {target, ComputeTerm(weight, activation)};
-        });
-    work_budget_ -= std::ssize(visits) * kTermWork;
-  }
-
-  // Appends the neurons whose sum exceeds sum_bound_, in ascending order, and tags their slots with
-  // their positions.
-  void AddCandidates() {
-    SumTable& sums = scratch_.sums;
-    scratch_.candidate_slots.clear();
-    scratch_.candidate_neurons.clear();
-    {
-      Appender slots(scratch_.candidate_slots, sums.used_slots().size());
-      Appender neurons(scratch_.candidate_neurons, sums.used_slots().size());
-      for (const uint32_t slot_index : sums.used_slots()) {
-        const SumTable::Slot& slot = sums.GetSlot(slot_index);
-        slots.AppendIf(slot.sum > sum_bound_, slot_index);
-        neurons.AppendIf(slot.sum > sum_bound_, slot.neuron);
-      }
-    }
-    SortNeurons(scratch_.candidate_neurons, scratch_.candidate_order);
-    Appender candidates(scratch_.candidates.items, scratch_.candidate_order.size());
-    for (uint32_t position = 0; position < scratch_.candidate_order.size(); ++position) {
-      SumTable::Slot& slot =
-          sums.GetSlot(scratch_.candidate_slots[scratch_.candidate_order[position]]);
-      slot.tag = position;
-      candidates.Append(slot.neuron, 0.0F, slot.sum);
+  // Finds the group's candidates.
+  void SumTiles() {
+    const LineList& lines = scratch_.lines;
+    reader_.FetchLines(lines.indices, scratch_.fetched_lines);
+    const Fixed sum_bound =
+        ToFixed(threshold_) - ToFixed(pass_.partition.bias_bounds().GetMaxBias(layer_index_));
+    for (const auto [row_begin, row_end, line_begin, line_end] : scratch_.tiles) {
+      const Tile tile = {row_begin,
+                         row_end,
+                         target_begin_,
+                         target_end_,
+                         sum_bound,
+                         scratch_.sources.data(),
+                         line_end - line_begin,
+                         scratch_.fetched_lines.addresses.data() + line_begin,
+                         lines.indices.data() + line_begin,
+                         lines.cell_masks.data() + line_begin,
+                         lines.source_positions.data() + line_begin};
+      scratch_.summer.SumTile(tile, GetBiasActivatedNeurons(), scratch_.candidates,
+                              pass_.is_training() ? &scratch_.candidate_connections : nullptr);
+      scratch_.visit_count += scratch_.summer.filter().visit_count;
+      DeferSkipRanges(tile, scratch_.summer.filter());
     }
   }
 
-  // Records the row's visited connections that end at a candidate.
-  void TraceConnections(const RowVisits& row) {
-    const std::span<const uint32_t> visits = scratch_.filter.selected_visits;
-    const VisitDecoder decoder(row);
-    Appender connections(scratch_.candidate_connections.items, visits.size());
-    for (size_t position = 0; position < visits.size(); ++position) {
-      const uint32_t visit = visits[position];
-      const uint32_t target_position = scratch_.sums.GetSlotOfTerm(position).tag;
-      connections.AppendIf(target_position != kNoPosition, decoder.GetIndex(visit),
-                           decoder.GetCell(visit).value, target_position, decoder.GetSource(visit));
-    }
-    work_budget_ -= std::ssize(visits) * kTermWork;
-  }
-
-  void FinishCandidates() {
-    scratch_.candidates.FinishRow();
-    scratch_.candidate_connections.FinishRow();
-    work_budget_ -= kRowWork;
-  }
-
-  // Prefetches what ActivateCandidates reads for the group.
-  void PrefetchCandidates() {
-    scratch_.parameter_indices.clear();
-    const ScratchArray<Candidate>& candidates = scratch_.candidates.items;
-    const ScratchArray<TracedConnection>& connections = scratch_.candidate_connections.items;
-    const Cell* const neuron_cells = store_.cells.data() + store_.GetNeuronCell(0);
-    for (const Candidate& candidate : candidates) {
-      const Cell* const cells = neuron_cells + size_t{candidate.neuron} * kNeuronFieldCount;
-      PrefetchLine(cells + kBiasField);
-      PrefetchLine(cells + kOutputWeightField);
-    }
-    work_budget_ -= std::ssize(candidates) * kCandidateWork;
-    if (reader_.is_current()) return;
-    {
-      Appender indices(scratch_.parameter_indices, candidates.size() + connections.size());
-      for (const Candidate& candidate : candidates) {
-        indices.Append(store_.GetNeuronCell(candidate.neuron));
-      }
-      for (const TracedConnection& connection : connections) indices.Append(connection.index);
-    }
-    reader_.PrefetchOldValues(scratch_.parameter_indices);
-    work_budget_ -= std::ssize(scratch_.parameter_indices) *
-                    static_cast<int64_t>(reader_.later_step_count()) * kOldValueWork;
-  }
-
-  // Replaces the newest weights and the upper bounds with the values at the pass's version.
-  void ReadOldWeights(std::span<Candidate> candidates,
-                      std::span<TracedConnection> connections) const {
-    for (Candidate& candidate : candidates) candidate.sum = 0;
-    for (TracedConnection& connection : connections) {
-      connection.weight = reader_.ReadValue(connection.index);
-      Fixed& sum = candidates[connection.target_position].sum;
-      sum = AddFixed(sum, ComputeTerm(connection.weight, connection.source.activation));
+  // Passes the rest of each unfinished line on to the layer of its next target.
+  [[gnu::noinline]] void DeferSkipRanges(const Tile& tile, const VisitFilter& filter) {
+    for (const uint32_t line : filter.unfinished_lines) {
+      const uint32_t cell_mask = tile.cell_masks[line] & ~filter.visit_masks[line];
+      const uint32_t visit = line * kCellsPerLine + std::countr_zero(cell_mask);
+      const LocalIndex target = tile.GetCell(visit).key;
+      const uint32_t layer_index = target < store_.layer_offsets[layer_index_ + 2]
+                                       ? layer_index_ + 1
+                                       : store_.FindLayer(target);
+      Appender(range_.later_skip_ranges[layer_index], 1)
+          .Append(tile.GetIndex(visit), static_cast<uint32_t>(std::popcount(cell_mask)),
+                  tile.GetSource(visit));
     }
   }
 
-  // Reads the candidates' parameters, and appends the row to trace_.
-  void ActivateCandidates(uint32_t row, uint32_t row_in_group) {
-    const std::span<Candidate> candidates = scratch_.candidates.GetRow(row_in_group);
-    const auto connections = scratch_.candidate_connections.GetRow(row_in_group);
-    if (!reader_.is_current()) ReadOldWeights(candidates, connections);
-    const size_t first_neuron = trace_.neurons.items.size();
-    RowTotals& totals = pass_.totals[row];
-    totals.logit_sum = AddFixed(totals.logit_sum, AppendActiveNeurons(candidates));
-    if (layer_index_ > 0) totals.active_hidden_count += trace_.neurons.items.size() - first_neuron;
-
-    if (StopIfOverWorkLimit(row)) {
-      trace_.neurons.items.resize(first_neuron);
-    } else if (pass_.is_training()) {
-      Appender traced(trace_.connections.items, connections.size());
-      for (const TracedConnection& connection : connections) {
-        const uint32_t position = scratch_.active_positions[connection.target_position];
-        traced.AppendIf(position != kNoPosition, connection.index, connection.weight, position,
-                        connection.source);
-      }
+  // Fetches two lines for each candidate: that of its bias and that of its output weight.
+  const CellLine* const* FetchNeuronLines() {
+    scratch_.buffer.resize(2 * scratch_.candidates.size());
+    for (LineIndex* index = scratch_.buffer.data();
+         const Candidate& candidate : scratch_.candidates) {
+      const ParameterIndex bias_cell = store_.GetNeuronCell(candidate.neuron);
+      *index++ = bias_cell / kCellsPerLine;
+      *index++ = (bias_cell + kOutputWeightField) / kCellsPerLine;
     }
-    trace_.neurons.FinishRow();
-    if (pass_.is_training()) trace_.connections.FinishRow();
+    reader_.FetchLines(scratch_.buffer, scratch_.fetched_lines);
+    return scratch_.fetched_lines.addresses.data();
   }
 
-  // Sets scratch_.active_positions for the candidates in the linear range, and returns the sum of
-  // their terms of the logit.
-  Fixed AppendActiveNeurons(std::span<const Candidate> candidates) {
+  // Appends the group's active neurons to trace_ and adds them to their rows' totals. Sets
+  // scratch_.active_positions for those in the linear range.
+  [[gnu::noinline]] void ActivateCandidates() {
+    const std::span<const Candidate> candidates = scratch_.candidates;
+    const CellLine* const* line = FetchNeuronLines();
     const float cap = pass_.settings.activation_cap;
-    Appender neurons(trace_.neurons.items, candidates.size());
+    std::vector<size_t>& offsets = trace_.neurons.offsets;
+    offsets.resize(offsets.size() + group_end_ - group_begin_);
+    size_t* const active_counts = &offsets[group_begin_ - range_.row_begin + 1];
     scratch_.active_positions.resize(candidates.size());
     uint32_t* active_position = scratch_.active_positions.data();
-    uint32_t active_count = 0;
-    Fixed logit_sum = 0;
+    Appender neurons(trace_.neurons.items, candidates.size());
     for (const Candidate& candidate : candidates) {
       const ParameterIndex bias_cell = store_.GetNeuronCell(candidate.neuron);
-      const float activation =
-          layer_index_ == 0
-              ? candidate.input_value
-              : ComputeActivation(candidate.sum, reader_.ReadValue(bias_cell), threshold_, cap);
-      const float output_weight = reader_.ReadValue(bias_cell + kOutputWeightField);
+      const auto [id, bias] = (**line++)[bias_cell % kCellsPerLine];
+      const float output_weight =
+          (**line++)[(bias_cell + kOutputWeightField) % kCellsPerLine].value;
+      const float activation = layer_index_ == 0
+                                   ? candidate.input_value
+                                   : ComputeActivation(candidate.sum, bias, threshold_, cap);
+      Fixed& logit_sum = pass_.totals[candidate.row].logit_sum;
       logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, activation));
+      size_t& active_count = active_counts[candidate.row - group_begin_];
       *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
       active_count += activation != 0 ? 1 : 0;
-      neurons.AppendIf(activation != 0, store_.cells[bias_cell].key, candidate.neuron, activation,
-                       output_weight);
+      neurons.AppendIf(activation != 0, id, candidate.neuron, activation, output_weight);
     }
-    return logit_sum;
+    for (uint32_t row = group_begin_; row < group_end_; ++row) {
+      size_t* const offset = active_counts + (row - group_begin_);
+      if (layer_index_ > 0) pass_.totals[row].active_hidden_count += *offset;
+      *offset += offset[-1];
+      StopIfOverWorkLimit(row);
+    }
+    work_budget_ -= (group_end_ - group_begin_) * kRowWork +
+                    std::ssize(candidates) * (kCandidateWork + 2 * old_line_work_);
+  }
+
+  // Appends to trace_ the group's connections whose target is in the linear range.
+  [[gnu::noinline]] void TraceConnections() {
+    const std::span<TracedConnection> connections = scratch_.candidate_connections;
+    size_t count = 0;
+    for (const TracedConnection& connection : connections) {
+      const uint32_t position = scratch_.active_positions[connection.target_position];
+      connections[count] = connection;
+      connections[count].target_position = position;
+      count += position != kNoPosition ? 1 : 0;
+    }
+    trace_.connections.AppendRows(connections.first(count), group_begin_, group_end_);
   }
 
   PassState& pass_;
-  const ParameterReader& reader_;
+  const LineReader& reader_;
   const CellStore& store_;
   RowRange& range_;
   ForwardScratch& scratch_;
   LayerTrace& trace_;
   const uint32_t layer_index_;
+  const LocalIndex target_begin_;
   const LocalIndex target_end_;
   const float threshold_;
-  const Fixed sum_bound_;  // A neuron whose sum does not exceed this is inactive.
-  const float max_weight_change_;
+  const int64_t old_line_work_;
   int64_t work_budget_ = 0;
+  uint32_t group_begin_ = 0;
+  uint32_t group_end_ = 0;
 };
 
 }  // namespace
 
-void ComputeForwardSlice(PassState& pass, const ParameterReader& reader, RowRange& range,
+void ComputeForwardSlice(PassState& pass, const LineReader& reader, RowRange& range,
                          ForwardScratch& scratch) {
   for (int64_t work_budget = kSliceWork; work_budget > 0 && !pass.IsStageComplete(range);) {
     const uint32_t layer_index = pass.layer_begin + range.finished_layer_count;

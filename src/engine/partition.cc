@@ -24,6 +24,7 @@ Partition::Partition(const ModelSettings& settings, PartitionId id, uint32_t par
       store_(std::move(store)),
       bias_bounds_(settings, store_),
       dirty_cells_(store_.cells.size()),
+      old_lines_(store_.cells.size()),
       newest_version_(settings.initial_version) {}
 
 bool Partition::IsReadable(Version version) const {
@@ -33,7 +34,8 @@ bool Partition::IsReadable(Version version) const {
 }
 
 uint64_t Partition::GetMemoryBytes() const {
-  uint64_t byte_count = store_.GetMemoryBytes() + dirty_cells_.GetMemoryBytes();
+  uint64_t byte_count =
+      store_.GetMemoryBytes() + old_lines_.GetMemoryBytes() + dirty_cells_.GetMemoryBytes();
   for (const auto& step : steps_) byte_count += step->GetMemoryBytes();
   return byte_count;
 }
@@ -53,6 +55,8 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
   DiscardStagedVersion();
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas),
                                                store_.cells.size()));
+  old_lines_.Clear();
+  has_old_lines_ = true;
   unwritten_changes_.emplace(steps_.back()->deltas());
 }
 
@@ -89,6 +93,7 @@ Status Partition::WriteDifferences(std::span<const CellDifference> differences) 
     *change++ = {difference.index, difference.ComputeNewValue(cells[difference.index].value)};
   }
   RETURN_IF_ERROR(store_.ValidateChanges(change_buffer_));
+  old_lines_.SaveLines(change_buffer_, store_);
   steps_.back()->WriteCells(change_buffer_, store_);
   RecordChanges(change_buffer_);
   return OkStatus();
@@ -107,6 +112,7 @@ void Partition::DiscardStagedVersion() {
   steps_.back()->RestoreCells(store_);
   unwritten_changes_.reset();
   steps_.pop_back();
+  has_old_lines_ = false;
 }
 
 const std::vector<std::string>& Partition::GetDeltas(Version version) const {
@@ -118,6 +124,9 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 
 void Partition::DropVersionsBefore(Version version) {
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
+  if (steps_.empty() && std::exchange(has_old_lines_, false)) {
+    old_lines_ = OldLines(store_.cells.size());
+  }
 }
 
 void Partition::CutIncrement(Version version) {
@@ -152,6 +161,11 @@ void Partition::FinishRestore(Version version) {
 
 ParameterReader Partition::OpenVersion(Version version) const {
   return {store_, GetStepsAfter(version)};
+}
+
+LineReader Partition::OpenLines(Version version) const {
+  const ParameterReader values = OpenVersion(version);
+  return {values, has_old_lines_ && values.later_step_count() == 1 ? &old_lines_ : nullptr};
 }
 
 std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version version) const {

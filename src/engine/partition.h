@@ -16,6 +16,8 @@
 #include "engine/cell_store.h"
 #include "engine/change_set.h"
 #include "engine/delta.h"
+#include "engine/line_reader.h"
+#include "engine/old_lines.h"
 #include "engine/snapshot.h"
 #include "model/network.h"
 
@@ -84,6 +86,7 @@ class Partition {
   const BiasBounds& bias_bounds() const { return bias_bounds_; }
   // `version` must be readable.
   ParameterReader OpenVersion(Version version) const;
+  LineReader OpenLines(Version version) const;
 
  private:
   using Steps = std::vector<std::unique_ptr<ChangeSet>>;
@@ -107,6 +110,8 @@ class Partition {
   CellStore store_;  // Holds newest_version_ and what has been written of a staged version.
   BiasBounds bias_bounds_;
   DirtyCells dirty_cells_;
+  OldLines old_lines_;
+  bool has_old_lines_ = false;  // Whether old_lines_ belongs to the last of steps_.
   Version newest_version_;
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
   std::optional<ListMerger<CellDifference>> unwritten_changes_;  // Of the staged version.

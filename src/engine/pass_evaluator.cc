@@ -14,13 +14,6 @@
 namespace neurocut::engine {
 namespace {
 
-// Whether a stage ends with this layer because its activations are broadcast. Every partition has
-// the inputs already.
-bool IsBroadcastLayer(const ModelSettings& settings, uint32_t layer_index) {
-  return layer_index > 0 && layer_index + 1 < settings.layers.size() &&
-         settings.layers[layer_index].has_outgoing_connections;
-}
-
 void SelectNextForwardStage(PassState& pass) {
   pass.layer_begin = pass.layer_end++;
   while (pass.layer_end < pass.settings.layers.size() &&
@@ -61,6 +54,7 @@ void SplitRows(PassState& pass, size_t thread_count) {
     RowRange& range = pass.ranges[index];
     range.row_begin = row_count * index / pass.ranges.size();
     range.row_end = row_count * (index + 1) / pass.ranges.size();
+    range.later_skip_ranges.resize(layer_count);
     range.traces.resize(pass.GetTraceIndex(layer_count - 1) + 1);
     if (pass.is_training()) range.active_counts.resize(layer_count);
   }
@@ -94,7 +88,7 @@ std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destin
       if (pass.is_stopped[row] != 0) continue;
       for (const ActiveNeuron& neuron : trace.neurons.GetRow(row - range.row_begin)) {
         appender.Append(row, neuron.id, neuron.activation);
-        if (store.destinations.empty()) continue;
+        if (store.destinations.size() == 0) continue;
         destinations.push_back(store.destinations[neuron.index - store.layer_offsets[1]]);
       }
     }
@@ -266,7 +260,7 @@ bool PassEvaluator::ComputeSlice(Workspace& workspace) {
       range.gradients.clear();
     }
   } else {
-    const ParameterReader reader = pass.partition.OpenVersion(pass.version);
+    const LineReader reader = pass.partition.OpenLines(pass.version);
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
       ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
     });

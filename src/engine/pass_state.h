@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "engine/gradients.h"
@@ -26,6 +27,18 @@ struct RowLists {
   std::span<T> GetRow(size_t row) {
     return {items.data() + offsets[row], items.data() + offsets[row + 1]};
   }
+  std::span<const T> GetRows(size_t begin, size_t end) const {
+    return {items.data() + offsets[begin], items.data() + offsets[end]};
+  }
+  // Appends the rows [row_begin, row_end), each with the `new_items` whose source is in that row.
+  void AppendRows(std::span<const T> new_items, uint32_t row_begin, uint32_t row_end) {
+    offsets.resize(offsets.size() + row_end - row_begin);
+    const std::span<size_t> ends = std::span(offsets).last(row_end - row_begin);
+    for (const T& item : new_items) ++ends[item.source.row - row_begin];
+    for (size_t end = items.size(); size_t& size : ends) end += std::exchange(size, end);
+    items.resize(items.size() + new_items.size());
+    for (const T& item : new_items) items[ends[item.source.row - row_begin]++] = item;
+  }
   // The items appended since the previous call become the next row.
   void FinishRow() { offsets.push_back(items.size()); }
   void Clear() {
@@ -42,16 +55,13 @@ struct Source {
   NeuronId neuron;
   float activation;
   PartitionId owner;  // Not meaningful for an input.
+  uint32_t row;
 };
 
-// The connections from a source into this partition that a row has not yet visited.
-struct Cursor {
+// Adjacent connections from a source that skip at least one layer.
+struct SkipRange {
   ParameterIndex begin;
-  ParameterIndex end;  // Greater than `begin`.
-  union {
-    LocalIndex next_target;  // Between layers: the lowest of their targets.
-    uint32_t line_count;     // Within a layer: what AppendLines listed.
-  };
+  uint32_t size;
   Source source;
 };
 
@@ -97,8 +107,8 @@ struct alignas(64) RowRange {
   uint32_t finished_layer_count = 0;
   uint32_t next_row = 0;
 
-  RowLists<Cursor> cursors;       // Those that remained after the previous layer.
-  RowLists<Cursor> next_cursors;  // Those that remain after this layer.
+  std::vector<ScratchArray<SkipRange>> later_skip_ranges;  // By the layer of their first target.
+  RowLists<SkipRange> skip_ranges;                         // Of the present layer.
   std::vector<LayerTrace> traces;
 
   // Results of the backward pass.

@@ -2,13 +2,14 @@
 
 #include <bit>
 #include <cstdint>
+#include <span>
 
 #include "engine/huge_page_array.h"
 #include "model/arithmetic.h"
 
 namespace neurocut {
 
-// A set of neuron ids that maps each member to its rank, the number of smaller members, with one
+// A set of 32-bit ids that maps each member to its rank, the number of smaller members, with one
 // memory access. It takes 2 bits for each possible id. Const methods are thread-safe.
 class RankBitmap {
  public:
@@ -31,6 +32,12 @@ class RankBitmap {
     if (word.bits == 0) word.rank = member_count_;
     word.bits |= GetMask(id);
     ++member_count_;
+  }
+
+  // Empties the set, all of whose members must be in `members`.
+  void Clear(std::span<const NeuronId> members) {
+    for (const NeuronId id : members) words_[id / kIdsPerWord].bits = 0;
+    member_count_ = 0;
   }
 
   void Prefetch(NeuronId id) const { PrefetchLine(&words_[id / kIdsPerWord]); }

@@ -1,6 +1,7 @@
 #include "engine/visit_filter.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -26,192 +27,259 @@ constexpr uint32_t kMaxLaneCount = 16;
 using WideTag = hn::CappedTag<uint32_t, kMaxLaneCount>;
 using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 
-// A term is scaled so that the row's sum_bound becomes kScaledBound, and is limited to that. Adding
-// kRoundingConstant leaves the nearest integer plus 1 in the low bits, which exceeds the term by at
-// least 0.5. That covers the error of the float32 products and, if sum_bound >= kMinSumBound, that
-// of ComputeTerm.
-constexpr int32_t kScaledBound = 63;
-constexpr float kRoundingConstant = 0x1p23F + 1;
-constexpr Fixed kMinSumBound = Fixed{8} * kScaledBound;
-constexpr int kTermBits = 8;
-static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<int32_t>::max());
+// A term is scaled so that sum_bound becomes kScaledBound * kScaleMargin, is limited to
+// kScaledBound, and counts as the next higher integer. The margin covers the error of the float32
+// products and, if sum_bound >= kMinSumBound, that of ComputeTerm.
+constexpr uint32_t kScaledBound = 31;
+constexpr float kScaleMargin = 1 + 0x1p-8F;
+constexpr Fixed kMinSumBound = Fixed{256} * kScaledBound;
+static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<uint32_t>::max());
+// The low byte of a hash is replaced: by the term in positive_terms, and in `hashes` by kTermMask
+// for a visit. The hash of any other cell is 0.
+constexpr uint32_t kTermMask = 0xff;
+constexpr int kHashBits = 24;
+// This many terms cannot overflow a uint16_t.
+constexpr size_t kMaxNarrowTermCount = std::numeric_limits<uint16_t>::max() / (kScaledBound + 1);
 
-constexpr int kMaxBucketBits = 20;
+// The cells of a line from `offset` on, as far as they fit a vector.
+struct CellVector {
+  HWY_INLINE CellVector(const Tile& tile, size_t line, uint32_t offset) {
+    const LineTag tag;
+    const hn::RebindToSigned<LineTag> signed_tag;
+    alignas(32) static constexpr std::array<uint32_t, kCellsPerLine> kCellBits = {1,  2,  4,  8,
+                                                                                  16, 32, 64, 128};
+    hn::LoadInterleaved2(tag, &(*tile.lines[line])[offset].key, targets, weights);
+    // Local indices are below 2^31, so a signed comparison is correct.
+    is_visit = hn::And(
+        hn::TestBit(hn::Set(tag, tile.cell_masks[line]), hn::Load(tag, &kCellBits[offset])),
+        hn::RebindMask(
+            tag, hn::Lt(hn::BitCast(signed_tag, targets), hn::Set(signed_tag, tile.target_end))));
+    std::array<uint8_t, 8> bits{};
+    hn::StoreMaskBits(tag, is_visit, bits.data());
+    visit_mask = uint32_t{bits[0]} << offset;
+  }
 
-void AppendLines(const Cell* cells, std::span<Cursor> cursors, size_t first_cursor,
-                 LocalIndex target_end, LineList& lines) {
-  // A search has serial cache misses, so it pays only where it can spare many lines.
-  constexpr uint32_t kMinSearchedCellCount = 1024;
-  const WideTag tag;
-  const auto offsets = hn::Mul(hn::Iota(tag, 0), hn::Set(tag, kCellsPerLine));
-  size_t size = lines.size();
-  size_t max_size = size + kMaxLaneCount;
-  for (const Cursor& cursor : cursors.subspan(first_cursor)) {
-    max_size += (cursor.end - cursor.begin) / kCellsPerLine + 2;
+  hn::Vec<LineTag> targets;
+  hn::Vec<LineTag> weights;
+  hn::Mask<LineTag> is_visit;
+  uint32_t visit_mask;
+};
+
+// Sets filter.unfinished_lines and filter.visit_count from filter.visit_masks.
+void CountVisits(const Tile& tile, VisitFilter& filter) {
+  const uint32_t* const visit_masks = filter.visit_masks.data();
+  const uint32_t* const cell_masks = tile.cell_masks;
+  filter.unfinished_lines.clear();
+  Appender unfinished_lines(filter.unfinished_lines, tile.line_count);
+  uint64_t visit_count = 0;
+  for (uint32_t line = 0; line < tile.line_count; ++line) {
+    visit_count += std::popcount(visit_masks[line]);
+    unfinished_lines.AppendIf(visit_masks[line] != cell_masks[line], line);
   }
-  lines.first_cells.resize(max_size);
-  lines.cursor_indices.resize(max_size);
-  ParameterIndex* const first_cells = lines.first_cells.data();
-  uint32_t* const cursor_indices = lines.cursor_indices.data();
-  for (size_t index = first_cursor; index < cursors.size(); ++index) {
-    const ParameterIndex begin = cursors[index].begin;
-    ParameterIndex last = cursors[index].end - 1;
-    if (last - begin >= kMinSearchedCellCount && cells[last].key >= target_end) [[unlikely]] {
-      last =
-          std::ranges::lower_bound(cells + begin, cells + last, target_end, {}, &Cell::key) - cells;
-    }
-    const uint32_t first_line = begin / kCellsPerLine;
-    const uint32_t line_count = last / kCellsPerLine - first_line + 1;
-    uint32_t line = 0;
-    do {
-      hn::StoreU(hn::Add(hn::Set(tag, (first_line + line) * kCellsPerLine), offsets), tag,
-                 first_cells + size + line);
-      hn::StoreU(hn::Set(tag, index), tag, cursor_indices + size + line);
-      line += hn::Lanes(tag);
-    } while (line < line_count);
-    cursors[index].line_count = line_count;
-    size += line_count;
-  }
-  lines.first_cells.resize(size);
-  lines.cursor_indices.resize(size);
+  filter.visit_count = visit_count;
 }
 
-// Lists all visits in filter.selected_visits and, if kIsBounded, their buckets and positive terms.
-template <bool kIsBounded>
-void ScanLines(const RowVisits& row, int bucket_bits, VisitFilter& filter) {
+// Here and below `tile` is a copy, so that stores cannot alias it.
+void FindVisits(const Tile tile, VisitFilter& filter) {
+  filter.visit_masks.resize(tile.line_count);
+  uint32_t* const visit_masks = filter.visit_masks.data();
+  for (size_t line = 0; line < tile.line_count; ++line) {
+    uint32_t visit_mask = 0;
+    for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(LineTag())) {
+      visit_mask |= CellVector(tile, line, offset).visit_mask;
+    }
+    visit_masks[line] = visit_mask;
+  }
+  CountVisits(tile, filter);
+}
+
+// Sets filter.visit_masks, filter.hashes and filter.positive_terms.
+HWY_NOINLINE void ScanLines(const Tile tile, VisitFilter& filter) {
+  const LineTag tag;
+  const hn::RebindToFloat<LineTag> float_tag;
+  filter.visit_masks.resize(tile.line_count);
+  filter.hashes.resize(tile.line_count * kCellsPerLine);
+  filter.positive_terms.resize(tile.line_count * kCellsPerLine);
+  uint32_t* const visit_masks = filter.visit_masks.data();
+  uint32_t* const hashes = filter.hashes.data();
+  uint32_t* positive_term = filter.positive_terms.data();
+  const auto scale = hn::Set(float_tag, kScaledBound * kScaleMargin / ToFloat(tile.sum_bound));
+  const auto term_mask = hn::Set(tag, kTermMask);
+  for (size_t line = 0; line < tile.line_count; ++line) {
+    const Source& source = tile.sources[tile.source_positions[line]];
+    const auto activation = hn::Mul(hn::Set(float_tag, source.activation), scale);
+    const auto row = hn::ShiftLeft<16>(hn::Set(tag, source.row));
+    uint32_t visit_mask = 0;
+    for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
+      const CellVector cells(tile, line, offset);
+      visit_mask |= cells.visit_mask;
+      const auto hash = hn::Mul(hn::Add(cells.targets, row), hn::Set(tag, kGoldenRatio64 >> 32));
+      hn::StoreU(hn::IfThenElseZero(cells.is_visit, hn::Or(hash, term_mask)), tag,
+                 hashes + line * kCellsPerLine + offset);
+      const auto term = hn::Mul(activation, hn::BitCast(float_tag, cells.weights));
+      const auto is_positive =
+          hn::And(cells.is_visit, hn::RebindMask(tag, hn::Gt(term, hn::Zero(float_tag))));
+      // This leaves the integer nearest to term + 0.5 in the low bits.
+      const auto rounded_term = hn::Add(hn::Min(hn::Add(term, hn::Set(float_tag, 0.5F + 0x1p-10F)),
+                                                hn::Set(float_tag, kScaledBound + 1)),
+                                        hn::Set(float_tag, 0x1p23F));
+      StoreSelected(
+          tag, hn::OrAnd(hn::AndNot(term_mask, hash), term_mask, hn::BitCast(tag, rounded_term)),
+          is_positive, positive_term);
+      positive_term += hn::CountTrue(tag, is_positive);
+    }
+    visit_masks[line] = visit_mask;
+  }
+  filter.positive_terms.resize(positive_term - filter.positive_terms.data());
+}
+
+// Adds `terms` by the high bits of their hash, and keeps those that leave their bucket above
+// kScaledBound. That includes the last positive term of each target whose sum exceeds sum_bound.
+template <typename Bound>
+HWY_NOINLINE void KeepTermsOverBound(ScratchArray<uint32_t>& terms, ScratchArray<Bound>& bounds) {
+  constexpr size_t kMinBytesPerTerm = 12;
+  constexpr int kMaxBucketBits = 20;
+  const int bucket_bits = std::min<int>(
+      std::bit_width(terms.size() * kMinBytesPerTerm / sizeof(Bound) + 1), kMaxBucketBits);
+  bounds.resize(size_t{1} << bucket_bits);
+  std::ranges::fill(bounds, 0);
+  Bound* const buckets = bounds.data();
+  uint32_t* const kept_terms = terms.data();
+  size_t kept_count = 0;
+#pragma GCC unroll 2
+  for (const uint32_t term : terms) {
+    Bound& bucket = buckets[term >> (32 - bucket_bits)];
+    const uint32_t bound = bucket + (term & kTermMask);
+    bucket = bound;
+    kept_terms[kept_count] = term;
+    kept_count += bound > kScaledBound ? 1 : 0;
+  }
+  terms.resize(kept_count);
+}
+
+// A set of hashes as a Bloom filter in two registers, for CPUs whose gathers are slow.
+class RegisterHashSet {
+ public:
+  HWY_INLINE explicit RegisterHashSet(std::span<const uint32_t> hashes) {
+    std::array<uint32_t, kCellsPerLine> first{};
+    std::array<uint32_t, kCellsPerLine> second{};
+    for (const uint32_t hash : hashes) {
+      first[hash >> 29] |= 1U << 31 >> (hash >> 24) % 32;
+      second[(hash >> 21) % 8] |= 1U << 31 >> (hash >> 16) % 32;
+    }
+    first_ = hn::LoadU(LineTag(), first.data());
+    second_ = hn::LoadU(LineTag(), second.data());
+  }
+
+  // The highest bit of each lane is set if its hash may be in the set.
+  HWY_INLINE hn::Vec<LineTag> FindHashes(hn::Vec<LineTag> hash) const {
+    const LineTag tag;
+    const auto first =
+        hn::TableLookupLanes(first_, hn::IndicesFromVec(tag, hn::ShiftRight<29>(hash)));
+    const auto second = hn::TableLookupLanes(
+        second_, hn::IndicesFromVec(tag, hn::And(hn::ShiftRight<21>(hash), hn::Set(tag, 7))));
+    return hn::And(hn::Shl(first, hn::And(hn::ShiftRight<24>(hash), hn::Set(tag, 31))),
+                   hn::Shl(second, hn::And(hn::ShiftRight<16>(hash), hn::Set(tag, 31))));
+  }
+
+ private:
+  hn::Vec<LineTag> first_;
+  hn::Vec<LineTag> second_;
+};
+
+// The same for any number of hashes, in `bitmap`.
+class MemoryHashSet {
+ public:
+  MemoryHashSet(std::span<const uint32_t> hashes, ScratchArray<uint32_t>& bitmap)
+      : shift_(32 - std::min<int>(std::bit_width(hashes.size()) + 7, kHashBits)) {
+    bitmap.resize(size_t{1} << (32 - 5 - shift_));
+    std::ranges::fill(bitmap, 0);
+    for (const uint32_t hash : hashes) {
+      bitmap[(hash >> shift_) / 32] |= 1U << 31 >> (hash >> shift_) % 32;
+    }
+    words_ = bitmap.data();
+  }
+
+  HWY_INLINE hn::Vec<LineTag> FindHashes(hn::Vec<LineTag> hash) const {
+    const LineTag tag;
+    const auto bit = hn::ShiftRightSame(hash, shift_);
+    const auto word_index = hn::BitCast(hn::RebindToSigned<LineTag>(), hn::ShiftRight<5>(bit));
+    return hn::Shl(hn::GatherIndex(tag, words_, word_index), hn::And(bit, hn::Set(tag, 31)));
+  }
+
+ private:
+  int shift_;
+  const uint32_t* words_;
+};
+
+// Selects the visits whose hash may be in `set`.
+template <typename HashSet>
+HWY_NOINLINE void SelectVisits(const HashSet& original_set, VisitFilter& filter) {
+  const HashSet set = original_set;
   const LineTag tag;
   const hn::RebindToSigned<LineTag> signed_tag;
-  const hn::RebindToFloat<LineTag> float_tag;
-  const size_t line_count = row.line_end - row.line_begin;
-  const ParameterIndex* const first_cells = row.lines.first_cells.data() + row.line_begin;
-  const uint32_t* const cursor_indices = row.lines.cursor_indices.data() + row.line_begin;
-  const Cell* const cells = row.cells;
-  const Cursor* const cursors = row.cursors;
-  uint32_t* const visits = filter.selected_visits.data();
-  uint32_t* const visit_offsets = filter.visit_offsets.data();
-  uint32_t* const buckets = filter.buckets.data();
-  uint32_t* const positive_terms = filter.positive_terms.data();
-
-  // Local indices and cursor lengths are below 2^31, so signed comparisons are correct.
-  const auto target_end = hn::Set(signed_tag, row.target_end);
-  const auto scale = hn::Set(float_tag, kIsBounded ? kScaledBound / ToFloat(row.sum_bound) : 0);
-  const auto max_weight_change = hn::Set(float_tag, row.max_weight_change);
-  const auto hash_multiplier = hn::Set(tag, kGoldenRatio64 >> 32);
+  const size_t cell_count = filter.hashes.size();
+  const uint32_t* const hashes = filter.hashes.data();
+  filter.selected_visits.resize(cell_count);
+  uint32_t* selected_visit = filter.selected_visits.data();
   auto visit = hn::Iota(tag, 0);
-  size_t visit_count = 0;
-  size_t positive_count = 0;
-  for (size_t line = 0; line < line_count; ++line) {
-    visit_offsets[line] = visit_count;
-    const Cursor& cursor = cursors[cursor_indices[line]];
-    const ParameterIndex first_cell = first_cells[line];
-    const auto begin = hn::Set(signed_tag, static_cast<int32_t>(cursor.begin - first_cell));
-    const auto end = hn::Set(signed_tag, static_cast<int32_t>(cursor.end - first_cell));
-    const auto activation = hn::Mul(hn::Set(float_tag, cursor.source.activation), scale);
-    for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
-      hn::Vec<LineTag> targets;
-      hn::Vec<LineTag> weights;
-      hn::LoadInterleaved2(tag, &cells[first_cell + offset].key, targets, weights);
-      const auto offsets = hn::Iota(signed_tag, offset);
-      const auto is_visit = hn::RebindMask(
-          tag, hn::AndNot(hn::Lt(offsets, begin),
-                          hn::And(hn::Lt(offsets, end),
-                                  hn::Lt(hn::BitCast(signed_tag, targets), target_end))));
-      StoreSelected(tag, visit, is_visit, visits + visit_count);
-      visit = hn::Add(visit, hn::Set(tag, hn::Lanes(tag)));
-      if constexpr (kIsBounded) {
-        const auto bucket = hn::ShiftRightSame(hn::Mul(targets, hash_multiplier), 32 - bucket_bits);
-        StoreSelected(tag, bucket, is_visit, buckets + visit_count);
-        const auto term = hn::Mul(activation, hn::Add(hn::BitCast(float_tag, weights),
-                                                      hn::CopySign(max_weight_change, activation)));
-        const auto is_positive =
-            hn::And(is_visit, hn::RebindMask(tag, hn::Gt(term, hn::Zero(float_tag))));
-        const auto rounded_term =
-            hn::BitCast(tag, hn::Add(hn::Min(term, hn::Set(float_tag, kScaledBound)),
-                                     hn::Set(float_tag, kRoundingConstant)));
-        StoreSelected(tag,
-                      hn::OrAnd(hn::ShiftLeft<kTermBits>(bucket), rounded_term,
-                                hn::Set(tag, (1 << kTermBits) - 1)),
-                      is_positive, positive_terms + positive_count);
-        positive_count += hn::CountTrue(tag, is_positive);
-      }
-      visit_count += hn::CountTrue(tag, is_visit);
-    }
-  }
-  visit_offsets[line_count] = visit_count;
-  filter.selected_visits.resize(visit_count);
-  filter.positive_terms.resize(positive_count);
-}
-
-// Keeps the visits whose bucket's bound exceeds kScaledBound.
-void SelectVisits(VisitFilter& filter) {
-  const WideTag tag;
-  const hn::RebindToSigned<WideTag> signed_tag;
-  const size_t visit_count = filter.selected_visits.size();
-  filter.selected_visits.resize(visit_count + kMaxLaneCount);
-  uint32_t* const visits = filter.selected_visits.data();
-  uint32_t* const buckets = filter.buckets.data();
-  int32_t* const bounds = filter.bucket_bounds.data();
-
-  constexpr size_t kTermsPerBlock = 8;
-  const size_t positive_count = filter.positive_terms.size();
-  filter.positive_terms.resize(positive_count + kTermsPerBlock);
-  uint32_t* const terms = filter.positive_terms.data();
-  std::fill_n(terms + positive_count, kTermsPerBlock, 0);
-  for (size_t first = 0; first < positive_count; first += kTermsPerBlock) {
-#pragma GCC unroll 8
-    for (size_t offset = 0; offset < kTermsPerBlock; ++offset) {
-      const uint32_t term = terms[first + offset];
-      bounds[term >> kTermBits] += static_cast<int32_t>(term % (1 << kTermBits));
-    }
-  }
-
-  hn::StoreU(hn::Zero(tag), tag, buckets + visit_count);
-  size_t selected_count = 0;
-  for (size_t first = 0; first < visit_count; first += hn::Lanes(tag)) {
-    const auto bound = hn::GatherIndex(signed_tag, bounds,
-                                       hn::BitCast(signed_tag, hn::LoadU(tag, buckets + first)));
+  for (size_t first = 0; first < cell_count; first += hn::Lanes(tag)) {
+    const auto hash = hn::LoadU(tag, hashes + first);
+    const auto flags = hn::And(set.FindHashes(hash), hn::ShiftLeft<kHashBits>(hash));
     const auto is_selected =
-        hn::And(hn::RebindMask(tag, hn::Gt(bound, hn::Set(signed_tag, kScaledBound))),
-                hn::FirstN(tag, std::min<size_t>(visit_count - first, kMaxLaneCount)));
-    StoreSelected(tag, hn::LoadU(tag, visits + first), is_selected, visits + selected_count);
-    selected_count += hn::CountTrue(tag, is_selected);
+        hn::RebindMask(tag, hn::Lt(hn::BitCast(signed_tag, flags), hn::Zero(signed_tag)));
+    StoreSelected(tag, visit, is_selected, selected_visit);
+    selected_visit += hn::CountTrue(tag, is_selected);
+    visit = hn::Add(visit, hn::Set(tag, hn::Lanes(tag)));
   }
-  filter.selected_visits.resize(selected_count);
+  filter.selected_visits.resize(selected_visit - filter.selected_visits.data());
 }
 
-void FilterVisits(const RowVisits& row, VisitFilter& filter) {
-  const size_t line_count = row.line_end - row.line_begin;
-  const size_t capacity = line_count * kCellsPerLine + kMaxLaneCount;
-  filter.visit_offsets.resize(line_count + 1);
-  filter.selected_visits.resize(capacity);
-  if (row.sum_bound < kMinSumBound) return ScanLines<false>(row, 0, filter);
-
-  const int bucket_bits = std::min<int>(std::bit_width(capacity * 3 / 2), kMaxBucketBits);
-  filter.buckets.resize(capacity);
-  filter.positive_terms.resize(capacity);
-  ScanLines<true>(row, bucket_bits, filter);
-  filter.bucket_bounds.resize(size_t{1} << bucket_bits);
-  std::ranges::fill(filter.bucket_bounds, 0);
-  SelectVisits(filter);
+void SelectAllVisits(VisitFilter& filter) {
+  filter.selected_visits.clear();
+  Appender visits(filter.selected_visits, filter.visit_masks.size() * kCellsPerLine);
+  for (uint32_t visit = 0; const uint32_t visit_mask : filter.visit_masks) {
+    for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
+      visits.AppendIf((visit_mask >> offset & 1) != 0, visit++);
+    }
+  }
 }
 
-void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order) {
+void FilterVisits(const Tile& tile, VisitFilter& filter) {
+  if (tile.sum_bound < kMinSumBound) {
+    HWY_NAMESPACE::FindVisits(tile, filter);
+    return SelectAllVisits(filter);
+  }
+  ScanLines(tile, filter);
+  CountVisits(tile, filter);
+  if (filter.positive_terms.size() > kMaxNarrowTermCount) {
+    KeepTermsOverBound(filter.positive_terms, filter.wide_bounds);
+  } else {
+    KeepTermsOverBound(filter.positive_terms, filter.narrow_bounds);
+    if (hn::Lanes(LineTag()) == kCellsPerLine) {
+      return SelectVisits(RegisterHashSet(filter.positive_terms), filter);
+    }
+  }
+  SelectVisits(MemoryHashSet(filter.positive_terms, filter.hash_bitmap), filter);
+}
+
+void SortKeys(ScratchArray<uint32_t>& keys, ScratchArray<uint32_t>& order) {
   const hn::RebindToSigned<WideTag> tag;
-  const size_t count = neurons.size();
+  const size_t count = keys.size();
   order.resize(count);
-  // Counting the smaller neurons is quadratic, but has no unpredictable branch.
+  // Counting the smaller keys is quadratic, but has no unpredictable branch.
   if (count > 64 * hn::Lanes(tag)) {
     std::iota(order.begin(), order.end(), 0);
-    std::ranges::sort(order, {}, [&](uint32_t position) { return neurons[position]; });
+    std::ranges::sort(order, {}, [&](uint32_t position) { return keys[position]; });
     return;
   }
-  neurons.resize(count + kMaxLaneCount);
-  const auto* keys = reinterpret_cast<const int32_t*>(neurons.data());
+  keys.resize(count + kMaxLaneCount);
+  const auto* signed_keys = reinterpret_cast<const int32_t*>(keys.data());
   for (size_t first = 0; first < count; first += hn::Lanes(tag)) {
-    const auto block = hn::LoadU(tag, keys + first);
+    const auto block = hn::LoadU(tag, signed_keys + first);
     auto ranks = hn::Zero(tag);
     for (size_t other = 0; other < count; ++other) {
-      ranks = hn::Sub(ranks, hn::VecFromMask(tag, hn::Lt(hn::Set(tag, keys[other]), block)));
+      ranks = hn::Sub(ranks, hn::VecFromMask(tag, hn::Lt(hn::Set(tag, signed_keys[other]), block)));
     }
     int32_t block_ranks[kMaxLaneCount];
     hn::StoreU(ranks, tag, block_ranks);
@@ -227,21 +295,20 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neurocut::engine {
 
-HWY_EXPORT(AppendLines);
+HWY_EXPORT(FindVisits);
 HWY_EXPORT(FilterVisits);
-HWY_EXPORT(SortNeurons);
+HWY_EXPORT(SortKeys);
 
-void AppendLines(const Cell* cells, std::span<Cursor> cursors, size_t first_cursor,
-                 LocalIndex target_end, LineList& lines) {
-  HWY_DYNAMIC_DISPATCH(AppendLines)(cells, cursors, first_cursor, target_end, lines);
+void FindVisits(const Tile& tile, VisitFilter& filter) {
+  HWY_DYNAMIC_DISPATCH(FindVisits)(tile, filter);
 }
 
-void FilterVisits(const RowVisits& row, VisitFilter& filter) {
-  HWY_DYNAMIC_DISPATCH(FilterVisits)(row, filter);
+void FilterVisits(const Tile& tile, VisitFilter& filter) {
+  HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, filter);
 }
 
-void SortNeurons(ScratchArray<LocalIndex>& neurons, ScratchArray<uint32_t>& order) {
-  HWY_DYNAMIC_DISPATCH(SortNeurons)(neurons, order);
+void SortKeys(ScratchArray<uint32_t>& keys, ScratchArray<uint32_t>& order) {
+  HWY_DYNAMIC_DISPATCH(SortKeys)(keys, order);
 }
 
 }  // namespace neurocut::engine

@@ -136,9 +136,9 @@ TEST(PassTest, DecodesDamagedActivationsOnlyToValidRecords) {
   };
   ASSERT_TRUE(decode(payload).ok());
   for (const engine::ActivationRecord& record : records) {
-    EXPECT_THAT(
-        std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
-        testing::Contains(testing::FieldsAre(record.neuron, record.activation, PartitionId(0))));
+    EXPECT_THAT(std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
+                testing::Contains(testing::FieldsAre(record.neuron, record.activation,
+                                                     PartitionId(0), record.row)));
   }
   for (size_t size = 1; size < payload.size(); ++size) {
     EXPECT_FALSE(decode(payload.substr(0, size)).ok()) << size;

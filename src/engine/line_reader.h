@@ -1,0 +1,40 @@
+// Reads whole cache lines of cells at one version.
+#pragma once
+
+#include <span>
+
+#include "engine/change_set.h"
+#include "engine/old_lines.h"
+#include "engine/scratch_array.h"
+
+namespace neurocut {
+
+struct FetchedLines {
+  ScratchArray<const CellLine*> addresses;
+  ScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
+};
+
+// It and the addresses that it returns are valid until the partition changes. Thread-safe.
+class LineReader {
+ public:
+  // `old_lines` is null unless it holds the only step after the version of `values`.
+  LineReader(ParameterReader values, const OldLines* old_lines)
+      : values_(values), old_lines_(old_lines) {}
+
+  const CellStore& store() const { return values_.store(); }
+  // The number of steps that FetchLines searches for each line.
+  size_t searched_step_count() const {
+    return old_lines_ != nullptr ? 0 : values_.later_step_count();
+  }
+
+  // Replaces `lines` with one address for each of `indices`, and prefetches them.
+  void FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+
+ private:
+  void ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+
+  ParameterReader values_;
+  const OldLines* old_lines_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,50 @@
+#include "engine/old_lines.h"
+
+#include <array>
+#include <limits>
+#include <utility>
+
+namespace neurocut {
+
+uint64_t OldLines::GetMemoryBytes() const {
+  return is_saved_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
+}
+
+void OldLines::Clear() {
+  is_saved_.Clear(indices_);
+  indices_.clear();
+}
+
+void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store) {
+  const size_t first_position = indices_.size();
+  {
+    LineIndex previous_index =
+        first_position == 0 ? std::numeric_limits<LineIndex>::max() : indices_.end()[-1];
+    Appender indices(indices_, changes.size());
+    for (const Change& change : changes) {
+      const LineIndex index = change.index / kCellsPerLine;
+      indices.AppendIf(index != std::exchange(previous_index, index), index);
+    }
+  }
+  if (lines_.size() < indices_.size()) lines_.Grow(indices_.size() - lines_.size());
+  for (size_t position = first_position; position < indices_.size(); ++position) {
+    is_saved_.Prefetch(indices_[position]);
+  }
+  for (size_t position = first_position; position < indices_.size(); ++position) {
+    lines_[position] = store.lines()[indices_[position]];
+    is_saved_.Append(indices_[position]);
+  }
+}
+
+void OldLines::FindLines(std::span<const LineIndex> indices, const CellStore& store,
+                         const CellLine** addresses) const {
+  for (const LineIndex index : indices) is_saved_.Prefetch(index);
+  // A table lookup, since the choice is unpredictable.
+  const std::array<const CellLine*, 2> arrays = {store.lines(), lines_.data()};
+  for (const LineIndex index : indices) {
+    const auto [is_saved, rank] = is_saved_.Find(index);
+    *addresses++ = arrays[is_saved ? 1 : 0] + (index ^ ((index ^ rank) & -uint32_t{is_saved}));
+  }
+}
+
+}  // namespace neurocut

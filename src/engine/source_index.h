@@ -1,0 +1,74 @@
+// Maps each neuron of the network to the range of cells that holds its connections into a
+// partition.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "engine/huge_page_array.h"
+#include "engine/rank_bitmap.h"
+#include "engine/scratch_array.h"
+#include "model/arithmetic.h"
+
+namespace neurocut {
+
+// A source is a neuron with a non-empty range. Ranges are found by key: the id if sources are
+// frequent, and otherwise the rank among the sources. Const methods are thread-safe.
+class SourceIndex {
+ public:
+  SourceIndex() = default;
+  // The source with rank r has the cells [offsets[r], offsets[r + 1]).
+  SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets);
+
+  size_t size_bytes() const {
+    return ranks_.size_bytes() + blocks_.size_bytes() + wide_offsets_.size_bytes();
+  }
+  // Each word covers RankBitmap::kIdsPerWord ids.
+  size_t word_count() const { return word_count_; }
+
+  // Replaces each of `ids` with its first cell, and sets the same element of `sizes` to its number
+  // of cells.
+  void FindRanges(std::span<uint32_t> ids, uint32_t* sizes, ScratchArray<uint32_t>& buffer) const;
+
+  // Calls visit(id, begin, end) for each source in the word, in ascending order.
+  template <typename Visitor>
+  void VisitWord(size_t word_index, Visitor visit) const {
+    const auto visit_key = [&](NeuronId id, uint32_t key) {
+      if (GetOffset(key) != GetOffset(key + 1)) visit(id, GetOffset(key), GetOffset(key + 1));
+    };
+    if (is_keyed_by_rank()) return ranks_.VisitWord(word_index, visit_key);
+    for (NeuronId id = word_index * RankBitmap::kIdsPerWord;
+         id / RankBitmap::kIdsPerWord == word_index; ++id) {
+      visit_key(id, id);
+    }
+  }
+
+ private:
+  static constexpr uint32_t kKeysPerBlock = 27;
+
+  // Half a cache line. The cells of key k of the block start at base + offsets[k]. If the block has
+  // too many cells for that, offsets[0] is 1 and they start at wide_offsets_[base + k].
+  struct Block {
+    bool is_wide() const { return offsets[0] != 0; }
+
+    uint32_t base;
+    std::array<uint8_t, kKeysPerBlock + 1> offsets;
+  };
+
+  bool is_keyed_by_rank() const { return ranks_.word_count() != 0; }
+  uint32_t GetOffset(uint32_t key) const {
+    const Block& block = blocks_[key / kKeysPerBlock];
+    return block.is_wide() ? wide_offsets_[block.base + key % kKeysPerBlock]
+                           : block.base + block.offsets[key % kKeysPerBlock];
+  }
+
+  size_t word_count_ = 0;
+  uint32_t source_count_ = 0;
+  RankBitmap ranks_{0};          // Empty if the key is the id.
+  HugePageArray<Block> blocks_;  // They include an empty range after the last key.
+  HugePageArray<uint32_t> wide_offsets_;
+};
+
+}  // namespace neurocut

@@ -1,0 +1,56 @@
+// Computes the exact pre-activation sums of a tile, for the neurons that may be active.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "engine/pass_state.h"
+#include "engine/sum_table.h"
+#include "engine/visit_filter.h"
+
+namespace neurocut::engine {
+
+// A neuron of this partition that is active in `row`, unless its bias is too low.
+struct Candidate {
+  uint32_t row;
+  LocalIndex neuron;
+  Fixed sum;
+  float input_value;  // Replaces `sum` in the input layer.
+};
+
+// Holds only temporary memory. Not thread-safe.
+class TileSummer {
+ public:
+  // A tile's rows times its targets may be at most this.
+  static constexpr uint32_t kMaxKeyCount = 1U << 31;
+
+  // Appends to `candidates`, by row and then by neuron, the targets whose sum exceeds
+  // tile.sum_bound and that have a visit or are in `bias_activated`. It may append other targets
+  // too. Unless `connections` is null, appends the visits to those targets there, with the position
+  // in `candidates` as target_position.
+  void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
+               ScratchArray<Candidate>& candidates, ScratchArray<TracedConnection>* connections);
+
+  // Has the visit_masks, unfinished_lines and visit_count of the last tile.
+  const VisitFilter& filter() const { return filter_; }
+
+ private:
+  // For a tile with more visits than targets: sums in an array, with no filter and no sorting.
+  void SumAllVisits(Tile tile);
+  void AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates);
+  void TraceAllVisits(Tile tile, ScratchArray<TracedConnection>& connections) const;
+
+  void SumSelectedVisits(Tile tile, std::span<const LocalIndex> bias_activated);
+  void AppendSparseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates);
+  void TraceSelectedVisits(Tile tile, ScratchArray<TracedConnection>& connections) const;
+
+  VisitFilter filter_;
+  ScratchArray<Fixed> dense_sums_;
+  ScratchArray<uint32_t> dense_positions_;
+  SumTable sums_;
+  ScratchArray<uint32_t> candidate_slots_;
+  ScratchArray<uint32_t> candidate_keys_;
+  ScratchArray<uint32_t> candidate_order_;
+};
+
+}  // namespace neurocut::engine
