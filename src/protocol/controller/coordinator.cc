@@ -137,7 +137,6 @@ void Coordinator::Supervise() {
   history_status_ =
       membership_.CheckHistory(head_ ? head_->version() : settings_.initial_version.value());
   roster_planner_.Advance(membership_.view(), pacer_.trainer_count());
-  history_status_ = CheckHistory();
   if (!history_status_.ok()) return;
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
@@ -374,14 +373,6 @@ void Coordinator::Commit(wire::Record record) {
   record.set_epoch(epoch_.value());
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(kArithmeticVersion);
-  // `record` starts as a copy of its predecessor, whose view and trainers seldom change.
-  if (const ServerSet view = membership_.GetNextView();
-      view.bytes() != record.view() || pacer_.trainer_count() != recorded_trainer_count_) {
-    recorded_trainer_count_ = pacer_.trainer_count();
-    record.set_view(view.bytes());
-    record.set_trainers(
-        ChooseTrainers(environment_.topology(), view, recorded_trainer_count_).bytes());
-  }
   record.set_view(membership_.GetNextView().bytes());
   *record.mutable_roster() = roster_planner_.roster().message();
   record.set_step_row_limit(pacer_.max_step_rows());

@@ -84,7 +84,6 @@ class Coordinator {
   AttemptTiming timing_;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t attempt_count_ = 0;
-  uint32_t recorded_trainer_count_ = 0;  // Of the last record that this coordinator made.
   SegmentKey next_segment_key_;
 
   Status history_status_;
