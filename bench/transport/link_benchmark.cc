@@ -1,10 +1,15 @@
-// Two event loops on loopback return every message to its sender, with a fixed number in flight.
+// Pairs of event loops on loopback return every message to its sender, with a fixed number in
+// flight.
+#include <CLI/CLI.hpp>
+#include <ctime>
+#include <future>
+
 #include "tests/transport/test_node.h"
 
 namespace neurocut {
 namespace {
 
-constexpr Duration kRunDuration = 500ms;
+constexpr Duration kRunDuration = 1s;
 
 class EchoNode final : public Node {
  public:
@@ -24,7 +29,8 @@ class EchoNode final : public Node {
   TimePoint deadline_ = BootClock::now() + kRunDuration;
 };
 
-void MeasureEcho(bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
+// Returns the counters of the client.
+TransportCounters RunEcho(bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
   ScratchDirectory directory;
   const Credential authority = CreateCertificateAuthority("authority").value();
   const auto create_loop = [&](uint32_t index, const Address& peer_address) {
@@ -46,22 +52,48 @@ void MeasureEcho(bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
   };
   const std::jthread server_thread(run_loop, std::ref(*server));
   run_loop(*client);
+  return client->GetCounters();
+}
 
-  const TransportCounters counters = client->GetCounters();
-  const double frame_count = counters.received_frames;
+void MeasureEcho(uint32_t link_count, bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
+  const std::clock_t start = std::clock();
+  std::vector<std::future<TransportCounters>> links(link_count);
+  for (auto& link : links) {
+    link = std::async(std::launch::async, RunEcho, uses_tls, payload_bytes, in_flight_count);
+  }
+  double round_trip_count = 0;
+  double send_count = 0;
+  double receive_count = 0;
+  for (auto& link : links) {
+    const TransportCounters counters = link.get();
+    round_trip_count += counters.received_frames;
+    send_count += counters.send_calls;
+    receive_count += counters.receive_calls;
+  }
+  const double cpu_microseconds = (std::clock() - start) * 1e6 / CLOCKS_PER_SEC;
   fmt::print(
-      "tls={} bytes={} in_flight={}: {:.0f} round trips/s, {:.3f} sends, {:.3f} recvs each\n",
-      uses_tls, payload_bytes, in_flight_count, frame_count / ToSeconds(kRunDuration),
-      counters.send_calls / frame_count, counters.receive_calls / frame_count);
+      "links={} tls={} bytes={} in_flight={}: {:.0f} round trips/s, {:.3f} sends, {:.3f} recvs "
+      "each; {:.2f} us of CPU to send and receive a message\n",
+      link_count, uses_tls, payload_bytes, in_flight_count,
+      round_trip_count / ToSeconds(kRunDuration), send_count / round_trip_count,
+      receive_count / round_trip_count, cpu_microseconds / (2 * round_trip_count));
 }
 
 }  // namespace
 }  // namespace neurocut
 
-int main() {
+int main(int argc, char** argv) try {
+  uint32_t link_count = 1;
+  CLI::App app("Times messages between event loops on loopback.");
+  app.add_option("--links", link_count, "Concurrent links, with two threads each")
+      ->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
   for (const bool uses_tls : {false, true}) {
-    neurocut::MeasureEcho(uses_tls, 100, 1);
-    neurocut::MeasureEcho(uses_tls, 100, 1000);
-    neurocut::MeasureEcho(uses_tls, 64 << 10, 64);
+    neurocut::MeasureEcho(link_count, uses_tls, 100, 1);
+    neurocut::MeasureEcho(link_count, uses_tls, 100, 1000);
+    neurocut::MeasureEcho(link_count, uses_tls, 64 << 10, 64);
   }
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
 }
