@@ -1,22 +1,63 @@
 """A missing or wrong token or certificate gets nothing from any port."""
 
 import dataclasses
+import re
 import socket
 import ssl
+import struct
+import subprocess
+from urllib.parse import urlsplit
 
+import h2.connection
 import pytest
-from harness.processes import TIMEOUT_SECONDS, get_error_output
+from harness.processes import TIMEOUT_SECONDS, get_error_output, list_descendants
 from harness.workload import PROBE_ROWS, make_batch
 
 VERSION_REQUEST = b"GET /version HTTP/1.0\r\n\r\n"
+ETCD_READ_REQUEST = b'POST /v3/kv/range HTTP/1.0\r\nContent-Length: 14\r\n\r\n{"key":"AA=="}'
+# A frame with Handshake.protocol_version = 127. A node answers it with a refusal, whereas it
+# answers malformed input with nothing, whatever the certificate.
+HANDSHAKE_REQUEST = struct.pack("<I", 2) + b"\x08\x7f"
+
+ALL_RIGHTS = ("score", "train", "monitor", "admin")
+# For each path, the request's body and the rights that permit it.
+HTTP_ROUTES = {
+    "/v1/score": ({"transactions": PROBE_ROWS}, ("score", "admin")),
+    "/v1/train": (make_batch(0), ("train", "admin")),
+    "/v1/producers/ledger": (None, ("train", "admin")),
+    "/v1/status": (None, ("monitor", "admin")),
+    "/v1/export": ({}, ("admin",)),
+    "/metrics": (None, ("monitor", "admin")),
+    "/v1/model": (None, ALL_RIGHTS),
+    "/v2": (None, ALL_RIGHTS),
+    "/v2/health/live": (None, ALL_RIGHTS),
+    "/v2/health/ready": (None, ALL_RIGHTS),
+    "/v2/models/fraud": (None, ALL_RIGHTS),
+    "/v2/models/fraud/ready": (None, ALL_RIGHTS),
+    "/v2/models/fraud/infer": ({}, ("score", "admin")),
+    "/unknown": (None, ALL_RIGHTS),
+}
+GRPC_METHODS = {
+    "inference.GRPCInferenceService/ModelInfer": ("score", "admin"),
+    "inference.GRPCInferenceService/ModelStreamInfer": ("score", "admin"),
+    "inference.GRPCInferenceService/ServerLive": ALL_RIGHTS,
+    "inference.GRPCInferenceService/ServerReady": ALL_RIGHTS,
+    "inference.GRPCInferenceService/ServerMetadata": ALL_RIGHTS,
+    "inference.GRPCInferenceService/ModelReady": ALL_RIGHTS,
+    "inference.GRPCInferenceService/ModelMetadata": ALL_RIGHTS,
+    "grpc.reflection.v1.ServerReflection/ServerReflectionInfo": ALL_RIGHTS,
+    "grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": ALL_RIGHTS,
+}
+GRPC_PERMISSION_DENIED = 7
+GRPC_UNAUTHENTICATED = 16
 
 
-def fetch_application_data(address, context):
-    """Returns the first bytes that answer VERSION_REQUEST, apart from TLS's own messages."""
+def fetch_application_data(address, context, request):
+    """Returns the first bytes that answer `request`, apart from TLS's own messages."""
     with socket.create_connection(address, timeout=TIMEOUT_SECONDS) as connection:
         try:
             with context.wrap_socket(connection) if context else connection as stream:
-                stream.sendall(VERSION_REQUEST)
+                stream.sendall(request)
                 data = stream.recv(4096)
         except (ssl.SSLError, ConnectionError):
             return b""
@@ -36,44 +77,98 @@ def create_tls_context(deployment=None):
     return context
 
 
+def list_listening_addresses(deployment):
+    """The TCP and UDP addresses at which the nodes and their etcd members listen."""
+    pids = {process.pid for process in deployment.processes.values()}
+    pids = pids.union(*map(list_descendants, pids))
+    command = ["ss", "--listening", "--tcp", "--udp", "--numeric", "--processes"]
+    addresses = set()
+    for line in subprocess.check_output(command, text=True).splitlines():
+        if pids.intersection(map(int, re.findall(r"pid=(\d+)", line))):
+            host, _, port = line.split()[4].rpartition(":")
+            addresses.add((host, int(port)))
+    return addresses
+
+
+def call_grpc_method(gateway, method):
+    """Sends one empty message, and returns the gRPC status code and the reply's bytes."""
+    url = urlsplit(gateway.url)
+    headers = {":method": "POST", ":scheme": "https", ":authority": url.netloc}
+    headers |= {":path": f"/{method}", "content-type": "application/grpc"}
+    if gateway.token:
+        headers["authorization"] = f"Bearer {gateway.token}"
+    session = h2.connection.H2Connection()
+    session.initiate_connection()
+    session.send_headers(1, headers.items())
+    session.send_data(1, bytes(5), end_stream=True)
+    context = ssl.create_default_context(cafile=gateway.ca_file)
+    context.set_alpn_protocols(["h2"])
+    connection = socket.create_connection((url.hostname, url.port), timeout=TIMEOUT_SECONDS)
+    reply = b""
+    with context.wrap_socket(connection, server_hostname=url.hostname) as stream:
+        stream.sendall(session.data_to_send())
+        while chunk := stream.recv(1 << 16):
+            for event in session.receive_data(chunk):
+                reply += getattr(event, "data", b"")
+                if status_code := dict(getattr(event, "headers", ())).get(b"grpc-status"):
+                    return int(status_code), reply
+    raise AssertionError(f"{method} ended without a grpc-status")
+
+
 def test_internal_ports_need_the_clusters_certificate(create_deployment):
     deployment, other_deployment = create_deployment(), create_deployment()
     deployment.start()
-    link_addresses = [(node["host"], node["port"]) for node in deployment.list_node_configs()]
-    etcd_addresses = []
+    # Tuples of an address, a request, and a part of the reply to a controller's certificate.
+    probes = [
+        ((node["host"], node["port"]), HANDSHAKE_REQUEST, b"protocol version")
+        for node in deployment.list_node_configs()
+    ]
     for node in deployment.list_node_configs("controller"):
         deployment.wait_until_voting(node["name"])
-        etcd_addresses += [(node["host"], node["etcd_port"] + offset) for offset in (0, 1)]
+        host, port = node["host"], node["etcd_port"]
+        probes.append(((host, port), ETCD_READ_REQUEST, b"200 OK"))
+        probes += [((host, port + offset), VERSION_REQUEST, b"200 OK") for offset in (0, 1)]
+    public_addresses = {
+        (n["host"], n["http_port"]) for n in deployment.list_node_configs("gateway")
+    }
+    assert list_listening_addresses(deployment) == public_addresses | {p[0] for p in probes}
 
-    for address in etcd_addresses:
-        assert b"200 OK" in fetch_application_data(address, create_tls_context(deployment))
-    for address in link_addresses + etcd_addresses:
+    for address, request, expected_text in probes:
+        reply = fetch_application_data(address, create_tls_context(deployment), request)
+        assert expected_text in reply, address
         for context in (None, create_tls_context(), create_tls_context(other_deployment)):
-            assert fetch_application_data(address, context) == b"", address
+            assert fetch_application_data(address, context, request) == b"", address
     deployment.get_gateway().train_batch(make_batch(0))
+
+
+def check_refusals(gateway, right, http_status_code, grpc_status_code):
+    """Sends every request that `right` does not permit."""
+    for path, (body, rights) in HTTP_ROUTES.items():
+        if right not in rights:
+            response = gateway.send_request(path, body)
+            assert response.status_code == http_status_code, path
+            assert set(response.body) <= {"error", "code"}, path
+    for method, rights in GRPC_METHODS.items():
+        if right not in rights:
+            assert call_grpc_method(gateway, method) == (grpc_status_code, b""), method
 
 
 def test_gateway_needs_tls_and_a_token_with_the_right(start_cluster, create_deployment):
     cluster = start_cluster(secure=True)
     other_gateway = create_deployment().get_gateway()
-    admin, scorer, trainer = (cluster.get_gateway(right=r) for r in ("admin", "score", "train"))
-    requests = {
-        "/v1/score": {"transactions": PROBE_ROWS},
-        "/v1/train": make_batch(0),
-        **dict.fromkeys(["/v1/status", "/v1/model", "/v1/producers/ledger", "/metrics"]),
-    }
-    for token in (None, admin.token[:-1], other_gateway.token):
-        for path, body in requests.items():
-            response = dataclasses.replace(admin, token=token).send_request(path, body)
-            assert (response.status_code, list(response.body)) == (401, ["error"])
-    assert scorer.send_request("/v1/train", requests["/v1/train"]).status_code == 403
-    assert trainer.send_request("/v1/score", requests["/v1/score"]).status_code == 403
-    monitor = cluster.get_gateway(right="monitor")
-    for path, body in requests.items():
-        expected_code = 200 if path in ("/v1/status", "/v1/model", "/metrics") else 403
-        assert monitor.send_request(path, body).status_code == expected_code
+    scorer, trainer, monitor, admin = (cluster.get_gateway(right=right) for right in ALL_RIGHTS)
+    status_code, reply = call_grpc_method(scorer, "inference.GRPCInferenceService/ServerMetadata")
+    assert status_code == 0
+    assert b"neurocut" in reply
+    for token in (None, admin.token[:-1], admin.token + "0", other_gateway.token):
+        check_refusals(dataclasses.replace(admin, token=token), None, 401, GRPC_UNAUTHENTICATED)
+    check_refusals(scorer, "score", 403, GRPC_PERMISSION_DENIED)
+    check_refusals(trainer, "train", 403, GRPC_PERMISSION_DENIED)
+    check_refusals(monitor, "monitor", 403, GRPC_PERMISSION_DENIED)
+    for path in ("/v1/status", "/v1/model", "/metrics"):
+        assert monitor.send_request(path).status_code == 200
     node = cluster.list_node_configs("gateway")[0]
-    assert fetch_application_data((node["host"], node["http_port"]), None) == b""
+    assert fetch_application_data((node["host"], node["http_port"]), None, VERSION_REQUEST) == b""
     with pytest.raises(ssl.SSLCertVerificationError):
         dataclasses.replace(admin, ca_file=other_gateway.ca_file).send_request("/v1/status")
     assert admin.get_status()["applied_rows"] == 0
