@@ -16,6 +16,8 @@
 namespace neurocut {
 namespace {
 
+constexpr uint32_t kRowsPerBatch = 100;
+
 struct Options {
   std::string model_path;
   uint32_t partition_count = 40;
@@ -127,10 +129,16 @@ class StepBenchmark {
 
   void RunPass(Accumulators& accumulators, StepTotals& totals) {
     const uint32_t row_count = options_.rows_per_pass;
-    LabelledRows batch;
-    traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + row_count), row_count,
-                                batch);
-    const std::string encoded_rows = batch.rows.Encode();
+    std::string encoded_rows;
+    TrainingInput training;
+    for (uint32_t row = 0; row < row_count; row += kRowsPerBatch) {
+      const uint32_t count = std::min(kRowsPerBatch, row_count - row);
+      LabelledRows batch;
+      traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + count), count, batch);
+      TimeCall(GetCost("encode rows"), [&] { encoded_rows += batch.rows.Encode(); });
+      training.labels.insert(training.labels.end(), batch.labels.begin(), batch.labels.end());
+      training.batch_row_counts.push_back(count);
+    }
     std::vector<PassEvaluator> evaluators;
     PhaseCost& decoding = GetCost("decode rows");
     for (uint32_t index = 0; index < options_.partition_count; ++index) {
@@ -141,8 +149,7 @@ class StepBenchmark {
       decoding.byte_count += encoded_rows.size();
       decoding.item_count += rows.input_count();
       evaluators.emplace_back(cluster_.GetPartition(0, index), version_, parameters_,
-                              std::move(rows), TrainingInput{batch.labels, {row_count}},
-                              accumulators[index]);
+                              std::move(rows), training, accumulators[index]);
     }
 
     // A slice of these two phases covers every partition.
@@ -164,7 +171,7 @@ class StepBenchmark {
                            std::plus());
     for (uint32_t row = 0; row < row_count; ++row) {
       totals.output_bias_gradient +=
-          ToFixed(ComputeOutputError(result.rows[row].logit, batch.labels[row] != 0));
+          ToFixed(ComputeOutputError(result.rows[row].logit, training.labels[row] != 0));
     }
   }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace neurocut {
 namespace {
@@ -65,27 +66,34 @@ uint64_t LoadWord(std::string_view bytes, size_t offset) {
   return word;
 }
 
-[[gnu::noinline]] uint64_t LoadBits(std::string_view bytes, size_t bit_offset) {
+[[gnu::cold, gnu::noinline]] uint64_t LoadBits(std::string_view bytes, size_t bit_offset) {
   const __uint128_t high_word = LoadWord(bytes, bit_offset / 8 + 8);
   return static_cast<uint64_t>((high_word << 64 | LoadWord(bytes, bit_offset / 8)) >>
                                bit_offset % 8);
 }
 
-// Sets each element of `positions` to the offset of the next bit that is set among the first
-// `byte_count` of `bytes`. Returns false unless their number is positions.size().
-bool FindSetBits(std::string_view bytes, size_t byte_count, std::span<uint64_t> positions) {
-  uint64_t* next = positions.data();
-  const uint64_t* const end = next + positions.size();
-  for (size_t offset = 0; offset < byte_count; offset += 8) {
-    uint64_t word = LoadWord(bytes, offset);
-    if (byte_count - offset < 8) word &= kMasks[(byte_count - offset) * 8];
-    for (; word != 0; word &= word - 1) {
-      if (next == end) return false;
-      *next++ = offset * 8 + std::countr_zero(word);
+// What a prefix says about its value, by the prefix's length in bits.
+struct PrefixTable {
+  static constexpr size_t kSize = 66;
+
+  std::array<uint64_t, kSize> suffix_widths;
+  std::array<uint64_t, kSize> suffix_masks;
+  std::array<uint64_t, kSize> high_bits;
+};
+
+// By order.
+constexpr std::array<PrefixTable, kMaxOrder + 1> kPrefixTables = [] {
+  std::array<PrefixTable, kMaxOrder + 1> tables{};
+  for (size_t order = 0; order <= kMaxOrder; ++order) {
+    for (size_t length = 1; order + length < PrefixTable::kSize; ++length) {
+      const size_t width = length == 1 ? order : order + length - 2;
+      tables[order].suffix_widths[length] = width;
+      tables[order].suffix_masks[length] = kMasks[width];
+      tables[order].high_bits[length] = length == 1 ? 0 : kMasks[width] + 1;
     }
   }
-  return next == end;
-}
+  return tables;
+}();
 
 }  // namespace
 
@@ -136,32 +144,38 @@ bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
   const uint64_t prefix_size = reader.ReadVarint();
   const std::string_view prefixes = reader.remaining();
   reader.ReadBytes(prefix_size);
-  if (!reader.ok() || order > kMaxOrder || !FindSetBits(prefixes, prefix_size, values)) {
-    return false;
-  }
+  if (!reader.ok() || order > kMaxOrder) return false;
 
+  const PrefixTable& table = kPrefixTables[order];
   const std::string_view suffixes = reader.remaining();
   const size_t word_load_end = suffixes.size() < 8 ? 0 : (suffixes.size() - 7) * 8;
-  size_t prefix_offset = 0;
+  const size_t max_word_prefix_length = kMaxWordWidth + 2 - order;
+  uint64_t* value = values.data();
+  const uint64_t* const values_end = value + values.size();
   size_t suffix_offset = 0;
-  for (uint64_t& value : values) {
-    const uint64_t zero_count = value - prefix_offset;
-    prefix_offset = value + 1;
-    const uint64_t high_bit = zero_count != 0 ? 1 : 0;
-    const uint64_t width = order + zero_count - high_bit;
-    uint64_t bits = 0;
-    if (width <= kMaxWordWidth && suffix_offset < word_load_end) [[likely]] {
-      std::memcpy(&bits, suffixes.data() + suffix_offset / 8, sizeof(bits));
-      bits >>= suffix_offset % 8;
-    } else {
-      if (width >= kMasks.size()) return false;
-      bits = LoadBits(suffixes, suffix_offset);
+  // Of the last bit of the previous prefix, relative to `word`.
+  int64_t previous_position = -1;
+  for (size_t offset = 0; offset < prefix_size; offset += 8, previous_position -= 64) {
+    uint64_t word = LoadWord(prefixes, offset);
+    if (prefix_size - offset < 8) word &= kMasks[(prefix_size - offset) * 8];
+    for (; word != 0; word &= word - 1) {
+      const int64_t position = std::countr_zero(word);
+      const size_t length = position - std::exchange(previous_position, position);
+      if (value == values_end) return false;
+      uint64_t bits = 0;
+      if (length <= max_word_prefix_length && suffix_offset < word_load_end) [[likely]] {
+        std::memcpy(&bits, suffixes.data() + suffix_offset / 8, sizeof(bits));
+        bits >>= suffix_offset % 8;
+      } else {
+        if (order + length >= PrefixTable::kSize) return false;
+        bits = LoadBits(suffixes, suffix_offset);
+      }
+      *value++ = (bits & table.suffix_masks[length]) | table.high_bits[length];
+      suffix_offset += table.suffix_widths[length];
     }
-    value = (bits & kMasks[width]) | high_bit << width;
-    suffix_offset += width;
   }
   reader.ReadBytes((suffix_offset + 7) / 8);
-  return reader.ok();
+  return reader.ok() && value == values_end;
 }
 
 }  // namespace neurocut

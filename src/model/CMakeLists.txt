@@ -1,2 +1,2 @@
 neurocut_add_library(model neurocut_base tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json
-                     Boost::headers)
+                     Boost::headers hwy::hwy hwy::hwy_contrib)

@@ -38,9 +38,14 @@ class RowBatch {
   // `input_neuron_count`, and kOutOfRange beyond kMaxInputsPerRow or kMaxInputMass.
   Status AppendRow(std::span<Input> inputs, uint32_t input_neuron_count);
 
-  // Each row is self-delimiting, so the concatenation of two encodings encodes both batches:
-  //   row   = varint(input count) input*
-  //   input = varint((neuron - previous neuron) << 1 | (value != 1)) [float32 value, unless 1]
+  // The concatenation of two encodings encodes both batches. An encoding is a sequence of blocks of
+  // up to 256 rows, each of which names a neuron only once:
+  //   block   = varint(row count) neurons [ranks, if it has several rows] values
+  //   neurons = varint(count) column(gap)
+  //   ranks   = column(zigzag(row size - previous row size)) column(gap, restarting in each row)
+  //   values  = varint(count of values other than 1) float32[count] column(gap of input position)
+  // A gap is the difference from the previous integer (or from -1), less 1. base/integer_column.h
+  // defines a column.
   std::string Encode() const;
 
   // Appends the rows of `bytes`. Fails with kDataLoss if they are malformed or break the invariant;

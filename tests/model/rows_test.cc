@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/bytes.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {
@@ -39,30 +38,46 @@ TEST(RowBatchTest, EncodingRoundTrips) {
   EXPECT_EQ(decoded, rows);
 }
 
-TEST(RowBatchTest, EncodesNeuronsAtEveryVarintBoundary) {
-  for (uint64_t power = 1; power < kMaxNeuronCount; power *= 2) {
-    for (const uint64_t neuron : {power - 1, power}) {
-      std::vector<Input> inputs = {{static_cast<NeuronId>(neuron), 1}};
-      RowBatch rows;
-      ASSERT_TRUE(rows.AppendRow(inputs, kMaxNeuronCount).ok());
-      std::string expected = "\1";
-      AppendVarint(expected, neuron << 1);
-      EXPECT_EQ(rows.Encode(), expected) << neuron;
+TEST(RowBatchTest, ConcatenatedEncodingsHoldBothBatches) {
+  const ModelSettings settings{.layers = {{.end = 50}}};
+  Random random(1);
+  RowBatch expected;
+  std::string bytes;
+  for (const uint32_t row_count : {1, 0, 2, 257, 1, 100}) {
+    const RowBatch rows = MakeRandomRows(settings, row_count, random).rows;
+    bytes += rows.Encode();
+    for (uint32_t row = 0; row < row_count; ++row) {
+      std::vector inputs(rows.GetRow(row).begin(), rows.GetRow(row).end());
+      ASSERT_TRUE(expected.AppendRow(inputs, 50).ok());
     }
   }
+  RowBatch decoded;
+  ASSERT_TRUE(decoded.AppendEncoded(bytes, 50).ok());
+  EXPECT_EQ(decoded, expected);
 }
 
-TEST(RowBatchTest, RefusesMalformedEncodings) {
-  std::vector<Input> inputs = {{3, 1}, {300, 0.5F}};
+TEST(RowBatchTest, DamagedEncodingsAreRefusedOrKeepTheInvariant) {
   RowBatch rows;
-  ASSERT_TRUE(rows.AppendRow(inputs, 301).ok());
-  const std::string bytes = rows.Encode();
-  for (size_t size = 1; size < bytes.size(); ++size) {
-    EXPECT_EQ(RowBatch().AppendEncoded(bytes.substr(0, size), 301).code(), StatusCode::kDataLoss);
+  for (std::vector inputs : {std::vector<Input>{{3, 1}, {300, 2}}, {}, {{3, -1}, {9, 1}}}) {
+    ASSERT_TRUE(rows.AppendRow(inputs, 301).ok());
+    const std::string bytes = rows.Encode();
+    EXPECT_EQ(RowBatch().AppendEncoded(bytes, 300).code(), StatusCode::kDataLoss);
+    for (size_t size = 1; size < bytes.size(); ++size) {
+      EXPECT_EQ(RowBatch().AppendEncoded(bytes.substr(0, size), 301).code(), StatusCode::kDataLoss);
+    }
+    for (size_t damage = 0; damage < bytes.size() * 256; ++damage) {
+      std::string damaged = bytes;
+      damaged[damage / 256] = static_cast<char>(damage);
+      RowBatch decoded;
+      if (!decoded.AppendEncoded(damaged, 301).ok()) continue;
+      RowBatch rebuilt;
+      for (uint32_t row = 0; row < decoded.row_count(); ++row) {
+        inputs.assign(decoded.GetRow(row).begin(), decoded.GetRow(row).end());
+        ASSERT_TRUE(rebuilt.AppendRow(inputs, 301).ok());
+      }
+      ASSERT_EQ(rebuilt, decoded);
+    }
   }
-  EXPECT_EQ(RowBatch().AppendEncoded(bytes, 300).code(), StatusCode::kDataLoss);
-  const std::string repeated_neuron = {2, 6, 0};
-  EXPECT_EQ(RowBatch().AppendEncoded(repeated_neuron, 301).code(), StatusCode::kDataLoss);
 }
 
 }  // namespace
