@@ -1,4 +1,4 @@
-// The backward pass over one range of rows. It reads the forward pass's traces, and no cells.
+// The backward pass. It reads the forward pass's traces, and no cells.
 #pragma once
 
 #include "engine/pass_state.h"
@@ -8,5 +8,10 @@ namespace neurocut::engine {
 // Does about kSliceWork of the present backward stage for `range`, and at least one row of a
 // layer. Appends to the range's gradients and errors, and adds to its active counts.
 void ComputeBackwardSlice(const PassState& pass, RowRange& range);
+
+// Removes the errors of all ranges, and returns them as one payload for each partition.
+std::vector<std::string> TakeErrors(PassState& pass);
+// Adds the errors in `inputs` to their neurons. Fails with kDataLoss on a malformed payload.
+Status AddErrors(PassState& pass, std::span<const StageInput> inputs);
 
 }  // namespace neurocut::engine

@@ -1,13 +1,19 @@
 #include "engine/pass_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "base/bytes.h"
-#include "engine/signed_varint.h"
+#include "base/integer_column.h"
 
 namespace neurocut::engine {
 namespace {
+
+constexpr size_t kMaxErrorsPerBlock = 1024;
+
+// The rows, neurons and sums of a block of errors.
+using ErrorColumns = std::array<std::array<uint64_t, kMaxErrorsPerBlock>, 3>;
 
 struct PackedRowTotals {
   Fixed logit_sum;
@@ -17,24 +23,48 @@ struct PackedRowTotals {
 
 }  // namespace
 
-void AppendError(std::string& payload, const ErrorRecord& record) {
-  AppendVarint(payload, record.row);
-  AppendVarint(payload, record.neuron);
-  AppendSignedVarint(payload, record.sum);
+void AppendErrors(std::string& payload, std::span<const ErrorRecord> records) {
+  ErrorColumns columns;
+  auto& [rows, neurons, sums] = columns;
+  for (size_t first = 0; first < records.size(); first += kMaxErrorsPerBlock) {
+    const size_t count = std::min(kMaxErrorsPerBlock, records.size() - first);
+    ErrorRecord previous{};
+    for (size_t index = 0; index < count; ++index) {
+      const ErrorRecord record = records[first + index];
+      rows[index] = EncodeZigzag(int64_t{record.row} - previous.row);
+      neurons[index] = EncodeZigzag(int64_t{record.neuron} - previous.neuron);
+      sums[index] = EncodeZigzag(record.sum);
+      previous = record;
+    }
+    AppendVarint(payload, count);
+    for (const auto& column : columns) AppendColumn(payload, std::span(column).first(count));
+  }
 }
 
 Status DecodeErrors(std::string_view payload, uint32_t row_count, NeuronId neuron_begin,
-                    NeuronId neuron_end, std::vector<ErrorRecord>& records) {
-  ByteReader reader(payload);
-  while (!reader.empty()) {
-    const uint64_t row = reader.ReadVarint();
-    const uint64_t neuron = reader.ReadVarint();
-    const Fixed sum = ReadSignedVarint(reader);
-    if (!reader.ok() || row >= row_count || neuron < neuron_begin || neuron >= neuron_end) {
-      return MakeError(StatusCode::kDataLoss, "the error of neuron {} in row {} is malformed",
-                       neuron, row);
+                    NeuronId neuron_end, ScratchArray<ErrorRecord>& records) {
+  ErrorColumns columns;
+  const auto& [rows, neurons, sums] = columns;
+  for (ByteReader reader(payload); !reader.empty();) {
+    const uint64_t count = reader.ReadVarint();
+    for (auto& column : columns) {
+      if (count > kMaxErrorsPerBlock || !ReadColumn(reader, std::span(column).first(count))) {
+        return MakeError(StatusCode::kDataLoss, "a block of {} errors is malformed", count);
+      }
     }
-    records.push_back({static_cast<uint32_t>(row), static_cast<NeuronId>(neuron), sum});
+    Appender appender(records, count);
+    uint64_t row = 0;
+    uint64_t neuron = 0;
+    for (size_t index = 0; index < count; ++index) {
+      row += DecodeZigzag(rows[index]);
+      neuron += DecodeZigzag(neurons[index]);
+      if (row >= row_count || neuron < neuron_begin || neuron >= neuron_end) {
+        return MakeError(StatusCode::kDataLoss, "the error of neuron {} in row {} is out of range",
+                         neuron, row);
+      }
+      appender.Append(static_cast<uint32_t>(row), static_cast<NeuronId>(neuron),
+                      DecodeZigzag(sums[index]));
+    }
   }
   return OkStatus();
 }

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/pass_result.h"
+#include "engine/scratch_array.h"
 #include "model/settings.h"
 
 namespace neurocut::engine {
@@ -22,13 +23,14 @@ struct ErrorRecord {
   Fixed sum;
 };
 
-// A kScatter payload holds records in any order:
+// A kScatter payload holds records in any order, and is smallest if their rows ascend:
 //
-//   record = varint(row) varint(neuron) signed_varint(sum)
-void AppendError(std::string& payload, const ErrorRecord& record);
+//   errors = [varint(count) column(zigzag(row - previous row))
+//             column(zigzag(neuron - previous neuron)) column(zigzag(sum))]*
+void AppendErrors(std::string& payload, std::span<const ErrorRecord> records);
 // Appends to `records`. Each neuron must be in [neuron_begin, neuron_end).
 Status DecodeErrors(std::string_view payload, uint32_t row_count, NeuronId neuron_begin,
-                    NeuronId neuron_end, std::vector<ErrorRecord>& records);
+                    NeuronId neuron_end, ScratchArray<ErrorRecord>& records);
 
 // One partition's share of a row.
 struct RowTotals {

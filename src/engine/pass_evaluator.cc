@@ -96,17 +96,6 @@ std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destin
   return EncodeActivations(records, pass.settings.activation_cap);
 }
 
-std::vector<std::string> TakeErrors(PassState& pass) {
-  std::vector<std::string> payloads(pass.partition.partition_count());
-  for (RowRange& range : pass.ranges) {
-    for (const OutgoingError& error : range.errors) {
-      AppendError(payloads[error.destination.value()], error.record);
-    }
-    range.errors.clear();
-  }
-  return payloads;
-}
-
 std::string EncodeResult(const PassState& pass) {
   if (!pass.is_backward) return EncodeRowTotals(pass.totals, pass.partition.partition_count());
   uint64_t visit_count = 0;
@@ -163,30 +152,8 @@ Status AcceptTotals(PassState& pass, std::span<const StageInput> inputs) {
   return OkStatus();
 }
 
-// Returns nullptr unless `neuron` belongs to this partition and is active in `row`.
-ActiveNeuron* FindActiveNeuron(PassState& pass, uint32_t row, NeuronId neuron) {
-  RowRange& range = *std::ranges::upper_bound(pass.ranges, row, {}, &RowRange::row_end);
-  const std::span<ActiveNeuron> neurons =
-      range.traces[FindLayerIndex(pass.settings, neuron)].neurons.GetRow(row - range.row_begin);
-  const auto found = std::ranges::lower_bound(neurons, neuron, {}, &ActiveNeuron::id);
-  return found != neurons.end() && found->id == neuron ? &*found : nullptr;
-}
-
 Status AcceptErrors(PassState& pass, std::span<const StageInput> inputs) {
-  std::vector<ErrorRecord> records;
-  for (const StageInput& input : inputs) {
-    RETURN_IF_ERROR(DecodeErrors(input.payload, pass.rows.row_count(), pass.settings.input_count(),
-                                 pass.settings.layers[pass.layer_begin].begin, records));
-  }
-  for (const ErrorRecord& record : records) {
-    ActiveNeuron* neuron = FindActiveNeuron(pass, record.row, record.neuron);
-    if (neuron == nullptr) {
-      return MakeError(StatusCode::kDataLoss,
-                       "an error names neuron {}, which is not active in row {} of partition {}",
-                       record.neuron, record.row, pass.partition.id().value());
-    }
-    neuron->error_sum = AddFixed(neuron->error_sum, record.sum);
-  }
+  RETURN_IF_ERROR(AddErrors(pass, inputs));
   SelectNextBackwardStage(pass);
   return OkStatus();
 }

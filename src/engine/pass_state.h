@@ -87,11 +87,6 @@ struct LayerTrace {
   RowLists<TracedConnection> connections;
 };
 
-struct OutgoingError {
-  PartitionId destination;
-  ErrorRecord record;
-};
-
 // A contiguous range of a pass's rows, which one thread at a time evaluates layer by layer.
 // Its RowLists are indexed by row - row_begin.
 struct alignas(64) RowRange {
@@ -113,7 +108,7 @@ struct alignas(64) RowRange {
 
   // Results of the backward pass.
   ScratchArray<Gradient> gradients;
-  std::vector<OutgoingError> errors;
+  std::vector<ScratchArray<ErrorRecord>> errors;  // By the partition that owns the neuron.
   std::vector<uint64_t> active_counts;
 };
 

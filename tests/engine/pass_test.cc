@@ -161,7 +161,7 @@ TEST_F(ChainPassTest, RefusesMalformedTotalsAndErrors) {
 
   const auto replace_errors = [&](engine::ErrorRecord record, size_t max_size = 100) {
     std::string payload;
-    engine::AppendError(payload, record);
+    engine::AppendErrors(payload, {&record, 1});
     return ReplaceExchange(3, {.payload = std::string_view(payload).substr(0, max_size)});
   };
   EXPECT_TRUE(replace_errors({0, 4, -5}).ok());
