@@ -208,6 +208,7 @@ class StepBenchmark {
   // Reads one version behind, since a cluster goes on training during a checkpoint.
   void WriteIncrement(Partition& partition) {
     TimeCall(GetCost("cut increment"), [&] { partition.CutIncrement(previous_version_); });
+    TimeSlices(GetCost("cut increment"), [&] { return partition.ComputeCutSlice(); });
     PhaseCost& cost = GetCost("read increment");
     for (SnapshotChunk chunk; !chunk.is_last;) {
       TimeCall(cost, [&] {

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <iterator>
 #include <optional>
 #include <ranges>
 #include <span>
@@ -41,10 +42,16 @@ void AppendValue(std::string& output, const T& value) {
   output.append(reinterpret_cast<const char*>(&value), sizeof(T));
 }
 
-// LEB128, as in protobuf.
+// LEB128, as in protobuf. Returns the end of what it wrote.
+template <std::output_iterator<char> Iterator>
+Iterator WriteVarint(Iterator output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
 inline void AppendVarint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
+  WriteVarint(std::back_inserter(output), value);
 }
 
 // Reads from a buffer that outlives it. A read past the end returns zeros and makes ok() false.

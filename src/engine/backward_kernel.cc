@@ -48,7 +48,8 @@ class BackwardKernel {
       if (!is_hidden) continue;
       *error = ComputeNeuronError(
           AddFixed(neuron.error_sum, ComputeErrorTerm(output_error, neuron.output_weight)));
-      gradients.AppendIf(neuron.activation < cap, cell + kBiasField, NeuronId{0}, ToFixed(*error++));
+      gradients.AppendIf(neuron.activation < cap, cell + kBiasField, NeuronId{0},
+                         ToFixed(*error++));
     }
   }
 

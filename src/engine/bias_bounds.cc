@@ -18,6 +18,24 @@ BiasBounds::BiasBounds(const ModelSettings& settings, const CellStore& store)
   }
 }
 
+void BiasBounds::RecordChanges(std::span<const Change> changes, const CellStore& store) {
+  const auto find_layer_begin = [&](uint32_t layer_index) {
+    return std::ranges::lower_bound(changes, store.GetNeuronCell(store.layer_offsets[layer_index]),
+                                    {}, &Change::index);
+  };
+  for (auto change = find_layer_begin(1); change != changes.end();) {
+    const uint32_t layer_index = store.FindLayer(store.GetNeuron(change->index));
+    const Layer& layer = layers_[layer_index];
+    // By field, since that is unpredictable: the highest value that cannot widen a bound.
+    const float limits[kNeuronFieldCount] = {std::min(layer.max_bias, layer.min_threshold),
+                                             kMaxParameter, kMaxSquareSum};
+    for (const auto end = find_layer_begin(layer_index + 1); change != end; ++change) {
+      if (change->value <= limits[store.GetField(change->index)]) continue;
+      RecordBias(layer_index, store.GetNeuron(change->index), change->value);
+    }
+  }
+}
+
 void BiasBounds::RecordBias(uint32_t layer_index, LocalIndex neuron, float bias) {
   Layer& layer = layers_[layer_index];
   layer.max_bias = std::max(layer.max_bias, bias);

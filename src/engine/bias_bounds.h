@@ -15,7 +15,8 @@ class BiasBounds {
  public:
   BiasBounds(const ModelSettings& settings, const CellStore& store);
 
-  void RecordBias(uint32_t layer_index, LocalIndex neuron, float bias);
+  // `changes` ascend by index.
+  void RecordChanges(std::span<const Change> changes, const CellStore& store);
 
   float GetMaxBias(uint32_t layer_index) const { return layers_[layer_index].max_bias; }
 
@@ -29,6 +30,8 @@ class BiasBounds {
     float min_threshold = 0;             // Regulation never sets a lower threshold.
     std::vector<LocalIndex> candidates;  // Those whose bias has ever exceeded min_threshold.
   };
+
+  void RecordBias(uint32_t layer_index, LocalIndex neuron, float bias);
 
   std::vector<Layer> layers_;
   std::vector<bool> is_candidate_;  // By LocalIndex.

@@ -24,7 +24,7 @@ class ChangeSet {
   Version previous_version() const { return previous_version_; }
   Version version() const { return version_; }
   const std::vector<std::string>& deltas() const { return deltas_; }
-  // By ascending index.
+  // By ascending index. WriteCells does not move them.
   std::span<const Change> old_values() const { return old_values_; }
   float max_weight_change() const { return max_weight_change_; }
   uint64_t GetMemoryBytes() const;

@@ -61,7 +61,7 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
 }
 
 StatusOr<bool> Partition::ComputeStagingSlice() {
-  constexpr size_t kChangesPerSlice = 6'000;
+  constexpr size_t kChangesPerSlice = 4'000;
   NEUROCUT_CHECK(HasStagedVersion());
   for (size_t count = 0; unwritten_changes_ && count < kChangesPerSlice;) {
     const StatusOr<std::span<CellDifference>> differences = unwritten_changes_->MergeNext();
@@ -108,6 +108,7 @@ Status Partition::PromoteStagedVersion() {
 
 void Partition::DiscardStagedVersion() {
   if (!HasStagedVersion()) return;
+  FinishCut();
   // The dirty cells and the bias bounds may stay wider than they need to be.
   steps_.back()->RestoreCells(store_);
   unwritten_changes_.reset();
@@ -123,6 +124,7 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 }
 
 void Partition::DropVersionsBefore(Version version) {
+  if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
   if (steps_.empty() && std::exchange(has_old_lines_, false)) {
     old_lines_ = OldLines(store_.cells.size());
@@ -130,9 +132,27 @@ void Partition::DropVersionsBefore(Version version) {
 }
 
 void Partition::CutIncrement(Version version) {
+  FinishCut();
   dirty_cells_.CutIncrement();
-  for (const auto& step : GetStepsAfter(version)) {
-    dirty_cells_.MarkCells(step->old_values());
+  cut_version_ = version;
+  for (const auto& step : GetStepsAfter(version)) unmarked_changes_.push_back(step->old_values());
+}
+
+bool Partition::ComputeCutSlice() {
+  constexpr size_t kChangesPerSlice = 30'000;
+  for (size_t count = 0; !unmarked_changes_.empty() && count < kChangesPerSlice;) {
+    std::span<const Change>& changes = unmarked_changes_.back();
+    const size_t marked_count = std::min(changes.size(), kChangesPerSlice - count);
+    dirty_cells_.MarkCells(changes.first(marked_count));
+    count += marked_count;
+    changes = changes.subspan(marked_count);
+    if (changes.empty()) unmarked_changes_.pop_back();
+  }
+  return unmarked_changes_.empty();
+}
+
+void Partition::FinishCut() {
+  while (!ComputeCutSlice()) {
   }
 }
 
@@ -148,6 +168,7 @@ Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
   for (const Change& change : changes) store_.cells[change.index].value = change.value;
   RecordChanges(changes);
   is_restoring_ = true;
+  FinishCut();
   steps_.clear();
   return OkStatus();
 }
@@ -155,6 +176,7 @@ Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
 void Partition::FinishRestore(Version version) {
   DiscardStagedVersion();
   is_restoring_ = false;
+  FinishCut();
   steps_.clear();
   newest_version_ = version;
 }
@@ -175,11 +197,7 @@ std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version v
 
 void Partition::RecordChanges(std::span<const Change> changes) {
   dirty_cells_.MarkCells(changes);
-  for (const auto& [index, value] : changes) {
-    if (store_.IsConnection(index) || store_.GetField(index) != kBiasField) continue;
-    const LocalIndex neuron = store_.GetNeuron(index);
-    bias_bounds_.RecordBias(store_.FindLayer(neuron), neuron, value);
-  }
+  bias_bounds_.RecordChanges(changes, store_);
 }
 
 }  // namespace neurocut

@@ -70,7 +70,10 @@ class Partition {
 
   // Starts a new increment at the readable `version`; see SnapshotScope::kSinceLastCut.
   void CutIncrement(Version version);
-  // Reads the next chunk, in about half a millisecond and at most about 256 KiB, of the values at
+  // Does about 0.2 ms of the work that a cut behind the last step leaves, and returns true once
+  // none remains. Calling it is optional: a method that needs the work done does all of it at once.
+  bool ComputeCutSlice();
+  // Reads the next chunk, in about 0.3 ms and at most about 256 KiB, of the values at
   // the readable `version`. The first cursor is 0. The partition may change between calls, except
   // by CutIncrement during a kSinceLastCut snapshot. A snapshot may hold more parameters than
   // `scope` asks for.
@@ -101,6 +104,7 @@ class Partition {
   }
   // Writes the next part of the staged version. Fails, writing nothing, if it is invalid.
   Status WriteDifferences(std::span<const CellDifference> differences);
+  void FinishCut();
   // Updates dirty_cells_ and bias_bounds_.
   void RecordChanges(std::span<const Change> changes);
 
@@ -110,6 +114,9 @@ class Partition {
   CellStore store_;  // Holds newest_version_ and what has been written of a staged version.
   BiasBounds bias_bounds_;
   DirtyCells dirty_cells_;
+  Version cut_version_;
+  // The parts of the steps after cut_version_ that are not yet marked for the next increment.
+  std::vector<std::span<const Change>> unmarked_changes_;
   OldLines old_lines_;
   bool has_old_lines_ = false;  // Whether old_lines_ belongs to the last of steps_.
   Version newest_version_;

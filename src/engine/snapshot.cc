@@ -1,12 +1,13 @@
 #include "engine/snapshot.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
+#include <cstring>
 #include <limits>
 #include <utility>
 
 #include "base/bytes.h"
+#include "engine/scratch_array.h"
 
 namespace neurocut {
 namespace {
@@ -14,13 +15,95 @@ namespace {
 constexpr size_t kWordsPerBlock = DirtyCells::kWordsPerBlock;
 constexpr size_t kCellsPerBlock = kWordsPerBlock * DirtyCells::kCellsPerWord;
 
-// Estimated costs in nanoseconds. A chunk has at most kChunkWork / kCellWork + kCellsPerBlock
-// cells, which is less than 256 KiB.
-constexpr uint64_t kChunkWork = 500'000;
-constexpr uint64_t kWordWork = 2;
-constexpr uint64_t kCellWork = 25;
-constexpr uint64_t kStepWork = 40;
-constexpr uint64_t kOldValueWork = 2;
+// A chunk is read in runs of words, of which each looks up the later steps' old values once.
+constexpr size_t kWordsPerRun = 1024;
+
+// Estimated costs in nanoseconds. A chunk has at most kChunkWork / kCellWork + kCellsPerWord cells,
+// which is less than 256 KiB.
+constexpr uint64_t kChunkWork = 300'000;
+constexpr uint64_t kWordWork = 4;
+constexpr uint64_t kCellWork = 16;
+constexpr uint64_t kStepWork = 200;
+constexpr uint64_t kOldValueWork = 3;
+
+// The dirty cells of consecutive words, and their values at one version.
+class DirtyRun {
+ public:
+  std::span<const Change> cells() const { return cells_; }
+
+  // Reads from `first_word` until about `max_count` cells are found, and returns the next word.
+  size_t FindCells(const DirtyCells& dirty_cells, SnapshotScope scope, size_t first_word,
+                   size_t max_count) {
+    first_word_ = first_word;
+    const size_t word_count = std::min(kWordsPerRun, dirty_cells.word_count() - first_word);
+    words_.resize(word_count);
+    cells_.resize(max_count + DirtyCells::kCellsPerWord);
+    Change* const cells = cells_.data();
+    size_t count = 0;
+    size_t offset = 0;
+    for (; offset < word_count && count < max_count; ++offset) {
+      uint64_t bits = dirty_cells.GetWord(scope, first_word + offset);
+      words_[offset] = {bits, count};
+      const size_t end = count + std::popcount(bits);
+      // Most words have few bits, and writing too many indices costs less than a misprediction.
+      do {
+#pragma GCC unroll 4
+        for (int repeat = 0; repeat < 4; ++repeat, bits &= bits - 1) {
+          cells[count++].index = (first_word + offset) * DirtyCells::kCellsPerWord +
+                                 std::countr_zero(bits | uint64_t{1} << 63);
+        }
+      } while (bits != 0);
+      count = end;
+    }
+    cells_.resize(count);
+    return first_word + offset;
+  }
+
+  // Returns the estimated work.
+  uint64_t ReadValues(const ParameterReader& reader) {
+    if (cells_.size() == 0) return 0;
+    const Cell* const stored_cells = reader.store().cells.data();
+    for (const Change& cell : cells_) PrefetchLine(stored_cells + cell.index);
+    for (Change& cell : cells_) cell.value = stored_cells[cell.index].value;
+    uint64_t old_value_count = 0;
+    reader.VisitOldValues(cells().front().index, cells().back().index + 1, [&](Change change) {
+      const auto [bits, position] = words_[change.index / DirtyCells::kCellsPerWord - first_word_];
+      const uint64_t bit = uint64_t{1} << change.index % DirtyCells::kCellsPerWord;
+      // An old value of a cell that is not dirty goes to the unused element after the last.
+      const size_t positions[] = {cells_.size(), position + std::popcount(bits & (bit - 1))};
+      cells_[positions[(bits & bit) != 0 ? 1 : 0]].value = change.value;
+      ++old_value_count;
+    });
+    return cells_.size() * kCellWork + reader.later_step_count() * kStepWork +
+           old_value_count * kOldValueWork;
+  }
+
+ private:
+  struct Word {
+    uint64_t bits;
+    size_t position;  // Of its first cell in cells_.
+  };
+
+  size_t first_word_ = 0;
+  ScratchArray<Word> words_;
+  ScratchArray<Change> cells_;
+};
+
+// `next_index` is 1 more than the index of the chunk's last cell. Returns its new value.
+ParameterIndex AppendCells(std::string& bytes, std::span<const Change> cells,
+                           ParameterIndex next_index) {
+  constexpr size_t kMaxCellBytes = 5 + sizeof(float);
+  const size_t size = bytes.size();
+  bytes.resize(size + cells.size() * kMaxCellBytes);
+  char* output = bytes.data() + size;
+  for (const auto [index, value] : cells) {
+    output = WriteVarint(output, index - std::exchange(next_index, index + 1));
+    std::memcpy(output, &value, sizeof(value));
+    output += sizeof(value);
+  }
+  bytes.resize(output - bytes.data());
+  return next_index;
+}
 
 }  // namespace
 
@@ -57,36 +140,14 @@ void DirtyCells::ApplyMissedCuts(size_t block) {
 
 SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
                                   SnapshotScope scope, uint64_t cursor) {
-  const HugePageArray<Cell>& cells = reader.store().cells;
   SnapshotChunk chunk;
   AppendValue(chunk.bytes, kSnapshotFormatVersion);
-  std::vector<ParameterIndex> indices;
-  std::array<float, kCellsPerBlock> values;
+  DirtyRun run;
   ParameterIndex next_index = 0;
   for (uint64_t work = 0; cursor < dirty_cells.word_count() && work < kChunkWork;) {
-    indices.clear();
-    const uint64_t block_end = std::min(cursor + kWordsPerBlock, dirty_cells.word_count());
-    for (; cursor < block_end; ++cursor) {
-      for (uint64_t word = dirty_cells.GetWord(scope, cursor); word != 0; word &= word - 1) {
-        indices.push_back(cursor * DirtyCells::kCellsPerWord + std::countr_zero(word));
-        PrefetchLine(&cells[indices.back()]);
-      }
-    }
-    work += kWordsPerBlock * kWordWork;
-    if (indices.empty()) continue;
-
-    const ParameterIndex first = indices.front();
-    for (const ParameterIndex index : indices) values[index - first] = cells[index].value;
-    reader.VisitOldValues(first, indices.back() + 1, [&](Change change) {
-      values[change.index - first] = change.value;
-      work += kOldValueWork;
-    });
-    for (const ParameterIndex index : indices) {
-      AppendVarint(chunk.bytes, index - next_index);
-      AppendValue(chunk.bytes, values[index - first]);
-      next_index = index + 1;
-    }
-    work += indices.size() * kCellWork + reader.later_step_count() * kStepWork;
+    cursor = run.FindCells(dirty_cells, scope, cursor, (kChunkWork - work) / kCellWork + 1);
+    work += kWordsPerRun * kWordWork + run.ReadValues(reader);
+    next_index = AppendCells(chunk.bytes, run.cells(), next_index);
   }
   chunk.next_cursor = cursor;
   chunk.is_last = cursor >= dirty_cells.word_count();

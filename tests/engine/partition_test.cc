@@ -220,6 +220,23 @@ TEST_F(PartitionTest, IncrementsCutBehindTheNewestVersionRestoreEachCut) {
   }
 }
 
+TEST_F(PartitionTest, IncrementHoldsTheStepsAfterTheLastCutWhateverSlicesWereRun) {
+  const std::unique_ptr<Partition> restored = LoadPartition();
+  for (uint64_t slice_count = 0; slice_count < 4; ++slice_count) {
+    const Version cut = partition_->newest_version();
+    digests_[cut] = partition_->ComputeDigest(threads_);
+    for (int step = 0; step < 20; ++step) {
+      ApplyRandomChanges(partition_->newest_version().GetNext(), 2000);
+    }
+    partition_->CutIncrement(cut);
+    for (uint64_t slice = 0; slice < slice_count; ++slice) {
+      EXPECT_EQ(partition_->ComputeCutSlice(), slice > 0);
+    }
+    ExpectRestores(*restored, ReadSnapshot(*partition_, cut, SnapshotScope::kSinceLastCut), cut);
+    partition_->DropVersionsBefore(partition_->newest_version());
+  }
+}
+
 TEST_F(PartitionTest, IncrementOmitsCellsOfEarlierIncrements) {
   ApplyRandomChanges(Version(1), 2000);
   partition_->CutIncrement(Version(1));

@@ -5,7 +5,7 @@
 namespace neurocut {
 namespace {
 
-// Reading a chunk takes about half a millisecond, so this leaves most of the time to passes.
+// Reading a chunk takes about 0.3 ms, so this leaves most of the time to passes.
 constexpr Duration kChunkInterval = 2ms;
 // Polls tell a slow disk, which gets kDiskTimeout, from a lost message or a silent holder.
 constexpr Duration kPollInterval = 250ms;
@@ -77,7 +77,10 @@ TimePoint CheckpointWriter::Advance() {
     EndStream();
     return now;
   }
-  if (now >= stream_->send_time + kChunkInterval) SendChunk();
+  if (now >= stream_->send_time + kChunkInterval) {
+    stream_->send_time = now;
+    if (replica_.partition().ComputeCutSlice()) SendChunk();
+  }
   return stream_->send_time + kChunkInterval;
 }
 
@@ -113,7 +116,6 @@ void CheckpointWriter::SendChunk() {
   stream_->byte_count += chunk.bytes.size();
   stream_->has_sent_last_chunk = chunk.is_last;
   for (const NodeId holder : stream_->request.holders) stream_->awaited_holders[holder] = 0;
-  stream_->send_time = environment_.GetTime();
   stream_->next_poll_time = stream_->send_time + kPollInterval;
   write.set_chunk(std::move(chunk.bytes));
   write.set_is_last(chunk.is_last);
