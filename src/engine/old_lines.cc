@@ -1,6 +1,5 @@
 #include "engine/old_lines.h"
 
-#include <array>
 #include <limits>
 #include <utility>
 
@@ -39,11 +38,11 @@ void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store
 void OldLines::FindLines(std::span<const LineIndex> indices, const CellStore& store,
                          const CellLine** addresses) const {
   for (const LineIndex index : indices) is_saved_.Prefetch(index);
-  // A table lookup, since the choice is unpredictable.
-  const std::array<const CellLine*, 2> arrays = {store.lines(), lines_.data()};
+  const CellLine* const copies = lines_.data();
+  const CellLine* const originals = store.lines();
   for (const LineIndex index : indices) {
     const auto [is_saved, rank] = is_saved_.Find(index);
-    *addresses++ = arrays[is_saved ? 1 : 0] + (index ^ ((index ^ rank) & -uint32_t{is_saved}));
+    *addresses++ = SelectValue(is_saved, copies + rank, originals + index);
   }
 }
 

@@ -43,8 +43,9 @@ class RankBitmap {
   void Prefetch(NeuronId id) const { PrefetchLine(&words_[id / kIdsPerWord]); }
   Lookup Find(NeuronId id) const {
     const Word word = words_[id / kIdsPerWord];
-    return {(word.bits & GetMask(id)) != 0,
-            word.rank + std::popcount(word.bits & (GetMask(id) - 1))};
+    // Keeps the bits up to that of `id`, which becomes the sign.
+    const uint32_t bits = word.bits << (~id % kIdsPerWord);
+    return {static_cast<int32_t>(bits) < 0, word.rank + std::popcount(bits) - 1};
   }
 
   // Calls visit(id, rank) for each member in the word, in ascending order.

@@ -12,6 +12,13 @@
 
 namespace neurocut {
 
+// The conditional operator for an unpredictable `condition`: it compiles to a conditional move.
+template <typename T>
+[[gnu::always_inline]] inline T SelectValue(bool condition, T if_true, T if_false) {
+  asm("" : "+r"(if_true), "+r"(if_false));
+  return condition ? if_true : if_false;
+}
+
 // A vector whose new elements are uninitialized. Thread safety is that of std::vector.
 template <typename T>
   requires std::is_trivially_copyable_v<T>

@@ -1,6 +1,7 @@
 #include "engine/source_index.h"
 
 #include <limits>
+#include <numeric>
 #include <utility>
 
 namespace neurocut {
@@ -27,7 +28,8 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets)
       block.offsets[slot] = offsets[rank] - block.base;
     }
     if (offsets[rank] - block.base > std::numeric_limits<uint8_t>::max()) {
-      block = {.base = static_cast<uint32_t>(wide_offsets_.size()), .offsets = {1}};
+      block.base = wide_offsets_.size() - 1;
+      std::iota(block.offsets.begin(), block.offsets.end(), 1);
       for (const uint32_t offset : block_offsets) wide_offsets_.Append(offset);
     }
   }
@@ -40,7 +42,7 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
     for (const NeuronId id : ids) ranks_.Prefetch(id);
     for (const uint32_t empty_key = source_count_; uint32_t& id : ids) {
       const auto [is_member, rank] = ranks_.Find(id);
-      id = empty_key ^ ((empty_key ^ rank) & -uint32_t{is_member});
+      id = SelectValue(is_member, rank, empty_key);
     }
   }
   const Block* const blocks = blocks_.data();
@@ -48,14 +50,15 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
   buffer.clear();
   {
     Appender wide_positions(buffer, ids.size());
-    for (uint32_t position = 0; position < ids.size(); ++position) {
+    for (size_t position = 0; position < ids.size(); ++position) {
       const Block& block = blocks[ids[position] / kKeysPerBlock];
-      const uint32_t slot = ids[position] % kKeysPerBlock;
-      const uint32_t is_wide = block.offsets[0];
+      const size_t slot = ids[position] % kKeysPerBlock;
+      const bool is_wide = block.is_wide();
       const uint32_t offset = block.offsets[slot];
-      sizes[position] = block.offsets[slot + 1] - offset;
-      ids[position] = block.base + (offset ^ ((offset ^ slot) & -is_wide));
-      wide_positions.AppendIf(is_wide != 0, position);
+      const uint32_t size = block.offsets[slot + 1] - offset;
+      ids[position] = block.base + offset;
+      sizes[position] = size;
+      wide_positions.AppendIf(is_wide, static_cast<uint32_t>(position));
     }
   }
   const uint32_t* const wide_offsets = wide_offsets_.data();

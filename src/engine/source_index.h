@@ -48,8 +48,9 @@ class SourceIndex {
  private:
   static constexpr uint32_t kKeysPerBlock = 27;
 
-  // Half a cache line. The cells of key k of the block start at base + offsets[k]. If the block has
-  // too many cells for that, offsets[0] is 1 and they start at wide_offsets_[base + k].
+  // Half a cache line. The cells of its key k start at base + offsets[k], modulo 2^32. A block with
+  // too many cells for that is wide: offsets[k] is k + 1, and the sum is a position in
+  // wide_offsets_.
   struct Block {
     bool is_wide() const { return offsets[0] != 0; }
 
@@ -60,8 +61,8 @@ class SourceIndex {
   bool is_keyed_by_rank() const { return ranks_.word_count() != 0; }
   uint32_t GetOffset(uint32_t key) const {
     const Block& block = blocks_[key / kKeysPerBlock];
-    return block.is_wide() ? wide_offsets_[block.base + key % kKeysPerBlock]
-                           : block.base + block.offsets[key % kKeysPerBlock];
+    const uint32_t sum = block.base + block.offsets[key % kKeysPerBlock];
+    return block.is_wide() ? wide_offsets_[sum] : sum;
   }
 
   size_t word_count_ = 0;

@@ -31,7 +31,7 @@ class TileSummer {
   void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                ScratchArray<Candidate>& candidates, ScratchArray<TracedConnection>* connections);
 
-  // Has the visit_masks, unfinished_lines and visit_count of the last tile.
+  // Has the unfinished_lines and visit_count of the last tile.
   const VisitFilter& filter() const { return filter_; }
 
  private:

@@ -20,6 +20,7 @@ HWY_BEFORE_NAMESPACE();
 namespace neurocut::engine::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
+using simd::HWY_NAMESPACE::kSelectedLanes;
 using simd::HWY_NAMESPACE::StoreSelected;
 
 // Arrays have this many spare elements, so that whole vectors can be loaded and stored.
@@ -28,107 +29,111 @@ using WideTag = hn::CappedTag<uint32_t, kMaxLaneCount>;
 using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 
 // A term is scaled so that sum_bound becomes kScaledBound * kScaleMargin, is limited to
-// kScaledBound, and counts as the next higher integer. The margin covers the error of the float32
-// products and, if sum_bound >= kMinSumBound, that of ComputeTerm.
+// kScaledBound + 1, and is rounded up. The margin covers the error of the float32 products and, if
+// sum_bound >= kMinSumBound, that of ComputeTerm.
 constexpr uint32_t kScaledBound = 31;
 constexpr float kScaleMargin = 1 + 0x1p-8F;
 constexpr Fixed kMinSumBound = Fixed{256} * kScaledBound;
 static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<uint32_t>::max());
-// The low byte of a hash is replaced: by the term in positive_terms, and in `hashes` by kTermMask
-// for a visit. The hash of any other cell is 0.
+// A positive term replaces the low byte of its hash.
 constexpr uint32_t kTermMask = 0xff;
 constexpr int kHashBits = 24;
 // This many terms cannot overflow a uint16_t.
 constexpr size_t kMaxNarrowTermCount = std::numeric_limits<uint16_t>::max() / (kScaledBound + 1);
 
-// The cells of a line from `offset` on, as far as they fit a vector.
-struct CellVector {
-  HWY_INLINE CellVector(const Tile& tile, size_t line, uint32_t offset) {
-    const LineTag tag;
-    const hn::RebindToSigned<LineTag> signed_tag;
-    alignas(32) static constexpr std::array<uint32_t, kCellsPerLine> kCellBits = {1,  2,  4,  8,
-                                                                                  16, 32, 64, 128};
-    hn::LoadInterleaved2(tag, &(*tile.lines[line])[offset].key, targets, weights);
-    // Local indices are below 2^31, so a signed comparison is correct.
-    is_visit = hn::And(
-        hn::TestBit(hn::Set(tag, tile.cell_masks[line]), hn::Load(tag, &kCellBits[offset])),
-        hn::RebindMask(
-            tag, hn::Lt(hn::BitCast(signed_tag, targets), hn::Set(signed_tag, tile.target_end))));
-    std::array<uint8_t, 8> bits{};
-    hn::StoreMaskBits(tag, is_visit, bits.data());
-    visit_mask = uint32_t{bits[0]} << offset;
+template <typename Tag>
+HWY_INLINE uint32_t GetMaskBits(Tag tag, hn::Mask<Tag> mask) {
+  std::array<uint8_t, 8> bits{};
+  hn::StoreMaskBits(tag, mask, bits.data());
+  return bits[0];
+}
+
+// Sets filter.unfinished_lines and filter.visit_count, and either filter.visit_masks or, if
+// kListsVisits, the arrays with an element for each visit. `tile` is a copy, so that stores cannot
+// alias it.
+template <bool kListsVisits>
+HWY_NOINLINE void ScanLines(const Tile tile, VisitFilter& filter) {
+  const LineTag tag;
+  const hn::RebindToSigned<LineTag> signed_tag;
+  const hn::RebindToFloat<LineTag> float_tag;
+  if constexpr (kListsVisits) {
+    const size_t capacity = tile.line_count * kCellsPerLine + kMaxLaneCount;
+    filter.selected_visits.resize(capacity);
+    filter.keys.resize(capacity);
+    filter.terms.resize(capacity);
+  } else {
+    filter.visit_masks.resize(tile.line_count);
   }
-
-  hn::Vec<LineTag> targets;
-  hn::Vec<LineTag> weights;
-  hn::Mask<LineTag> is_visit;
-  uint32_t visit_mask;
-};
-
-// Sets filter.unfinished_lines and filter.visit_count from filter.visit_masks.
-void CountVisits(const Tile& tile, VisitFilter& filter) {
-  const uint32_t* const visit_masks = filter.visit_masks.data();
-  const uint32_t* const cell_masks = tile.cell_masks;
+  uint32_t* const visit_masks = filter.visit_masks.data();
+  uint32_t* const visits = filter.selected_visits.data();
+  uint32_t* const keys = filter.keys.data();
+  float* const terms = filter.terms.data();
   filter.unfinished_lines.clear();
   Appender unfinished_lines(filter.unfinished_lines, tile.line_count);
-  uint64_t visit_count = 0;
-  for (uint32_t line = 0; line < tile.line_count; ++line) {
-    visit_count += std::popcount(visit_masks[line]);
-    unfinished_lines.AppendIf(visit_masks[line] != cell_masks[line], line);
+  // Local indices are below 2^31, so a signed comparison is correct.
+  const auto target_end = hn::Set(signed_tag, tile.target_end);
+  auto visit = hn::Iota(tag, 0);
+  size_t visit_count = 0;
+  for (size_t line = 0; line < tile.line_count; ++line) {
+    const Source& source = tile.sources[tile.source_positions[line]];
+    const auto activation = hn::Set(float_tag, source.activation);
+    const auto row = hn::ShiftLeft<16>(hn::Set(tag, source.row));
+    const uint32_t cell_mask = tile.cell_masks[line];
+    uint32_t visit_mask = 0;
+    for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
+      hn::Vec<LineTag> targets;
+      hn::Vec<LineTag> weights;
+      hn::LoadInterleaved2(tag, &(*tile.lines[line])[offset].key, targets, weights);
+      const uint32_t lanes =
+          GetMaskBits(signed_tag, hn::Lt(hn::BitCast(signed_tag, targets), target_end)) &
+          cell_mask >> offset;
+      visit_mask |= lanes << offset;
+      if constexpr (kListsVisits) {
+        const int32_t* const lane_indices = kSelectedLanes[lanes].data();
+        const auto indices = hn::SetTableIndices(tag, lane_indices);
+        const auto term = hn::Mul(activation, hn::BitCast(float_tag, weights));
+        hn::StoreU(hn::TableLookupLanes(visit, indices), tag, visits + visit_count);
+        hn::StoreU(hn::TableLookupLanes(hn::Add(targets, row), indices), tag, keys + visit_count);
+        hn::StoreU(hn::BitCast(float_tag, hn::TableLookupLanes(hn::BitCast(tag, term), indices)),
+                   float_tag, terms + visit_count);
+        visit = hn::Add(visit, hn::Set(tag, hn::Lanes(tag)));
+      }
+      visit_count += static_cast<uint32_t>(std::popcount(lanes));
+    }
+    if constexpr (!kListsVisits) visit_masks[line] = visit_mask;
+    unfinished_lines.AppendIf(visit_mask < cell_mask, static_cast<uint32_t>(line),
+                              cell_mask - visit_mask);
   }
   filter.visit_count = visit_count;
 }
 
-// Here and below `tile` is a copy, so that stores cannot alias it.
-void FindVisits(const Tile tile, VisitFilter& filter) {
-  filter.visit_masks.resize(tile.line_count);
-  uint32_t* const visit_masks = filter.visit_masks.data();
-  for (size_t line = 0; line < tile.line_count; ++line) {
-    uint32_t visit_mask = 0;
-    for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(LineTag())) {
-      visit_mask |= CellVector(tile, line, offset).visit_mask;
-    }
-    visit_masks[line] = visit_mask;
-  }
-  CountVisits(tile, filter);
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> LoadHashes(Tag tag, const uint32_t* keys) {
+  return hn::Mul(hn::LoadU(tag, keys), hn::Set(tag, kGoldenRatio64 >> 32));
 }
 
-// Sets filter.visit_masks, filter.hashes and filter.positive_terms.
-HWY_NOINLINE void ScanLines(const Tile tile, VisitFilter& filter) {
-  const LineTag tag;
-  const hn::RebindToFloat<LineTag> float_tag;
-  filter.visit_masks.resize(tile.line_count);
-  filter.hashes.resize(tile.line_count * kCellsPerLine);
-  filter.positive_terms.resize(tile.line_count * kCellsPerLine);
-  uint32_t* const visit_masks = filter.visit_masks.data();
-  uint32_t* const hashes = filter.hashes.data();
+HWY_NOINLINE void ListPositiveTerms(Fixed sum_bound, VisitFilter& filter) {
+  const WideTag tag;
+  const hn::RebindToFloat<WideTag> float_tag;
+  const size_t visit_count = filter.visit_count;
+  const uint32_t* const keys = filter.keys.data();
+  float* const terms = filter.terms.data();
+  hn::StoreU(hn::Zero(float_tag), float_tag, terms + visit_count);
+  filter.positive_terms.resize(visit_count + kMaxLaneCount);
   uint32_t* positive_term = filter.positive_terms.data();
-  const auto scale = hn::Set(float_tag, kScaledBound * kScaleMargin / ToFloat(tile.sum_bound));
+  const auto scale = hn::Set(float_tag, kScaledBound * kScaleMargin / ToFloat(sum_bound));
   const auto term_mask = hn::Set(tag, kTermMask);
-  for (size_t line = 0; line < tile.line_count; ++line) {
-    const Source& source = tile.sources[tile.source_positions[line]];
-    const auto activation = hn::Mul(hn::Set(float_tag, source.activation), scale);
-    const auto row = hn::ShiftLeft<16>(hn::Set(tag, source.row));
-    uint32_t visit_mask = 0;
-    for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
-      const CellVector cells(tile, line, offset);
-      visit_mask |= cells.visit_mask;
-      const auto hash = hn::Mul(hn::Add(cells.targets, row), hn::Set(tag, kGoldenRatio64 >> 32));
-      hn::StoreU(hn::IfThenElseZero(cells.is_visit, hn::Or(hash, term_mask)), tag,
-                 hashes + line * kCellsPerLine + offset);
-      const auto term = hn::Mul(activation, hn::BitCast(float_tag, cells.weights));
-      const auto is_positive =
-          hn::And(cells.is_visit, hn::RebindMask(tag, hn::Gt(term, hn::Zero(float_tag))));
-      // This leaves the integer nearest to term + 0.5 in the low bits.
-      const auto rounded_term = hn::Add(hn::Min(hn::Add(term, hn::Set(float_tag, 0.5F + 0x1p-10F)),
-                                                hn::Set(float_tag, kScaledBound + 1)),
-                                        hn::Set(float_tag, 0x1p23F));
-      StoreSelected(
-          tag, hn::OrAnd(hn::AndNot(term_mask, hash), term_mask, hn::BitCast(tag, rounded_term)),
-          is_positive, positive_term);
-      positive_term += hn::CountTrue(tag, is_positive);
-    }
-    visit_masks[line] = visit_mask;
+  for (size_t first = 0; first < visit_count; first += hn::Lanes(tag)) {
+    const auto term = hn::LoadU(float_tag, terms + first);
+    const auto is_positive = hn::RebindMask(tag, hn::Gt(term, hn::Zero(float_tag)));
+    const auto rounded_term =
+        hn::Ceil(hn::Min(hn::Mul(term, scale), hn::Set(float_tag, kScaledBound + 1)));
+    // The addition moves the integer to the low bits.
+    const auto bits = hn::BitCast(tag, hn::Add(rounded_term, hn::Set(float_tag, 0x1p23F)));
+    StoreSelected(tag,
+                  hn::OrAnd(hn::AndNot(term_mask, LoadHashes(tag, keys + first)), term_mask, bits),
+                  is_positive, positive_term);
+    positive_term += hn::CountTrue(tag, is_positive);
   }
   filter.positive_terms.resize(positive_term - filter.positive_terms.data());
 }
@@ -215,43 +220,31 @@ class MemoryHashSet {
 // Selects the visits whose hash may be in `set`.
 template <typename HashSet>
 HWY_NOINLINE void SelectVisits(const HashSet& original_set, VisitFilter& filter) {
+  constexpr uint32_t kNoVisit = std::numeric_limits<uint32_t>::max();
   const HashSet set = original_set;
   const LineTag tag;
   const hn::RebindToSigned<LineTag> signed_tag;
-  const size_t cell_count = filter.hashes.size();
-  const uint32_t* const hashes = filter.hashes.data();
-  filter.selected_visits.resize(cell_count);
-  uint32_t* selected_visit = filter.selected_visits.data();
-  auto visit = hn::Iota(tag, 0);
-  for (size_t first = 0; first < cell_count; first += hn::Lanes(tag)) {
-    const auto hash = hn::LoadU(tag, hashes + first);
-    const auto flags = hn::And(set.FindHashes(hash), hn::ShiftLeft<kHashBits>(hash));
-    const auto is_selected =
-        hn::RebindMask(tag, hn::Lt(hn::BitCast(signed_tag, flags), hn::Zero(signed_tag)));
-    StoreSelected(tag, visit, is_selected, selected_visit);
-    selected_visit += hn::CountTrue(tag, is_selected);
-    visit = hn::Add(visit, hn::Set(tag, hn::Lanes(tag)));
+  const size_t visit_count = filter.visit_count;
+  const uint32_t* const keys = filter.keys.data();
+  uint32_t* const visits = filter.selected_visits.data();
+  hn::StoreU(hn::Set(tag, kNoVisit), tag, visits + visit_count);
+  uint32_t* selected_end = visits;
+  for (size_t first = 0; first < visit_count; first += hn::Lanes(tag)) {
+    const auto flags = hn::BitCast(signed_tag, set.FindHashes(LoadHashes(tag, keys + first)));
+    const auto is_selected = hn::RebindMask(tag, hn::Lt(flags, hn::Zero(signed_tag)));
+    StoreSelected(tag, hn::LoadU(tag, visits + first), is_selected, selected_end);
+    selected_end += hn::CountTrue(tag, is_selected);
   }
-  filter.selected_visits.resize(selected_visit - filter.selected_visits.data());
+  while (selected_end != visits && selected_end[-1] == kNoVisit) --selected_end;
+  filter.selected_visits.resize(selected_end - visits);
 }
 
-void SelectAllVisits(VisitFilter& filter) {
-  filter.selected_visits.clear();
-  Appender visits(filter.selected_visits, filter.visit_masks.size() * kCellsPerLine);
-  for (uint32_t visit = 0; const uint32_t visit_mask : filter.visit_masks) {
-    for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
-      visits.AppendIf((visit_mask >> offset & 1) != 0, visit++);
-    }
-  }
-}
+void FindVisits(const Tile& tile, VisitFilter& filter) { ScanLines<false>(tile, filter); }
 
 void FilterVisits(const Tile& tile, VisitFilter& filter) {
-  if (tile.sum_bound < kMinSumBound) {
-    HWY_NAMESPACE::FindVisits(tile, filter);
-    return SelectAllVisits(filter);
-  }
-  ScanLines(tile, filter);
-  CountVisits(tile, filter);
+  ScanLines<true>(tile, filter);
+  if (tile.sum_bound < kMinSumBound) return filter.selected_visits.resize(filter.visit_count);
+  ListPositiveTerms(tile.sum_bound, filter);
   if (filter.positive_terms.size() > kMaxNarrowTermCount) {
     KeepTermsOverBound(filter.positive_terms, filter.wide_bounds);
   } else {

@@ -39,24 +39,29 @@ struct Tile {
 
 // The results and temporary memory of the functions below.
 struct VisitFilter {
-  // For each line, the bits of its cell mask that are visits, selected or not.
-  ScratchArray<uint32_t> visit_masks;
-  ScratchArray<uint32_t> unfinished_lines;  // Those with cells for later layers.
+  struct UnfinishedLine {
+    uint32_t line;
+    uint32_t cell_mask;  // The cells for later layers; not 0.
+  };
+
+  ScratchArray<UnfinishedLine> unfinished_lines;
   uint64_t visit_count = 0;
+  ScratchArray<uint32_t> visit_masks;      // For each line, the bits of its mask that are visits.
   ScratchArray<uint32_t> selected_visits;  // In ascending order.
 
-  ScratchArray<uint32_t> hashes;          // Of the row and the target, for each cell of each line.
+  ScratchArray<uint32_t> keys;            // The row and the target of each visit; not unique.
+  ScratchArray<float> terms;              // One for each visit.
   ScratchArray<uint32_t> positive_terms;  // A hash and a rounded term in each.
   ScratchArray<uint16_t> narrow_bounds;
   ScratchArray<uint32_t> wide_bounds;
   ScratchArray<uint32_t> hash_bitmap;
 };
 
-// Sets only visit_masks, unfinished_lines and visit_count.
+// Sets unfinished_lines, visit_count and visit_masks.
 void FindVisits(const Tile& tile, VisitFilter& filter);
 
-// Also selects every visit to a target whose sum in that row exceeds tile.sum_bound, and few
-// others. Which others depends on the instruction set.
+// Sets unfinished_lines, visit_count and selected_visits. It selects every visit to a target whose
+// sum in that row exceeds tile.sum_bound, and all or none of the visits to any other target.
 void FilterVisits(const Tile& tile, VisitFilter& filter);
 
 // Sets `order` to the positions of `keys`, which are distinct and below 2^31, by ascending key.
