@@ -127,11 +127,23 @@ TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
   EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
 }
 
+TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
+  EXPECT_GT(RunFor(1s, {.offered_rate = kPassingRate, .capacity = 5'000}).refused_count, 0);
+  const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.008};
+  RunFor(4s, passing);
+  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, LastingLateTailStartsTheLimit) {
+  RunFor(5s, {kPassingRate / 3});
+  EXPECT_GT(RunFor(5s, {.offered_rate = kPassingRate, .stall_probability = 0.3}).refused_count, 0);
+}
+
 TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
   RunFor(5s, {kPassingRate});
   const QueueModel::Conditions halved{.offered_rate = kPassingRate, .capacity = 10'000};
-  RunFor(10s, halved);
-  const QueueModel::Result result = RunFor(10s, halved);
+  RunFor(120s, halved);  // The trials without a limit become rare.
+  const QueueModel::Result result = RunFor(600s, halved);
   EXPECT_LT(result.miss_share, 0.01);
   EXPECT_GT(result.throughput, 0.8 * halved.capacity);
 }

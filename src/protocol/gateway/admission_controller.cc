@@ -6,8 +6,12 @@ namespace neurocut {
 namespace {
 
 constexpr Duration kInterval = 100ms;
-// This leaves the client's connection a part of the 50 ms.
-constexpr Duration kMinLateThreshold = 44ms;
+constexpr Duration kClientMargin = 4ms;  // For the part of the latency that the gateway cannot see.
+constexpr Duration kMinLateThreshold = 50ms - kClientMargin;
+constexpr double kTargetLateShare = 0.005;
+constexpr double kDegradedMissShare = 0.1;
+constexpr uint32_t kDegradedIntervalCount = 30;
+constexpr uint32_t kMaxTrialBackoff = 256;
 constexpr uint32_t kSlowIntervalCount = 5;
 constexpr uint32_t kSurgeIntervalCount = 2;
 constexpr uint32_t kCalmIntervalCount = 10;
@@ -39,7 +43,7 @@ void AdmissionController::Release(uint32_t row_count) {
 
 // A cluster that is slow even when idle is judged against its own latency.
 Duration AdmissionController::GetLateThreshold() const {
-  return std::max(kMinLateThreshold, base_latency_ * 3 / 2);
+  return std::max(kMinLateThreshold, base_latency_ * 11 / 8);
 }
 
 void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
@@ -52,6 +56,7 @@ void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
   interval_.max_latency = std::max(interval_.max_latency, latency);
   interval_.latency_sum += latency;
   interval_.late_count += latency > GetLateThreshold() ? 1 : 0;
+  interval_.miss_count += latency > GetLateThreshold() + kClientMargin ? 1 : 0;
   ++interval_.answer_count;
 }
 
@@ -64,8 +69,8 @@ void AdmissionController::EndInterval(Duration duration) {
     WatchForOverload(summary);
   } else if (HasOverloadEnded(summary)) {
     row_limit_.reset();
-    // If the capacity has fallen, the limit must not end again at the same load.
-    carried_rate_ *= 0.7;
+    limit_end_time_ = interval_.start_time;
+    carried_rate_ *= 0.7;  // The capacity may have fallen. If not, this is soon measured again.
   } else {
     AdjustLimit(summary);
   }
@@ -73,28 +78,42 @@ void AdmissionController::EndInterval(Duration duration) {
 
 void AdmissionController::WatchForOverload(const Summary& summary) {
   base_latency_ += base_latency_ / 4096;
-  const Duration threshold = GetLateThreshold();
-  if (summary.mean_latency <= threshold) carried_rate_ += (summary.throughput - carried_rate_) / 8;
-  const bool is_slow = interval_.min_latency > threshold + base_latency_;
+  const double miss_share =
+      static_cast<double>(interval_.miss_count) / static_cast<double>(interval_.answer_count);
+  miss_share_ += (miss_share - miss_share_) / 4;
+  degraded_interval_count_ = miss_share_ > kDegradedMissShare ? degraded_interval_count_ + 1 : 0;
+  if (degraded_interval_count_ == 0) carried_rate_ += (summary.throughput - carried_rate_) / 8;
+  const bool is_slow = interval_.min_latency > GetLateThreshold() + base_latency_;
   const double capacity = std::max(carried_rate_, summary.throughput);
   const bool is_surge = is_slow && summary.offered_rate > kSurgeRatio * capacity;
   slow_interval_count_ = is_slow ? slow_interval_count_ + 1 : 0;
   surge_interval_count_ = is_surge ? surge_interval_count_ + 1 : 0;
-  if (slow_interval_count_ < kSlowIntervalCount && surge_interval_count_ < kSurgeIntervalCount) {
-    return;
+  if (slow_interval_count_ >= kSlowIntervalCount || surge_interval_count_ >= kSurgeIntervalCount ||
+      degraded_interval_count_ >= kDegradedIntervalCount) {
+    StartLimit(capacity);
   }
+}
+
+void AdmissionController::StartLimit(double capacity) {
+  const bool has_trial_failed = interval_.start_time < limit_end_time_ + 10s;
+  trial_backoff_ = has_trial_failed ? std::min(4 * trial_backoff_, kMaxTrialBackoff) : 1;
   // By Little's law, this leaves no queue unless the base is far below the threshold. So the base
   // is measured anew, and the limit rises from below.
   row_limit_ = capacity * ToSeconds(kMinLateThreshold) / 2;
   min_throughput_ = kMinThroughputShare * capacity;
   is_draining_ = true;
-  slow_interval_count_ = surge_interval_count_ = calm_interval_count_ = 0;
+  slow_interval_count_ = surge_interval_count_ = degraded_interval_count_ = 0;
+  moderate_interval_count_ = calm_interval_count_ = 0;
+  miss_share_ = 0;
 }
 
 bool AdmissionController::HasOverloadEnded(const Summary& summary) {
-  const bool is_calm = !interval_.has_refused || summary.offered_rate < 1.25 * carried_rate_;
-  calm_interval_count_ = is_calm ? calm_interval_count_ + 1 : 0;
-  return calm_interval_count_ >= kCalmIntervalCount;
+  const bool is_moderate =
+      summary.offered_rate < std::max(1.25 * carried_rate_, 2 * summary.throughput);
+  moderate_interval_count_ = is_moderate ? moderate_interval_count_ + 1 : 0;
+  calm_interval_count_ = interval_.has_refused ? 0 : calm_interval_count_ + 1;
+  return calm_interval_count_ >= kCalmIntervalCount ||
+         moderate_interval_count_ >= trial_backoff_ * kCalmIntervalCount;
 }
 
 void AdmissionController::AdjustLimit(const Summary& summary) {
@@ -105,15 +124,14 @@ void AdmissionController::AdjustLimit(const Summary& summary) {
   }
   const Duration threshold = GetLateThreshold();
   const bool is_mean_late = summary.mean_latency > threshold;
-  double factor = 1;
-  if (interval_.late_count != 0 && (is_mean_late || summary.throughput > min_throughput_)) {
-    const double late_share =
-        static_cast<double>(interval_.late_count) / static_cast<double>(interval_.answer_count);
-    factor = std::max(0.8, 0.96 - 0.4 * late_share);
-  } else if (interval_.has_refused) {
-    const double headroom = 0.85 - ToSeconds(interval_.max_latency) / ToSeconds(threshold);
-    factor = summary.throughput < min_throughput_ ? 1.1 : 1.004 + 0.2 * std::max(0.0, headroom);
-  }
+  const double late_share =
+      static_cast<double>(interval_.late_count) / static_cast<double>(interval_.answer_count);
+  const double headroom = 0.85 - ToSeconds(interval_.max_latency) / ToSeconds(threshold);
+  double factor = std::max(0.8, 1 + kTargetLateShare - late_share) + 0.2 * std::max(0.0, headroom);
+  const bool has_queue = summary.mean_latency > base_latency_ * 8 / 7;
+  if (!has_queue) factor = std::max(factor, 1.04);
+  if (!is_mean_late && summary.throughput < min_throughput_) factor = 1.1;
+  if (!interval_.has_refused) factor = std::min(factor, 1.0);
   // With so few requests in flight, the latency is the cluster's own and not a queue's.
   if (is_mean_late && *row_limit_ <= kMinRequestCount) {
     base_latency_ = summary.mean_latency;

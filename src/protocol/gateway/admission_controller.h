@@ -9,10 +9,11 @@ namespace neurocut {
 
 // Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
 //
-// The limit starts only when even the fastest requests stay slow, which means a standing queue: a
-// pause or a burst leaves some requests fast, and causes no refusal. It then settles where under
-// 1% of the requests are late. Lateness may also have causes that no limit removes, so the limit
-// keeps a part of the known throughput, and ends once the offered load is one that was carried.
+// The limit starts when even the fastest requests stay slow, which means a standing queue, or when
+// many are slow for longer than a failover takes. It then settles where under 1% of the requests
+// are late. Lateness may also have causes that no limit removes, so the limit keeps a part of the
+// known throughput, and is lifted on trial while the offered load is one that the cluster might
+// carry.
 class AdmissionController {
  public:
   // If it returns true, Release must follow.
@@ -29,6 +30,7 @@ class AdmissionController {
     Duration latency_sum{};
     int64_t answer_count = 0;
     int64_t late_count = 0;
+    int64_t miss_count = 0;  // Late by so much that the client certainly counts a miss.
     uint64_t offered_row_count = 0;
     uint64_t released_row_count = 0;
     bool has_refused = false;
@@ -43,6 +45,7 @@ class AdmissionController {
   Duration GetLateThreshold() const;
   void EndInterval(Duration duration);
   void WatchForOverload(const Summary& summary);
+  void StartLimit(double capacity);
   bool HasOverloadEnded(const Summary& summary);
   void AdjustLimit(const Summary& summary);
 
@@ -51,11 +54,17 @@ class AdmissionController {
   std::optional<double> row_limit_;
   bool is_draining_ = false;  // Latency still shows the queue from before the limit.
   Interval interval_;
-  // Intervals in a row: with only slow requests; also with a far higher load; and with a low load.
+  // Intervals in a row: with only slow requests; also with a far higher load; with a high
+  // miss_share_; with a load that might be carried; and with no refusal.
   uint32_t slow_interval_count_ = 0;
   uint32_t surge_interval_count_ = 0;
+  uint32_t degraded_interval_count_ = 0;
+  uint32_t moderate_interval_count_ = 0;
   uint32_t calm_interval_count_ = 0;
-  double carried_rate_ = 0;     // The recent throughput with no limit and no queue.
+  uint32_t trial_backoff_ = 1;  // Grows when a limit starts soon after the last one has ended.
+  TimePoint limit_end_time_ = kDistantPast;
+  double miss_share_ = 0;       // A moving average, while there is no limit.
+  double carried_rate_ = 0;     // The recent throughput with no limit and few misses.
   double min_throughput_ = 0;   // A late tail alone does not take the throughput below this.
   Duration base_latency_ = 1s;  // A slowly rising minimum of the intervals' means.
 };
