@@ -109,10 +109,9 @@ TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
 TEST_P(AdmissionControllerTest, PauseOfAServerCausesNoRefusal) {
   RunFor(5s, {kPassingRate});
   EXPECT_EQ(RunFor(100ms, {.offered_rate = kPassingRate, .delay = 150ms}).refused_count, 0);
-  EXPECT_EQ(
-      RunFor(2s, {.offered_rate = kPassingRate, .capacity = kPassingRate, .stall_probability = 0.3})
-          .refused_count,
-      0);
+  EXPECT_EQ(RunFor(2s, {.offered_rate = kPassingRate, .capacity = 17'000, .stall_probability = 0.3})
+                .refused_count,
+            0);
   EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
 }
 

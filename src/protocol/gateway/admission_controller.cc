@@ -8,14 +8,16 @@ namespace {
 constexpr Duration kInterval = 100ms;
 constexpr Duration kClientMargin = 4ms;  // For the part of the latency that the gateway cannot see.
 constexpr Duration kMinLateThreshold = 50ms - kClientMargin;
-constexpr double kTargetLateShare = 0.005;
+// Under 1%, because a late reply also delays those behind it on a pipelined connection.
+constexpr double kTargetLateShare = 0.003;
+// Either pair starts the limit, and means that over 1% of a 10-second window has already missed.
+constexpr double kSlowToLateRatio = 1.75;
+constexpr uint32_t kSlowIntervalCount = 4;
 constexpr double kDegradedMissShare = 0.1;
 constexpr uint32_t kDegradedIntervalCount = 30;
 constexpr uint32_t kMaxTrialBackoff = 256;
-constexpr uint32_t kSlowIntervalCount = 5;
-constexpr uint32_t kSurgeIntervalCount = 2;
+constexpr Duration kTrialDuration = 10s;
 constexpr uint32_t kCalmIntervalCount = 10;
-constexpr double kSurgeRatio = 1.75;
 constexpr double kMinThroughputShare = 0.4;
 constexpr double kMaxRowCount = 200'000;
 // Always admitted, so that a few clients with large requests are never refused.
@@ -52,7 +54,6 @@ void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
     if (interval_.answer_count != 0) EndInterval(now - interval_.start_time);
     interval_ = {.start_time = now};
   }
-  interval_.min_latency = std::min(interval_.min_latency, latency);
   interval_.max_latency = std::max(interval_.max_latency, latency);
   interval_.latency_sum += latency;
   interval_.late_count += latency > GetLateThreshold() ? 1 : 0;
@@ -82,34 +83,35 @@ void AdmissionController::WatchForOverload(const Summary& summary) {
       static_cast<double>(interval_.miss_count) / static_cast<double>(interval_.answer_count);
   miss_share_ += (miss_share - miss_share_) / 4;
   degraded_interval_count_ = miss_share_ > kDegradedMissShare ? degraded_interval_count_ + 1 : 0;
-  if (degraded_interval_count_ == 0) carried_rate_ += (summary.throughput - carried_rate_) / 8;
-  const bool is_slow = interval_.min_latency > GetLateThreshold() + base_latency_;
-  const double capacity = std::max(carried_rate_, summary.throughput);
-  const bool is_surge = is_slow && summary.offered_rate > kSurgeRatio * capacity;
+  if (degraded_interval_count_ == 0) carried_rate_ += (summary.throughput - carried_rate_) / 24;
+  const bool is_slow = summary.mean_latency > kSlowToLateRatio * GetLateThreshold();
   slow_interval_count_ = is_slow ? slow_interval_count_ + 1 : 0;
-  surge_interval_count_ = is_surge ? surge_interval_count_ + 1 : 0;
-  if (slow_interval_count_ >= kSlowIntervalCount || surge_interval_count_ >= kSurgeIntervalCount ||
-      degraded_interval_count_ >= kDegradedIntervalCount) {
-    StartLimit(capacity);
+  const bool is_trial = interval_.start_time < limit_end_time_ + kTrialDuration;
+  if (slow_interval_count_ < (is_trial ? kSlowIntervalCount / 2 : kSlowIntervalCount) &&
+      degraded_interval_count_ < kDegradedIntervalCount) {
+    return;
   }
+  trial_backoff_ = is_trial ? std::min(4 * trial_backoff_, kMaxTrialBackoff) : 1;
+  StartLimit(std::max(carried_rate_, summary.throughput));
 }
 
 void AdmissionController::StartLimit(double capacity) {
-  const bool has_trial_failed = interval_.start_time < limit_end_time_ + 10s;
-  trial_backoff_ = has_trial_failed ? std::min(4 * trial_backoff_, kMaxTrialBackoff) : 1;
   // By Little's law, this leaves no queue unless the base is far below the threshold. So the base
   // is measured anew, and the limit rises from below.
   row_limit_ = capacity * ToSeconds(kMinLateThreshold) / 2;
   min_throughput_ = kMinThroughputShare * capacity;
   is_draining_ = true;
-  slow_interval_count_ = surge_interval_count_ = degraded_interval_count_ = 0;
+  peak_latency_ = {};
+  slow_interval_count_ = degraded_interval_count_ = 0;
   moderate_interval_count_ = calm_interval_count_ = 0;
   miss_share_ = 0;
 }
 
 bool AdmissionController::HasOverloadEnded(const Summary& summary) {
+  // After a slow start, carried_rate_ is unknown. So the first trial needs less evidence.
+  const bool is_slow_start = trial_backoff_ == 1 && carried_rate_ < summary.offered_rate / 5;
   const bool is_moderate =
-      summary.offered_rate < std::max(1.25 * carried_rate_, 2 * summary.throughput);
+      summary.offered_rate < (is_slow_start ? 2 * summary.throughput : 1.25 * carried_rate_);
   moderate_interval_count_ = is_moderate ? moderate_interval_count_ + 1 : 0;
   calm_interval_count_ = interval_.has_refused ? 0 : calm_interval_count_ + 1;
   return calm_interval_count_ >= kCalmIntervalCount ||
@@ -126,10 +128,13 @@ void AdmissionController::AdjustLimit(const Summary& summary) {
   const bool is_mean_late = summary.mean_latency > threshold;
   const double late_share =
       static_cast<double>(interval_.late_count) / static_cast<double>(interval_.answer_count);
-  const double headroom = 0.85 - ToSeconds(interval_.max_latency) / ToSeconds(threshold);
-  double factor = std::max(0.8, 1 + kTargetLateShare - late_share) + 0.2 * std::max(0.0, headroom);
+  peak_latency_ =
+      std::clamp(interval_.max_latency, std::min(peak_latency_ * 31 / 32, threshold), threshold);
+  const double headroom = 0.75 - ToSeconds(peak_latency_) / ToSeconds(threshold);
+  double factor =
+      std::max(0.8, 1 + 2 * (kTargetLateShare - late_share)) + 0.2 * std::max(0.0, headroom);
   const bool has_queue = summary.mean_latency > base_latency_ * 8 / 7;
-  if (!has_queue) factor = std::max(factor, 1.04);
+  if (!has_queue) factor = std::max(factor, 1.06);
   if (!is_mean_late && summary.throughput < min_throughput_) factor = 1.1;
   if (!interval_.has_refused) factor = std::min(factor, 1.0);
   // With so few requests in flight, the latency is the cluster's own and not a queue's.

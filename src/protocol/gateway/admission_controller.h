@@ -9,11 +9,10 @@ namespace neurocut {
 
 // Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
 //
-// The limit starts when even the fastest requests stay slow, which means a standing queue, or when
-// many are slow for longer than a failover takes. It then settles where under 1% of the requests
-// are late. Lateness may also have causes that no limit removes, so the limit keeps a part of the
-// known throughput, and is lifted on trial while the offered load is one that the cluster might
-// carry.
+// The limit starts when the mean is over 80 ms for 0.4 s, or a tenth miss 50 ms for 3 s. A failover
+// causes neither. It then settles where under 1% of the requests are late. Lateness may also have
+// causes that no limit removes, so the limit keeps a part of the known throughput, and is lifted on
+// trial while the offered load is one that the cluster might carry.
 class AdmissionController {
  public:
   // If it returns true, Release must follow.
@@ -25,7 +24,6 @@ class AdmissionController {
  private:
   struct Interval {
     TimePoint start_time = kDistantPast;
-    Duration min_latency = Duration::max();
     Duration max_latency{};
     Duration latency_sum{};
     int64_t answer_count = 0;
@@ -54,10 +52,9 @@ class AdmissionController {
   std::optional<double> row_limit_;
   bool is_draining_ = false;  // Latency still shows the queue from before the limit.
   Interval interval_;
-  // Intervals in a row: with only slow requests; also with a far higher load; with a high
+  // Intervals in a row: with a very high mean; with a high
   // miss_share_; with a load that might be carried; and with no refusal.
   uint32_t slow_interval_count_ = 0;
-  uint32_t surge_interval_count_ = 0;
   uint32_t degraded_interval_count_ = 0;
   uint32_t moderate_interval_count_ = 0;
   uint32_t calm_interval_count_ = 0;
@@ -66,6 +63,7 @@ class AdmissionController {
   double miss_share_ = 0;       // A moving average, while there is no limit.
   double carried_rate_ = 0;     // The recent throughput with no limit and few misses.
   double min_throughput_ = 0;   // A late tail alone does not take the throughput below this.
+  Duration peak_latency_{};     // A decaying maximum, while there is a limit.
   Duration base_latency_ = 1s;  // A slowly rising minimum of the intervals' means.
 };
 
