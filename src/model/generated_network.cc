@@ -74,11 +74,9 @@ class GeneratedSlice final : public ListedSlice {
   void AppendRows(NeuronRange sources, SourceRows& rows) const override {
     for (NeuronId source = sources.begin; source < sources.end;) {
       const Generator::SourceGroup group = generator_.FindSourceGroup(source, part_);
-      for (const NeuronId end = std::min(sources.end, group.sources.end); source < end; ++source) {
-        const size_t row_offset = rows.connections.size();
-        generator_.AppendRow(group, source, rows.connections);
-        FinishRow(source, row_offset, rows);
-      }
+      const NeuronId end = std::min(sources.end, group.sources.end);
+      generator_.AppendRows(group, {source, end}, rows);
+      source = end;
     }
   }
 

@@ -9,29 +9,9 @@ namespace {
 
 constexpr float kDenseWeightDeviation = 0.05F;
 constexpr float kDenseOutputWeight = 0.3F;
-// A hub's probability is proportional to (rank + kHubRankOffset)^-2.
-constexpr double kHubRankOffset = 200;
-
-// The hashes of one stream are numbered; each use has its own range of counters.
-constexpr uint64_t kLocalCounter = 1ULL << 32;
-constexpr uint64_t kUniformCounter = 2ULL << 32;
-constexpr uint64_t kHubCounter = 3ULL << 32;
-constexpr uint64_t kWeightCounter = 4ULL << 32;
-
-uint64_t HashCounter(uint64_t stream, uint64_t counter) {
-  return MixBits(stream + counter * kGoldenRatio64);
-}
-
-// Uniform in [0, 1), from the low 32 bits.
-double ToFraction(uint64_t bits) { return static_cast<uint32_t>(bits) * 0x1p-32; }
-
-// Rounds `count * share` up or down so that the mean is exact.
-uint32_t DrawShare(uint32_t count, double share, uint64_t bits) {
-  return static_cast<uint32_t>(count * share + ToFraction(bits));
-}
 
 // The sum of four uniform variables, with mean 0 and standard deviation `deviation`.
-float DrawWeight(uint64_t source_hash, NeuronId target, float deviation) {
+inline float DrawWeight(uint64_t source_hash, NeuronId target, float deviation) {
   constexpr uint64_t kEvenWords = 0x0000ffff0000ffff;
   constexpr float kInverseSumDeviation = 1.7320508F / 65536;
   const uint64_t bits = HashCounter(source_hash, kWeightCounter + target);
@@ -56,44 +36,6 @@ std::vector<uint16_t> ComputeFanOutQuantiles(double mean) {
   }
   return quantiles;
 }
-
-// Draws one target from each of `draw_count` equal strata of `range`, and writes those that are in
-// `selected`. They ascend without sorting, and only the strata that overlap `selected` are drawn.
-NeuronId* DrawStratified(NeuronRange range, NeuronRange selected, uint32_t draw_count,
-                         uint64_t stream, uint64_t first_counter, NeuronId* output) {
-  const NeuronId begin = std::max(range.begin, selected.begin);
-  const NeuronId end = std::min(range.end, selected.end);
-  if (begin >= end || draw_count == 0) return output;
-  const double stratum_size = static_cast<double>(range.size()) / draw_count;
-  // The margin of one id on each side exceeds any rounding error.
-  const double first = std::max(0.0, (begin - range.begin - 1.0) / stratum_size);
-  const double last = std::min(draw_count - 1.0, (end - range.begin + 1.0) / stratum_size);
-  for (auto index = static_cast<uint32_t>(first); index <= last; ++index) {
-    const double fraction = ToFraction(HashCounter(stream, first_counter + index));
-    *output = range.begin + static_cast<NeuronId>((index + fraction) * stratum_size);
-    output += selected.Contains(*output) ? 1 : 0;
-  }
-  return output;
-}
-
-// Draws ranks by the inverse of their distribution function, and writes the hubs that are in
-// `selected`. Multiples of the golden ratio spread consecutive ranks evenly over the layer.
-NeuronId* DrawHubs(NeuronRange layer, NeuronRange selected, uint32_t draw_count, uint64_t stream,
-                   NeuronId* output) {
-  const double probability_scale = layer.size() / (layer.size() + kHubRankOffset);
-  const uint64_t first_position = MixBits(layer.begin);
-  for (uint32_t index = 0; index < draw_count; ++index) {
-    const double probability =
-        probability_scale * ToFraction(HashCounter(stream, kHubCounter + index));
-    const auto rank = static_cast<uint32_t>(kHubRankOffset * probability / (1 - probability));
-    *output = layer.begin + ScaleToRange(first_position + rank * kGoldenRatio64, layer.size());
-    output += selected.Contains(*output) ? 1 : 0;
-  }
-  return output;
-}
-
-// The Draw functions store each candidate before they test it, hence one spare element.
-using TargetBuffer = std::array<NeuronId, kMaxFanOut + 1>;
 
 }  // namespace
 
@@ -130,7 +72,9 @@ Generator::SourceGroup Generator::FindSourceGroup(NeuronId source, Part part) co
     group.target_layers[group.target_layer_count++] = {
         .layer = {targets.begin, targets.end},
         .community = GetLayerPart(targets, community, settings_.community_count),
-        .selected = GetLayerPart(targets, part.index, part.count)};
+        .selected = GetLayerPart(targets, part.index, part.count),
+        .local_share = settings_.local_share,
+        .hub_share = settings_.hub_share};
   }
   if (layer_index == 0 && settings_.dense_neuron_count > 0) {
     group.dense_targets = GetLayerPart(model_.layers.back(), part.index, part.count);
@@ -138,52 +82,76 @@ Generator::SourceGroup Generator::FindSourceGroup(NeuronId source, Part part) co
   return group;
 }
 
-// Writes the distinct selected targets in ascending order, and returns the end of the output.
-NeuronId* Generator::DrawTargets(const TargetLayer& targets, uint32_t draw_count, uint64_t stream,
-                                 NeuronId* output) const {
-  const uint32_t local_count = DrawShare(draw_count, settings_.local_share, stream);
-  const uint32_t remote_count = draw_count - local_count;
-  const uint32_t hub_count = DrawShare(remote_count, settings_.hub_share, stream >> 32);
-
-  TargetBuffer draws;
-  NeuronId* const hub_end =
-      DrawHubs(targets.layer, targets.selected, hub_count, stream, draws.data());
-  NeuronId* const uniform_end = DrawStratified(
-      targets.layer, targets.selected, remote_count - hub_count, stream, kUniformCounter, hub_end);
-  NeuronId* const local_end = DrawStratified(targets.community, targets.selected, local_count,
-                                             stream, kLocalCounter, uniform_end);
-  if (local_end - draws.data() <= 1) {  // The usual case for a source of another partition.
-    *output = draws[0];
-    return output + (local_end - draws.data());
+void Generator::AppendBlock(const SourceGroup& group, NeuronId first_source,
+                            std::span<uint32_t> connection_counts,
+                            std::vector<Connection>& connections) const {
+  const size_t source_count = connection_counts.size();
+  std::array<uint64_t, kMaxSourcesPerBlock> hashes;
+  std::array<std::array<uint32_t, kMaxSourcesPerBlock>, 2> draw_counts;
+  std::array<std::array<uint64_t, kMaxSourcesPerBlock>, 2> streams;
+  for (size_t index = 0; index < source_count; ++index) {
+    hashes[index] = HashSource(first_source + index);
+    draw_counts[0][index] = GetFanOut(hashes[index]);
   }
-  std::sort(draws.data(), hub_end);
-  TargetBuffer remote;
-  NeuronId* const remote_end =
-      std::merge(draws.data(), hub_end, hub_end, uniform_end, remote.data());
-  return std::unique(output, std::merge(remote.data(), remote_end, uniform_end, local_end, output));
+  const double skip_share = group.target_layer_count == 2 ? settings_.skip_share : 0;
+  for (size_t index = 0; index < source_count; ++index) {
+    draw_counts[1][index] = DrawShare(draw_counts[0][index], skip_share, hashes[index]);
+    draw_counts[0][index] -= draw_counts[1][index];
+    streams[0][index] = HashCounter(hashes[index], 0);
+    streams[1][index] = HashCounter(hashes[index], 1);
+  }
+  thread_local std::vector<uint64_t> key_buffer;
+  std::vector<uint64_t>& keys = key_buffer;
+  keys.clear();
+  // The layer with fewer targets is merged first.
+  for (uint32_t index = group.target_layer_count; index-- > 0;) {
+    DrawTargets(group.target_layers[index], std::span(streams[index]).first(source_count),
+                std::span(draw_counts[index]).first(source_count), keys);
+  }
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  const auto sparse_count = std::ssize(keys);
+  const NeuronRange dense_targets = group.dense_targets;
+  for (uint64_t index = 0; index < source_count && dense_targets.size() > 0; ++index) {
+    for (NeuronId id = dense_targets.begin; id < dense_targets.end; ++id)
+      keys.push_back(index << 32 | id);
+  }
+  std::inplace_merge(keys.begin(), keys.begin() + sparse_count, keys.end());
+
+  std::ranges::fill(connection_counts, 0);
+  connections.resize(connections.size() + keys.size());
+  Connection* output = connections.data() + connections.size() - keys.size();
+  for (const uint64_t key : keys) {
+    const auto target = static_cast<NeuronId>(key);
+    const float deviation =
+        dense_targets.Contains(target) ? kDenseWeightDeviation : group.weight_deviation;
+    *output++ = {target, DrawWeight(hashes[key >> 32], target, deviation)};
+    ++connection_counts[key >> 32];
+  }
 }
 
 void Generator::AppendRow(const SourceGroup& group, NeuronId source,
                           std::vector<Connection>& connections) const {
-  const uint64_t source_hash = HashSource(source);
-  const uint32_t fan_out = GetFanOut(source_hash);
-  const uint32_t skip_count =
-      group.target_layer_count == 2 ? DrawShare(fan_out, settings_.skip_share, source_hash) : 0;
-  TargetBuffer targets;
-  NeuronId* end = targets.data();
-  for (uint32_t index = 0; index < group.target_layer_count; ++index) {
-    end = DrawTargets(group.target_layers[index], index == 0 ? fan_out - skip_count : skip_count,
-                      HashCounter(source_hash, index), end);
-  }
-  const std::span sparse_targets(targets.data(), end);
-  const size_t row_offset = connections.size();
-  connections.resize(row_offset + sparse_targets.size() + group.dense_targets.size());
-  Connection* output = connections.data() + row_offset;
-  for (const NeuronId target : sparse_targets) {
-    *output++ = {target, DrawWeight(source_hash, target, group.weight_deviation)};
-  }
-  for (NeuronId target = group.dense_targets.begin; target < group.dense_targets.end; ++target) {
-    *output++ = {target, DrawWeight(source_hash, target, kDenseWeightDeviation)};
+  uint32_t connection_count = 0;
+  AppendBlock(group, source, {&connection_count, 1}, connections);
+}
+
+void Generator::AppendRows(const SourceGroup& group, NeuronRange sources, SourceRows& rows) const {
+  std::array<uint32_t, kMaxSourcesPerBlock> count_buffer;
+  while (sources.size() > 0) {
+    const auto counts =
+        std::span(count_buffer).first(std::min(kMaxSourcesPerBlock, sources.size()));
+    AppendBlock(group, sources.begin, counts, rows.connections);
+    // Whether a row is empty is unpredictable, so the loop does not branch on that.
+    size_t row_count = rows.sources.size();
+    rows.sources.resize(row_count + counts.size());
+    rows.connection_counts.resize(row_count + counts.size());
+    for (const uint32_t count : counts) {
+      rows.sources[row_count] = sources.begin++;
+      rows.connection_counts[row_count] = count;
+      row_count += count > 0 ? 1 : 0;
+    }
+    rows.sources.resize(row_count);
+    rows.connection_counts.resize(row_count);
   }
 }
 

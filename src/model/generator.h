@@ -11,6 +11,7 @@
 
 #include "model/network.h"
 #include "model/slices.h"
+#include "model/target_draws.h"
 
 namespace neurocut {
 
@@ -43,13 +44,6 @@ class Generator {
     uint32_t count = 1;
   };
 
-  // The targets that the sources of one community can have in one layer.
-  struct TargetLayer {
-    NeuronRange layer;
-    NeuronRange community;
-    NeuronRange selected;
-  };
-
   // What the rows of one community's sources in one layer have in common.
   struct SourceGroup {
     NeuronRange sources;
@@ -71,6 +65,8 @@ class Generator {
   // Appends the selected connections of `source`, a member of `group`, by ascending target.
   void AppendRow(const SourceGroup& group, NeuronId source,
                  std::vector<Connection>& connections) const;
+  // AppendRow for each of `sources`. It is faster if most of them have no selected connection.
+  void AppendRows(const SourceGroup& group, NeuronRange sources, SourceRows& rows) const;
 
   // Generates up to 32,768 rows.
   uint64_t EstimateConnectionCount() const;
@@ -78,8 +74,10 @@ class Generator {
  private:
   uint64_t HashSource(NeuronId source) const { return MixBits(seed_ + source * kGoldenRatio64); }
   uint32_t GetFanOut(uint64_t source_hash) const { return fan_out_quantiles_[source_hash >> 48]; }
-  NeuronId* DrawTargets(const TargetLayer& targets, uint32_t draw_count, uint64_t stream,
-                        NeuronId* output) const;
+  // Appends the rows of at most kMaxSourcesPerBlock sources, and writes their sizes.
+  void AppendBlock(const SourceGroup& group, NeuronId first_source,
+                   std::span<uint32_t> connection_counts,
+                   std::vector<Connection>& connections) const;
 
   GeneratorSettings settings_;
   ModelSettings model_;

@@ -1,8 +1,11 @@
 #include "model/generator.h"
 
+#include <hwy/targets.h>
+
 #include <cmath>
 #include <map>
 
+#include "base/bytes.h"
 #include "model/global_parameters.h"
 #include "model/load_network.h"
 #include "tests/model/network_checks.h"
@@ -27,8 +30,7 @@ TEST(GeneratorTest, SlicesCoverTheNetwork) {
   }
 }
 
-// If this test fails, existing checkpoints no longer match: raise kGeneratorVersion.
-TEST(GeneratorTest, OutputIsPinned) {
+Digest HashPinnedNetwork() {
   const auto network = Generate("neurons = 5000\ncommunities = 10\nseed = 7");
   Digest digest = ComputeDigest(GetInitialGlobalParameters(network->settings()));
   for (const auto& [source, target, weight] : ListEdges(*network)) {
@@ -38,8 +40,17 @@ TEST(GeneratorTest, OutputIsPinned) {
     digest +=
         HashParameter(ParameterKind::kOutputWeight, id, network->GetNeuron(id).output_weight.value);
   }
+  return digest;
+}
+
+// If this test fails, existing checkpoints no longer match: raise kGeneratorVersion.
+TEST(GeneratorTest, OutputIsPinnedOnEveryInstructionSet) {
   EXPECT_EQ(kGeneratorVersion, 1U);
-  EXPECT_EQ(digest, 9894848628970398171U);
+  for (const int64_t instruction_set : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(instruction_set);
+    EXPECT_EQ(HashPinnedNetwork(), 9894848628970398171U) << hwy::TargetName(instruction_set);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(GeneratorTest, WeightDeviationsScaleTheWeightsOfTheirSources) {
@@ -86,11 +97,34 @@ TEST(GeneratorTest, LargestNetworkHas64BitConnectionCounts) {
   EXPECT_LT(connections.back().target, settings.layers[3].end);
 }
 
-TEST(GeneratorTest, StandInSampleHasTheBenchmarkShape) {
-  const auto network = LoadNetwork(EXAMPLES_DIRECTORY "/stand-in.toml").value();
+TEST(GeneratorTest, SliceOfTheLargestNetworkMatchesWholeRows) {
+  constexpr uint32_t kPartitionCount = 4096;
+  const auto network = Generate("neurons = 4_294_967_008");
+  const PartitionId partition(kPartitionCount - 1);
+  const NeuronId end = network->settings().layers[2].end;
+  SourceRows rows;
+  ASSERT_TRUE(network->OpenSlice(partition, kPartitionCount)
+                  .value()
+                  ->ReadConnections(end - 1000, end, rows)
+                  .ok());
+  std::vector<Connection> expected;
+  std::vector<Connection> connections;
+  for (NeuronId source = end - 1000; source < end; ++source) {
+    network->GetConnections(source, connections);
+    std::ranges::copy_if(connections, std::back_inserter(expected), [&](Connection connection) {
+      return FindDefaultPartition(network->settings(), connection.target, kPartitionCount) ==
+             partition;
+    });
+  }
+  EXPECT_GT(expected.size(), 10'000);
+  EXPECT_TRUE(ViewBytes(rows.connections) == ViewBytes(expected));
+}
+
+void ExpectBenchmarkShape(const char* model_path, uint64_t neuron_count) {
+  const auto network = LoadNetwork(model_path).value();
   const ModelSettings& settings = network->settings();
-  EXPECT_EQ(settings.neuron_count(), 20'000'000U);
-  EXPECT_GT(network->EstimateConnectionCount(), 1'500'000'000U);
+  EXPECT_EQ(settings.neuron_count(), neuron_count);
+  EXPECT_GT(network->EstimateConnectionCount(), 75 * neuron_count);
 
   std::map<uint32_t, double> crossing_counts = {{40, 0}, {400, 0}};
   std::vector<double> partition_sizes(40);
@@ -99,7 +133,7 @@ TEST(GeneratorTest, StandInSampleHasTheBenchmarkShape) {
   double input_skip_count = 0;
   double input_square_sum = 0;
   std::vector<Connection> connections;
-  for (NeuronId source = 0; source < settings.neuron_count(); source += 401) {
+  for (NeuronId source = 0; source < settings.neuron_count(); source += neuron_count / 50'000 + 1) {
     const LayerSettings& source_layer = settings.layers[FindLayerIndex(settings, source)];
     network->GetConnections(source, connections);
     for (const auto& [target, weight] : connections) {
@@ -121,6 +155,14 @@ TEST(GeneratorTest, StandInSampleHasTheBenchmarkShape) {
   EXPECT_NEAR(input_skip_count / input_count, 0.1, 0.005);
   EXPECT_NEAR(std::sqrt(input_square_sum / input_count), 0.3, 0.0015);
   EXPECT_LT(std::ranges::max(partition_sizes) * 40 / count, 1.15);
+}
+
+TEST(GeneratorTest, StandInSampleHasTheBenchmarkShape) {
+  ExpectBenchmarkShape(EXAMPLES_DIRECTORY "/stand-in.toml", 20'000'000);
+}
+
+TEST(GeneratorTest, LargeSampleHasTheBenchmarkShape) {
+  ExpectBenchmarkShape(EXAMPLES_DIRECTORY "/large.toml", 200'000'000);
 }
 
 TEST(GeneratorTest, CalibratedThresholdMeetsTargetActive) {
