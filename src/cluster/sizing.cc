@@ -16,8 +16,8 @@ constexpr uint64_t kBytesPerNeuron = 24;
 constexpr uint64_t kBytesPerProcess = 10'000'000;
 // For old versions, buffers, uneven partitions and the operating system.
 constexpr double kSlackFactor = 1.3;
-// The engine indexes a partition's parameters with 32 bits, and partitions differ in size.
-constexpr uint64_t kMaxParametersPerPartition = 4'000'000'000;
+// The engine indexes a partition's parameters with 32 bits, and partitions differ by about 2%.
+constexpr uint64_t kMaxParametersPerPartition = 4'100'000'000;
 // Every member of a replica group exchanges deltas with every other in each step.
 constexpr uint32_t kMaxAutomaticReplicaCount = 24;
 constexpr uint32_t kLocalReplicaCount = 3;

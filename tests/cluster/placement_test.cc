@@ -13,7 +13,7 @@ using ::testing::HasSubstr;
 
 constexpr ModelSize kSmallModel{200'000, 15'000'000};
 constexpr ModelSize kStandInModel{20'000'000, 1'500'000'000};
-constexpr ModelSize kFullModel{2'000'000'000, 150'000'000'000};
+constexpr ModelSize kFullModel{2'000'000'000, 155'000'000'000};
 constexpr uint64_t kGigabyte = 1'000'000'000;
 
 template <typename T>
