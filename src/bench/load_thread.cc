@@ -45,12 +45,12 @@ void LoadThread::Tick() {
   const TimePoint now = BootClock::now();
   score_driver_.Tick(now);
   train_driver_.Tick(now);
-  // One batch with an unknown outcome makes all later versions unverifiable, so such batches get a
-  // second drain timeout, without the rest of the backlog.
+  // One batch with an unknown outcome makes all later versions unverifiable, so such batches are
+  // resent, without the rest of the backlog, until a drain timeout passes with no acknowledgement.
   if (now >= deadline_) train_driver_.DropUnappliedBatches();
   const bool is_scoring_over = score_driver_.IsFinished() || now >= deadline_;
   if ((is_scoring_over && train_driver_.IsFinished()) || interrupt_count_ > 1 ||
-      now >= deadline_ + drain_timeout_) {
+      now >= std::max(deadline_, train_driver_.last_acknowledgement_time()) + drain_timeout_) {
     score_driver_.AbandonRequests();
     train_driver_.AbandonRequests();
     io_context_.stop();

@@ -17,6 +17,9 @@ constexpr PoolOptions kPoolOptions = {.connections_per_gateway = 4,
                                       .response_timeout = 5s};
 // Resends may raise the rate of requests to this multiple, so that they cannot delay scoring.
 constexpr double kMaxCatchUpFactor = 4;
+// A gateway that is too slow for the timeout would otherwise get the whole backlog again and again,
+// and acknowledge almost none of it. Each acknowledgement then widens the window by one.
+constexpr size_t kWindowSizeAfterTimeout = 16;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 5;
 // About this many batches a second ask for their scores before learning.
@@ -46,10 +49,11 @@ void TrainDriver::Tick(TimePoint now) {
   while (!delayed_indices_.empty() && delayed_indices_.begin()->first <= now) {
     ready_indices_.insert(delayed_indices_.extract(delayed_indices_.begin()).mapped());
   }
-  if (ready_indices_.empty()) return;
+  if (ready_indices_.empty() || pool_.outstanding_count() >= window_size_) return;
   const auto tick_limit = static_cast<size_t>(
       1 + std::ceil(kMaxCatchUpFactor * context_.schedule.rate() * ToSeconds(kTickInterval)));
-  const size_t count = std::min({pool_.SelectConnection(now), ready_indices_.size(), tick_limit});
+  const size_t count = std::min({pool_.SelectConnection(now), ready_indices_.size(), tick_limit,
+                                 window_size_ - pool_.outstanding_count()});
   for (size_t index = 0; index < count; ++index) {
     SendBatch(ready_indices_.extract(ready_indices_.begin()).value(), now);
   }
@@ -106,21 +110,29 @@ void TrainDriver::SendBatch(uint64_t batch_index, TimePoint now) {
 void TrainDriver::HandleOutcome(const PoolOutcome& outcome) {
   Batch& batch = batches_[outcome.request.id];
   history::TrainingAttempt& attempt = *batch.message.add_attempts();
-  attempt.set_send_time_us(FloorMicroseconds(outcome.request.send_time));
-  attempt.set_reply_time_us(CeilMicroseconds(outcome.reply_time));
   const int http_status = outcome.response.status_code;
   const ParsedReply* reply =
       http_status == 200 ? parser_.ParseTrainReply(outcome.response.body) : nullptr;
   if (reply == nullptr || (!reply->scores.empty() && reply->scores.size() != kRowsPerBatch)) {
     attempt.set_http_status(http_status == 200 ? 0 : http_status);
-    batch.may_be_applied |= http_status / 100 != 4;
+    if (http_status / 100 != 4 && !std::exchange(batch.may_be_applied, true)) {
+      attempt.set_send_time_us(FloorMicroseconds(outcome.request.send_time));
+    }
+    if (http_status == 0 &&
+        outcome.reply_time - outcome.request.send_time >= kPoolOptions.response_timeout) {
+      window_size_ = kWindowSizeAfterTimeout;
+    }
     if (IsRejection(http_status) || (drops_unapplied_batches_ && !batch.may_be_applied)) return;
     const int doubling_count = std::min(batch.message.attempts_size() - 1, kMaxRetryDoublings);
     delayed_indices_.emplace(outcome.reply_time + kMinRetryDelay * (1 << doubling_count),
                              outcome.request.id);
     return;
   }
+  ++window_size_;
+  last_acknowledgement_time_ = outcome.reply_time;
   attempt.set_http_status(http_status);
+  attempt.set_send_time_us(FloorMicroseconds(outcome.request.send_time));
+  attempt.set_reply_time_us(CeilMicroseconds(outcome.reply_time));
   attempt.set_version(reply->version);
   attempt.set_applied_version(reply->applied_version);
   attempt.set_duplicate(reply->is_duplicate);

@@ -31,6 +31,7 @@ class TrainDriver {
   void DropUnappliedBatches();
   // Whether every scheduled batch was acknowledged, rejected or dropped.
   bool IsFinished() const;
+  TimePoint last_acknowledgement_time() const { return last_acknowledgement_time_; }
   // Ends the outstanding attempts without a reply. Tick must not be called afterwards.
   void AbandonRequests() { pool_.AbandonRequests(); }
 
@@ -57,6 +58,8 @@ class TrainDriver {
   ReplyParser parser_;
   std::string body_;
   std::deque<Batch> batches_;
+  size_t window_size_ = UINT32_MAX;  // The limit on outstanding requests.
+  TimePoint last_acknowledgement_time_ = kDistantPast;
   bool drops_unapplied_batches_ = false;
   // An unfinished batch is in exactly one of ready_indices_, delayed_indices_ and pool_.
   std::set<uint64_t> ready_indices_;

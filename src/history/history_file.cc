@@ -47,8 +47,12 @@ void ConvertBatches(DeltaCoder coder, history::History& history) {
     batch.set_scheduled_time_us(coder.Convert(batch.scheduled_time_us(), scheduled_time));
     uint64_t send_time = scheduled_time;
     for (history::TrainingAttempt& attempt : *batch.mutable_attempts()) {
-      attempt.set_send_time_us(coder.Convert(attempt.send_time_us(), send_time));
-      attempt.set_reply_time_us(coder.Convert(attempt.reply_time_us(), reply_time));
+      if (attempt.has_send_time_us()) {
+        attempt.set_send_time_us(coder.Convert(attempt.send_time_us(), send_time));
+      }
+      if (attempt.has_reply_time_us()) {
+        attempt.set_reply_time_us(coder.Convert(attempt.reply_time_us(), reply_time));
+      }
       if (attempt.http_status() != 200) continue;
       attempt.set_version(coder.Convert(attempt.version(), version));
       uint64_t applied_version = version;
