@@ -6,7 +6,6 @@ Needs SciPy and python-graphblas. Run it under `taskset` to give both systems th
 import argparse
 import json
 import os
-import subprocess
 import tarfile
 import tempfile
 import time
@@ -20,13 +19,13 @@ from typing import Any
 import graphblas
 import numpy
 import scipy
+from local_cluster import Cluster, read_cpu_seconds, run_cluster, run_neurocut
 
 WIDTH = 1024
 LAYER_COUNT = 120
 CUT_LAYER_COUNT = 5
 BIAS = -0.3
 ACTIVATION_CAP = 32
-ROWS_PER_REQUEST = 50
 CONNECTION_COUNT = 4
 REPEAT_COUNT = 5
 
@@ -55,55 +54,42 @@ def compute_graphblas_logits(images: Any, layers: list[Any]) -> Any:
 
 
 @contextmanager
-def run_cluster(arguments: argparse.Namespace, layer_files: list[Path]) -> Iterator[list[Any]]:
-    """Imports the layers and serves them. Yields the content of nodes.json."""
-
-    def run_neurocut(*command: object) -> None:
-        subprocess.run([arguments.neurocut, *map(str, command)], check=True)
-
+def serve_layers(layer_files: list[Path], partition_count: int) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as name:
-        network, data_directory = Path(name, "network"), Path(name, "cluster")
         settings = [f"--bias={BIAS}", f"--activation-cap={ACTIVATION_CAP}"]
         settings.append("--last-layer-output-weight=1")
-        run_neurocut("import", *layer_files, f"--output={network}", *settings)
-        layout = [f"--servers={arguments.partitions}", "--replicas=1", "--port=0"]
-        run_neurocut("up", "--model", network, "--data-dir", data_directory, "--detach", *layout)
-        try:
-            yield json.loads((data_directory / "nodes.json").read_text())
-        finally:
-            run_neurocut("down", "--data-dir", data_directory)
+        run_neurocut("import", *layer_files, f"--output={name}", *settings)
+        with run_cluster(Path(name), partition_count, replica_count=1) as cluster:
+            yield cluster
 
 
-def fetch_logits(nodes: list[Any], bodies: list[bytes]) -> Any:
-    url = next(node["url"] for node in nodes if node["role"] == "gateway")
-
+def fetch_logits(cluster: Cluster, bodies: list[bytes]) -> Any:
     def send_request(body: bytes) -> Any:
-        with urllib.request.urlopen(f"{url}/v1/score", body) as response:
+        with urllib.request.urlopen(f"{cluster.get_url()}/v1/score", body) as response:
             return json.load(response)["logits"]
 
     with ThreadPoolExecutor(CONNECTION_COUNT) as pool:
         return numpy.concatenate(list(pool.map(send_request, bodies)))
 
 
-def encode_requests(images: Any) -> list[bytes]:
+def encode_requests(images: Any, rows_per_request: int) -> list[bytes]:
     rows = [
         {"indices": (indices + 1).tolist(), "values": [1] * len(indices)}
         for indices in numpy.split(images.indices, images.indptr[1:-1])
     ]
-    batches = (rows[i : i + ROWS_PER_REQUEST] for i in range(0, len(rows), ROWS_PER_REQUEST))
+    batches = (rows[i : i + rows_per_request] for i in range(0, len(rows), rows_per_request))
     return [json.dumps({"inputs": batch, "timeout_ms": 10_000}).encode() for batch in batches]
 
 
-def read_cpu_seconds(pids: list[int]) -> float:
-    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
-    return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
-
-
-def time_system(name: str, pids: list[int], compute_logits: Callable[[], Any]) -> Any:
-    start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(pids)
+def time_system(name: str, roles: dict[str, list[int]], compute_logits: Callable[[], Any]) -> Any:
+    """`roles` names the groups of processes whose CPU time is printed."""
+    start_cpu_seconds = {role: read_cpu_seconds(pids) for role, pids in roles.items()}
+    start_time = time.monotonic()
     logits = compute_logits()
-    seconds, cpu_seconds = time.monotonic() - start_time, read_cpu_seconds(pids) - start_cpu_seconds
-    print(f"{name}: {seconds:.2f} s, {cpu_seconds:.2f} s of CPU, load {os.getloadavg()[0]:.0f}")
+    print(f"{name}: {time.monotonic() - start_time:.2f} s", end="")
+    for role, pids in roles.items():
+        print(f", {role} CPU {read_cpu_seconds(pids) - start_cpu_seconds[role]:.2f} s", end="")
+    print(f", load {os.getloadavg()[0]:.0f}")
     return logits
 
 
@@ -115,10 +101,10 @@ def check_networks(arguments: argparse.Namespace, layer_files: list[Path]) -> bo
     categories = read_matrix("neuron1024-l120-categories_subset.mtx")
     expected_rows = sorted(categories.row)
     layers = [read_layer(path) for path in layer_files]
-    bodies = encode_requests(images)
+    bodies = encode_requests(images, arguments.request_rows)
 
-    with run_cluster(arguments, layer_files[:CUT_LAYER_COUNT]) as nodes:
-        logits = fetch_logits(nodes, bodies)
+    with serve_layers(layer_files[:CUT_LAYER_COUNT], arguments.partitions) as cluster:
+        logits = fetch_logits(cluster, bodies)
     expected_logits = compute_scipy_logits(images, layers[:CUT_LAYER_COUNT])
     error = numpy.max(abs(logits - expected_logits) / numpy.maximum(expected_logits, 1))
     print(f"{CUT_LAYER_COUNT} layers: {numpy.count_nonzero(logits)} logits above 0;", end=" ")
@@ -126,14 +112,14 @@ def check_networks(arguments: argparse.Namespace, layer_files: list[Path]) -> bo
 
     matrices = [graphblas.io.from_scipy_sparse(m.astype(numpy.float32)) for m in [images, *layers]]
     results = []
-    with run_cluster(arguments, layer_files) as nodes:
-        pids = [node["pid"] for node in nodes]
+    with serve_layers(layer_files, arguments.partitions) as cluster:
+        roles = {role: cluster.list_pids(role) for role in ("server", "gateway", "controller")}
         for _ in range(REPEAT_COUNT):
-            results.append(time_system("neurocut", pids, lambda: fetch_logits(nodes, bodies)))
+            results.append(time_system("neurocut", roles, lambda: fetch_logits(cluster, bodies)))
             results.append(
                 time_system(
                     "GraphBLAS",
-                    [os.getpid()],
+                    {"process": [os.getpid()]},
                     lambda: compute_graphblas_logits(matrices[0], matrices[1:]),
                 )
             )
@@ -145,7 +131,7 @@ def check_networks(arguments: argparse.Namespace, layer_files: list[Path]) -> bo
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data", type=Path, help="has neuron1024.tar.xz and the two .mtx subsets")
-    parser.add_argument("--neurocut", default="build/bin/neurocut")
+    parser.add_argument("--request-rows", type=int, default=1200)
     parser.add_argument("--partitions", type=int, default=8)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:

@@ -71,7 +71,8 @@ Status WriteRecords(const RandomAccessFile& file, const PartLayout& layout, size
     column.resize(std::min(records.size(), kChunkElementCount));
     for (size_t field = 0; field < std::tuple_size_v<RecordFields<Record>>; ++field) {
       for (size_t index = 0; index < column.size(); ++index) {
-        column[index] = std::bit_cast<RecordFields<Record>>(records[index])[field];
+        const auto* record = reinterpret_cast<const char*>(&records[index]);
+        std::memcpy(&column[index], record + field * kElementBytes, kElementBytes);
       }
       RETURN_IF_ERROR(file.WriteBytes(
           *layout.tensor_offsets[first_tensor + field] + written_count * kElementBytes,

@@ -11,6 +11,8 @@ namespace {
 // Longer than a client takes to move from a silent gateway to the next.
 constexpr Duration kLeaseDuration = 30s;
 constexpr uint64_t kMinRetainedByteLimit = uint64_t{1} << 30;
+constexpr Duration kBusyReadInterval = 4ms;
+constexpr size_t kMaxQueuedReadCount = 128;  // A gateway resends a read that is dropped.
 
 }  // namespace
 
@@ -39,6 +41,14 @@ void ExportSource::HandleLease(const wire::ExportLease& lease) {
 }
 
 void ExportSource::HandleRead(NodeId gateway, const wire::ExportRequest& request) {
+  if (reads_.size() < kMaxQueuedReadCount) reads_.emplace_back(gateway, request);
+}
+
+bool ExportSource::ServeRead(bool is_idle) {
+  if (reads_.empty() || (!is_idle && environment_.GetTime() < next_busy_read_time_)) return false;
+  next_busy_read_time_ = environment_.GetTime() + kBusyReadInterval;
+  const auto [gateway, request] = std::move(reads_.front());
+  reads_.pop_front();
   wire::Envelope message;
   wire::ExportReply& reply = *message.mutable_export_reply();
   reply.set_request_id(request.request_id());
@@ -53,6 +63,7 @@ void ExportSource::HandleRead(NodeId gateway, const wire::ExportRequest& request
     reply.set_is_declined(true);
   }
   environment_.Send(gateway, message);
+  return true;
 }
 
 void ExportSource::DiscardExpiredLeases() {

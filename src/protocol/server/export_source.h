@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 
 #include "protocol/server/replica.h"
@@ -17,6 +18,9 @@ class ExportSource {
   // Ends the lease if the retained changes exceed both 1 GiB and the size of the partition.
   void HandleLease(const wire::ExportLease& lease);
   void HandleRead(NodeId gateway, const wire::ExportRequest& request);
+  // Answers the oldest queued read, and returns false if none is due. A server that has other work
+  // answers only a few hundred a second.
+  bool ServeRead(bool is_idle);
 
   void DiscardExpiredLeases();
   void DiscardLeases() { leases_.clear(); }
@@ -32,6 +36,8 @@ class ExportSource {
   Environment& environment_;
   Replica& replica_;
   std::map<uint64_t, Lease> leases_;  // By export id.
+  std::deque<std::pair<NodeId, wire::ExportRequest>> reads_;
+  TimePoint next_busy_read_time_ = kDistantPast;
 };
 
 }  // namespace neurocut

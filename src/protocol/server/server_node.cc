@@ -161,7 +161,8 @@ TimePoint ServerNode::Advance() {
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
   const TimePoint checkpoint_time = checkpoint_writer_.Advance();
-  if (ComputeSlice()) {
+  if (export_source_.ServeRead(/*is_idle=*/false) || ComputeSlice() ||
+      export_source_.ServeRead(/*is_idle=*/true)) {
     compute_time_ += environment_.GetTime() - now;
     return now;
   }
