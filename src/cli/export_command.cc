@@ -12,13 +12,13 @@ namespace {
 struct ExportOptions {
   ClientOptions client;
   std::string output_directory;
-  size_t thread_count = kDefaultExportThreadCount;
+  ExportLimits limits;
 };
 
 Status RunExport(const ExportOptions& options) {
   ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
   ASSIGN_OR_RETURN(const ModelFile model,
-                   ExportNetwork(endpoints, options.output_directory, options.thread_count));
+                   ExportNetwork(endpoints, options.output_directory, options.limits));
   fmt::print("Wrote {}: version {}, digest {:016x}, {} applied rows, {} neurons.\n",
              options.output_directory, model.settings.initial_version.value(),
              model.digest.value_or(0), model.settings.initial_applied_rows,
@@ -33,11 +33,13 @@ void AddExportCommand(CLI::App& app) {
       "export", "Write one committed version as a network directory, while training goes on");
   const auto options = std::make_shared<ExportOptions>();
   command.add_option("DIR", options->output_directory, "The directory to create")->required();
-  command
-      .add_option("--threads", options->thread_count,
-                  "Parts to copy at a time; fewer take less from the cluster")
+  command.add_option("--threads", options->limits.thread_count, "Parts to copy at a time")
       ->capture_default_str()
       ->check(CLI::Range(1, 64));
+  command
+      .add_option("--max-rate", options->limits.max_megabytes_per_second,
+                  "The most MB a second to copy, for a cluster that is short of CPU or bandwidth")
+      ->check(CLI::Range(1, 1'000'000));
   AddClientOptions(command, options->client);
   SetCommandAction(command, [options] { return RunExport(*options); });
 }

@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <chrono>
 #include <deque>
+#include <thread>
 
 #include "client/blocking_client.h"
 #include "cluster/files.h"
@@ -64,8 +66,10 @@ StatusOr<ModelFile> WriteLedger(wire::ExportReply& start, const std::filesystem:
 // One connection to a gateway, and the buffers of one part. Not thread-safe.
 class ChunkReader {
  public:
-  ChunkReader(std::vector<Endpoint> endpoints, uint64_t export_id)
-      : client_(std::move(endpoints), {.retry_timeout = 30s}), export_id_(export_id) {}
+  ChunkReader(std::vector<Endpoint> endpoints, uint64_t export_id, double max_bytes_per_second)
+      : client_(std::move(endpoints), {.retry_timeout = 30s}),
+        export_id_(export_id),
+        max_bytes_per_second_(max_bytes_per_second) {}
 
   // Consecutive ranges are in different partitions, which spreads the work over the servers.
   StatusOr<std::vector<ChunkRange>> ListRanges(uint32_t partition_count) {
@@ -85,6 +89,7 @@ class ChunkReader {
     neurons_.clear();
     edges_.clear();
     for (uint64_t index = range.begin, next_index = index; index < range.end; ++index) {
+      const auto start_time = std::chrono::steady_clock::now();
       for (; next_index < std::min(range.end, index + kMaxChunksInFlight); ++next_index) {
         RequestChunk(range.partition, next_index);
       }
@@ -94,6 +99,9 @@ class ChunkReader {
       if (!neurons || !edges) return MakeMalformedReplyError();
       neurons_.insert(neurons_.end(), neurons->begin(), neurons->end());
       edges_.insert(edges_.end(), edges->begin(), edges->end());
+      const size_t byte_count = reply.neurons().size() + reply.edges().size();
+      std::this_thread::sleep_until(
+          start_time + std::chrono::duration<double>(byte_count / max_bytes_per_second_));
     }
     return writer.WritePart(neurons_, edges_);
   }
@@ -110,19 +118,21 @@ class ChunkReader {
 
   BlockingClient client_;
   uint64_t export_id_;
+  double max_bytes_per_second_;
   std::vector<NeuronRecord> neurons_;
   std::vector<Edge> edges_;
 };
 
 Status CopyPartitions(std::vector<Endpoint> endpoints, const wire::ExportReply& start,
-                      size_t thread_count, NetworkWriter& writer) {
+                      ExportLimits limits, NetworkWriter& writer) {
   std::deque<ChunkReader> readers;
-  while (readers.size() < thread_count) {
-    readers.emplace_back(endpoints, start.export_id());
+  while (readers.size() < limits.thread_count) {
+    readers.emplace_back(endpoints, start.export_id(),
+                         limits.max_megabytes_per_second * 1e6 / limits.thread_count);
     std::ranges::rotate(endpoints, endpoints.begin() + 1);
   }
   ASSIGN_OR_RETURN(const auto ranges, readers.front().ListRanges(start.partition_count()));
-  ThreadPool threads(thread_count);
+  ThreadPool threads(limits.thread_count);
   return RunFallibleTasks(threads, ranges.size(), [&](size_t index, size_t thread_index) {
     return readers[thread_index].CopyRange(ranges[index], writer);
   });
@@ -142,13 +152,13 @@ void ReleaseLease(const std::vector<Endpoint>& endpoints, uint64_t export_id) {
 }
 
 StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
-                                const std::filesystem::path& directory, size_t thread_count) {
+                                const std::filesystem::path& directory, ExportLimits limits) {
   ASSIGN_OR_RETURN(wire::ExportReply start,
                    ParseReply(BlockingClient(endpoints).Post(kPath, /*json_body=*/"")));
   absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
   ASSIGN_OR_RETURN(ModelFile model, WriteLedger(start, directory));
   NetworkWriter writer(directory, std::move(model));
-  RETURN_IF_ERROR(CopyPartitions(endpoints, start, thread_count, writer));
+  RETURN_IF_ERROR(CopyPartitions(endpoints, start, limits, writer));
   std::move(release_lease).Invoke();
   return writer.Finish();  // Compares the written parameters with the record's digest.
 }
@@ -156,10 +166,10 @@ StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
 }  // namespace
 
 StatusOr<ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
-                                  const std::filesystem::path& directory, size_t thread_count) {
+                                  const std::filesystem::path& directory, ExportLimits limits) {
   ModelFile model;
   RETURN_IF_ERROR(CreateDirectoryAtomically(directory, [&](const std::filesystem::path& staging) {
-    ASSIGN_OR_RETURN(model, WriteExport(endpoints, staging, thread_count));
+    ASSIGN_OR_RETURN(model, WriteExport(endpoints, staging, limits));
     return OkStatus();
   }));
   return model;

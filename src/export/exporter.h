@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <vector>
 
 #include "client/endpoint.h"
@@ -9,13 +10,15 @@
 
 namespace neurocut {
 
-inline constexpr size_t kDefaultExportThreadCount = 4;
+struct ExportLimits {
+  size_t thread_count = 4;  // Each holds one part of 48 MiB.
+  double max_megabytes_per_second = std::numeric_limits<double>::infinity();
+};
 
 // Creates the network directory `directory`, which must be absent or empty, completely or not at
-// all. Its version includes every batch that was acknowledged before the call. Each of the
-// `thread_count` threads holds one part of 48 MiB. Blocks, and returns the content of model.toml.
+// all. Its version includes every batch that was acknowledged before the call. Blocks, and returns
+// the content of model.toml.
 StatusOr<ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
-                                  const std::filesystem::path& directory,
-                                  size_t thread_count = kDefaultExportThreadCount);
+                                  const std::filesystem::path& directory, ExportLimits limits = {});
 
 }  // namespace neurocut

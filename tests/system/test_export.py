@@ -21,8 +21,8 @@ from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 INPUT_ROWS = [{"indices": list(range(row, 3000, 500)), "values": [1.0] * 6} for row in range(40)]
 
 
-def export_network(cluster, directory):
-    cluster.run_client("export", directory)
+def export_network(cluster, directory, **options):
+    cluster.run_client("export", directory, **options)
     return tomllib.loads((directory / "model.toml").read_text())["network"]
 
 
@@ -30,7 +30,7 @@ def test_cluster_continues_identically_from_an_export(start_cluster, tmp_path):
     original_cluster = start_cluster(servers=4, replicas=2)
     original = original_cluster.get_gateway()
     replies = {sequence: original.train_batch(make_batch(sequence)) for sequence in (1, 2, 4)}
-    exported = export_network(original_cluster, tmp_path / "export")
+    exported = export_network(original_cluster, tmp_path / "export", threads=2, max_rate=50)
     assert (exported["digest"], exported["applied_rows"]) == original.get_model_state()
 
     copy_cluster = start_cluster(model=tmp_path / "export", servers=3, replicas=1)

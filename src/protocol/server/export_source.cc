@@ -16,10 +16,12 @@ constexpr size_t kMaxQueuedReadCount = 128;  // A gateway resends a read that is
 
 }  // namespace
 
-bool ExportSource::IsOverMemoryLimit() {
+bool ExportSource::IsOverMemoryLimit(const Lease& lease) {
   const Partition& partition = replica_.partition();
   const uint64_t store_bytes = partition.store().GetMemoryBytes();
-  return partition.GetMemoryBytes() > store_bytes + std::max(store_bytes, kMinRetainedByteLimit);
+  // `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
+  return partition.GetMemoryBytes() >
+         lease.initial_bytes + std::max(store_bytes / 4, kMinRetainedByteLimit);
 }
 
 void ExportSource::HandleLease(const wire::ExportLease& lease) {
@@ -31,10 +33,13 @@ void ExportSource::HandleLease(const wire::ExportLease& lease) {
     found->second.expiry_time = expiry_time;
   } else if (lease.has_state()) {
     if (StateHandle state = replica_.Acquire(lease.state())) {
-      leases_[lease.export_id()] = {std::move(state), expiry_time};
+      leases_[lease.export_id()] = {std::move(state), expiry_time,
+                                    replica_.partition().GetMemoryBytes()};
     }
   }
-  if (IsOverMemoryLimit() && leases_.erase(lease.export_id()) > 0) {
+  if (const auto found = leases_.find(lease.export_id());
+      found != leases_.end() && IsOverMemoryLimit(found->second)) {
+    leases_.erase(found);
     environment_.Log(Severity::kWarning,
                      "ended the lease of an export: the retained changes exceed the memory limit");
   }

@@ -15,7 +15,7 @@ class ExportSource {
   ExportSource(Environment& environment, Replica& replica)
       : environment_(environment), replica_(replica) {}
 
-  // Ends the lease if the retained changes exceed both 1 GiB and the size of the partition.
+  // Ends the lease if the retained changes exceed both 1 GiB and a quarter of the partition.
   void HandleLease(const wire::ExportLease& lease);
   void HandleRead(NodeId gateway, const wire::ExportRequest& request);
   // Answers the oldest queued read, and returns false if none is due. A server that has other work
@@ -29,9 +29,10 @@ class ExportSource {
   struct Lease {
     StateHandle state;
     TimePoint expiry_time;
+    uint64_t initial_bytes = 0;  // The partition's memory when the lease began.
   };
 
-  bool IsOverMemoryLimit();
+  bool IsOverMemoryLimit(const Lease& lease);
 
   Environment& environment_;
   Replica& replica_;
