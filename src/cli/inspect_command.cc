@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <thread>
+#include <numeric>
 
+#include "base/thread_pool.h"
 #include "cli/command.h"
 #include "cli/file_options.h"
+#include "cluster/cluster_config.h"
 #include "cluster/hosts_file.h"
 #include "inspect/capacity.h"
 #include "inspect/sample_activity.h"
@@ -54,7 +56,7 @@ void PrintEstimate(ModelSize model, const CapacityRequest& request, CapacityEsti
   fmt::print("Servers:     {} = {} partitions x {} replicas, each with {} cores and {}\n",
              layout.server_count(), layout.partition_count, layout.replica_count,
              request.server_core_count, FormatBytes(request.server_bytes));
-  fmt::print("CPU:         about {:.0f} of their {} cores are busy\n", estimate.busy_core_count,
+  fmt::print("CPU:         about {:.1f} of their {} cores are busy\n", estimate.busy_core_count,
              layout.server_count() * request.server_core_count);
   fmt::print("Memory:      each server needs about {}\n",
              FormatBytes(EstimateServerBytes(model, layout.partition_count)));
@@ -68,7 +70,7 @@ Status RunInspect(InspectOptions options) {
   ASSIGN_OR_RETURN(const auto network, LoadNetwork(options.model));
   std::optional<SampleActivity> activity;
   if (!options.sample.path.empty()) {
-    options.sample.thread_count = std::max(1U, std::thread::hardware_concurrency());
+    options.sample.thread_count = CountAvailableCores();
     options.sample.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
     ASSIGN_OR_RETURN(activity, MeasureActivity(*network, options.sample));
   }
@@ -79,8 +81,11 @@ Status RunInspect(InspectOptions options) {
   PrintLayers(network->settings(), activity);
   if (!activity) return WriteOutput("\nGive --sample FILE for activity and the servers needed.\n");
   PrintVisits(*activity);
+  const std::vector<double>& active_counts = activity->mean_active_neurons;
+  const RowWork work{activity->mean_visit_count,
+                     std::reduce(active_counts.begin(), active_counts.end())};
   ASSIGN_OR_RETURN(const CapacityEstimate estimate,
-                   EstimateCapacity(model, activity->mean_visit_count, options.capacity));
+                   EstimateCapacity(model, work, options.capacity));
   PrintEstimate(model, options.capacity, estimate);
   return OkStatus();
 }
@@ -108,6 +113,9 @@ void AddInspectCommand(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   command.add_option("--replicas", capacity.min_replica_count, "Fewest replicas to accept")
       ->check(CLI::Range(1, 24));
+  command
+      .add_option("--partitions", capacity.partition_count, "Partitions (default: as init chooses)")
+      ->check(CLI::Range(1U, kMaxNodeCount));
   SetCommandAction(command, [options] { return RunInspect(*options); });
 }
 

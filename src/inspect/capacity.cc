@@ -3,28 +3,56 @@
 #include "cluster/cluster_config.h"
 
 namespace neurocut {
+namespace {
 
-StatusOr<CapacityEstimate> EstimateCapacity(ModelSize model, double visits_per_row,
-                                            const CapacityRequest& request) {
-  const auto get_row_seconds = [visits_per_row](RowCost cost) {
-    return cost.seconds_per_row + visits_per_row * cost.seconds_per_visit;
+// CPU seconds of one row, summed over the servers. journal/capacity-estimate.md has the
+// measurements.
+struct RowCost {
+  double per_visit = 0;
+  // Each partition receives an activation and looks up its connections.
+  double per_active_neuron_and_partition = 0;
+  // Each replica applies the changes and writes checkpoints.
+  double per_active_neuron_and_replica = 0;
+};
+
+constexpr RowCost kScoringCost = {8e-9, 25e-9, 0};
+constexpr RowCost kTrainingCost = {15e-9, 25e-9, 100e-9};
+// Messages cost each server this much however few rows a pass has.
+constexpr double kMessageCoresPerServer = 0.2;
+
+double EstimateBusyCores(RowWork work, ServerLayout layout, const CapacityRequest& request) {
+  const auto get_row_seconds = [&](RowCost cost) {
+    return work.visit_count * cost.per_visit +
+           work.active_neuron_count *
+               (layout.partition_count * cost.per_active_neuron_and_partition +
+                layout.replica_count * cost.per_active_neuron_and_replica);
   };
-  const double busy_core_count = request.scored_rows_per_second * get_row_seconds(kScoringCost) +
-                                 request.trained_rows_per_second * get_row_seconds(kTrainingCost);
+  return request.scored_rows_per_second * get_row_seconds(kScoringCost) +
+         request.trained_rows_per_second * get_row_seconds(kTrainingCost) +
+         layout.server_count() * kMessageCoresPerServer;
+}
+
+}  // namespace
+
+StatusOr<CapacityEstimate> EstimateCapacity(ModelSize model, RowWork work,
+                                            const CapacityRequest& request) {
   for (uint32_t server_count = 1; server_count <= kMaxNodeCount; ++server_count) {
-    if (kTargetUtilization * server_count * request.server_core_count < busy_core_count) continue;
-    const StatusOr<ServerLayout> layout =
-        ChooseClusterLayout(model, server_count, request.server_bytes, {});
-    if (layout.ok() && layout->server_count() == server_count &&
-        layout->replica_count >= request.min_replica_count) {
+    const StatusOr<ServerLayout> layout = ChooseClusterLayout(
+        model, server_count, request.server_bytes, {.partition_count = request.partition_count});
+    if (!layout.ok() || layout->server_count() != server_count ||
+        layout->replica_count < request.min_replica_count) {
+      continue;
+    }
+    const double busy_core_count = EstimateBusyCores(work, *layout, request);
+    if (busy_core_count <= kTargetUtilization * server_count * request.server_core_count) {
       return CapacityEstimate{busy_core_count, *layout};
     }
   }
   return MakeError(StatusCode::kInvalidArgument,
                    "no layout of up to {} servers with {} cores and {} holds {} replicas and "
-                   "{:.0f} busy cores; raise --cores or --memory, or lower --replicas",
+                   "carries the load; raise --cores or --memory, or lower --replicas",
                    kMaxNodeCount, request.server_core_count, FormatBytes(request.server_bytes),
-                   request.min_replica_count, busy_core_count);
+                   request.min_replica_count);
 }
 
 }  // namespace neurocut

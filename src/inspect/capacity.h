@@ -2,23 +2,22 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/status.h"
 #include "cluster/sizing.h"
 
 namespace neurocut {
 
-// The CPU time of one row, summed over all servers.
-struct RowCost {
-  double seconds_per_visit = 0;
-  double seconds_per_row = 0;  // Besides the visits: messages, encoding and bookkeeping.
+// The mean work of one row.
+struct RowWork {
+  double visit_count = 0;
+  double active_neuron_count = 0;  // In all layers, the inputs included.
 };
 
-// The only calibration of the estimate; journal/capacity-estimate.md has its source.
-inline constexpr RowCost kScoringCost = {.seconds_per_visit = 40e-9, .seconds_per_row = 30e-6};
-inline constexpr RowCost kTrainingCost = {.seconds_per_visit = 45e-9, .seconds_per_row = 30e-6};
-// The rest absorbs bursts, uneven partitions and the loss of a replica.
-inline constexpr double kTargetUtilization = 0.5;
+// The most that the estimate lets servers be busy. The slowest machine of a pass needs about 1.5
+// times the median's CPU time, and the rest absorbs bursts and the loss of a replica.
+inline constexpr double kTargetUtilization = 0.4;
 
 struct CapacityRequest {
   double scored_rows_per_second = 25'000;
@@ -26,6 +25,7 @@ struct CapacityRequest {
   uint64_t server_bytes = 32'000'000'000;
   uint32_t server_core_count = 8;  // At least 1.
   uint32_t min_replica_count = 3;
+  std::optional<uint32_t> partition_count;  // By default, as `neurocut init` chooses.
 };
 
 struct CapacityEstimate {
@@ -35,7 +35,7 @@ struct CapacityEstimate {
 
 // Returns the fewest servers that have the memory, the replicas and the cores. Fails with
 // kInvalidArgument if kMaxNodeCount servers do not.
-StatusOr<CapacityEstimate> EstimateCapacity(ModelSize model, double visits_per_row,
+StatusOr<CapacityEstimate> EstimateCapacity(ModelSize model, RowWork work,
                                             const CapacityRequest& request);
 
 }  // namespace neurocut

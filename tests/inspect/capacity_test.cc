@@ -13,18 +13,18 @@ using testing::ElementsAre;
 
 constexpr ModelSize kSmallModel = {200'000, 20'000'000};
 constexpr ModelSize kLargeModel = {2'000'000'000, 150'000'000'000};
+constexpr RowWork kRowWork = {.visit_count = 10'000, .active_neuron_count = 200};
 
 TEST(CapacityTest, AnIdleSmallModelNeedsOneReplicaGroup) {
   const CapacityRequest request{.scored_rows_per_second = 0, .trained_rows_per_second = 0};
-  EXPECT_EQ(EstimateCapacity(kSmallModel, 10'000, request).value().layout, (ServerLayout{1, 3}));
+  EXPECT_EQ(EstimateCapacity(kSmallModel, kRowWork, request).value().layout, (ServerLayout{1, 3}));
 }
 
 TEST(CapacityTest, LayoutHasTheCoresAndTheMemory) {
   for (const ModelSize model : {kSmallModel, kLargeModel}) {
     const CapacityRequest request{.scored_rows_per_second = 1e6, .trained_rows_per_second = 0};
-    const auto [busy_core_count, layout] = EstimateCapacity(model, 10'000, request).value();
-    EXPECT_DOUBLE_EQ(busy_core_count, 1e6 * (kScoringCost.seconds_per_row +
-                                             10'000 * kScoringCost.seconds_per_visit));
+    const auto [busy_core_count, layout] = EstimateCapacity(model, kRowWork, request).value();
+    EXPECT_GT(layout.server_count(), request.min_replica_count);
     EXPECT_GE(kTargetUtilization * layout.server_count() * request.server_core_count,
               busy_core_count);
     EXPECT_GE(layout.replica_count, request.min_replica_count);
@@ -32,8 +32,20 @@ TEST(CapacityTest, LayoutHasTheCoresAndTheMemory) {
   }
 }
 
+TEST(CapacityTest, ARowCostsMoreWithMorePartitions) {
+  const auto estimate_load_cores = [](uint32_t partition_count) {
+    CapacityRequest request{.server_core_count = 64, .partition_count = partition_count};
+    const CapacityEstimate loaded = EstimateCapacity(kSmallModel, kRowWork, request).value();
+    EXPECT_EQ(loaded.layout, (ServerLayout{partition_count, 3}));
+    request.scored_rows_per_second = request.trained_rows_per_second = 0;
+    return loaded.busy_core_count -
+           EstimateCapacity(kSmallModel, kRowWork, request).value().busy_core_count;
+  };
+  EXPECT_GT(estimate_load_cores(40), 1.5 * estimate_load_cores(1));
+}
+
 TEST(CapacityTest, RefusesServersThatCannotHoldTheModel) {
-  EXPECT_FALSE(EstimateCapacity(kLargeModel, 1, {.server_bytes = 1'000'000'000}).ok());
+  EXPECT_FALSE(EstimateCapacity(kLargeModel, kRowWork, {.server_bytes = 1'000'000'000}).ok());
 }
 
 TEST(SampleActivityTest, CountsVisitsAndLeavesOutRowsOverTheWorkLimit) {
