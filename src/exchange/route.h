@@ -40,6 +40,8 @@ class Route {
 
   // The hops after which every partition has heard from every other.
   std::vector<Hop> PlanAllToAll(PartitionId self) const;
+  // The first hop of PlanAllToAll that has frames.
+  uint32_t GetFirstHopIndex() const { return group_count_ == partition_count_ ? 1 : 0; }
   // The hop after which each leader has heard from its group.
   Hop PlanGather(PartitionId self) const;
   // Where content for `destination` that `holder` has is after hop `hop_index` of PlanAllToAll.

@@ -7,7 +7,7 @@ namespace neurocut {
 namespace {
 
 // journal/routing.md has the measurements behind these limits and the group count.
-constexpr uint32_t kMaxDirectPartitionCount = 6;
+constexpr uint32_t kMaxDirectPartitionCount = 5;
 constexpr uint32_t kMaxGridPartitionCount = 16;
 
 uint32_t GetGroupCount(uint32_t partition_count) {

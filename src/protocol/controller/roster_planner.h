@@ -8,7 +8,7 @@
 
 namespace neurocut {
 
-// Fits the roles to the machines, from the delays that relays report. A scoring pass waits for its
+// Fits the roles to the machines, from the delays that servers report. A scoring pass waits for its
 // slowest server at every hop, while a slow trainer only takes a smaller share. So a slow scorer
 // changes positions with the fastest trainer of its group.
 //

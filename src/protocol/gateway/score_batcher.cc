@@ -18,6 +18,8 @@ constexpr uint32_t kMaxMicroBatchRows = 1000;
 // cluster spends less on messages and not more.
 constexpr Duration kPipelineDuration = 40ms;
 constexpr Duration kMaxCutDelay = 500ms;
+// Applies only while a micro-batch is in flight, so a client that waits for each reply is spared.
+constexpr Duration kMinBusyLineupInterval = 10ms;
 
 }  // namespace
 
@@ -32,11 +34,12 @@ ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settin
 // each lineup are capped. The cost grows with the width of the pass.
 Duration ScoreBatcher::GetBatchInterval() const {
   const Topology& topology = environment_.topology();
-  const auto lineup_interval = std::chrono::duration_cast<Duration>(
+  auto lineup_interval = std::chrono::duration_cast<Duration>(
       1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
+  if (!batches_.empty()) lineup_interval = std::max(lineup_interval, kMinBusyLineupInterval);
   const uint32_t lineup_count = std::max(1U, dispatcher_.monitor().lineups().size());
   return std::min<Duration>(lineup_interval * topology.gateway_count / lineup_count,
-                            std::max<Duration>(lineup_interval, 10ms));
+                            std::max(lineup_interval, kMinBusyLineupInterval));
 }
 
 void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
@@ -61,12 +64,12 @@ TimePoint ScoreBatcher::Advance() {
       environment_.GetTime() < waiting_.front().arrival_time + kMaxCutDelay) {
     return std::min(deadline, waiting_.front().arrival_time + kMaxCutDelay);
   }
-  if (environment_.GetTime() >= next_cut_time_) CutMicroBatches();
-  return std::min(deadline, next_cut_time_);
+  if (environment_.GetTime() >= cut_time_ + GetBatchInterval()) CutMicroBatches();
+  return std::min(deadline, cut_time_ + GetBatchInterval());
 }
 
 void ScoreBatcher::CutMicroBatches() {
-  next_cut_time_ = environment_.GetTime() + GetBatchInterval();
+  cut_time_ = environment_.GetTime();
   const ReadTicket ticket = versions_.StartRead();
   std::array<MicroBatch*, 2> open_batches = {};  // For small and for large requests.
   for (Request& request : waiting_) {

@@ -60,7 +60,7 @@ class ScoreBatcher {
   PassDispatcher& dispatcher_;
   AdmissionController admission_;
   std::vector<Request> waiting_;
-  TimePoint next_cut_time_ = kDistantPast;
+  TimePoint cut_time_ = kDistantPast;
   std::list<MicroBatch> batches_;
 };
 

@@ -10,19 +10,18 @@
 
 namespace neurocut {
 
-// The time from when a relay sends a member the input of a stage until it has that member's output.
-// No other server takes part in it.
+// The time from the start of a stage until the first frame of another member of the pass arrives.
 struct MemberDelay {
   NodeId member;
   Duration delay;
 };
 
-// Collects how late the members of the passes that this server relays are, relative to each other.
+// Collects how late the other members of this server's passes are, relative to each other.
 class DelayRecorder {
  public:
   // `delays` are those of all members in one stage.
   void AddStage(bool is_training, std::span<const MemberDelay> delays) {
-    Duration total = 1ns;
+    Duration total = kDelayOffset * std::ssize(delays);
     for (const MemberDelay& entry : delays) total += entry.delay;
     for (const auto& [member, delay] : delays) {
       wire::PeerDelay& sum = sums_[{member, is_training}];
@@ -31,7 +30,8 @@ class DelayRecorder {
       sum.set_sample_count(sum.sample_count() + 1);
       sum.set_relative_delay_sum(
           sum.relative_delay_sum() +
-          static_cast<float>(ToSeconds(delay * std::ssize(delays)) / ToSeconds(total)));
+          static_cast<float>(ToSeconds((delay + kDelayOffset) * std::ssize(delays)) /
+                             ToSeconds(total)));
     }
   }
 
@@ -41,6 +41,9 @@ class DelayRecorder {
   }
 
  private:
+  // Delays far below this count as equal.
+  static constexpr Duration kDelayOffset = 200us;
+
   std::map<std::pair<NodeId, bool>, wire::PeerDelay> sums_;
 };
 

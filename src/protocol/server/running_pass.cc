@@ -61,6 +61,8 @@ RunningPass::RunningPass(Environment& environment, const wire::PassStart& start,
       partition_id_(environment.topology().GetPartition(environment.self())),
       state_(std::move(state)),
       work_(std::move(work)),
+      first_hop_sender_count_(
+          route_.PlanAllToAll(partition_id_)[route_.GetFirstHopIndex()].sender_count),
       stage_start_time_(start_time_) {}
 
 Status RunningPass::ComputeSlice(Workspace& workspace) {
@@ -87,9 +89,13 @@ Status RunningPass::ComputeSlice(Workspace& workspace) {
 
 void RunningPass::RecordDelay(NodeId sender, const wire::PassFrame& frame,
                               DelayRecorder& recorder) {
-  if (!route_.uses_relays() || frame.hop_index() != 0) return;
+  // Without relays, a later stage of a peer also waits for third servers.
+  if (frame.hop_index() != route_.GetFirstHopIndex() ||
+      (!route_.uses_relays() && frame.exchange_index() != 0)) {
+    return;
+  }
   member_delays_.push_back({sender, environment_.GetTime() - stage_start_time_});
-  if (member_delays_.size() < route_.PlanGather(partition_id_).sender_count) return;
+  if (member_delays_.size() < first_hop_sender_count_) return;
   recorder.AddStage(work_ != nullptr, member_delays_);
   member_delays_.clear();
 }

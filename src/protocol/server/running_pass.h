@@ -72,8 +72,9 @@ class RunningPass {
   uint32_t exchange_index_ = 0;       // Of the exchange that is under way or comes next.
   std::optional<Exchange> exchange_;  // Absent while a stage is being computed.
   std::vector<wire::PassFrame> early_frames_;
+  uint32_t first_hop_sender_count_;
   TimePoint stage_start_time_;
-  std::vector<MemberDelay> member_delays_;  // Of this stage, if this server relays it.
+  std::vector<MemberDelay> member_delays_;  // Of this stage.
   bool is_last_exchange_ = false;
   bool is_finished_ = false;
 };
