@@ -21,7 +21,9 @@ constexpr Duration kIntervalPerServer = 400us;
 constexpr Duration kIntervalPerRow = 30us;
 constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
 constexpr uint32_t kMinReplicasForDedicatedRelayTrainers = 3;
-constexpr uint32_t kAttemptsBeforeAddingTrainers = 3;
+// A new trainer count applies only after the servers have opened their links.
+constexpr uint32_t kAttemptsBeforeAddingTrainers = 10;
+constexpr double kMaxLoadAfterRemoval = 0.5;
 constexpr uint32_t kAttemptsBeforeRemovingTrainers = 40;
 
 }  // namespace
@@ -33,8 +35,10 @@ StepPacer::StepPacer(const Topology& topology)
                                                        : kMinReplicasForDedicatedTrainers)
                              ? topology.replica_count
                              : topology.replica_count / 2),
-      trainer_count_(has_dedicated_trainers() ? (topology.replica_count + 2) / 3
-                                              : max_trainer_count_) {}
+      min_trainer_count_(has_dedicated_trainers()
+                             ? std::min(max_trainer_count_, (topology.replica_count + 2) / 3)
+                             : max_trainer_count_),
+      trainer_count_(min_trainer_count_) {}
 
 uint64_t StepPacer::GetNextStepRows() const {
   return retry_rows_ != 0 ? std::min(retry_rows_, max_step_rows_) : max_step_rows_;
@@ -69,7 +73,7 @@ uint32_t StepPacer::GetPassesInFlight() const { return has_dedicated_trainers() 
 
 void StepPacer::ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count) {
   max_step_rows_ = std::max<uint64_t>(1, max_step_rows);
-  if (has_dedicated_trainers()) trainer_count_ = std::clamp(trainer_count, 1U, max_trainer_count_);
+  trainer_count_ = std::clamp(trainer_count, min_trainer_count_, max_trainer_count_);
 }
 
 void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
@@ -90,25 +94,29 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
   }
   // A step may pass its row limit by one batch.
   max_step_rows_ = std::clamp<uint64_t>(max_step_rows_, 1, kMaxRowsPerStep - kMaxRowsPerRequest);
-  if (has_dedicated_trainers()) AdjustTrainerCount();
+  if (has_dedicated_trainers()) {
+    AdjustTrainerCount(static_cast<double>(row_count) /
+                       ToSeconds(std::max(duration, GetStepInterval())));
+  }
 }
 
-// Steps run back to back, so the trainers' utilization is the share of an attempt that is not
-// fixed.
-void StepPacer::AdjustTrainerCount() {
+void StepPacer::AdjustTrainerCount(double rows_per_second) {
   ++attempts_since_adjustment_;
-  const double utilization = 1 - ToSeconds(fixed_duration_) / ToSeconds(typical_duration_ + 1us);
-  const bool is_slow = typical_duration_ > GetTargetDuration() * 7 / 8;
-  if (is_slow && trainer_count_ < max_trainer_count_ &&
+  const double trainer_capacity =
+      static_cast<double>(max_step_rows_) / ToSeconds(GetTargetDuration()) / trainer_count_;
+  const bool is_light =
+      rows_per_second < kMaxLoadAfterRemoval * trainer_capacity * (trainer_count_ - 1);
+  light_attempt_count_ = is_light ? light_attempt_count_ + 1 : 0;
+  if (typical_duration_ > GetTargetDuration() * 7 / 8 && trainer_count_ < max_trainer_count_ &&
       attempts_since_adjustment_ >= kAttemptsBeforeAddingTrainers) {
     trainer_count_ = std::min(max_trainer_count_, trainer_count_ + 1 + trainer_count_ / 8);
-  } else if (!is_slow && utilization * trainer_count_ < 0.6 * (trainer_count_ - 1) &&
-             attempts_since_adjustment_ >= kAttemptsBeforeRemovingTrainers) {
-    --trainer_count_;
+  } else if (light_attempt_count_ >= kAttemptsBeforeRemovingTrainers &&
+             trainer_count_ > min_trainer_count_) {
+    max_step_rows_ -= max_step_rows_ / trainer_count_--;
   } else {
     return;
   }
-  attempts_since_adjustment_ = 0;
+  attempts_since_adjustment_ = light_attempt_count_ = 0;
 }
 
 void StepPacer::ObserveTimeout(uint64_t row_count) {

@@ -42,12 +42,14 @@ class StepPacer {
  private:
   bool has_dedicated_trainers() const { return max_trainer_count_ < topology_.replica_count; }
   Duration GetTargetDuration() const;
-  void AdjustTrainerCount();
+  void AdjustTrainerCount(double rows_per_second);
 
   const Topology& topology_;
   const uint32_t max_trainer_count_;
+  const uint32_t min_trainer_count_;
   uint32_t trainer_count_;
   uint32_t attempts_since_adjustment_ = 0;
+  uint32_t light_attempt_count_ = 0;  // In a row, with a load that fewer trainers would carry.
   uint64_t max_step_rows_ = 2000;
   uint64_t retry_rows_ = 0;  // If not 0, the limit until an attempt succeeds.
   uint64_t last_row_count_ = 0;
