@@ -7,6 +7,8 @@ namespace {
 constexpr int64_t kRowWork = 20;
 constexpr int64_t kGradientWork = 25;
 
+constexpr size_t kErrorsPerBlock = 128;
+
 // The sum of one source's error terms.
 struct SourceError {
   const Source* source;
@@ -91,26 +93,54 @@ class BackwardKernel {
   ScratchArray<SourceError> source_errors_;
 };
 
-// The last of the non-empty, ascending `items` whose key is at most `key`, or else the first. The
-// comparisons are conditional moves.
+// One step of a binary search, with no branch: the half of the non-empty, ascending `items` that
+// has the last one whose key is at most `key`.
 template <typename T>
-T* FindLastAtMost(std::span<T> items, uint32_t key, auto key_member) {
-  T* first = items.data();
-  for (size_t count = items.size(); count > 1; count -= count / 2) {
-    first += count / 2 & -size_t{first[count / 2].*key_member <= key};
-  }
-  return first;
+std::span<T> SelectHalf(std::span<T> items, uint32_t key, auto key_member) {
+  const size_t half = items.size() / 2;
+  return {items.data() + (half & -size_t{items[half].*key_member <= key}), items.size() - half};
 }
 
-// Returns nullptr unless `neuron` belongs to this partition and is active in `row`.
-ActiveNeuron* FindActiveNeuron(PassState& pass, uint32_t row, NeuronId neuron) {
-  RowRange& range = *FindLastAtMost(std::span(pass.ranges), row, &RowRange::row_begin);
-  const std::span layers = pass.settings.layers;
-  const size_t layer_index = FindLastAtMost(layers, neuron, &LayerSettings::begin) - layers.data();
-  const auto neurons = range.traces[layer_index].neurons.GetRow(row - range.row_begin);
-  if (neurons.empty()) return nullptr;
-  ActiveNeuron* const found = FindLastAtMost(neurons, neuron, &ActiveNeuron::id);
-  return found->id == neuron ? found : nullptr;
+template <typename T>
+size_t FindLastAtMost(std::span<T> items, uint32_t key, auto key_member) {
+  std::span<T> remaining = items;
+  while (remaining.size() > 1) remaining = SelectHalf(remaining, key, key_member);
+  return remaining.data() - items.data();
+}
+
+Status MakeInactiveNeuronError(const PassState& pass, const ErrorRecord& record) {
+  return MakeError(StatusCode::kDataLoss,
+                   "an error names neuron {}, which is not active in row {} of partition {}",
+                   record.neuron, record.row, pass.partition.id().value());
+}
+
+// The searches for the records' neurons advance together, so that their cache misses overlap.
+Status AddErrorBlock(PassState& pass, std::span<const ErrorRecord> records) {
+  std::array<std::span<ActiveNeuron>, kErrorsPerBlock> searches;
+  size_t max_size = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const auto [row, neuron, sum] = records[index];
+    RowRange& range =
+        pass.ranges[FindLastAtMost(std::span(pass.ranges), row, &RowRange::row_begin)];
+    const size_t layer_index =
+        FindLastAtMost(std::span(pass.settings.layers), neuron, &LayerSettings::begin);
+    const auto neurons = range.traces[layer_index].neurons.GetRow(row - range.row_begin);
+    if (neurons.empty()) return MakeInactiveNeuronError(pass, records[index]);
+    PrefetchLine(&neurons[neurons.size() / 2]);
+    searches[index] = neurons;
+    max_size = std::max(max_size, neurons.size());
+  }
+  for (; max_size > 1; max_size -= max_size / 2) {
+    for (size_t index = 0; index < records.size(); ++index) {
+      searches[index] = SelectHalf(searches[index], records[index].neuron, &ActiveNeuron::id);
+    }
+  }
+  for (size_t index = 0; index < records.size(); ++index) {
+    ActiveNeuron& neuron = searches[index].front();
+    if (neuron.id != records[index].neuron) return MakeInactiveNeuronError(pass, records[index]);
+    neuron.error_sum = AddFixed(neuron.error_sum, records[index].sum);
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -147,14 +177,9 @@ Status AddErrors(PassState& pass, std::span<const StageInput> inputs) {
     RETURN_IF_ERROR(DecodeErrors(input.payload, pass.rows.row_count(), pass.settings.input_count(),
                                  pass.settings.layers[pass.layer_begin].begin, records));
   }
-  for (const ErrorRecord& record : records) {
-    ActiveNeuron* neuron = FindActiveNeuron(pass, record.row, record.neuron);
-    if (neuron == nullptr) {
-      return MakeError(StatusCode::kDataLoss,
-                       "an error names neuron {}, which is not active in row {} of partition {}",
-                       record.neuron, record.row, pass.partition.id().value());
-    }
-    neuron->error_sum = AddFixed(neuron->error_sum, record.sum);
+  for (size_t first = 0; first < records.size(); first += kErrorsPerBlock) {
+    RETURN_IF_ERROR(AddErrorBlock(
+        pass, {records.data() + first, std::min(kErrorsPerBlock, records.size() - first)}));
   }
   return OkStatus();
 }

@@ -8,6 +8,7 @@
 namespace neurocut {
 namespace {
 
+constexpr size_t kBlockSize = 256;
 constexpr size_t kSlotsPerSlice = 1 << 15;
 
 // Moves the used ones of `slots` to `output`, which is not after them, and returns them.
@@ -52,32 +53,47 @@ bool Gradient::ReadFields(ByteReader& reader, std::span<Gradient> block) {
 }
 
 void GradientTable::AddGradients(std::span<const Gradient> gradients) {
-  constexpr size_t kBlockSize = 256;
   NEUROCUT_CHECK(pass_ == 0 && read_count_ == 0);
   for (size_t first = 0; first < gradients.size(); first += kBlockSize) {
     const size_t count = std::min(kBlockSize, gradients.size() - first);
     Reserve(std::max(expected_count_, gradient_count_ + count));
-    InsertGradients(gradients.subspan(first, count));
+    InsertBlock(gradients.subspan(first, count));
   }
 }
 
-void GradientTable::InsertGradients(std::span<const Gradient> gradients) {
+// Each round tries one slot for every remaining gradient. Whether that slot is its own, empty or
+// another's cannot be predicted, so all three cases run the same instructions.
+void GradientTable::InsertBlock(std::span<const Gradient> gradients) {
+  struct Probe {
+    const Gradient* gradient;
+    size_t position;
+  };
   Gradient* const slots = slots_.data();
   const size_t mask = slots_.size() - 1;
-  const auto get_home_slot = [shift = std::countl_zero(mask)](ParameterIndex index) {
-    return index * kGoldenRatio64 >> shift;
-  };
-  for (const Gradient& gradient : gradients) PrefetchLine(slots + get_home_slot(gradient.index));
+  const int hash_shift = std::countl_zero(mask);
+  Probe probes[kBlockSize];
+  size_t probe_count = 0;
+  for (const Gradient& gradient : gradients) {
+    const size_t position = gradient.index * kGoldenRatio64 >> hash_shift;
+    PrefetchLine(slots + position);
+    probes[probe_count++] = {&gradient, position};
+  }
   size_t new_count = 0;
-  for (const auto [index, source, sum] : gradients) {
-    size_t position = get_home_slot(index);
-    // Whether a parameter is new cannot be predicted, so one test covers "this index" and "empty".
-    while (std::min(slots[position].index ^ index, ~slots[position].index) != 0) {
-      position = (position + 1) & mask;
+  Gradient discarded_slot;
+  std::array<Gradient*, 2> destinations = {nullptr, &discarded_slot};
+  while (probe_count > 0) {
+    for (const auto [gradient, position] : std::span(probes, std::exchange(probe_count, 0))) {
+      const Gradient& slot = slots[position];
+      const size_t is_empty = slot.index == kNoParameterIndex ? 1 : 0;
+      const size_t is_collision = (slot.index != gradient->index ? 1 : 0) - is_empty;
+      destinations[0] = slots + position;
+      *destinations[is_collision] = {gradient->index, gradient->source,
+                                     AddFixed(slot.sum, gradient->sum)};
+      new_count += is_empty;
+      probes[probe_count] = {gradient, (position + 1) & mask};
+      probe_count += is_collision;
     }
-    Gradient& slot = slots[position];
-    new_count += slot.index != index ? 1 : 0;
-    slot = {index, source, AddFixed(slot.sum, sum)};
+    for (const Probe& probe : std::span(probes, probe_count)) PrefetchLine(slots + probe.position);
   }
   gradient_count_ += new_count;
 }
@@ -88,7 +104,10 @@ void GradientTable::Reserve(size_t gradient_count) {
       slots_, std::vector(std::bit_ceil(2 * gradient_count), Gradient{kNoParameterIndex, 0, 0}));
   gradient_count_ = 0;
   // Home slots come from the high bits of the hash, so this writes nearly sequentially.
-  InsertGradients(MoveUsedSlots(old_slots, old_slots.data()));
+  const std::span<const Gradient> gradients = MoveUsedSlots(old_slots, old_slots.data());
+  for (size_t first = 0; first < gradients.size(); first += kBlockSize) {
+    InsertBlock(gradients.subspan(first, std::min(kBlockSize, gradients.size() - first)));
+  }
 }
 
 bool GradientTable::ComputeSortingSlice() {

@@ -47,8 +47,8 @@ class GradientTable {
   size_t GetPassOffset(uint32_t pass) const { return pass % 2 * gradient_count_; }
 
   void Reserve(size_t gradient_count);
-  // Requires enough empty slots.
-  void InsertGradients(std::span<const Gradient> gradients);
+  // Requires at most kBlockSize gradients, and enough empty slots.
+  void InsertBlock(std::span<const Gradient> gradients);
   void CompactSlots();
   void SortByDigit();
 
