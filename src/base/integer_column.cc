@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <memory>
 #include <utility>
 
 namespace neurocut {
@@ -20,13 +21,31 @@ constexpr std::array<uint64_t, 64> kMasks = [] {
   return masks;
 }();
 
-// Unlike std::bit_width, this needs no branch on any CPU.
-uint32_t GetBitWidth(uint64_t value) { return std::bit_width(value | 1) - (value == 0 ? 1 : 0); }
+// The order that is best for a sample of `values`.
+uint32_t ChooseOrder(std::span<const uint64_t> values) {
+  // A prime stride does not follow the short periods that a neuron's fields give to a column.
+  const size_t stride = values.size() < 32 ? 1 : values.size() < 256 ? 5 : 17;
+  std::array<uint32_t, 65> width_counts{};
+  size_t sample_size = 0;
+  for (size_t index = 0; index < values.size(); index += stride, ++sample_size) {
+    ++width_counts[std::bit_width(values[index])];
+  }
+  // The next order adds a bit to each value of at most `order` bits, and takes one from each value
+  // of over `order` + 1 bits.
+  uint32_t order = 0;
+  for (size_t narrow_count = width_counts[0];
+       order < kMaxOrder && 2 * narrow_count + width_counts[order + 1] < sample_size;) {
+    narrow_count += width_counts[++order];
+  }
+  return order;
+}
 
 // Overwrites up to 8 bytes after the last bit.
 class BitWriter {
  public:
   explicit BitWriter(char* output) : output_(output) {}
+
+  char* GetEnd() const { return output_ + (pending_width_ + 7) / 8; }
 
   // `bits` must be below 2^width, and `width` at most 32 + kMaxWordWidth.
   [[gnu::always_inline]] void WriteBits(uint64_t bits, uint32_t width) {
@@ -99,43 +118,30 @@ constexpr std::array<PrefixTable, kMaxOrder + 1> kPrefixTables = [] {
 
 void AppendColumn(std::string& output, std::span<const uint64_t> values) {
   if (values.empty()) return;
-  std::array<uint32_t, 65> width_counts{};
-  uint64_t all_bits = 0;
+  const uint32_t order = ChooseOrder(values);
+  // A prefix has at most 65 bits and a suffix 63, and both are written in whole words.
+  const size_t max_word_count = values.size() + values.size() / 64 + 2;
+  const auto buffer = std::make_unique_for_overwrite<uint64_t[]>(2 * max_word_count);
+  char* const suffix_begin = reinterpret_cast<char*>(&buffer[max_word_count]);
+  BitWriter suffixes(suffix_begin);
+  uint64_t* prefix_output = buffer.get();
+  uint64_t prefix_word = 0;
+  int64_t position = -1;  // Of the last bit of the last prefix, in prefix_word.
+  const uint64_t order_bit = uint64_t{1} << order;
   for (const uint64_t value : values) {
-    ++width_counts[GetBitWidth(value)];
-    all_bits |= value;
-  }
-  // The next order adds a bit to each value of at most `order` bits, and takes one from each value
-  // of over `order` + 1 bits.
-  uint32_t order = 0;
-  for (size_t narrow_count = width_counts[0];
-       order < kMaxOrder && 2 * narrow_count + width_counts[order + 1] < values.size();) {
-    narrow_count += width_counts[++order];
-  }
-  size_t prefix_bit_count = values.size();
-  size_t suffix_bit_count = values.size() * order;
-  for (size_t width = order + 1; width <= GetBitWidth(all_bits); ++width) {
-    prefix_bit_count += width_counts[width] * (width - order);
-    suffix_bit_count += width_counts[width] * (width - order - 1);
-  }
-
-  const size_t prefix_size = (prefix_bit_count + 7) / 8;
-  AppendValue(output, static_cast<uint8_t>(order));
-  AppendVarint(output, prefix_size);
-  const size_t begin = output.size();
-  const size_t end = begin + prefix_size + (suffix_bit_count + 7) / 8;
-  output.resize(end + sizeof(uint64_t));
-  auto* const prefixes = reinterpret_cast<uint8_t*>(output.data() + begin);
-  BitWriter suffixes(output.data() + begin + prefix_size);
-  size_t position = 0;
-  for (const uint64_t value : values) {
-    const uint32_t width = std::bit_width(value | (kMasks[order] + 1)) - 1;
-    position += width - order + (value > kMasks[order] ? 1 : 0);
-    prefixes[position / 8] |= 1U << position % 8;
-    ++position;
+    const uint32_t width = 63 ^ __builtin_clzll(value | order_bit);
+    position += width - order + (value < order_bit ? 1 : 2);
+    for (; position >= 64; position -= 64) *prefix_output++ = std::exchange(prefix_word, 0);
+    prefix_word |= uint64_t{1} << position;
     suffixes.WriteBits(value & kMasks[width], width);
   }
-  output.resize(end);
+  *prefix_output = prefix_word;
+
+  const size_t prefix_size = (prefix_output - buffer.get()) * sizeof(uint64_t) + position / 8 + 1;
+  AppendValue(output, static_cast<uint8_t>(order));
+  AppendVarint(output, prefix_size);
+  output.append(reinterpret_cast<const char*>(buffer.get()), prefix_size);
+  output.append(suffix_begin, suffixes.GetEnd() - suffix_begin);
 }
 
 bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
