@@ -133,6 +133,7 @@ Status AddErrorBlock(PassState& pass, std::span<const ErrorRecord> records) {
   for (; max_size > 1; max_size -= max_size / 2) {
     for (size_t index = 0; index < records.size(); ++index) {
       searches[index] = SelectHalf(searches[index], records[index].neuron, &ActiveNeuron::id);
+      PrefetchLine(&searches[index][searches[index].size() / 2]);
     }
   }
   for (size_t index = 0; index < records.size(); ++index) {

@@ -58,10 +58,11 @@ bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards) {
   };
   const CellStore& store = partition_->store();
   const Cell* const cells = store.cells.data();
-  for (const Gradient& gradient : gradients) {
-    if (store.IsConnection(gradient.index)) PrefetchLine(cells + gradient.index);
-  }
-  for (const Gradient& gradient : gradients) {
+  for (size_t position = 0; position < gradients.size(); ++position) {
+    constexpr size_t kPrefetchDistance = 64;
+    const Gradient& later = gradients[std::min(position + kPrefetchDistance, gradients.size() - 1)];
+    if (store.IsConnection(later.index)) PrefetchLine(cells + later.index);
+    const Gradient& gradient = gradients[position];
     if (gradient.sum == 0) continue;
     const LocalIndex neuron = store.IsConnection(gradient.index) ? cells[gradient.index].key
                                                                  : store.GetNeuron(gradient.index);
@@ -104,14 +105,21 @@ Status ShardUpdater::UpdateParameters(std::span<const Gradient> gradients) {
                      gradient.index);
   }
   const Cell* const cells = store.cells.data();
-  for (const Gradient& gradient : gradients) PrefetchLine(cells + gradient.index);
-  // The digest term of a connection needs the id in its target's cell.
-  for (const Gradient& gradient : gradients) {
-    PrefetchLine(cells + (store.IsConnection(gradient.index)
-                              ? store.GetNeuronCell(cells[gradient.index].key)
-                              : gradient.index + 1));
+  // A software pipeline of three stages, so that the arithmetic overlaps the cache misses.
+  // Positions before the first wrap around.
+  constexpr size_t kStageDistance = 24;
+  for (size_t position = 0; position < gradients.size() + 2 * kStageDistance; ++position) {
+    if (position < gradients.size()) PrefetchLine(cells + gradients[position].index);
+    if (position - kStageDistance < gradients.size()) {
+      // The digest term of a connection needs the id in its target's cell.
+      const ParameterIndex index = gradients[position - kStageDistance].index;
+      PrefetchLine(cells +
+                   (store.IsConnection(index) ? store.GetNeuronCell(cells[index].key) : index + 1));
+    }
+    if (position >= 2 * kStageDistance) {
+      UpdateParameter(reader, gradients[position - 2 * kStageDistance]);
+    }
   }
-  for (const Gradient& gradient : gradients) UpdateParameter(reader, gradient);
   return OkStatus();
 }
 
