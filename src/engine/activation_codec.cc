@@ -12,127 +12,154 @@
 namespace neurocut::engine {
 namespace {
 
-constexpr uint32_t kMaxWidth = 33;
+constexpr uint32_t kMaxNeuronWidth = 32;
+constexpr uint32_t kMaxValueWidth = 31;
 
 size_t CountBytes(uint64_t bit_count) { return (bit_count + 7) / 8; }
 
-// Up to 56 bits may be appended at once.
-class BitWriter {
- public:
-  explicit BitWriter(uint64_t bit_count) : bytes_(CountBytes(bit_count) + sizeof(uint64_t), 0) {}
-
-  void AppendBits(uint64_t bits, uint32_t width) {
-    pending_bits_ |= bits << bit_count_ % 8;
-    std::memcpy(&bytes_[bit_count_ / 8], &pending_bits_, sizeof(pending_bits_));
-    pending_bits_ >>= (bit_count_ % 8 + width) / 8 * 8;
-    bit_count_ += width;
-  }
-  std::string_view bytes() const { return {bytes_.data(), CountBytes(bit_count_)}; }
-
- private:
-  std::string bytes_;
-  uint64_t pending_bits_ = 0;
-  uint64_t bit_count_ = 0;
-};
-
-template <typename T>
-T LoadValue(const char* bytes) {
-  T value;
-  std::memcpy(&value, bytes, sizeof(T));
-  return value;
+uint64_t LoadWord(const char* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
 }
 
-// A payload whose sizes have been checked.
-struct Payload {
-  uint64_t count;
+// `width` is at most 32.
+uint64_t LoadBits(const char* bytes, uint64_t first_bit, uint32_t width) {
+  return LoadWord(bytes + first_bit / 8) >> first_bit % 8 & ((uint64_t{1} << width) - 1);
+}
+
+struct CodeFormat {
+  uint32_t width() const { return neuron_width + value_width; }
+
   uint64_t base;
-  uint32_t width;
-  std::string_view row_bits;
-  std::string_view neurons_and_values;
+  uint32_t neuron_width;
+  uint32_t value_width;
 };
 
-std::optional<Payload> ParsePayload(std::string_view bytes, uint32_t row_count) {
-  ByteReader reader(bytes);
-  Payload payload{reader.ReadVarint(), reader.ReadVarint(), reader.ReadValue<uint8_t>()};
-  const uint64_t last_row = reader.ReadVarint();
-  if (payload.count > bytes.size() * 8 || payload.base >= kMaxNeuronCount ||
-      payload.width > kMaxWidth || last_row >= row_count) {
-    return std::nullopt;
-  }
-  payload.row_bits = reader.ReadBytes(CountBytes(payload.count + last_row));
-  payload.neurons_and_values = reader.remaining();
-  if (!reader.ok() || reader.remaining().size() < CountBytes(payload.count * payload.width)) {
-    return std::nullopt;
-  }
-  return payload;
-}
-
-// Where a record belongs in the result.
-struct Position {
+struct CodedRecord {
   uint32_t row;
-  uint32_t index_in_row;
+  uint64_t code;
 };
 
-// Appends the position of each record and counts it in `row_sizes`. Returns false if the bits do
-// not match the payload's count or name a row that does not exist.
-bool DecodeRows(const Payload& payload, std::span<size_t> row_sizes,
-                ScratchArray<Position>& positions) {
-  const size_t first_record = positions.size();
-  uint64_t count = 0;
-  uint64_t row = 0;
-  {
-    Appender appender(positions, payload.row_bits.size() * 8);
-    uint32_t run_length = 0;
-    for (size_t offset = 0; offset < payload.row_bits.size(); offset += sizeof(uint64_t)) {
-      uint64_t word = 0;
-      std::memcpy(&word, payload.row_bits.data() + offset,
-                  std::min(sizeof(word), payload.row_bits.size() - offset));
-      for (; word != 0; word &= word - 1) {
-        const uint64_t previous_row =
-            std::exchange(row, offset * 8 + std::countr_zero(word) - count++);
-        if (row >= row_sizes.size()) return false;
-        run_length &= -uint32_t{row == previous_row};
-        appender.Append(static_cast<uint32_t>(row),
-                        static_cast<uint32_t>(row_sizes[row] + run_length++));
-      }
+// Replaces `payload` with the records get_record(0) to get_record(count - 1).
+template <typename Function>
+void WritePayload(CodeFormat format, size_t count, Function get_record, std::string& payload) {
+  payload.clear();
+  if (count == 0) return;
+  const uint32_t last_row = get_record(count - 1).row;
+  AppendVarint(payload, count);
+  AppendVarint(payload, last_row);
+  AppendVarint(payload, format.base);
+  payload.push_back(static_cast<char>(format.neuron_width));
+  payload.push_back(static_cast<char>(format.value_width));
+  const size_t rows_offset = payload.size();
+  const size_t codes_offset = rows_offset + CountBytes(count + last_row);
+  const size_t size = codes_offset + CountBytes(count * format.width());
+  // Both loops store a whole word for each record, and so overwrite what follows with zeros.
+  payload.resize(size + sizeof(uint64_t));
+  char* const bytes = payload.data();
+  for (uint64_t index = 0, word = 0, word_index = 0; index < count; ++index) {
+    const uint64_t bit = index + get_record(index).row;
+    word &= -uint64_t{std::exchange(word_index, bit / 64) == bit / 64};
+    word |= uint64_t{1} << bit % 64;
+    std::memcpy(bytes + rows_offset + word_index * sizeof(word), &word, sizeof(word));
+  }
+  char* output = bytes + codes_offset;
+  uint64_t word = 0;
+  uint32_t bit_count = 0;
+  const auto append_bits = [&](uint64_t bits, uint32_t width) {
+    word |= bits << bit_count;
+    std::memcpy(output, &word, sizeof(word));
+    bit_count += width;
+    output += bit_count / 8;
+    word >>= bit_count / 8 * 8;
+    bit_count %= 8;
+  };
+  constexpr uint32_t kMaxAppendedWidth = 56;
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t code = get_record(index).code;
+    if (format.width() <= kMaxAppendedWidth) [[likely]] {
+      append_bits(code, format.width());
+    } else {
+      append_bits(static_cast<uint32_t>(code), 32);
+      append_bits(code >> 32, format.width() - 32);
     }
   }
-  // A separate loop: the CPU cannot predict whether a load follows a store to the same row.
-  for (const Position position : std::span(positions).subspan(first_record)) {
-    row_sizes[position.row] = position.index_in_row + 1;
+  payload.resize(size);
+}
+
+// A payload whose sizes have been checked. A word can be loaded from any of its bytes.
+struct Payload {
+  uint64_t LoadNeuronCode(size_t index) const {
+    return LoadBits(codes, index * format.width(), format.neuron_width);
+  }
+  uint64_t LoadValueCode(size_t index) const {
+    return LoadBits(codes, index * format.width() + format.neuron_width, format.value_width);
+  }
+
+  uint64_t count;
+  CodeFormat format;
+  std::string_view row_bits;
+  const char* codes;
+};
+
+// Copies the bit arrays to `buffer`, which has room for `bytes` and one more word.
+std::optional<Payload> ParsePayload(std::string_view bytes, uint32_t row_count, char* buffer) {
+  ByteReader reader(bytes);
+  const uint64_t count = reader.ReadVarint();
+  const uint64_t last_row = reader.ReadVarint();
+  const CodeFormat format{reader.ReadVarint(), reader.ReadValue<uint8_t>(),
+                          reader.ReadValue<uint8_t>()};
+  const size_t rows_size = CountBytes(count + last_row);
+  if (!reader.ok() || count > bytes.size() * 8 || last_row >= row_count ||
+      format.base >= kMaxNeuronCount || format.neuron_width > kMaxNeuronWidth ||
+      format.value_width > kMaxValueWidth ||
+      reader.remaining().size() != rows_size + CountBytes(count * format.width())) {
+    return std::nullopt;
+  }
+  std::memset(buffer + reader.remaining().copy(buffer, bytes.size()), 0, sizeof(uint64_t));
+  return Payload{count, format, {buffer, rows_size}, buffer + rows_size};
+}
+
+// Calls visit(row) for each record, and at most payload.count times. Returns false if the bits do
+// not match that count or name a row that is not below `row_count`.
+template <typename Visitor>
+bool VisitRows(const Payload payload, uint32_t row_count, Visitor visit) {
+  uint64_t count = 0;
+  for (size_t offset = 0; offset < payload.row_bits.size(); offset += sizeof(uint64_t)) {
+    const size_t size = std::min(sizeof(uint64_t), payload.row_bits.size() - offset);
+    uint64_t word = LoadWord(&payload.row_bits[offset]) & ~uint64_t{0} >> (64 - 8 * size);
+    if (word == 0) continue;
+    const uint64_t end_count = count + std::popcount(word);
+    if (end_count > payload.count || offset * 8 + std::bit_width(word) - end_count >= row_count) {
+      return false;
+    }
+    for (; count < end_count; ++count, word &= word - 1) {
+      visit(static_cast<uint32_t>(offset * 8 + __builtin_ctzll(word) - count));
+    }
   }
   return count == payload.count;
 }
 
-// Stores the records in `sources`, whose offsets are final. Returns false if one is malformed.
-bool ScatterRecords(const Payload& payload, PartitionId origin, const Position* positions,
-                    const LayerSettings& layer, float cap, std::string& buffer,
-                    RowLists<Source>& sources) {
-  // The padding lets every record load a whole word and a value, whatever its flags claim.
-  buffer.assign(payload.neurons_and_values);
-  buffer.resize(buffer.size() + (payload.count + 2) * sizeof(float));
-  const char* const neurons = buffer.data();
-  const char* value = neurons + CountBytes(payload.count * payload.width);
-  const auto [count, base, width, row_bits, bytes] = payload;
-  const uint64_t mask = (uint64_t{1} << width) - 1;
+// Stores each record at sources[row_ends[its row]++]. Returns false if one is malformed.
+bool ScatterRecords(const Payload payload, PartitionId origin, const uint32_t* rows,
+                    const LayerSettings& layer, float cap, size_t* row_ends, Source* sources) {
   const auto cap_bits = std::bit_cast<uint32_t>(cap);
-  Source* const items = sources.items.data();
-  const size_t* const offsets = sources.offsets.data();
-  uint64_t max_neuron = 0;
-  uint32_t max_previous_bits = 0;  // Positive floats have the order of their bits.
-  for (uint64_t index = 0, bit = 0; index < count; ++index, bit += width) {
-    const uint64_t code = LoadValue<uint64_t>(neurons + bit / 8) >> bit % 8 & mask;
-    const uint32_t cap_mask = -static_cast<uint32_t>(code & 1);
-    const uint32_t bits = (cap_bits & cap_mask) | (LoadValue<uint32_t>(value) & ~cap_mask);
-    value += sizeof(float) & ~cap_mask;
-    const uint64_t neuron = base + (code >> 1);
-    max_neuron = std::max(max_neuron, neuron);
-    max_previous_bits = std::max(max_previous_bits, bits - 1);
-    new (items + offsets[positions[index].row] + positions[index].index_in_row) Source{
-        static_cast<NeuronId>(neuron), std::bit_cast<float>(bits), origin, positions[index].row};
+  uint64_t max_neuron_code = 0;
+  uint64_t max_value_code = 0;
+  for (size_t index = 0; index < payload.count; ++index) {
+    const uint64_t neuron_code = payload.LoadNeuronCode(index);
+    const uint64_t value_code = payload.LoadValueCode(index);
+    max_neuron_code = std::max(max_neuron_code, neuron_code);
+    max_value_code = std::max(max_value_code, value_code);
+    const uint32_t row = rows[index];
+    new (sources + row_ends[row]++)
+        Source{static_cast<NeuronId>(payload.format.base + neuron_code),
+               std::bit_cast<float>(static_cast<uint32_t>(cap_bits - value_code)), origin, row};
   }
-  return value == neurons + bytes.size() && base >= layer.begin && max_neuron < layer.end &&
-         max_previous_bits < cap_bits;
+  // Positive floats have the order of their bits.
+  return payload.format.base >= layer.begin && payload.format.base + max_neuron_code < layer.end &&
+         max_value_code < cap_bits;
 }
 
 Status MakeMalformedError(PartitionId origin) {
@@ -144,57 +171,100 @@ Status MakeMalformedError(PartitionId origin) {
 
 std::string EncodeActivations(std::span<const ActivationRecord> records, float activation_cap) {
   if (records.empty()) return {};
+  const auto get_value_code = [activation_cap](float activation) {
+    return std::bit_cast<uint32_t>(activation_cap) - std::bit_cast<uint32_t>(activation);
+  };
   NeuronId base = records.front().neuron;
   NeuronId max_neuron = base;
+  uint32_t value_bits = 0;
   for (const ActivationRecord& record : records) {
     base = std::min(base, record.neuron);
     max_neuron = std::max(max_neuron, record.neuron);
+    value_bits |= get_value_code(record.activation);
   }
-  const auto width = static_cast<uint8_t>(std::bit_width(max_neuron - base) + 1);
-  std::vector<uint8_t> rows(CountBytes(records.size() + records.back().row));
-  BitWriter neurons(records.size() * width);
-  ScratchArray<float> values;
-  {
-    Appender appender(values, records.size());
-    for (size_t index = 0; const auto& [row, neuron, activation] : records) {
-      const size_t row_bit = row + index++;
-      rows[row_bit / 8] |= 1 << row_bit % 8;
-      const bool is_capped = activation == activation_cap;
-      neurons.AppendBits(uint64_t{neuron - base} << 1 | uint64_t{is_capped}, width);
-      appender.AppendIf(!is_capped, activation);
-    }
-  }
+  const CodeFormat format = {base, static_cast<uint32_t>(std::bit_width(max_neuron - base)),
+                             static_cast<uint32_t>(std::bit_width(value_bits))};
+  const auto get_record = [=](size_t index) -> CodedRecord {
+    const auto [row, neuron, activation] = records[index];
+    return {row, uint64_t{get_value_code(activation)} << format.neuron_width | (neuron - base)};
+  };
   std::string payload;
-  AppendVarint(payload, records.size());
-  AppendVarint(payload, base);
-  AppendValue(payload, width);
-  AppendVarint(payload, records.back().row);
-  return payload.append(ViewBytes(rows)).append(neurons.bytes()).append(ViewBytes(values));
+  WritePayload(format, records.size(), get_record, payload);
+  return payload;
+}
+
+bool SplitActivations(std::string_view payload, uint32_t row_count,
+                      std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
+                      std::span<std::string> outputs) {
+  if (payload.empty()) {
+    std::ranges::fill(outputs, std::string());
+    return destinations.empty();
+  }
+  ScratchArray<char> buffer(payload.size() + sizeof(uint64_t));
+  const std::optional<Payload> parsed = ParsePayload(payload, row_count, buffer.data());
+  if (!parsed || parsed->count != destinations.size()) return false;
+  ScratchArray<CodedRecord> records(destinations.size());
+  const auto append_record = [input = *parsed, output = records.data(),
+                              index = size_t{0}](uint32_t row) mutable {
+    output[index].row = row;
+    output[index].code =
+        input.LoadValueCode(index) << input.format.neuron_width | input.LoadNeuronCode(index);
+    ++index;
+  };
+  if (!VisitRows(*parsed, row_count, append_record)) return false;
+  ScratchArray<const CodedRecord*> selection(records.size());
+  const CodedRecord** const selected = selection.data();
+  for (size_t output_index = 0; const uint64_t filter : filters) {
+    size_t count = 0;
+    const CodedRecord* record = records.data();
+#pragma GCC unroll 2
+    for (const uint64_t bits : destinations) {
+      selected[count] = record++;
+      count += (bits & filter) != 0 ? 1 : 0;
+    }
+    WritePayload(
+        parsed->format, count, [=](size_t index) { return *selected[index]; },
+        outputs[output_index++]);
+  }
+  return true;
 }
 
 Status DecodeActivations(std::span<const StageInput> inputs, const LayerSettings& layer,
                          float activation_cap, uint32_t row_count, RowLists<Source>& sources) {
+  size_t byte_count = sizeof(uint64_t);
+  for (const StageInput& input : inputs) byte_count += input.payload.size();
+  ScratchArray<char> buffer(byte_count);
   std::vector<std::pair<PartitionId, Payload>> payloads;
-  ScratchArray<Position> positions;
-  sources.offsets.assign(row_count + 1, 0);
-  const std::span<size_t> row_sizes = std::span(sources.offsets).subspan(1);
-  for (const StageInput& input : inputs) {
+  payloads.reserve(inputs.size());
+  size_t record_count = 0;
+  for (char* next_byte = buffer.data(); const StageInput& input : inputs) {
     if (input.payload.empty()) continue;
-    const std::optional<Payload> payload = ParsePayload(input.payload, row_count);
-    if (!payload || !DecodeRows(*payload, row_sizes, positions)) {
-      return MakeMalformedError(input.origin);
-    }
+    const std::optional<Payload> payload = ParsePayload(input.payload, row_count, next_byte);
+    if (!payload) return MakeMalformedError(input.origin);
     payloads.emplace_back(input.origin, *payload);
+    next_byte += input.payload.size();
+    record_count += payload->count;
   }
-  std::partial_sum(sources.offsets.begin(), sources.offsets.end(), sources.offsets.begin());
-  sources.items.clear();
-  sources.items.resize(positions.size());
-  std::string buffer;
-  for (const Position* next_position = positions.data(); const auto& [origin, payload] : payloads) {
-    if (!ScatterRecords(payload, origin, next_position, layer, activation_cap, buffer, sources)) {
+
+  // A counting sort by row.
+  ScratchArray<uint32_t> rows(record_count);
+  for (uint32_t* next_row = rows.data(); const auto& [origin, payload] : payloads) {
+    if (!VisitRows(payload, row_count, [&](uint32_t row) { *next_row++ = row; })) {
       return MakeMalformedError(origin);
     }
-    next_position += payload.count;
+  }
+  sources.offsets.assign(row_count + 1, 0);
+  const std::span<size_t> row_ends = std::span(sources.offsets).subspan(1);
+  for (const uint32_t row : rows) ++row_ends[row];
+  for (size_t end = 0; size_t& size : row_ends) end += std::exchange(size, end);
+  sources.items.clear();
+  sources.items.resize(record_count);
+  for (const uint32_t* next_row = rows.data(); const auto& [origin, payload] : payloads) {
+    if (!ScatterRecords(payload, origin, next_row, layer, activation_cap, row_ends.data(),
+                        sources.items.data())) {
+      return MakeMalformedError(origin);
+    }
+    next_row += payload.count;
   }
   return OkStatus();
 }

@@ -1,10 +1,10 @@
 // The kBroadcast payload, which holds the active neurons of one layer by ascending row. Every
 // partition decodes every payload, so no field's position depends on the previous record.
 //
-//   payload = varint(count) varint(base) uint8(width) varint(last row) rows neurons values
+//   payload = varint(count) varint(last row) varint(base) uint8(neuron width) uint8(value width)
+//             rows codes
 //   rows    = count + last row bits, in which bit (i + row of record i) is set
-//   neurons = for each record, width bits of (neuron - base) << 1 | (activation == cap)
-//   values  = float32(activation) for each record whose activation is not the cap
+//   codes   = for each record, (neuron - base) and then (bits of the cap - bits of the activation)
 //
 // Bits fill each byte from its lowest, and both bit arrays are padded to whole bytes. A payload
 // without records is empty.
@@ -30,6 +30,12 @@ struct ActivationRecord {
 
 // The rows of `records` must not decrease.
 std::string EncodeActivations(std::span<const ActivationRecord> records, float activation_cap);
+
+// Replaces outputs[k] with a payload of the records i for which destinations[i] & filters[k] is not
+// 0. Returns false if the sizes or rows of `payload` are malformed; codes are copied unchecked.
+bool SplitActivations(std::string_view payload, uint32_t row_count,
+                      std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
+                      std::span<std::string> outputs);
 
 // Replaces `sources` with the records of all `inputs`, by row. Fails with kDataLoss on a malformed
 // payload.

@@ -1,7 +1,6 @@
 #include "engine/pass_evaluator.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "engine/activation_codec.h"
@@ -83,6 +82,12 @@ std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destin
   ScratchArray<ActivationRecord> records;
   for (const RowRange& range : pass.ranges) {
     const LayerTrace& trace = range.traces[pass.GetTraceIndex(layer_index)];
+    if (store.destinations.size() != 0) {
+      destinations.reserve(destinations.size() + trace.neurons.items.size());
+      for (const ActiveNeuron& neuron : trace.neurons.items) {
+        PrefetchLine(&store.destinations[neuron.index - store.layer_offsets[1]]);
+      }
+    }
     Appender appender(records, trace.neurons.items.size());
     for (uint32_t row = range.row_begin; row < range.row_end; ++row) {
       if (pass.is_stopped[row] != 0) continue;
@@ -252,32 +257,8 @@ StageOutput PassEvaluator::TakeOutput() {
 bool PassEvaluator::SplitBroadcast(std::string_view payload, std::span<const uint64_t> destinations,
                                    std::span<const uint64_t> filters,
                                    std::span<std::string> outputs) const {
-  const PassState& pass = *state_;
-  const float cap = pass.settings.activation_cap;
-  const uint32_t row_count = pass.rows.row_count();
-  engine::RowLists<engine::Source> sources;
-  const StageInput input{.payload = payload};
-  if (!DecodeActivations({&input, 1}, pass.settings.layers[pass.layer_end - 1], cap, row_count,
-                         sources)
-           .ok() ||
-      sources.items.size() != destinations.size()) {
-    return false;
-  }
-  // A row without records shares its offset with the next, which then overwrites the entry.
-  std::vector<uint32_t> rows(destinations.size() + 1);
-  for (uint32_t row = 0; row < row_count; ++row) rows[sources.offsets[row]] = row;
-  std::partial_sum(rows.begin(), rows.end(), rows.begin(), std::ranges::max);
-  std::vector<engine::ActivationRecord> selected(destinations.size());
-  for (size_t output_index = 0; output_index < filters.size(); ++output_index) {
-    size_t selected_count = 0;
-    for (size_t index = 0; index < destinations.size(); ++index) {
-      selected[selected_count] = {rows[index], sources.items[index].neuron,
-                                  sources.items[index].activation};
-      selected_count += (destinations[index] & filters[output_index]) != 0 ? 1 : 0;
-    }
-    outputs[output_index] = EncodeActivations(std::span(selected).first(selected_count), cap);
-  }
-  return true;
+  return engine::SplitActivations(payload, state_->rows.row_count(), destinations, filters,
+                                  outputs);
 }
 
 Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs) {

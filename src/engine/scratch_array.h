@@ -25,6 +25,7 @@ template <typename T>
 class ScratchArray {
  public:
   ScratchArray() = default;
+  explicit ScratchArray(size_t size) { resize(size); }
   ScratchArray(ScratchArray&& other) noexcept { *this = std::move(other); }
   ScratchArray& operator=(ScratchArray&& other) noexcept {
     std::swap(items_, other.items_);
@@ -56,6 +57,7 @@ class ScratchArray {
   };
 
   [[gnu::noinline]] void Reallocate(size_t capacity) {
+    if (size_ == 0) items_.reset();  // Otherwise realloc would copy the old capacity.
     items_.reset(
         static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), capacity * sizeof(T))));
     const bool is_memory_available = items_ != nullptr;

@@ -124,36 +124,6 @@ TEST_F(ChainPassTest, RefusesMalformedActivations) {
   }
 }
 
-TEST(PassTest, DecodesDamagedActivationsOnlyToValidRecords) {
-  const LayerSettings layer = {.begin = 10, .end = 4'000'000'000};
-  const std::vector<engine::ActivationRecord> records = {
-      {0, 10, 1}, {0, layer.end - 1, 0.5}, {70, 11, 0.25}, {99, 500, 1}};
-  const std::string payload = engine::EncodeActivations(records, 1);
-  engine::RowLists<engine::Source> sources;
-  const auto decode = [&](std::string_view bytes) {
-    return engine::DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100,
-                                     sources);
-  };
-  ASSERT_TRUE(decode(payload).ok());
-  for (const engine::ActivationRecord& record : records) {
-    EXPECT_THAT(std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
-                testing::Contains(testing::FieldsAre(record.neuron, record.activation,
-                                                     PartitionId(0), record.row)));
-  }
-  for (size_t size = 1; size < payload.size(); ++size) {
-    EXPECT_FALSE(decode(payload.substr(0, size)).ok()) << size;
-  }
-  for (size_t bit = 0; bit < payload.size() * 8; ++bit) {
-    std::string damaged = payload;
-    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
-    if (!decode(damaged).ok()) continue;
-    for (const engine::Source& source : sources.items) {
-      EXPECT_TRUE(source.neuron >= layer.begin && source.neuron < layer.end) << bit;
-      EXPECT_TRUE(source.activation > 0 && source.activation <= 1) << bit;
-    }
-  }
-}
-
 TEST_F(ChainPassTest, RefusesMalformedTotalsAndErrors) {
   EXPECT_EQ(ReplaceExchange(2, {.payload = std::string(8, 0)}).code(), StatusCode::kDataLoss);
   EXPECT_FALSE(DecodeScoringResult(network_->settings(), 0, 2, std::string(16, 0)).ok());

@@ -1,0 +1,106 @@
+#include "engine/activation_codec.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <tuple>
+
+#include "base/random.h"
+
+namespace neurocut::engine {
+namespace {
+
+constexpr float kCap = 1024;
+constexpr uint32_t kRowCount = 150;
+
+using Records = std::vector<std::tuple<uint32_t, NeuronId, float>>;
+
+Records DecodeRecords(std::string_view payload) {
+  RowLists<Source> sources;
+  EXPECT_TRUE(DecodeActivations(std::array{StageInput{.payload = payload}},
+                                {.begin = 0, .end = kMaxNeuronCount}, kCap, kRowCount, sources)
+                  .ok());
+  Records records;
+  for (const Source& source : sources.items) {
+    records.emplace_back(source.row, source.neuron, source.activation);
+  }
+  return records;
+}
+
+// Each width of the two codes is equally likely.
+std::vector<ActivationRecord> DrawRecords(Random& random) {
+  const auto cap_bits = std::bit_cast<uint32_t>(kCap);
+  const uint64_t neuron_count = std::min(uint64_t{1} << random.DrawBelow(33), kMaxNeuronCount);
+  const uint32_t value_count = std::min(1U << random.DrawBelow(32), cap_bits);
+  std::vector<ActivationRecord> records(random.DrawBelow(200));
+  for (auto& [row, neuron, activation] : records) {
+    row = random.DrawBelow(kRowCount);
+    neuron = random.DrawBelow(neuron_count);
+    activation =
+        std::bit_cast<float>(static_cast<uint32_t>(cap_bits - random.DrawBelow(value_count)));
+  }
+  std::ranges::stable_sort(records, {}, &ActivationRecord::row);
+  return records;
+}
+
+TEST(ActivationCodecTest, SplitsIntoTheRecordsThatMatchEachFilter) {
+  constexpr std::array<uint64_t, 4> kFilters = {1, 6, 7, 8};
+  std::array<std::string, kFilters.size()> outputs;
+  Random random(1);
+  for (int round = 0; round < 2000; ++round) {
+    const std::vector<ActivationRecord> records = DrawRecords(random);
+    std::vector<uint64_t> destinations(records.size());
+    for (uint64_t& bits : destinations) bits = 1 + random.DrawBelow(7);
+    const std::string payload = EncodeActivations(records, kCap);
+    ASSERT_TRUE(SplitActivations(payload, kRowCount, destinations, kFilters, outputs));
+    for (size_t output = 0; output < outputs.size(); ++output) {
+      Records expected;
+      for (size_t index = 0; const auto& [row, neuron, activation] : records) {
+        if ((destinations[index++] & kFilters[output]) != 0) {
+          expected.emplace_back(row, neuron, activation);
+        }
+      }
+      ASSERT_EQ(DecodeRecords(outputs[output]), expected) << "round " << round;
+    }
+    destinations.push_back(1);
+    EXPECT_FALSE(SplitActivations(payload, kRowCount, destinations, kFilters, outputs));
+  }
+}
+
+TEST(ActivationCodecTest, DecodesDamagedActivationsOnlyToValidRecords) {
+  const LayerSettings layer = {.begin = 10, .end = 4'000'000'000};
+  const std::vector<ActivationRecord> records = {
+      {0, 10, 1}, {0, layer.end - 1, 0.5}, {70, 11, 0.25}, {99, 500, 1}};
+  const std::string payload = EncodeActivations(records, 1);
+  RowLists<Source> sources;
+  const auto decode = [&](std::string_view bytes) {
+    return DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100, sources);
+  };
+  ASSERT_TRUE(decode(payload).ok());
+  for (const ActivationRecord& record : records) {
+    EXPECT_THAT(std::vector(sources.GetRow(record.row).begin(), sources.GetRow(record.row).end()),
+                testing::Contains(testing::FieldsAre(record.neuron, record.activation,
+                                                     PartitionId(0), record.row)));
+  }
+  for (size_t size = 1; size < payload.size(); ++size) {
+    EXPECT_FALSE(decode(payload.substr(0, size)).ok()) << size;
+  }
+  for (size_t bit = 0; bit < payload.size() * 8; ++bit) {
+    std::string damaged = payload;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    std::array<std::string, 1> outputs;
+    if (SplitActivations(damaged, 100, std::array<uint64_t, 4>{1, 1, 1, 1}, std::array{uint64_t{1}},
+                         outputs)) {
+      EXPECT_EQ(decode(outputs[0]).ok(), decode(damaged).ok()) << bit;
+    }
+    if (!decode(damaged).ok()) continue;
+    for (const Source& source : sources.items) {
+      EXPECT_TRUE(source.neuron >= layer.begin && source.neuron < layer.end) << bit;
+      EXPECT_TRUE(source.activation > 0 && source.activation <= 1) << bit;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::engine
