@@ -21,15 +21,15 @@ Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
 
 // Fills the cells from `first_cell`, which exist already.
 Status CopyConnections(const SourceRows& rows, ParameterIndex first_cell, uint32_t neuron_count,
-                       CellStore& store) {
+                       const RankBitmap& neurons, CellStore& store) {
   Cell* cell = store.cells.data() + first_cell;
   for (const Connection& connection : rows.connections) {
-    if (connection.target >= neuron_count || !store.neurons.Find(connection.target).is_member) {
+    if (connection.target >= neuron_count || !neurons.Find(connection.target).is_member) {
       return MakeError(StatusCode::kDataLoss,
                        "the network slice has a connection to neuron {} of another partition",
                        connection.target);
     }
-    *cell++ = {store.neurons.Find(connection.target).rank, connection.weight};
+    *cell++ = {neurons.Find(connection.target).rank, connection.weight};
   }
   return OkStatus();
 }
@@ -54,6 +54,8 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
   const uint64_t neuron_cell_count = slice.GetNeuronIds().size() * kNeuronFieldCount;
   std::vector<Task> task_buffer(threads.thread_count() * kTasksPerThread);
 
+  RankBitmap neurons(neuron_count);
+  for (const NeuronId id : slice.GetNeuronIds()) neurons.Append(id);
   RankBitmap sources(neuron_count);
   HugePageArray<ParameterIndex> source_offsets(1);
   for (uint64_t begin = 0; begin < source_end; begin += task_buffer.size() * sources_per_task) {
@@ -80,7 +82,7 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
     }
     threads.RunTasks(tasks.size(), [&](size_t index, size_t) {
       tasks[index].status =
-          CopyConnections(tasks[index].rows, tasks[index].first_cell, neuron_count, store);
+          CopyConnections(tasks[index].rows, tasks[index].first_cell, neuron_count, neurons, store);
     });
     for (const Task& task : tasks) RETURN_IF_ERROR(task.status);
   }
@@ -98,6 +100,11 @@ void VisitRanges(size_t count, ThreadPool& threads, absl::FunctionRef<void(size_
 
 void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& store) {
   const std::span<const NeuronId> ids = slice.GetNeuronIds();
+  if (const std::span inputs = ids.first(store.layer_offsets[1]); !inputs.empty()) {
+    store.first_input = inputs.front();
+    store.inputs = RankBitmap(inputs.back() - inputs.front() + 1);
+    for (const NeuronId id : inputs) store.inputs.Append(id - store.first_input);
+  }
   store.cells.Grow(ids.size() * kNeuronFieldCount);
   VisitRanges(ids.size(), threads, [&](size_t begin, size_t end) {
     for (LocalIndex neuron = begin; neuron < end; ++neuron) {
@@ -139,8 +146,7 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
   const std::span<const NeuronId> ids = slice->GetNeuronIds();
   RETURN_IF_ERROR(ValidateCellCount(ids.size() * kNeuronFieldCount, partition_count));
 
-  CellStore store(network.settings().neuron_count());
-  for (const NeuronId id : ids) store.neurons.Append(id);
+  CellStore store;
   store.layer_offsets.push_back(0);
   for (const LayerSettings& layer : network.settings().layers) {
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
@@ -199,7 +205,7 @@ Digest CellStore::ComputeDigest(ThreadPool& threads) const {
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
-  return cells.size_bytes() + sources.size_bytes() + neurons.size_bytes() +
+  return cells.size_bytes() + sources.size_bytes() + inputs.size_bytes() +
          destinations.size_bytes();
 }
 

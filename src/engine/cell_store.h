@@ -58,8 +58,6 @@ struct CellStore {
   static StatusOr<CellStore> Load(const Network& network, PartitionId partition,
                                   uint32_t partition_count, ThreadPool& threads);
 
-  explicit CellStore(uint32_t network_neuron_count) : neurons(network_neuron_count) {}
-
   const CellLine* lines() const { return reinterpret_cast<const CellLine*>(cells.data()); }
   ParameterIndex GetNeuronCell(LocalIndex neuron, NeuronField field = kBiasField) const {
     return connection_count + neuron * kNeuronFieldCount + field;
@@ -85,8 +83,9 @@ struct CellStore {
   HugePageArray<Cell> cells;
   uint32_t connection_count = 0;
   SourceIndex sources;
-  // The neurons of this partition. The rank is the LocalIndex.
-  RankBitmap neurons;
+  // The input neurons of this partition, as id - first_input. The rank is the LocalIndex.
+  RankBitmap inputs{0};
+  NeuronId first_input = 0;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
   std::vector<LocalIndex> layer_offsets;
   // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It

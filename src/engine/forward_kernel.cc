@@ -95,21 +95,20 @@ class LayerKernel {
 
   // Makes the group's inputs that this partition owns the candidates.
   [[gnu::noinline]] void FindOwnedInputs() {
-    if (target_end_ == 0) return;
-    const NeuronId first_id = store_.cells[store_.GetNeuronCell(0)].key;
-    const NeuronId last_id = store_.cells[store_.GetNeuronCell(target_end_ - 1)].key;
+    const NeuronId first_id = store_.first_input;
+    const size_t id_count = store_.inputs.word_count() * RankBitmap::kIdsPerWord;
     ScratchArray<Source>& inputs = scratch_.sources;
     inputs.clear();
     for (uint32_t row = group_begin_; row < group_end_; ++row) {
       Appender appender(inputs, pass_.rows.GetRow(row).size());
       for (const auto [id, value] : pass_.rows.GetRow(row)) {
-        appender.AppendIf(id - first_id <= last_id - first_id, id, value, PartitionId(), row);
+        appender.AppendIf(id - first_id < id_count, id, value, PartitionId(), row);
       }
     }
-    for (const Source& input : inputs) store_.neurons.Prefetch(input.neuron);
+    for (const Source& input : inputs) store_.inputs.Prefetch(input.neuron - first_id);
     Appender candidates(scratch_.candidates, inputs.size());
     for (const Source& input : inputs) {
-      const auto [is_member, rank] = store_.neurons.Find(input.neuron);
+      const auto [is_member, rank] = store_.inputs.Find(input.neuron - first_id);
       candidates.AppendIf(is_member, input.row, rank, Fixed{0}, input.activation);
     }
     work_budget_ -= static_cast<int64_t>(scratch_.new_source_offsets.back());
@@ -134,7 +133,7 @@ class LayerKernel {
         }
       }
     } else if (new_count > 0) {
-      std::ranges::copy(pass_.sources.GetRows(group_begin_, group_end_), sources);
+      std::copy_n(pass_.sources.GetRow(group_begin_).data(), new_count, sources);
     }
     std::transform(sources, sources + new_count, ranges.begins.data(),
                    [](const Source& source) { return source.neuron; });

@@ -19,6 +19,12 @@ uint32_t GetKey(const Tile& tile, uint32_t row, LocalIndex target) {
   return (row - tile.row_begin) * CountTargets(tile) + (target - tile.target_begin);
 }
 
+[[gnu::always_inline]] inline void AppendCandidate(const Tile& tile, uint32_t key, Fixed sum,
+                                                   Appender<Candidate>& candidates) {
+  candidates.Append(tile.row_begin + key / CountTargets(tile),
+                    tile.target_begin + key % CountTargets(tile), sum);
+}
+
 // Calls visit(offset) for each bit of a line's `visit_mask`.
 template <typename Visitor>
 [[gnu::always_inline]] inline void VisitOffsets(uint32_t visit_mask, Visitor visit) {
@@ -35,11 +41,12 @@ template <typename Visitor>
 void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                          ScratchArray<Candidate>& candidates,
                          ScratchArray<TracedConnection>* connections) {
-  if (CountKeys(tile) <= tile.line_count * kCellsPerLine) {
+  if (CountKeys(tile) <= 2 * tile.line_count * kCellsPerLine) {
+    const size_t first_position = candidates.size();
     FindVisits(tile, filter_);
     SumAllVisits(tile);
     AppendDenseCandidates(tile, candidates);
-    if (connections != nullptr) TraceAllVisits(tile, *connections);
+    if (connections != nullptr) TraceAllVisits(tile, first_position, *connections);
   } else {
     FilterVisits(tile, filter_);
     SumSelectedVisits(tile, bias_activated);
@@ -64,24 +71,23 @@ void TileSummer::SumAllVisits(const Tile tile) {
 }
 
 void TileSummer::AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates) {
-  dense_positions_.resize(dense_sums_.size());
-  auto next_position = static_cast<uint32_t>(candidates.size());
-  Appender appender(candidates, dense_sums_.size());
-  const Fixed* sum = dense_sums_.data();
-  uint32_t* position = dense_positions_.data();
-  const Fixed sum_bound = tile.sum_bound;
-  for (uint32_t row = tile.row_begin; row < tile.row_end; ++row) {
-    for (LocalIndex target = tile.target_begin, end = tile.target_end; target < end; ++target) {
-      const bool is_candidate = *sum > sum_bound;
-      *position++ = next_position | (uint32_t{is_candidate} - 1);  // Or else kNoPosition.
-      next_position += uint32_t{is_candidate};
-      appender.AppendIf(is_candidate, row, target, *sum++);
-    }
+  candidate_keys_.clear();
+  {
+    Appender keys(candidate_keys_, dense_sums_.size());
+    const Fixed sum_bound = tile.sum_bound;
+    uint32_t key = 0;
+#pragma GCC unroll 4
+    for (const Fixed sum : dense_sums_) keys.AppendIf(sum > sum_bound, key++);
   }
+  Appender appender(candidates, candidate_keys_.size());
+  for (const uint32_t key : candidate_keys_) AppendCandidate(tile, key, dense_sums_[key], appender);
 }
 
-void TileSummer::TraceAllVisits(const Tile tile,
-                                ScratchArray<TracedConnection>& connections) const {
+void TileSummer::TraceAllVisits(const Tile tile, uint32_t first_position,
+                                ScratchArray<TracedConnection>& connections) {
+  dense_positions_.resize(dense_sums_.size());
+  std::ranges::fill(dense_positions_, kNoPosition);
+  for (const uint32_t key : candidate_keys_) dense_positions_[key] = first_position++;
   Appender appender(connections, filter_.visit_count);
   const uint32_t* const positions = dense_positions_.data();
   for (size_t line = 0; const uint32_t visit_mask : filter_.visit_masks) {
@@ -133,8 +139,7 @@ void TileSummer::AppendSparseCandidates(const Tile& tile, ScratchArray<Candidate
   for (const uint32_t position : candidate_order_) {
     SumTable::Slot& slot = sums_.GetSlot(candidate_slots_[position]);
     slot.tag = appender.size();
-    appender.Append(tile.row_begin + slot.key / CountTargets(tile),
-                    tile.target_begin + slot.key % CountTargets(tile), slot.sum);
+    AppendCandidate(tile, slot.key, slot.sum, appender);
   }
 }
 

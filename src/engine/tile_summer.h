@@ -35,10 +35,12 @@ class TileSummer {
   const VisitFilter& filter() const { return filter_; }
 
  private:
-  // For a tile with more visits than targets: sums in an array, with no filter and no sorting.
+  // For a tile with about as many visits as targets, or more: sums in an array, with no filter and
+  // no sorting.
   void SumAllVisits(Tile tile);
   void AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates);
-  void TraceAllVisits(Tile tile, ScratchArray<TracedConnection>& connections) const;
+  void TraceAllVisits(Tile tile, uint32_t first_position,
+                      ScratchArray<TracedConnection>& connections);
 
   void SumSelectedVisits(Tile tile, std::span<const LocalIndex> bias_activated);
   void AppendSparseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates);

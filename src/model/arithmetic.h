@@ -61,8 +61,9 @@ inline Fixed ComputeTerm(float weight, float activation) {
 
 // A neuron is active if the result is above 0.
 inline float ComputeActivation(Fixed sum, float bias, float threshold, float activation_cap) {
-  return std::clamp(ToFloat(AddFixed(sum, ToFixed(bias) - ToFixed(threshold))), 0.0F,
-                    activation_cap);
+  // The mask is max(excess, 0) without an unpredictable branch.
+  const Fixed excess = AddFixed(sum, ToFixed(bias) - ToFixed(threshold));
+  return std::min(ToFloat(excess & ~(excess >> 63)), activation_cap);
 }
 
 // `sum` adds ComputeTerm(output_weight, activation) over the inputs and active hidden neurons.
