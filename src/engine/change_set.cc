@@ -1,7 +1,6 @@
 #include "engine/change_set.h"
 
 #include <bit>
-#include <cmath>
 #include <numeric>
 #include <ranges>
 #include <utility>
@@ -35,16 +34,11 @@ void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store) {
   // The last element ends the last bucket so far, which may gain more changes.
   const size_t last_offset = bucket_offsets_.size() - 1;
   bucket_offsets_.resize(GetBucket(changes.back().index) + 2);
-  float max_weight_change = max_weight_change_;
   for (size_t position = first_position; position < old_values_.size(); ++position) {
     auto& [index, value] = old_values_[position];
-    if (store.IsConnection(index)) {
-      max_weight_change = std::max(max_weight_change, std::abs(value - cells[index].value));
-    }
     std::swap(value, cells[index].value);
     ++bucket_offsets_[GetBucket(index) + 1];
   }
-  max_weight_change_ = max_weight_change;
   const std::span new_offsets = std::span(bucket_offsets_).subspan(last_offset);
   std::partial_sum(new_offsets.begin(), new_offsets.end(), new_offsets.begin());
 }
@@ -61,14 +55,6 @@ void ChangeSet::PrefetchOldValues(std::span<const ParameterIndex> indices) const
     const size_t bucket = GetBucket(index);
     PrefetchLine(old_values_.data() + std::midpoint(GetOffset(bucket), GetOffset(bucket + 1)));
   }
-}
-
-float ParameterReader::GetMaxWeightChange() const {
-  // Covers the rounding of each difference and of the result.
-  constexpr double kMargin = 1 + 0x1p-20;
-  double sum = 0;
-  for (const auto& step : later_steps_) sum += step->max_weight_change();
-  return static_cast<float>(sum * kMargin);
 }
 
 }  // namespace neurocut

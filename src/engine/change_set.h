@@ -26,7 +26,6 @@ class ChangeSet {
   const std::vector<std::string>& deltas() const { return deltas_; }
   // By ascending index. WriteCells does not move them.
   std::span<const Change> old_values() const { return old_values_; }
-  float max_weight_change() const { return max_weight_change_; }
   uint64_t GetMemoryBytes() const;
 
   // Writes valid `changes`, and keeps the old values. Indices must ascend over all calls.
@@ -66,7 +65,6 @@ class ChangeSet {
   Version version_;
   std::vector<std::string> deltas_;
   uint32_t bucket_shift_ = 0;
-  float max_weight_change_ = 0;
   std::vector<Change> old_values_;
   std::vector<uint32_t> bucket_offsets_ = {0};  // Up to the end of the last non-empty bucket.
 };
@@ -80,11 +78,6 @@ class ParameterReader {
 
   const CellStore& store() const { return store_; }
   size_t later_step_count() const { return later_steps_.size(); }
-
-  // Whether the cells hold this version.
-  bool is_current() const { return later_steps_.empty(); }
-  // No connection's weight at this version differs from its cell by more.
-  float GetMaxWeightChange() const;
 
   void PrefetchOldValues(std::span<const ParameterIndex> indices) const {
     for (const auto& step : later_steps_) step->PrefetchOldValues(indices);

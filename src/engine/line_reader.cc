@@ -1,15 +1,17 @@
 #include "engine/line_reader.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace neurocut {
 
 void LineReader::FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
   lines.addresses.resize(indices.size());
-  const CellLine** address = lines.addresses.data();
-  if (old_lines_ != nullptr) {
-    old_lines_->FindLines(indices, store(), address);
-  } else {
-    const CellLine* const first_line = store().lines();
-    for (const LineIndex index : indices) *address++ = first_line + index;
+  std::ranges::transform(
+      indices, lines.addresses.begin(),
+      [first_line = store().lines()](LineIndex index) { return first_line + index; });
+  for (size_t step = old_lines_.size(); step-- > 0;) {
+    old_lines_[step].FindCopies(indices, lines.addresses.data());
   }
 #pragma GCC unroll 4
   for (const CellLine* line : lines.addresses) PrefetchLine(line);

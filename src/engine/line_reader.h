@@ -17,15 +17,14 @@ struct FetchedLines {
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
 class LineReader {
  public:
-  // `old_lines` is null unless it holds the only step after the version of `values`.
-  LineReader(ParameterReader values, const OldLines* old_lines)
+  // `old_lines` belong to the last steps, oldest first, and `values` has only the steps before
+  // them.
+  LineReader(ParameterReader values, std::span<const OldLines> old_lines)
       : values_(values), old_lines_(old_lines) {}
 
   const CellStore& store() const { return values_.store(); }
   // The number of steps that FetchLines searches for each line.
-  size_t searched_step_count() const {
-    return old_lines_ != nullptr ? 0 : values_.later_step_count();
-  }
+  size_t searched_step_count() const { return values_.later_step_count(); }
 
   // Replaces `lines` with one address for each of `indices`, and prefetches them.
   void FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
@@ -34,7 +33,7 @@ class LineReader {
   void ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
   ParameterReader values_;
-  const OldLines* old_lines_;
+  std::span<const OldLines> old_lines_;
 };
 
 }  // namespace neurocut

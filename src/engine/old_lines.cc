@@ -35,14 +35,14 @@ void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store
   }
 }
 
-void OldLines::FindLines(std::span<const LineIndex> indices, const CellStore& store,
-                         const CellLine** addresses) const {
+void OldLines::FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const {
+  if (indices_.size() == 0) return;
   for (const LineIndex index : indices) is_saved_.Prefetch(index);
   const CellLine* const copies = lines_.data();
-  const CellLine* const originals = store.lines();
   for (const LineIndex index : indices) {
     const auto [is_saved, rank] = is_saved_.Find(index);
-    *addresses++ = SelectValue(is_saved, copies + rank, originals + index);
+    *addresses = SelectValue(is_saved, copies + rank, *addresses);
+    ++addresses;
   }
 }
 

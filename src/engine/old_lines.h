@@ -1,5 +1,5 @@
-// Copies of the cache lines of cells that the last step changed, as they were before it. A pass
-// that is one version behind reads those in place of the cells, and needs no lookup for each value.
+// Copies of the cache lines of cells that one step changed, as they were before it. A pass at an
+// earlier version reads those in place of the cells, and needs no lookup for each value.
 #pragma once
 
 #include <cstdint>
@@ -13,20 +13,23 @@
 
 namespace neurocut {
 
-// Every step reuses the same memory. Const methods are thread-safe.
+// Const methods are thread-safe.
 class OldLines {
  public:
+  // A partition has copies for this many of its last steps.
+  static constexpr size_t kMaxStepCount = 4;
+
   explicit OldLines(size_t cell_count) : is_saved_(cell_count / kCellsPerLine + 1) {}
 
   uint64_t GetMemoryBytes() const;
 
+  // Keeps the memory, for another step.
   void Clear();
   // Call before `changes` are written to `store`. Indices must ascend over all calls since Clear.
   void SaveLines(std::span<const Change> changes, const CellStore& store);
 
-  // Sets addresses[i] to the copy of line indices[i], or else to that line of `store`.
-  void FindLines(std::span<const LineIndex> indices, const CellStore& store,
-                 const CellLine** addresses) const;
+  // Replaces addresses[i] with the copy of line indices[i], if there is one.
+  void FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const;
 
  private:
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.

@@ -24,7 +24,6 @@ Partition::Partition(const ModelSettings& settings, PartitionId id, uint32_t par
       store_(std::move(store)),
       bias_bounds_(settings, store_),
       dirty_cells_(store_.cells.size()),
-      old_lines_(store_.cells.size()),
       newest_version_(settings.initial_version) {}
 
 bool Partition::IsReadable(Version version) const {
@@ -34,8 +33,8 @@ bool Partition::IsReadable(Version version) const {
 }
 
 uint64_t Partition::GetMemoryBytes() const {
-  uint64_t byte_count =
-      store_.GetMemoryBytes() + old_lines_.GetMemoryBytes() + dirty_cells_.GetMemoryBytes();
+  uint64_t byte_count = store_.GetMemoryBytes() + dirty_cells_.GetMemoryBytes();
+  for (const OldLines& lines : old_lines_) byte_count += lines.GetMemoryBytes();
   for (const auto& step : steps_) byte_count += step->GetMemoryBytes();
   return byte_count;
 }
@@ -55,8 +54,12 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
   DiscardStagedVersion();
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas),
                                                store_.cells.size()));
-  old_lines_.Clear();
-  has_old_lines_ = true;
+  if (old_lines_.size() < OldLines::kMaxStepCount) {
+    old_lines_.emplace_back(store_.cells.size());
+  } else {
+    std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
+    old_lines_.back().Clear();
+  }
   unwritten_changes_.emplace(steps_.back()->deltas());
 }
 
@@ -93,7 +96,7 @@ Status Partition::WriteDifferences(std::span<const CellDifference> differences) 
     *change++ = {difference.index, difference.ComputeNewValue(cells[difference.index].value)};
   }
   RETURN_IF_ERROR(store_.ValidateChanges(change_buffer_));
-  old_lines_.SaveLines(change_buffer_, store_);
+  old_lines_.back().SaveLines(change_buffer_, store_);
   steps_.back()->WriteCells(change_buffer_, store_);
   RecordChanges(change_buffer_);
   return OkStatus();
@@ -113,7 +116,7 @@ void Partition::DiscardStagedVersion() {
   steps_.back()->RestoreCells(store_);
   unwritten_changes_.reset();
   steps_.pop_back();
-  has_old_lines_ = false;
+  old_lines_.pop_back();
 }
 
 const std::vector<std::string>& Partition::GetDeltas(Version version) const {
@@ -126,9 +129,7 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 void Partition::DropVersionsBefore(Version version) {
   if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
-  if (steps_.empty() && std::exchange(has_old_lines_, false)) {
-    old_lines_ = OldLines(store_.cells.size());
-  }
+  if (steps_.empty()) old_lines_.clear();
 }
 
 void Partition::CutIncrement(Version version) {
@@ -186,8 +187,10 @@ ParameterReader Partition::OpenVersion(Version version) const {
 }
 
 LineReader Partition::OpenLines(Version version) const {
-  const ParameterReader values = OpenVersion(version);
-  return {values, has_old_lines_ && values.later_step_count() == 1 ? &old_lines_ : nullptr};
+  const std::span steps = GetStepsAfter(version);
+  const size_t copied_count = std::min(steps.size(), old_lines_.size());
+  return {{store_, steps.first(steps.size() - copied_count)},
+          std::span(old_lines_).last(copied_count)};
 }
 
 std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version version) const {

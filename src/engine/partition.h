@@ -117,8 +117,8 @@ class Partition {
   Version cut_version_;
   // The parts of the steps after cut_version_ that are not yet marked for the next increment.
   std::vector<std::span<const Change>> unmarked_changes_;
-  OldLines old_lines_;
-  bool has_old_lines_ = false;  // Whether old_lines_ belongs to the last of steps_.
+  // From the end backward, these belong to steps_, as far as both have elements.
+  std::vector<OldLines> old_lines_;
   Version newest_version_;
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
   std::optional<ListMerger<CellDifference>> unwritten_changes_;  // Of the staged version.

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "model/explicit_network.h"
@@ -65,6 +66,18 @@ class PartitionTest : public testing::Test {
     EXPECT_EQ(partition.ComputeDigest(threads_), digests_.at(version));
   }
 
+  std::vector<float> ReadValuesByLine(Version version) {
+    std::vector<float> values(partition_->store().cells.size());
+    std::vector<LineIndex> indices((values.size() + kCellsPerLine - 1) / kCellsPerLine);
+    std::iota(indices.begin(), indices.end(), 0);
+    FetchedLines lines;
+    partition_->OpenLines(version).FetchLines(indices, lines);
+    for (size_t index = 0; index < values.size(); ++index) {
+      values[index] = (*lines.addresses[index / kCellsPerLine])[index % kCellsPerLine].value;
+    }
+    return values;
+  }
+
   static std::vector<ParameterIndex> GetIndices(std::span<const Change> changes) {
     std::vector<ParameterIndex> indices;
     for (const Change& change : changes) indices.push_back(change.index);
@@ -92,10 +105,10 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
   }
   for (const auto& [version, expected] : expected_cells) {
     const ParameterReader reader = partition_->OpenVersion(version);
+    const std::vector<float> line_values = ReadValuesByLine(version);
     for (ParameterIndex index = 0; index < cells.size(); ++index) {
       ASSERT_EQ(reader.ReadValue(index), expected[index].value);
-      if (!partition_->store().IsConnection(index)) continue;
-      ASSERT_LE(std::abs(expected[index].value - cells[index].value), reader.GetMaxWeightChange());
+      ASSERT_EQ(line_values[index], expected[index].value);
     }
   }
 }
@@ -106,6 +119,7 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
     const ParameterReader reader = partition_->OpenVersion(version);
     std::vector<float> values(reader.store().cells.size());
     for (size_t index = 0; index < values.size(); ++index) values[index] = reader.ReadValue(index);
+    EXPECT_EQ(ReadValuesByLine(version), values);
     return values;
   };
   std::vector<float> expected = read_values(Version(1));
