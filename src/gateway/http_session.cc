@@ -68,6 +68,7 @@ void HttpSession::HandleInputEnd() {
 void HttpSession::HandleHeader(bool has_buffered_input) {
   const HttpMessage& message = parser_->message();
   operation_ = FindOperation(message.target);
+  has_inference_path_ = message.target.starts_with("/v2");
   Status status = CheckAccess(message);
   if (status.ok() && message.method == "POST") status = server_.CheckBufferLimit();
   if (!status.ok()) {
@@ -86,6 +87,7 @@ void HttpSession::HandleMessage() {
     parser_->DiscardBody();
   }
   operation_ = Operation::kNone;
+  has_inference_path_ = false;
   receive_deadline_ = kDistantFuture;
   has_last_request_ = !parser_->message().is_keep_alive;
 }
@@ -121,6 +123,7 @@ void HttpSession::Refuse(Status error) {
 
 PendingRequest& HttpSession::AddRequest() {
   PendingRequest& request = pipeline_.AddRequest(operation_);
+  request.has_inference_path = has_inference_path_;
   request.is_http_1_0 = parser_->message().is_http_1_0;
   return request;
 }
@@ -186,8 +189,7 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     AppendBody(request, now);
   } else {
     AppendErrorHeader(code, request.operation, output);
-    const bool is_inference = GetRoute(request.operation).path.starts_with("/v2");
-    (is_inference ? AppendRestError : AppendErrorReply)(*status, thread_.body);
+    (request.has_inference_path ? AppendRestError : AppendErrorReply)(*status, thread_.body);
   }
   if (is_last) {
     output += "Connection: close\r\n";

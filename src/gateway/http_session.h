@@ -48,6 +48,7 @@ class HttpSession final : public Session {
 
   // The request that is being received.
   Operation operation_ = Operation::kNone;
+  bool has_inference_path_ = false;
   bool is_message_refused_ = false;
 
   bool is_paused_ = false;

@@ -21,6 +21,7 @@ struct PendingRequest {
   bool is_interim = false;  // Stands for "100 Continue".
   bool is_http_1_0 = false;
   bool is_head = false;
+  bool has_inference_path = false;  // Under /v2, whether or not the path is known.
   TimePoint received_at;
   size_t row_count = 0;
   size_t byte_count = 0;

@@ -108,6 +108,8 @@ TEST_F(InferenceRestTest, ErrorsNameTheirCause) {
   for (const char* path : {"/v2/models/other", "/v2/models/fraud/versions/3/ready",
                            "/v2/models/fraud/config", "/v2/models/"}) {
     EXPECT_EQ(Get(path).status_code, 404) << path;
+    // tritonclient cannot print an error that is not a string.
+    EXPECT_THAT(Get(path).body, testing::StartsWith(R"({"error":")")) << path;
   }
 }
 
