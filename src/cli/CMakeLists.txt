@@ -11,4 +11,5 @@ target_link_libraries(neurocut_cli PUBLIC neurocut_import)
 target_link_libraries(neurocut_cli PUBLIC neurocut_verify)
 
 add_executable(neurocut main.cc)
+target_compile_definitions(neurocut PRIVATE NEUROCUT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(neurocut PRIVATE neurocut_cli)

@@ -20,6 +20,7 @@
 int main(int argc, char** argv) {
   CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
                "neurocut");
+  app.set_version_flag("--version", "neurocut " NEUROCUT_VERSION);
   app.require_subcommand(1);
   neurocut::AddUpCommand(app);
   neurocut::AddDownCommand(app);
