@@ -178,6 +178,7 @@ Status RunNode(const NodeOptions& options) {
   const fs::path config_directory = options.cluster_file.parent_path();
   ASSIGN_OR_RETURN(const auto network,
                    LoadNetwork(config_directory / config.model_path, ParameterAccess::kSlicesOnly));
+  malloc_trim(0);  // Releases the tables of the threshold calibration.
   ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
                                                                 self, network->GetFingerprint()));
 

@@ -127,8 +127,9 @@ StatusOr<pid_t> Supervisor::SpawnNode(const NodeConfig& node) const {
   return pid;
 }
 
+// In reverse order, so that the controllers elect a coordinator while the servers are starting.
 void Supervisor::StartDueNodes() {
-  for (size_t index = 0; index < children_.size(); ++index) {
+  for (size_t index = children_.size(); index-- > 0;) {
     Child& child = children_[index];
     const TimePoint now = BootClock::now();
     if (child.pid != 0 && now - child.start_time > kStableRunDuration) child.failure_count = 0;
