@@ -1,5 +1,7 @@
 #include "protocol/server/synchronizer.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 namespace neurocut {
@@ -100,6 +102,7 @@ void Synchronizer::LoadInitialNetwork() {
         ThreadPool threads(thread_count);
         ASSIGN_OR_RETURN(auto partition,
                          Partition::Load(network, partition_id, partition_count, threads));
+        malloc_trim(0);  // The read buffers, up to 150 MB, would stay in this thread's arena.
         const Digest digest = partition->ComputeDigest(threads);
         return LoadedPartition{std::move(partition), digest};
       },
