@@ -1,9 +1,19 @@
 #include "engine/old_lines.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
 namespace neurocut {
+
+// The first write to a huge page can take tens of milliseconds in a virtual machine, and every
+// server would stall on it at once. So the memory for a typical step is written here, and never
+// freed.
+OldLines::OldLines(size_t cell_count)
+    : is_saved_(cell_count / kCellsPerLine + 1),
+      lines_(std::min<size_t>(cell_count / kCellsPerLine / 32, 1 << 19)) {
+  std::fill_n(lines_.data(), lines_.size(), CellLine{});
+}
 
 uint64_t OldLines::GetMemoryBytes() const {
   return is_saved_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));

@@ -16,7 +16,7 @@ namespace neurocut {
 // Every step reuses the same memory. Const methods are thread-safe.
 class OldLines {
  public:
-  explicit OldLines(size_t cell_count) : is_saved_(cell_count / kCellsPerLine + 1) {}
+  explicit OldLines(size_t cell_count);
 
   uint64_t GetMemoryBytes() const;
 

@@ -126,9 +126,6 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 void Partition::DropVersionsBefore(Version version) {
   if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
-  if (steps_.empty() && std::exchange(has_old_lines_, false)) {
-    old_lines_ = OldLines(store_.cells.size());
-  }
 }
 
 void Partition::CutIncrement(Version version) {

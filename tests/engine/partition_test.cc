@@ -147,6 +147,9 @@ TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyStagedAtThePreviousCut)
 }
 
 TEST_F(PartitionTest, DroppingVersionsFreesTheirMemory) {
+  // The buffer of old lines keeps the size that the largest step needed.
+  ApplyRandomChanges(Version(1), 5000);
+  partition_->DropVersionsBefore(Version(1));
   const uint64_t initial_bytes = partition_->GetMemoryBytes();
   for (const uint64_t version : {2, 5, 6}) ApplyRandomChanges(Version(version), 1000);
   EXPECT_GT(partition_->GetMemoryBytes(), initial_bytes);
