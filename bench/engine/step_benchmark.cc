@@ -30,7 +30,7 @@ struct Options {
 };
 
 struct PhaseCost {
-  std::string_view name;
+  std::string name;
   std::vector<Duration> slice_times;
   uint64_t item_count = 0;
   uint64_t byte_count = 0;
@@ -105,7 +105,7 @@ class StepBenchmark {
 
   PhaseCost& GetCost(std::string_view name) {
     const auto found = std::ranges::find(costs_, name, &PhaseCost::name);
-    return found != costs_.end() ? *found : costs_.emplace_back(PhaseCost{name});
+    return found != costs_.end() ? *found : costs_.emplace_back(PhaseCost{std::string(name)});
   }
 
   void RunStep() {
@@ -124,7 +124,41 @@ class StepBenchmark {
     for (uint32_t index = 0; index < options_.partition_count; ++index) {
       UpdatePartition(index, trainers);
     }
-    parameters_ = UpdateGlobalParameters(settings_, parameters_, totals);
+    const GlobalParameters old_parameters =
+        std::exchange(parameters_, UpdateGlobalParameters(settings_, parameters_, totals));
+    const std::string old_scores = TimeScoring("staged", previous_version_, old_parameters);
+    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+      NEUROCUT_CHECK(cluster_.GetPartition(0, index).PromoteStagedVersion().ok());
+    }
+    const std::string new_scores = TimeScoring("promoted", version_, parameters_);
+    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+      Partition& partition = cluster_.GetPartition(0, index);
+      TimeCall(GetDesignCost("fold"), [&] { partition.FoldOverlay(); });
+      GetDesignCost("fold").item_count += partition.GetLastChangeCount();
+    }
+    NEUROCUT_CHECK(TimeScoring("previous", previous_version_, old_parameters) == old_scores);
+    NEUROCUT_CHECK(TimeScoring("folded", version_, parameters_) == new_scores);
+  }
+
+  // The designs take turns by step.
+  PhaseCost& GetDesignCost(std::string_view name) {
+    constexpr std::array kDesignNames = {"undo", "lines", "overlay"};
+    return GetCost(fmt::format("{} {}", kDesignNames[version_.value() % 3], name));
+  }
+
+  // Returns the results of all passes.
+  std::string TimeScoring(std::string_view name, Version version,
+                          const GlobalParameters& parameters) {
+    std::string results;
+    for (uint32_t row = 0; row < 3000; row += kRowsPerBatch) {
+      RowBatch rows;
+      traffic_.AppendRows({}, next_row_ + row, kRowsPerBatch, rows);
+      LocalPass pass = cluster_.StartScoring(rows, version, parameters);
+      TimeCall(GetDesignCost(name), [&] { pass.Finish(cluster_.workspace()); });
+      GetDesignCost(name).item_count += kRowsPerBatch;
+      results += pass.result();
+    }
+    return results;
   }
 
   void RunPass(Accumulators& accumulators, StepTotals& totals) {
@@ -195,10 +229,10 @@ class StepBenchmark {
       TimeSlices(updating, [&] { return updater.ComputeSlice().value(); });
       updating.byte_count += deltas.emplace_back(updater.TakeDelta()).size();
     }
-    PhaseCost& staging = GetCost("stage");
+    PhaseCost& staging = GetDesignCost("stage");
+    partition.set_design(static_cast<VersionDesign>(version_.value() % 3));
     TimeCall(staging, [&] { partition.StageDeltas(version_, std::move(deltas)); });
     TimeSlices(staging, [&] { return partition.ComputeStagingSlice().value(); });
-    NEUROCUT_CHECK(partition.PromoteStagedVersion().ok());
     const size_t change_count = partition.GetLastChangeCount();
     updating.item_count += change_count;
     staging.item_count += change_count;

@@ -27,7 +27,7 @@ uint64_t ChangeSet::GetMemoryBytes() const {
   return byte_count;
 }
 
-void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store) {
+void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store, bool only_records) {
   if (changes.empty()) return;
   Cell* const cells = store.cells.data();
   const size_t first_position = old_values_.size();
@@ -41,7 +41,7 @@ void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store) {
     if (store.IsConnection(index)) {
       max_weight_change = std::max(max_weight_change, std::abs(value - cells[index].value));
     }
-    std::swap(value, cells[index].value);
+    value = only_records ? cells[index].value : std::exchange(cells[index].value, value);
     ++bucket_offsets_[GetBucket(index) + 1];
   }
   max_weight_change_ = max_weight_change;

@@ -30,7 +30,7 @@ class ChangeSet {
   uint64_t GetMemoryBytes() const;
 
   // Writes valid `changes`, and keeps the old values. Indices must ascend over all calls.
-  void WriteCells(std::span<const Change> changes, CellStore& store);
+  void WriteCells(std::span<const Change> changes, CellStore& store, bool only_records);
   // Undoes every call of WriteCells. No later step may have been written.
   void RestoreCells(CellStore& store) const;
 

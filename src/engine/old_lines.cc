@@ -45,6 +45,25 @@ void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store
   }
 }
 
+void OldLines::WriteCopies(std::span<const Change> changes) {
+  for (const auto [index, value] : changes) {
+    lines_[is_saved_.Find(index / kCellsPerLine).rank][index % kCellsPerLine].value = value;
+  }
+}
+
+void OldLines::SwapLines(CellStore& store) {
+  constexpr size_t kBlockSize = 512;
+  auto* const lines = reinterpret_cast<CellLine*>(store.cells.data());
+  for (size_t first = 0; first < indices_.size(); first += kBlockSize) {
+    const size_t end = std::min(first + kBlockSize, indices_.size());
+    for (size_t position = first; position < end; ++position)
+      PrefetchLine(lines + indices_[position]);
+    for (size_t position = first; position < end; ++position) {
+      lines_[position] = std::exchange(lines[indices_[position]], lines_[position]);
+    }
+  }
+}
+
 void OldLines::FindLines(std::span<const LineIndex> indices, const CellStore& store,
                          const CellLine** addresses) const {
   for (const LineIndex index : indices) is_saved_.Prefetch(index);

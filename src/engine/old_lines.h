@@ -24,6 +24,11 @@ class OldLines {
   // Call before `changes` are written to `store`. Indices must ascend over all calls since Clear.
   void SaveLines(std::span<const Change> changes, const CellStore& store);
 
+  // Writes `changes` to the copies, whose lines must be saved.
+  void WriteCopies(std::span<const Change> changes);
+  // Exchanges every copy with its line of `store`.
+  void SwapLines(CellStore& store);
+
   // Sets addresses[i] to the copy of line indices[i], or else to that line of `store`.
   void FindLines(std::span<const LineIndex> indices, const CellStore& store,
                  const CellLine** addresses) const;

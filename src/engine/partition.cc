@@ -56,7 +56,8 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas),
                                                store_.cells.size()));
   old_lines_.Clear();
-  has_old_lines_ = true;
+  has_old_lines_ = design_ == VersionDesign::kOldLines;
+  has_overlay_ = design_ == VersionDesign::kOverlay;
   unwritten_changes_.emplace(steps_.back()->deltas());
 }
 
@@ -93,8 +94,9 @@ Status Partition::WriteDifferences(std::span<const CellDifference> differences) 
     *change++ = {difference.index, difference.ComputeNewValue(cells[difference.index].value)};
   }
   RETURN_IF_ERROR(store_.ValidateChanges(change_buffer_));
-  old_lines_.SaveLines(change_buffer_, store_);
-  steps_.back()->WriteCells(change_buffer_, store_);
+  if (design_ != VersionDesign::kUndoRecords) old_lines_.SaveLines(change_buffer_, store_);
+  if (has_overlay_) old_lines_.WriteCopies(change_buffer_);
+  steps_.back()->WriteCells(change_buffer_, store_, has_overlay_);
   RecordChanges(change_buffer_);
   return OkStatus();
 }
@@ -104,6 +106,12 @@ Status Partition::PromoteStagedVersion() {
   while (unwritten_changes_) RETURN_IF_ERROR(ComputeStagingSlice().status());
   newest_version_ = steps_.back()->version();
   return OkStatus();
+}
+
+void Partition::FoldOverlay() {
+  if (!std::exchange(has_overlay_, false)) return;
+  old_lines_.SwapLines(store_);
+  has_old_lines_ = true;
 }
 
 void Partition::DiscardStagedVersion() {
@@ -184,6 +192,9 @@ ParameterReader Partition::OpenVersion(Version version) const {
 
 LineReader Partition::OpenLines(Version version) const {
   const ParameterReader values = OpenVersion(version);
+  if (has_overlay_ && values.later_step_count() <= 1) {
+    return {ParameterReader(store_, {}), values.later_step_count() == 0 ? &old_lines_ : nullptr};
+  }
   return {values, has_old_lines_ && values.later_step_count() == 1 ? &old_lines_ : nullptr};
 }
 

@@ -23,6 +23,10 @@
 
 namespace neurocut {
 
+// An experiment. With kOverlay a step is staged in copies of its lines, and between its promotion
+// and FoldOverlay only OpenLines reads the newest version.
+enum class VersionDesign { kUndoRecords, kOldLines, kOverlay };
+
 // Const methods may run concurrently with each other, but not with any other method.
 class Partition {
  public:
@@ -84,6 +88,9 @@ class Partition {
   // Declares that the parameters now are those of `version`, the only readable version.
   void FinishRestore(Version version);
 
+  void set_design(VersionDesign design) { design_ = design; }
+  void FoldOverlay();
+
   // For the other classes of the engine.
   const CellStore& store() const { return store_; }
   const BiasBounds& bias_bounds() const { return bias_bounds_; }
@@ -123,6 +130,8 @@ class Partition {
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
   std::optional<ListMerger<CellDifference>> unwritten_changes_;  // Of the staged version.
   ScratchArray<Change> change_buffer_;
+  VersionDesign design_ = VersionDesign::kOldLines;
+  bool has_overlay_ = false;
   bool is_restoring_ = false;
 };
 
