@@ -70,15 +70,15 @@ def read_recording(stream: IO[bytes]) -> tuple[Model, list[Step]]:
     steps = [read_step(stream, header["rows_per_step"], value) for value in header["step_seconds"]]
     neurons = read_tensor(stream, torch.float32, layers[-1].end, 3)
     biases, output_weights, square_sums = neurons.T.contiguous()
-    matrices = []
+    arrays = []
     for layer in layers[1:]:
         offsets = read_tensor(stream, torch.int32, layer.begin + 1)
         columns = read_tensor(stream, torch.int32, int(offsets[-1]))
         weights = read_tensor(stream, torch.float32, len(columns))
-        matrices.append(Matrix(offsets, columns, Parameters(weights)))
+        arrays.append((offsets, columns, weights))
     model = Model(
         layers,
-        matrices,
+        [Matrix(offsets, columns, Parameters(weights)) for offsets, columns, weights in arrays],
         Parameters(biases),
         Parameters(output_weights, square_sums),
         Parameters(*torch.tensor(header["output_bias"]).split(1)),
