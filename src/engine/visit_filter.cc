@@ -34,7 +34,7 @@ using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 constexpr uint32_t kScaledBound = 31;
 constexpr float kScaleMargin = 1 + 0x1p-8F;
 constexpr Fixed kMinSumBound = Fixed{256} * kScaledBound;
-static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<uint32_t>::max());
+static_assert((kScaledBound + 1) * kMaxVisitLimit <= std::numeric_limits<int32_t>::max());
 // A positive term replaces the low byte of its hash.
 constexpr uint32_t kTermMask = 0xff;
 constexpr int kHashBits = 24;
@@ -89,8 +89,10 @@ HWY_NOINLINE void ScanLines(const Tile tile, VisitFilter& filter) {
           cell_mask >> offset;
       visit_mask |= lanes << offset;
       if constexpr (kListsVisits) {
-        const int32_t* const lane_indices = kSelectedLanes[lanes].data();
-        const auto indices = hn::SetTableIndices(tag, lane_indices);
+        // The visits are the first of the source's cells, so the indices need not wait for the
+        // line.
+        const uint32_t cell_lanes = (cell_mask >> offset) % (1U << hn::Lanes(tag));
+        const auto indices = hn::SetTableIndices(tag, kSelectedLanes[cell_lanes].data());
         const auto term = hn::Mul(activation, hn::BitCast(float_tag, weights));
         hn::StoreU(hn::TableLookupLanes(visit, indices), tag, visits + visit_count);
         hn::StoreU(hn::TableLookupLanes(hn::Add(targets, row), indices), tag, keys + visit_count);
@@ -138,28 +140,41 @@ HWY_NOINLINE void ListPositiveTerms(Fixed sum_bound, VisitFilter& filter) {
   filter.positive_terms.resize(positive_term - filter.positive_terms.data());
 }
 
-// Adds `terms` by the high bits of their hash, and keeps those that leave their bucket above
-// kScaledBound. That includes the last positive term of each target whose sum exceeds sum_bound.
+// Adds filter.positive_terms by the high bits of their hash, and keeps those that leave their
+// bucket above kScaledBound. That includes the last positive term of each target whose sum exceeds
+// sum_bound.
 template <typename Bound>
-HWY_NOINLINE void KeepTermsOverBound(ScratchArray<uint32_t>& terms, ScratchArray<Bound>& bounds) {
+HWY_NOINLINE void KeepTermsOverBound(VisitFilter& filter, ScratchArray<Bound>& bounds) {
   constexpr size_t kMinBytesPerTerm = 12;
   constexpr int kMaxBucketBits = 20;
+  const size_t term_count = filter.positive_terms.size();
   const int bucket_bits = std::min<int>(
-      std::bit_width(terms.size() * kMinBytesPerTerm / sizeof(Bound) + 1), kMaxBucketBits);
+      std::bit_width(term_count * kMinBytesPerTerm / sizeof(Bound) + 1), kMaxBucketBits);
   bounds.resize(size_t{1} << bucket_bits);
   std::ranges::fill(bounds, 0);
   Bound* const buckets = bounds.data();
-  uint32_t* const kept_terms = terms.data();
-  size_t kept_count = 0;
-#pragma GCC unroll 2
-  for (const uint32_t term : terms) {
-    Bound& bucket = buckets[term >> (32 - bucket_bits)];
-    const uint32_t bound = bucket + (term & kTermMask);
+  uint32_t* const terms = filter.positive_terms.data();
+  filter.running_bounds.resize(term_count + kMaxLaneCount);
+  uint32_t* const running_bounds = filter.running_bounds.data();
+  // No store address depends on a bucket's value: the loads would wait for each such address.
+#pragma GCC unroll 4
+  for (size_t index = 0; index < term_count; ++index) {
+    Bound& bucket = buckets[terms[index] >> (32 - bucket_bits)];
+    const uint32_t bound = bucket + (terms[index] & kTermMask);
     bucket = bound;
-    kept_terms[kept_count] = term;
-    kept_count += bound > kScaledBound ? 1 : 0;
+    running_bounds[index] = bound;
   }
-  terms.resize(kept_count);
+  const WideTag tag;
+  const hn::RebindToSigned<WideTag> signed_tag;
+  hn::StoreU(hn::Zero(tag), tag, running_bounds + term_count);
+  size_t kept_count = 0;
+  for (size_t first = 0; first < term_count; first += hn::Lanes(tag)) {
+    const auto bound = hn::BitCast(signed_tag, hn::LoadU(tag, running_bounds + first));
+    const auto is_kept = hn::RebindMask(tag, hn::Gt(bound, hn::Set(signed_tag, kScaledBound)));
+    StoreSelected(tag, hn::LoadU(tag, terms + first), is_kept, terms + kept_count);
+    kept_count += hn::CountTrue(tag, is_kept);
+  }
+  filter.positive_terms.resize(kept_count);
 }
 
 // A set of hashes as a Bloom filter in two registers, for CPUs whose gathers are slow.
@@ -246,9 +261,9 @@ void FilterVisits(const Tile& tile, VisitFilter& filter) {
   if (tile.sum_bound < kMinSumBound) return filter.selected_visits.resize(filter.visit_count);
   ListPositiveTerms(tile.sum_bound, filter);
   if (filter.positive_terms.size() > kMaxNarrowTermCount) {
-    KeepTermsOverBound(filter.positive_terms, filter.wide_bounds);
+    KeepTermsOverBound(filter, filter.wide_bounds);
   } else {
-    KeepTermsOverBound(filter.positive_terms, filter.narrow_bounds);
+    KeepTermsOverBound(filter, filter.narrow_bounds);
     if (hn::Lanes(LineTag()) == kCellsPerLine) {
       return SelectVisits(RegisterHashSet(filter.positive_terms), filter);
     }

@@ -54,6 +54,7 @@ struct VisitFilter {
   ScratchArray<uint32_t> positive_terms;  // A hash and a rounded term in each.
   ScratchArray<uint16_t> narrow_bounds;
   ScratchArray<uint32_t> wide_bounds;
+  ScratchArray<uint32_t> running_bounds;  // One for each positive term.
   ScratchArray<uint32_t> hash_bitmap;
 };
 
