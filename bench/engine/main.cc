@@ -91,7 +91,7 @@ class Benchmark {
   }
 
   // Replays what partition 0 received, without the other partitions' data in the caches, as on a
-  // server of its own. Includes decoding the rows.
+  // server of its own that is one version behind. Includes decoding the rows.
   void TimeOneServer() {
     struct Recording {
       std::string rows;
@@ -99,7 +99,7 @@ class Benchmark {
     };
     std::vector<Recording> recordings;
     for (const RowBatch& rows : MakeScoringPasses()) {
-      LocalPass pass = cluster_.StartScoring(rows, cluster_.version(), cluster_.parameters());
+      LocalPass pass = cluster_.StartScoring(rows, previous_version_, previous_parameters_);
       pass.Finish(cluster_.workspace());
       recordings.push_back({rows.Encode(), pass.broadcasts()});
     }
@@ -108,7 +108,7 @@ class Benchmark {
     for (const Recording& recording : recordings) {
       RowBatch rows;
       NEUROCUT_CHECK(rows.AppendEncoded(recording.rows, partition.settings().input_count()).ok());
-      PassEvaluator pass(partition, cluster_.version(), cluster_.parameters(), std::move(rows));
+      PassEvaluator pass(partition, previous_version_, previous_parameters_, std::move(rows));
       for (size_t stage = 0;; ++stage) {
         while (!pass.ComputeSlice(cluster_.workspace())) {
         }

@@ -60,17 +60,30 @@ bool LocalPass::Advance(Workspace& workspace) {
     result_ = SumPayloads(outputs);
     return true;
   }
-  DeliverOutputs(outputs);
   if (outputs.front().kind == StageOutputKind::kBroadcast) {
     broadcasts_.emplace_back();
-    for (StageOutput& output : outputs) broadcasts_.back().push_back(std::move(output.payloads[0]));
+    for (StageOutput& output : outputs) {
+      if (!output.destinations.empty()) SplitBroadcast(output);
+      broadcasts_.back().push_back(output.payloads[0]);
+    }
   }
+  DeliverOutputs(outputs);
   return false;
 }
 
 void LocalPass::Finish(Workspace& workspace) {
   while (!Advance(workspace)) {
   }
+}
+
+void LocalPass::SplitBroadcast(StageOutput& output) const {
+  std::vector<uint64_t> filters(evaluators_.size());
+  for (size_t index = 0; index < filters.size(); ++index)
+    filters[index] = uint64_t{1} << index % 64;
+  std::vector<std::string> payloads(filters.size());
+  NEUROCUT_CHECK(
+      evaluators_[0].SplitBroadcast(output.payloads[0], output.destinations, filters, payloads));
+  output.payloads = std::move(payloads);
 }
 
 void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs) {
@@ -81,8 +94,8 @@ void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs) {
     inputs.clear();
     if (kind == StageOutputKind::kSum) inputs.push_back({.payload = sum});
     for (uint32_t origin = 0; kind != StageOutputKind::kSum && origin < outputs.size(); ++origin) {
-      const std::string& payload =
-          outputs[origin].payloads.at(kind == StageOutputKind::kScatter ? destination : 0);
+      const std::vector<std::string>& payloads = outputs[origin].payloads;
+      const std::string& payload = payloads.at(payloads.size() > 1 ? destination : 0);
       if (payload.empty()) continue;
       inputs.push_back({PartitionId(origin), payload});
       std::swap(inputs.back(), inputs[random_.DrawBelow(inputs.size())]);

@@ -34,12 +34,14 @@ class LocalPass {
 
   const std::string& result() const { return result_; }
   const std::vector<StageOutputKind>& stage_kinds() const { return stage_kinds_; }
-  // By stage and then by partition.
+  // What partition 0 received, by stage and then by origin.
   const std::vector<std::vector<std::string>>& broadcasts() const { return broadcasts_; }
   uint64_t slice_count() const { return slice_count_; }
   uint64_t payload_byte_count() const { return payload_byte_count_; }
 
  private:
+  // Replaces the payload with one for each partition, as the relays of a cluster do.
+  void SplitBroadcast(StageOutput& output) const;
   void DeliverOutputs(const std::vector<StageOutput>& outputs);
 
   std::vector<PassEvaluator> evaluators_;
