@@ -1,5 +1,6 @@
 #include "engine/old_lines.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -10,8 +11,17 @@ uint64_t OldLines::GetMemoryBytes() const {
 }
 
 void OldLines::Clear() {
-  is_saved_.Clear(indices_);
+  stale_count_ += indices_.size();
   indices_.clear();
+}
+
+bool OldLines::ComputeClearingSlice() {
+  constexpr size_t kLinesPerSlice = 30'000;
+  if (stale_count_ == 0) return true;
+  const size_t count = std::min(stale_count_, kLinesPerSlice);
+  stale_count_ -= count;
+  is_saved_.Clear({indices_.data() + stale_count_, count});
+  return stale_count_ == 0;
 }
 
 void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store) {

@@ -25,6 +25,8 @@ class OldLines {
 
   // Keeps the memory, for another step.
   void Clear();
+  // Does about 0.2 ms of the work that Clear leaves. SaveLines requires that it has returned true.
+  bool ComputeClearingSlice();
   // Call before `changes` are written to `store`. Indices must ascend over all calls since Clear.
   void SaveLines(std::span<const Change> changes, const CellStore& store);
 
@@ -35,6 +37,7 @@ class OldLines {
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.
   HugePageArray<CellLine> lines_;
   ScratchArray<LineIndex> indices_;
+  size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.
 };
 
 }  // namespace neurocut

@@ -66,6 +66,7 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
 StatusOr<bool> Partition::ComputeStagingSlice() {
   constexpr size_t kChangesPerSlice = 4'000;
   NEUROCUT_CHECK(HasStagedVersion());
+  if (!old_lines_.back().ComputeClearingSlice()) return false;
   for (size_t count = 0; unwritten_changes_ && count < kChangesPerSlice;) {
     const StatusOr<std::span<CellDifference>> differences = unwritten_changes_->MergeNext();
     if (Status status = differences.ok() ? WriteDifferences(*differences) : differences.status();

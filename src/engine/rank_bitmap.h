@@ -29,7 +29,7 @@ class RankBitmap {
   // `id` must exceed every member.
   void Append(NeuronId id) {
     Word& word = words_[id / kIdsPerWord];
-    if (word.bits == 0) word.rank = member_count_;
+    word.rank = member_count_ - std::popcount(word.bits);
     word.bits |= GetMask(id);
     ++member_count_;
   }
