@@ -20,6 +20,7 @@ constexpr std::array kStageMessages = {
     Envelope::kCheckpointAck,   Envelope::kLogRequest,     Envelope::kLogReply,
     Envelope::kVersionReply,    Envelope::kDirective,      Envelope::kHeartbeat};
 
+constexpr Duration kMaxFaultDuration = 8s;
 constexpr std::array kCutKinds = {CutKind::kDelay, CutKind::kDrop, CutKind::kReset};
 
 }  // namespace
@@ -186,7 +187,12 @@ void FaultInjector::FillDisk() {
   scheduler_.Trace("fault: the disk of {} is full", topology_.GetName(node));
   SimulatedDisk& disk = cluster_.GetMachine(node).disk;
   disk.set_full(true);
-  scheduler_.Schedule(DrawFaultDuration(), [&disk] { disk.set_full(false); });
+  const Duration duration = DrawFaultDuration();
+  scheduler_.Schedule(duration, [&disk] { disk.set_full(false); });
+  if (topology_.GetRole(node) == Role::kController) {
+    controller_disk_release_time_ =
+        std::max(controller_disk_release_time_, scheduler_.now() + duration);
+  }
 }
 
 void FaultInjector::DamageDisk() {

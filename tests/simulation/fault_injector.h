@@ -15,12 +15,12 @@ namespace neurocut::simulation {
 // every node has been HEALTHY, and never one that holds the only copy.
 class FaultInjector final : public Observer {
  public:
-  static constexpr Duration kMaxFaultDuration = 8s;
-
   // `simulation` must outlive this object, and this object every run of its scheduler.
   FaultInjector(Simulation& simulation, Duration duration);
 
   bool has_latent_damage() const { return !roles_with_latent_damage_.empty(); }
+  // When the last full disk of a controller gets free space again.
+  TimePoint controller_disk_release_time() const { return controller_disk_release_time_; }
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override;
@@ -65,6 +65,7 @@ class FaultInjector final : public Observer {
   bool has_commit_trigger_ = false;
 
   std::map<NodeId, SimulatedDisk::Image> old_images_;
+  TimePoint controller_disk_release_time_ = kDistantPast;
   TimePoint damage_visible_time_ = kDistantPast;  // When reports show the last damage.
   // Damage that no node may have noticed yet rules out more damage to disks of that role.
   std::vector<Role> roles_with_latent_damage_;

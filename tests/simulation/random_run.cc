@@ -150,9 +150,12 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   simulation.ExpectProgress();
   const Duration recovery_time = scheduler.now().time_since_epoch() - fault_duration;
   if (!faults.has_latent_damage() && scheduler.random().DrawBool(0.5)) {
-    // A fault that is still in force would add to the outage, beyond what the design tolerates.
-    scheduler.RunFor(std::max<Duration>(0s, FaultInjector::kMaxFaultDuration - recovery_time));
-    simulation.ExpectHealth();
+    // A full disk stops a controller, and the outage leaves none to spare. Other faults may overlap.
+    if (const TimePoint release_time = faults.controller_disk_release_time();
+        release_time.time_since_epoch() > fault_duration) {
+      scheduler.RunFor(std::max<Duration>(0s, release_time - scheduler.now()));
+      simulation.ExpectHealth();
+    }
     ExpectServiceWithoutSomeNodes(simulation);
   }
   scheduler.Trace("phase: all power fails");
