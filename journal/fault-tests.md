@@ -55,11 +55,41 @@ proxy duplicates the requests of `bench`, rather than a second client writing it
   logistic regression), which `verify` checks from 5 minutes on. Such runs now use the default shape.
 - The first overload model took about 1 s for a single batch, which no step size can help.
 
+## Review of the tests that changed after they failed
+
+An independent review ran the original forms, on 4 cores of a busy machine.
+
+| Change | Original form | Verdict |
+|---|---|---|
+| Lighter workload | With 2 cores for each cluster, 54 of 59 cases passed, and 5 stopped at their start on the TLS cache bug below. With a simulation on the same cores, 2 of 8 refused scores. | It hid no broken promise, but it flattered the figures: with one server paused or slow, gaps were 0.6 to 1.8 s instead of 0.3 to 0.4 s. Restored wherever a pytest worker has 4 cores. The case with 400 servers keeps the light model, and was not rerun. |
+| Overload model | Not recorded. Fan-out 1,000 comes close. At 1,600 scores and 800 rows a second, 3 of 4 runs had a gap of 2.2 to 2.9 s, and refused 7% to 17% of the scores as `stale_version`. | **It hid a product fault**, the second item under Open. A step of 900 rows is discarded after a second, and the next one takes another. Retrying with a single batch did not cure it (2 of 3 runs). |
+| `drop_next_commit` | With a lost reply forced, the first write seen is a repetition of one that has landed, and etcd rightly refuses it. | The test was wrong. The skipped interleaving now has a case of its own. |
+| Soak model | 10 minutes and 86 faults on the light model passed every check, `learning` included. | Sound. That model is too close to logistic regression for the check, and the replacement is heavier. |
+| `is_running` | etcd's port was still bound after 10 of 15 kills by the old condition, and after none by the new, at most 49 ms later. | The harness was wrong: the process had not ended. |
+| Simulated lasting outage | No failure in 1,000 seeds, nor in 4,700 with full disks as the only fault. The failing seed was not recorded. | The recorded cause, two of three controllers down, is beyond the limits. But the change also removed every other overlap. The outage now waits only for a controller's full disk. |
+
+Checks that were missing, or could not fail:
+
+- **Link ports** were sent an HTTP request, which a node ignores whatever the certificate. A binary that
+  accepted clients without one passed. The test now sends a handshake, and compares its ports with `ss`.
+- **Scoring never had to resume** in a case that allows refusals. Now every gateway must serve a score.
+- **A paused owner** was rarely inside a step, so a binary that accepted stale gradients and deltas passed.
+  The proxy now delivers them into the next attempt, which must commit. That binary fails.
+- **Memory** was checked only in a soak of 15 minutes or more. Over 100 steps a server now may grow by 25%;
+  it grows by 3%, and by 58% if it keeps every version. A first draft put the full workload on a single
+  server, and met the overload fault above; the case uses the common layout.
+- No case removed one increment from a chain, loaded the checkpoint after an interrupted one, or replayed
+  from repaired logs alone.
+- The client cached TLS contexts by path, and pytest reuses the path of a removed directory.
+
+Four light clusters on 4 cores that other programs also used refused scores in 7 of 81 case runs.
+
 ## Open
 
 - At three times the capacity, admitted scores had a p99 of 100 to 143 ms in three runs, with all servers on
   one shared core. In the run in which refusals began, it reached 1.3 s.
 - A step that is split after a second, and is then slow again, makes the version stale, so a starved
   cluster refuses scores that it could compute.
+- A gateway does not drain on SIGTERM. Restarting both failed 2 to 15 open scores.
 - `bench` closes a training connection that is silent for 5 s and resends all its batches, which adds
   load to a cluster that is already behind.

@@ -47,7 +47,7 @@ the register is read (2 of 300). Bugs of that kind need the 10,000 seeds, not on
 
 Two failures were the test's own. Some drawn work limits rejected every batch, so models are now drawn
 until only heavy rows exceed the limit. And a lasting outage began while another controller's disk was
-still full, which took two of three down; it now waits for the other faults to end.
+still full, which took two of three down; it now waits until that disk has space.
 
 ## Left open
 

@@ -150,7 +150,7 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   simulation.ExpectProgress();
   const Duration recovery_time = scheduler.now().time_since_epoch() - fault_duration;
   if (!faults.has_latent_damage() && scheduler.random().DrawBool(0.5)) {
-    // A full disk stops a controller, and the outage leaves none to spare. Other faults may overlap.
+    // A full disk stops a controller, and the outage leaves none to spare.
     if (const TimePoint release_time = faults.controller_disk_release_time();
         release_time.time_since_epoch() > fault_duration) {
       scheduler.RunFor(std::max<Duration>(0s, release_time - scheduler.now()));

@@ -1,6 +1,7 @@
 """Fault cases on real processes under load (docs/failures.md)."""
 
 import contextlib
+import fcntl
 import os
 import time
 from pathlib import Path
@@ -9,7 +10,7 @@ import pytest
 from harness.fault_cluster import FaultCluster
 from harness.load import Load
 from harness.namespaces import REQUIRED_PROGRAMS, NamespaceCluster, can_create_namespaces
-from harness.workload import LIGHT_MODEL
+from harness.workload import FAULT_MODEL, WORKER_COUNT
 
 
 class Scenario:
@@ -30,10 +31,11 @@ class Scenario:
         return load
 
     def wait_for_recovery(self):
-        """Call it when a fault has ended. Waits until every node is healthy and training runs."""
+        """Call it when a fault has ended. Waits for training, scoring and healthy nodes."""
         start_time = time.monotonic()
         self.cluster.wait_for_training(step_count=1)
         self.cluster.wait_until_healthy()
+        self.cluster.wait_for_scores()
         self.recovery_durations.append(time.monotonic() - start_time)
         self.cluster.wait_for_training()
 
@@ -49,6 +51,7 @@ class Scenario:
         recovery_count = self.cluster.count_recoveries()
         self.cluster.kill_nodes(*(member for member in group if member != name))
         self.cluster.wait_for_training()
+        self.cluster.wait_for_scores()
         assert self.cluster.count_recoveries() == recovery_count
 
     def check_load(self, allowed_failures=()):
@@ -57,6 +60,7 @@ class Scenario:
         A score may fail only with a code in allowed_failures. Every batch must be acknowledged.
         """
         self.cluster.wait_for_training()
+        self.cluster.wait_for_scores()
         self.loads[0].wait_for_progress()
         reports = [load.stop() for load in self.loads]
         self.loads = []
@@ -67,6 +71,7 @@ class Scenario:
             assert report["training"]["unacknowledged_count"] == 0
             failures = report["scoring"]["failures"]
             assert set(failures) <= set(allowed_failures), failures
+        assert reports[0]["scoring"]["admitted_per_second"] > 0
         return reports[0]
 
     def finish(self, allowed_failures=(), **verify_options):
@@ -92,12 +97,28 @@ class Scenario:
             report_file.write(f"| {' | '.join(cells)} |\n")
 
 
+@pytest.fixture(autouse=True)
+def reserve_cores(request, tmp_path_factory):
+    """A case marked `needs_all_cores` waits for the running fault cases, and delays the next."""
+    if WORKER_COUNT == 1:
+        yield
+        return
+    directory = tmp_path_factory.getbasetemp().parent
+    mode = fcntl.LOCK_EX if request.node.get_closest_marker("needs_all_cores") else fcntl.LOCK_SH
+    with (directory / "cores.lock").open("w") as cores_lock:
+        # Without queue_lock, overlapping shared locks would starve the exclusive one.
+        with (directory / "queue.lock").open("w") as queue_lock:
+            fcntl.flock(queue_lock, fcntl.LOCK_EX)
+            fcntl.flock(cores_lock, mode)
+        yield
+
+
 @pytest.fixture
 def create_scenario(request, tmp_path, manage_cluster):
     """Takes a FaultCluster class and the options of its configure(). Starts nothing."""
     with contextlib.ExitStack() as resources:
 
-        def create_new_scenario(cluster_class=FaultCluster, model_text=LIGHT_MODEL, **options):
+        def create_new_scenario(cluster_class=FaultCluster, model_text=FAULT_MODEL, **options):
             if cluster_class is NamespaceCluster and not can_create_namespaces():
                 pytest.skip(f"needs root for network namespaces, and {REQUIRED_PROGRAMS}")
             cluster = manage_cluster(cluster_class(tmp_path / "cluster"))

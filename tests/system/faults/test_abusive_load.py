@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.duplicator import Duplicator
 from harness.gateway import RETRYABLE_STATUS_CODES
-from harness.load import CONNECTION_CODES
 from harness.namespaces import NamespaceCluster, run_script
-from harness.processes import wait_until
-from harness.workload import BENCH_MODEL, LIGHT_MODEL, PROBE_ROWS, make_batch
+from harness.processes import measure_resident_megabytes, wait_until
+from harness.workload import BENCH_MODEL, FAULT_MODEL, LIGHT_MODEL, PROBE_ROWS, make_batch
 
 FLOOD_THREAD_COUNT = 4
 FLOOD_REQUEST_COUNT = 100
@@ -53,7 +52,8 @@ def test_flood_of_duplicates(start_scenario):
 
 
 def test_flood_of_rows_over_the_work_limit(start_scenario):
-    scenario = start_scenario(model_text=LIGHT_MODEL + "max_visits_per_row = 15_000\n")
+    visit_limit = 15_000 if FAULT_MODEL == LIGHT_MODEL else 120_000
+    scenario = start_scenario(model_text=f"{FAULT_MODEL}max_visits_per_row = {visit_limit}\n")
     input_count = scenario.cluster.get_gateway().fetch_json("/v1/model")["input_count"]
     row = {"indices": list(range(input_count)), "values": [1] * input_count}
 
@@ -84,7 +84,7 @@ def test_every_node_is_restarted_in_turn(start_scenario):
     scenario.start_load()
     restart_nodes(cluster.list_names("gateway"))
     assert cluster.count_recoveries() == 0
-    scenario.finish(CONNECTION_CODES)
+    scenario.finish(["connection_lost"])
 
 
 def test_huge_inputs_leave_the_model_finite_and_recoverable(start_cluster):
@@ -105,6 +105,19 @@ def test_huge_inputs_leave_the_model_finite_and_recoverable(start_cluster):
     cluster.start()
     gateway = cluster.get_gateway()
     assert (gateway.get_model_state(), gateway.score_rows(PROBE_ROWS)["logits"]) == (state, logits)
+
+
+def test_memory_does_not_grow_with_the_version_count(start_scenario):
+    """The soak run also checks latency, and the other roles."""
+    scenario = start_scenario()
+    cluster = scenario.cluster
+    pid = cluster.processes["server-0"].pid
+    # A server retains the versions of the last 3 s, which are up to 30.
+    cluster.wait_for_training(step_count=35)
+    initial_megabytes = measure_resident_megabytes(pid)
+    cluster.wait_for_training(step_count=100)
+    assert measure_resident_megabytes(pid) < 1.25 * initial_megabytes
+    scenario.finish()
 
 
 def test_messages_larger_than_the_socket_buffers(create_scenario):

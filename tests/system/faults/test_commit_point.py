@@ -66,6 +66,14 @@ def wait_for_timeout(writes):
     return wait_until(lambda: writes[1:], "a commit write has timed out and was repeated")[0]
 
 
+def test_lost_reply_to_a_commit_write(scenario):
+    """The coordinator repeats a write that has landed, and must recognize it as its own."""
+    with scenario.cluster.drop_next_commit("etcd_success") as replies:
+        reply = wait_until(lambda: replies, "a reply is dropped")[0]
+        scenario.cluster.wait_for_training()
+    check_outcome(scenario, reply, is_committed=True)
+
+
 def test_late_commit_write_lands_under_the_same_coordinator(scenario):
     with scenario.cluster.drop_next_commit() as writes:
         write = wait_for_timeout(writes)

@@ -3,13 +3,17 @@
 import contextlib
 import errno
 import os
+import struct
 import subprocess
 
 import pytest
 from harness.load import CONNECTION_CODES, REFUSAL_CODES
 from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.proxy import parse_message
 
 OUTAGE_CODES = REFUSAL_CODES + CONNECTION_CODES
+# The headers of a block file and of its first block. The one field is the block's size.
+BLOCK_FILE_PREFIX = struct.Struct("<16xI20x")
 
 
 def mount_small_disk(scenario, name, megabytes):
@@ -114,6 +118,30 @@ def list_several_checkpoint_files(cluster, name):
     return paths
 
 
+def is_increment(path):
+    with path.open("rb") as file:
+        [header_size] = BLOCK_FILE_PREFIX.unpack(file.read(BLOCK_FILE_PREFIX.size))
+        return parse_message("CheckpointHeader", file.read(header_size)).HasField("parent")
+
+
+def kill_all_after_three_increments(cluster, name):
+    """The last two checkpoints of `name` then both need the increment that precedes them."""
+
+    def has_three_increments():
+        with contextlib.suppress(FileNotFoundError):
+            return sum(map(is_increment, cluster.list_checkpoint_files(name)[-3:])) == 3
+        return False
+
+    def try_to_kill_all():
+        if has_three_increments():
+            with cluster.pause_nodes(name):
+                if has_three_increments():
+                    cluster.kill_nodes(*cluster.nodes)
+        return not cluster.processes
+
+    wait_until(try_to_kill_all, f"the last three files of {name} are increments")
+
+
 def corrupt_files(paths):
     for path in paths:
         invert_byte(path, path.stat().st_size // 2)
@@ -129,6 +157,10 @@ def remove_all_but_newest_file(paths):
         path.unlink()
 
 
+def remove_one_increment(paths):
+    paths[-3:][0].unlink()
+
+
 def reverse_file_order(paths):
     contents = [path.read_bytes() for path in paths]
     for path, content in zip(paths, reversed(contents), strict=True):
@@ -137,7 +169,13 @@ def reverse_file_order(paths):
 
 @pytest.mark.parametrize(
     "damage_files",
-    [corrupt_files, truncate_files, remove_all_but_newest_file, reverse_file_order],
+    [
+        corrupt_files,
+        truncate_files,
+        remove_all_but_newest_file,
+        remove_one_increment,
+        reverse_file_order,
+    ],
 )
 def test_damaged_checkpoints(start_scenario, damage_files):
     """Two of a partition's three holders are damaged, and must load the third one's files."""
@@ -145,7 +183,7 @@ def test_damaged_checkpoints(start_scenario, damage_files):
     cluster = scenario.cluster
     for _ in range(3):
         cluster.wait_for_checkpoint()
-    cluster.kill_nodes(*cluster.nodes)
+    kill_all_after_three_increments(cluster, "server-0")
     for name in cluster.list_group(0)[:2]:
         damage_files(list_several_checkpoint_files(cluster, name))
     scenario.restart_nodes(*cluster.nodes)

@@ -50,8 +50,12 @@ def test_all_killed_during_a_checkpoint_and_twice_during_the_recovery(start_scen
             wait_until(lambda: passes, "one step has been replayed")
             cluster.wait_for_phase("replaying")
             cluster.kill_nodes(*cluster.nodes)
-
     scenario.restart_nodes(*cluster.nodes)
+
+    # This recovery loads the checkpoint that follows the interrupted one.
+    cluster.wait_for_checkpoint()
+    cluster.kill_nodes(*cluster.list_names("server"))
+    scenario.restart_nodes(*cluster.list_names("server"))
     scenario.finish(REFUSAL_CODES + CONNECTION_CODES)
 
 
@@ -90,6 +94,21 @@ def test_node_returns(start_scenario, role, disk):
     else:
         cluster.kill_nodes(next(other for other in cluster.list_names(role) if other != name))
     scenario.finish()
+
+
+def test_every_controller_is_wiped_in_turn(start_scenario):
+    """With no checkpoint, the replay needs the whole log, of which only repaired copies remain."""
+    scenario = start_scenario(checkpoint_interval_ms=3_600_000)
+    cluster = scenario.cluster
+    for name in cluster.list_names("controller"):
+        cluster.kill_nodes(name)
+        cluster.wipe_disk(name)
+        scenario.restart_nodes(name)
+    scenario.check_load()
+    scenario.start_load()
+    cluster.kill_nodes(*cluster.nodes)
+    scenario.restart_nodes(*cluster.nodes)
+    scenario.finish(REFUSAL_CODES + CONNECTION_CODES)
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])

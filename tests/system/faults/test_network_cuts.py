@@ -9,6 +9,7 @@ from harness.load import REFUSAL_CODES
 from harness.namespaces import NamespaceCluster
 from harness.processes import wait_until
 from harness.proxy import ProxiedCluster
+from harness.workload import BENCH_SCORE_REQUEST
 
 DIRECTIONS = ("both", "inbound", "outbound")
 
@@ -23,12 +24,18 @@ def run_cuts(scenario, list_names, check_service):
         scenario.wait_for_recovery()
 
 
+def check_gateway_serves(cluster, gateway_index):
+    cluster.wait_for_training(gateway_index)
+    response = cluster.get_gateway(gateway_index).send_request("/v1/score", BENCH_SCORE_REQUEST)
+    assert response.status_code == 200, response
+
+
 def test_cut_off_gateway(start_scenario):
     scenario = start_scenario(NamespaceCluster)
 
     def check_service(_):
         scenario.cluster.wait_for_refusal(gateway_index=1)
-        scenario.cluster.wait_for_training(gateway_index=0)
+        check_gateway_serves(scenario.cluster, gateway_index=0)
 
     run_cuts(scenario, lambda: ["gateway-1"], check_service)
     scenario.finish(REFUSAL_CODES)
@@ -59,7 +66,7 @@ def test_cut_off_zone_of_the_coordinator(start_scenario):
             if gateway in names:
                 cluster.wait_for_refusal(index)
             else:
-                cluster.wait_for_training(index)
+                check_gateway_serves(cluster, index)
 
     run_cuts(
         scenario,
@@ -105,4 +112,5 @@ def test_coordinator_that_can_only_send_commits_no_step_in_its_own_zone(start_sc
     views = {m.body.record.view for m in writes if m.sender == coordinator}
     assert all(int.from_bytes(view).bit_count() > cluster.partition_count for view in views)
     scenario.wait_for_recovery()
+    assert cluster.count_recoveries() == 0
     scenario.finish(REFUSAL_CODES)

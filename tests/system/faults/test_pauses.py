@@ -1,19 +1,74 @@
 """One node is paused, slow, flapping or killed. No score may fail."""
 
+import contextlib
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness.processes import wait_until
+from harness.proxy import ProxiedCluster
 
 
 @pytest.mark.parametrize("seconds", [2, 20])
 def test_paused_server(start_scenario, seconds):
     scenario = start_scenario()
     with scenario.cluster.pause_nodes("server-1", min_seconds=seconds):
-        scenario.cluster.wait_for_training()
+        last_check_time = time.monotonic() + seconds - 1
+        while time.monotonic() < last_check_time:
+            scenario.cluster.wait_for_training()
     scenario.wait_for_recovery()
     scenario.check_server_state("server-1")
+    scenario.finish()
+
+
+@pytest.mark.parametrize("kind", ["shard_gradients", "shard_delta"])
+def test_owner_paused_in_a_step_writes_nothing_stale(start_scenario, kind):
+    """Its messages arrive as its group prepares the next attempt, and again in each later one."""
+    scenario = start_scenario(ProxiedCluster, proxies_servers=True)
+    cluster, proxy = scenario.cluster, scenario.cluster.proxy
+    owner = cluster.list_group(1)[-1]
+    is_paused = threading.Event()
+
+    def pause_sender(message):
+        if message.sender == owner and not is_paused.is_set():
+            cluster.processes[owner].send_signal(signal.SIGSTOP)
+            is_paused.set()
+        return message.sender == owner
+
+    def deliver_stale_messages(gradients):
+        # The sender of gradients has entered their attempt, and still awaits a peer's delta.
+        messages = [
+            message
+            for message in stale_messages
+            if message.receiver == gradients.sender
+            and message.body.attempt != gradients.body.attempt
+        ]
+        for message in messages:
+            message.deliver_frame()
+        return bool(messages)
+
+    def has_committed_after_delivery():
+        attempts = [message.body.attempt for message in deliveries]
+        states = [m.body.result for m in prepares if m.body.attempt in attempts]
+        return any(message.body.head.state in states for message in heartbeats)
+
+    with contextlib.ExitStack() as rules:
+        heartbeats = rules.enter_context(cluster.watch_records())
+        prepares = rules.enter_context(proxy.watch_messages("prepare"))
+        stale_messages = rules.enter_context(proxy.drop_messages(kind, pause_sender))
+        deliveries = rules.enter_context(
+            proxy.watch_messages("shard_gradients", deliver_stale_messages)
+        )
+        wait_until(is_paused.is_set, f"{owner} is paused")
+        with cluster.pause_nodes(owner, min_seconds=2):
+            wait_until(has_committed_after_delivery, "an attempt commits despite a stale message")
+            cluster.wait_for_training()
+            rules.close()
+    scenario.wait_for_recovery()
+    assert cluster.count_recoveries() == 0
+    scenario.check_server_state(owner)
     scenario.finish()
 
 

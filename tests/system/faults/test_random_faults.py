@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness.load import CONNECTION_CODES, REFUSAL_CODES
 from harness.namespaces import NamespaceCluster
-from harness.processes import SOURCE_DIRECTORY
+from harness.processes import SOURCE_DIRECTORY, measure_resident_megabytes
 
 DURATION_SECONDS = int(os.environ.get("NEUROCUT_SOAK_SECONDS", "20"))
 SEED = int(os.environ.get("NEUROCUT_SOAK_SEED", "1"))
@@ -89,11 +89,6 @@ class FaultInjector:
         fault = self.generator.choice(3 * common_faults + rare_faults)
         fault()
         return fault.__name__
-
-
-def measure_resident_megabytes(pid):
-    page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
 def measure_disk_megabytes(directory):

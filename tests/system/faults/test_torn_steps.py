@@ -6,6 +6,7 @@ import pytest
 from harness.load import REFUSAL_CODES
 from harness.processes import wait_until
 from harness.proxy import ProxiedCluster, wait_for_record
+from harness.workload import LIGHT_MODEL
 
 MIN_CORES_FOR_400_SERVERS = 16
 
@@ -52,7 +53,7 @@ def kill_before_commit_write(cluster, victims):
 def kill_after_half_have_applied(cluster, victims):
     """A server applies a step when a directive or a pass names it. Only the victims get one."""
     proxy = cluster.proxy
-    with proxy.watch_messages("prepare") as prepares:
+    with cluster.watch_records() as heartbeats, proxy.watch_messages("prepare") as prepares:
 
         def names_step(state):
             return len(prepares) > 0 and state.version >= prepares[0].body.result.version
@@ -67,7 +68,9 @@ def kill_after_half_have_applied(cluster, victims):
             wait_until(lambda: {m.sender for m in statuses} >= set(victims), "half have applied")
             cluster.kill_nodes(*victims)
             assert {message.sender for message in statuses} == set(victims)
-    yield
+        yield
+        applied_state = statuses[0].body.state
+        assert wait_for_record(heartbeats, applied_state.version).state == applied_state
 
 
 # Each stage yields after the kill, and is resumed after the recovery.
@@ -89,15 +92,16 @@ def test_half_of_the_owners(start_scenario, partitions, replicas, stage):
     scenario = start_scenario(ProxiedCluster, partitions=partitions, replicas=replicas)
     run_stage(scenario, stage)
     assert (scenario.cluster.count_recoveries() > 0) == (replicas == 1)
-    scenario.finish(REFUSAL_CODES)
+    scenario.finish(REFUSAL_CODES if replicas == 1 else ())
 
 
+@pytest.mark.needs_all_cores
 @pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < MIN_CORES_FOR_400_SERVERS,
     reason=f"400 server processes need {MIN_CORES_FOR_400_SERVERS} cores",
 )
 def test_200_of_400_owners(create_scenario):
-    scenario = create_scenario(ProxiedCluster, partitions=400, replicas=1, gateways=1)
+    scenario = create_scenario(ProxiedCluster, LIGHT_MODEL, partitions=400, replicas=1, gateways=1)
     scenario.cluster.start()
     scenario.start_load(score_rate=2, train_rate=100)
     scenario.cluster.wait_for_training()

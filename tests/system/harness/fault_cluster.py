@@ -171,6 +171,12 @@ class FaultCluster(Deployment):
 
         wait_until(has_trained, "training advances")
 
+    def wait_for_scores(self):
+        """Waits until each running gateway has served a score."""
+        for index, name in enumerate(self.list_names("gateway")):
+            if name in self.processes:
+                self.get_gateway(index).score_rows(**BENCH_SCORE_REQUEST)
+
     def wait_for_refusal(self, gateway_index=0):
         gateway = self.get_gateway(gateway_index)
         wait_until(

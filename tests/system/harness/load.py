@@ -5,8 +5,9 @@ import signal
 import subprocess
 
 from harness.processes import TIMEOUT_SECONDS, build_command, wait_until
+from harness.workload import FAULT_RATES
 
-DEFAULT_OPTIONS = {"score_rate": 50, "train_rate": 600, "warmup": 0, "duration": 900}
+DEFAULT_OPTIONS = FAULT_RATES | {"warmup": 0, "duration": 900}
 DEFAULT_OPTIONS["drain_timeout"] = TIMEOUT_SECONDS // 2
 # The failure codes of a cluster that cannot score, and of a gateway that is down or paused.
 REFUSAL_CODES = ("stale_version", "unavailable", "overloaded")

@@ -81,6 +81,11 @@ def count_threads(pid):
         return 0
 
 
+def measure_resident_megabytes(pid):
+    page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+    return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
 def list_descendants(pid):
     children = {}
     for entry in Path("/proc").glob("[0-9]*"):

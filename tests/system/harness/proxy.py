@@ -12,6 +12,7 @@ import re
 import struct
 import subprocess
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from google.protobuf import descriptor_pb2, message_factory
@@ -29,7 +30,7 @@ PROXY_HOST_OFFSET = 100
 @functools.cache
 def load_message_classes():
     command = ["protoc", "--include_imports", "--descriptor_set_out=/dev/stdout"]
-    command += ["wire/messages.proto", "transport/handshake.proto"]
+    command += ["wire/messages.proto", "wire/checkpoint.proto", "transport/handshake.proto"]
     output = subprocess.check_output(command, cwd=SOURCE_DIRECTORY / "src")
     return message_factory.GetMessages(descriptor_pb2.FileDescriptorSet.FromString(output).file)
 
@@ -50,6 +51,8 @@ class Message:
     receiver: str
     body: object
     http_body: bytes = b""
+    # Writes a dropped frame to its connection. Call it only from a predicate.
+    deliver_frame: Callable[[], None] | None = None
 
 
 async def read_frame(reader):
@@ -168,7 +171,9 @@ class Proxy:
             if self.rules and payload:
                 envelope = parse_message("Envelope", payload)
                 kind = envelope.WhichOneof("body")
-                if self.is_dropped(Message(kind, *names, getattr(envelope, kind))):
+                deliver_frame = functools.partial(writer.write, header + payload)
+                body = getattr(envelope, kind)
+                if self.is_dropped(Message(kind, *names, body, deliver_frame=deliver_frame)):
                     continue
             writer.write(header + payload)
             await writer.drain()
@@ -209,15 +214,16 @@ class Proxy:
 
 
 class ProxiedCluster(FaultCluster):
-    """Runs without TLS. Every link passes through the proxy, except those between two servers."""
+    """Runs without TLS. Links between two servers bypass the proxy, unless proxies_servers."""
 
     proxy = None
 
-    def configure(self, model, **options):
+    def configure(self, model, proxies_servers=False, **options):
         super().configure(model, **options)
         self.client_directory = self.directory / "absent"
         text = re.sub(r"(?m)^credentials = .*\n", "", self.cluster_file.read_text())
-        for file_name, direct_roles in (("servers.toml", ["server"]), ("others.toml", [])):
+        server_direct_roles = [] if proxies_servers else ["server"]
+        for file_name, direct_roles in (("servers.toml", server_direct_roles), ("others.toml", [])):
             hosts = {n["host"] for n in self.nodes.values() if n["role"] not in direct_roles}
             proxied_text = text
             for host in hosts:

@@ -1,5 +1,6 @@
 """Small models, and seeded transactions for them."""
 
+import os
 import random
 
 PAYMENT_MODEL = """
@@ -22,8 +23,16 @@ neurons = 5_000
 seed = 1
 """
 
-# With it, a cluster under the fault tests' load needs less than one core.
 LIGHT_MODEL = BENCH_MODEL + "fan_out = 10\ndense_neurons = 4\n"
+
+# The fault tests' workload. The full one saturates 2 cores during a recovery, and a saturated
+# cluster refuses scores by design. The light one needs less than one core.
+MIN_CORES_FOR_FULL_WORKLOAD = 4
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+if len(os.sched_getaffinity(0)) >= MIN_CORES_FOR_FULL_WORKLOAD * WORKER_COUNT:
+    FAULT_MODEL, FAULT_RATES = BENCH_MODEL, {"score_rate": 200, "train_rate": 1000}
+else:
+    FAULT_MODEL, FAULT_RATES = LIGHT_MODEL, {"score_rate": 50, "train_rate": 600}
 
 BENCH_SCORE_REQUEST = {"transactions": [{"f00": "1", "f47": "2"}]}
 
