@@ -9,6 +9,8 @@ constexpr Duration kProbeTimeout = 120ms;
 constexpr Duration kProbeTimeoutPerServer = 100us;
 constexpr Duration kWholePartitionTimeout = 1500ms;
 constexpr Duration kRoundInterval = 50ms;
+// Keeps the probes from taking most of the coordinator's network interface.
+constexpr Duration kRoundIntervalPerServer = 500us;
 constexpr Duration kIdleTimeout = 400ms;
 constexpr Duration kStragglerTimeout = 350ms;
 
@@ -102,7 +104,7 @@ std::optional<StallVerdict> StallDetector::Advance() {
     deadline_ = now + kRoundInterval;
     return std::nullopt;
   }
-  deadline_ = now + kRoundInterval;
+  deadline_ = now + std::max(kRoundInterval, std::ssize(servers_) * kRoundIntervalPerServer);
   return JudgeRound(*std::exchange(round_, std::nullopt));
 }
 

@@ -86,8 +86,8 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
       static_cast<uint64_t>(static_cast<double>(row_count) * ToSeconds(target) /
                             ToSeconds(std::max<Duration>(duration, 1ms)));
   if (duration > target) {
-    // One slow attempt is more often a hiccup than a change of capacity.
-    max_step_rows_ = std::max(fitting_rows, max_step_rows_ * 3 / 4);
+    // One slow attempt is more often a stalled machine than a change of capacity.
+    if (typical_duration_ > target) max_step_rows_ = std::max(fitting_rows, max_step_rows_ * 7 / 8);
   } else {
     max_step_rows_ =
         std::clamp(fitting_rows, max_step_rows_, 2 * std::max(max_step_rows_, row_count));
