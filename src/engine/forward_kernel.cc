@@ -10,10 +10,10 @@ namespace {
 
 // Estimated costs; see kSliceWork.
 constexpr int64_t kRowWork = 20;
-constexpr int64_t kSourceWork = 10;
-constexpr int64_t kLineWork = 18;
-constexpr int64_t kCandidateWork = 25;
-constexpr int64_t kOldValueWork = 25;
+constexpr int64_t kSourceWork = 16;
+constexpr int64_t kLineWork = 24;
+constexpr int64_t kCandidateWork = 40;
+constexpr int64_t kOldValueWork = 40;
 
 // Rows are evaluated in groups of about this many sources. Each kind of dependent memory access
 // (offset, cells, neuron) is prefetched for the whole group before any is used.
