@@ -18,9 +18,10 @@ namespace hn = hwy::HWY_NAMESPACE;
 using simd::HWY_NAMESPACE::StoreSelected;
 using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 
-// Appends the first line of each range, and sets `long_ranges` to the positions of those with more.
-void AppendFirstLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
-                      ScratchArray<uint32_t>& long_ranges) {
+// Appends the ranges that lie within one line, and sets `long_ranges` to the positions of those
+// that do not.
+void AppendShortRanges(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
+                       ScratchArray<uint32_t>& long_ranges) {
   const LineTag tag;
   size_t line_count = lines.size();
   size_t long_count = 0;
@@ -42,13 +43,13 @@ void AppendFirstLines(const CellRanges& ranges, size_t begin, size_t end, LineLi
     const auto bits = hn::Shl(hn::Sub(hn::Shl(one, size), one),
                               hn::And(first_cell, hn::Set(tag, kCellsPerLine - 1)));
     const auto cell_mask = hn::And(bits, hn::Set(tag, kFullLineMask));
-    const auto has_cells = hn::Ne(size, hn::Zero(tag));
-    StoreSelected(tag, hn::ShiftRight<std::countr_zero(kCellsPerLine)>(first_cell), has_cells,
-                  indices + line_count);
-    StoreSelected(tag, cell_mask, has_cells, cell_masks + line_count);
-    StoreSelected(tag, positions, has_cells, source_positions + line_count);
-    line_count += hn::CountTrue(tag, has_cells);
     const auto is_long = hn::Ne(bits, cell_mask);
+    const auto is_short = hn::AndNot(is_long, hn::Ne(size, hn::Zero(tag)));
+    StoreSelected(tag, hn::ShiftRight<std::countr_zero(kCellsPerLine)>(first_cell), is_short,
+                  indices + line_count);
+    StoreSelected(tag, cell_mask, is_short, cell_masks + line_count);
+    StoreSelected(tag, positions, is_short, source_positions + line_count);
+    line_count += hn::CountTrue(tag, is_short);
     StoreSelected(tag, positions, is_long, long_positions + long_count);
     long_count += hn::CountTrue(tag, is_long);
     positions = hn::Add(positions, hn::Set(tag, hn::Lanes(tag)));
@@ -59,21 +60,22 @@ void AppendFirstLines(const CellRanges& ranges, size_t begin, size_t end, LineLi
 
 void AppendLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
                  ScratchArray<uint32_t>& buffer) {
-  AppendFirstLines(ranges, begin, end, lines, buffer);
+  AppendShortRanges(ranges, begin, end, lines, buffer);
   const LineTag tag;
   const ParameterIndex* const begins = ranges.begins.data();
   const uint32_t* const sizes = ranges.sizes.data();
   size_t size = lines.size();
-  lines.Resize(size + ranges.CountCells(begin, end) / kCellsPerLine + buffer.size() +
+  lines.Resize(size + ranges.CountCells(begin, end) / kCellsPerLine + 2 * buffer.size() +
                kCellsPerLine);
   LineIndex* const indices = lines.indices.data();
   uint32_t* const cell_masks = lines.cell_masks.data();
   uint32_t* const source_positions = lines.source_positions.data();
-  const auto offsets = hn::Iota(tag, 1);
+  const auto offsets = hn::Iota(tag, 0);
   for (const uint32_t position : buffer) {
-    const LineIndex first_line = begins[position] / kCellsPerLine;
-    const ParameterIndex last_cell = begins[position] + sizes[position] - 1;
-    const uint32_t line_count = last_cell / kCellsPerLine - first_line;
+    const ParameterIndex first_cell = begins[position];
+    const LineIndex first_line = first_cell / kCellsPerLine;
+    const ParameterIndex last_cell = first_cell + sizes[position] - 1;
+    const uint32_t line_count = last_cell / kCellsPerLine - first_line + 1;
     size_t line = 0;
     do {
       hn::StoreU(hn::Add(hn::Set(tag, first_line + line), offsets), tag, indices + size + line);
@@ -81,6 +83,7 @@ void AppendLines(const CellRanges& ranges, size_t begin, size_t end, LineList& l
       hn::StoreU(hn::Set(tag, position), tag, source_positions + size + line);
       line += hn::Lanes(tag);
     } while (line < line_count);
+    cell_masks[size] = kFullLineMask << first_cell % kCellsPerLine & kFullLineMask;
     size += line_count;
     cell_masks[size - 1] = (2U << last_cell % kCellsPerLine) - 1;
   }
