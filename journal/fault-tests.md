@@ -38,8 +38,9 @@ proxy duplicates the requests of `bench`, rather than a second client writing it
 4. **A valid exchange frame was refused as malformed**, in one of three runs with 400 partitions. The parcel
    parser required a payload byte for each record, but a saturated neuron that is active in many rows packs
    into about 3 bits. Every attempt at the step failed, and the cluster stood still for the test's 120 s. The
-   cause was found by reading the code, and a unit test covers it. Nothing ends such a loop: a batch
-   that servers decline deterministically is retried for ever.
+   cause was found by reading the code, and a unit test covers it. Nothing ended such a loop, so
+   failing steps are now bisected. Refusing the whole step was rejected, since clients resend all of it.
+   A batch that hangs a pass instead of causing an error is found only after six attempts for each split.
 
 ## Mistakes in the tests
 
@@ -86,8 +87,6 @@ Four light clusters on 4 cores that other programs also used refused scores in 7
 
 ## Open
 
-- At three times the capacity, admitted scores had a p99 of 100 to 143 ms in three runs, with all servers on
-  one shared core. In the run in which refusals began, it reached 1.3 s.
 - A step that is split after a second, and is then slow again, makes the version stale, so a starved
   cluster refuses scores that it could compute.
 - A gateway does not drain on SIGTERM. Restarting both failed 2 to 15 open scores.

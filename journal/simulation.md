@@ -23,7 +23,7 @@ there cannot be replayed. The simulation runs about 170 simulated seconds in eac
 | A coordinator that could send but not receive kept its role, and scores were refused until the cut ended. | A scenario. Random runs missed it, because their cuts end. | Heartbeats claim the role only while a majority is heard. |
 | A wiped server was healthy before it held its partner's copy again. Wiping that partner next lost the partition. | 2 of 3,000 seeds, once runs had idle periods | Health requires enough copies of the checkpoint. |
 | With most servers down after a power failure, each coordinator resigned before its recovery could start. | 6 of 2,000 seeds, once some nodes stayed down | No resignation while each partition has a live server. |
-| A partner that restarted during a checkpoint blocked checkpoints for 20 s. | Reading the seed with the slowest return to health | A link failure drops the partner. Silent loss still waits 20 s. |
+| A partner that restarted during a checkpoint blocked checkpoints for 20 s. | Reading the seed with the slowest return to health | A link failure drops the partner, and so do four unanswered polls. A shorter timeout alone would have dropped partners with slow disks. |
 | A disk error never cleared on an idle cluster. | 1 of 1,000 seeds | The server retries the write. |
 
 No run has shown a wrong logit, digest, version order or duplicate.
@@ -49,9 +49,18 @@ Two failures were the test's own. Some drawn work limits rejected every batch, s
 until only heavy rows exceed the limit. And a lasting outage began while another controller's disk was
 still full, which took two of three down; it now waits until that disk has space.
 
-## Left open
+## A slow server
 
-A server that is hundreds of times slower but answers probes raises the average from which lateness is
-judged. The commit gap passed 1 s in 4 of 80 runs, by 0.11 s at most, with no score refused. The scenario first
-required 1 s and now requires 1.5 s. Capping the delay before probes would close the gap, but was not
-tried: it would also remove a healthy server that is alone with one very large batch.
+A server that is hundreds of times slower but answers probes caused commit gaps of up to 1,105 ms, and the
+scenario's limit was raised from 1 s to 1.5 s for a while. The guess was that the server raises the average
+from which lateness is judged. It does, but the gap came from a timer: the 400 ms for which a server had to be
+the only busy one started again in each phase of the attempt.
+
+| Option | Verdict |
+|---|---|
+| Cap the delay before probes | Not built. Ordinary steps on 400 machines would be probed, at about 240 us a message. |
+| Add up a server's delays across attempts | Not built. The slowest healthy machine would be removed sooner or later. |
+| Add them up within one attempt, with a limit of 350 ms | Chosen: at most 658 ms in 210 seeds. The two parts were not measured separately. The scenario requires 1 s again. |
+
+The probe timeout stays at 120 ms, because the real machines stall for up to 100 ms. It now counts from when
+three quarters of the servers have answered, so that the coordinator's own delay is not part of it.
