@@ -46,7 +46,7 @@ The chosen variant served 119,000 to 142,000 scores a second on one thread. With
 connections, one request each) a score took 26.8, 28.3 and 27.0 microseconds.
 
 Adding the figures up, four times the base load needs about 1.2 cores for HTTP on loopback when
-clients pipeline. TLS and a real network were not measured.
+clients pipeline. Small reads and TLS cost more: see the next sections.
 
 ## Printing float32
 
@@ -67,6 +67,31 @@ another timed single scores on the same serving thread, in three alternating run
 
 The serving thread still copies the body as it arrives.
 
+## The whole path with TLS
+
+`neurocut bench --load 1` ran against one gateway with one HTTP thread, TLS, 48 fields and a network with a
+fan-out of 1, all on three cores. Other work on the machine (load average 80) changed the speed of a core by up
+to a factor of two, so small differences mean little. Figures are cores, from `schedstat` over 5 s, in three
+alternating runs. Each row adds one change to the row above.
+
+| Change | `bench` | HTTP thread | Event loop |
+|---|---|---|---|
+| None | 0.27, 0.31, 0.32 | 0.44, 0.49, 0.49 | 0.21, 0.24, 0.27 |
+| Word-wise key and escape tests, no second sort, branch-free varints and digits | 0.21, 0.29, 0.30 | 0.32, 0.41, 0.43 | 0.17, 0.26, 0.28 |
+| The scores of one read are submitted together | 0.21, 0.26, 0.29 | 0.29, 0.37, 0.40 | 0.17, 0.23, 0.25 |
+| The HTTP thread wakes after the last reply of a pass, not the first | 0.28, 0.26, 0.27 | 0.39, 0.36, 0.36 | 0.25, 0.23, 0.23 |
+
+- The parts of the first change were not measured separately. The encoding of rows in blocks came later, and took
+  back about half of its gain for a batch in `http_benchmark` (medians of six runs: 281, 184 and 216 microseconds).
+- The second change cut the event loop's context switches by 18% to 29%.
+- The third is within the noise for CPU. It was kept because it stops the replies of one pass from being split
+  over several packets. The gateway received about 1,400 data packets a second from `bench`, and sent about 540.
+
+Parsing batches of 100 rows on the second thread was considered and not built. With the gateway on its own core,
+a health check on the serving thread had a p99 of 1.7, 2.3 and 2.1 ms when idle, and 2.7, 2.3 and 2.1 ms beside
+400 batches a second.
+
 ## Left open
 
-- Encoding a row, hashing and `malloc` are the largest remaining items, each under 8% of the profile.
+- The profile is flat: context switches are 12%, allocation about 10%, AES-GCM 8%, and no function of the
+  gateway is above 7%.

@@ -11,3 +11,8 @@ The tree is assembled from `ldd` and `patchelf`, not from CMake's `install(RUNTI
 so that the packaged program is the tested one and is not linked again. It needs `DT_RPATH`, because
 `DT_RUNPATH` does not apply to a library's own dependencies. A system test reads `/proc/PID/maps` of
 every process of a packaged cluster, and fails on code from outside the tree and glibc.
+
+**Checks.** The archive and the `.deb` each ran a secured cluster, `bench` and `verify` in a `debootstrap
+--variant=minbase` root. The unit ran six nodes under systemd in QEMU: start, reload, restart after `SIGKILL`, and
+removal. Software emulation was too slow for gates 1 and 2. `ExecReload` named `/bin/kill`, which belongs to
+`procps` and is absent from such a root, so it now uses the shell's.
