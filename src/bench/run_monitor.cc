@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kProgressInterval = 1s;
+constexpr int kStatusIntervalFactor = 20;
 constexpr PoolOptions kPoolOptions = {.response_timeout = 3s};
 
 std::string FormatLatency(std::optional<Duration> latency) {
@@ -52,7 +53,12 @@ void RunMonitor::Run(std::span<const std::unique_ptr<LoadThread>> threads) {
   };
   signals.async_wait(handle_signal);
   TimePoint next_progress_time = start_time_ + kProgressInterval;
-  TimePoint next_status_time = next_progress_time - 100ms;
+  // A status lists every node, 256 kB at 1,000 servers, so only the first process reads it often.
+  const int process_index = static_cast<int>(history_.settings().process_index());
+  const Duration status_interval =
+      kProgressInterval * (process_index == 0 ? 1 : kStatusIntervalFactor);
+  TimePoint next_status_time =
+      next_progress_time - 100ms + kProgressInterval * (process_index % kStatusIntervalFactor);
   while (resume_time_ || !std::ranges::all_of(threads, &LoadThread::IsFinished)) {
     io_context_.run_for(kPollInterval);
     const TimePoint now = BootClock::now();
@@ -61,7 +67,7 @@ void RunMonitor::Run(std::span<const std::unique_ptr<LoadThread>> threads) {
         pool_.SelectConnection(now) > 0) {
       pool_.Get("/v1/status", {.send_time = now});
       pool_.Flush();
-      next_status_time = std::max(next_status_time + kProgressInterval, now);
+      next_status_time = std::max(next_status_time + status_interval, now);
     }
     UpdatePauses(now);
     if (now >= next_progress_time) {
