@@ -67,3 +67,21 @@ load at 400.
 The generator cannot know these sources: they are the inputs that frequent values hash to and the hidden neurons that
 those activate, and they change with drift and training. So nothing was changed. Assigning communities to partitions by
 *measured* load could help at 40 partitions; at 400, single communities would have to be split. Neither was tried.
+
+## Vectorized blocks
+
+At 200 million neurons the pass over all sources took over half a minute on each server. CPU seconds of `model_load` on
+one core of a busy machine, in alternating runs, with the engine's copying and page faults. The digests are equal.
+
+| Variant | One of 40 stand-in partitions | One of 48 partitions of `examples/large.toml` |
+|---|---|---|
+| Start | 5.6, 5.6, 3.4 | 34.9, 40.8 |
+| Eight draws of one source at a time (dropped) | 7.0 and 7.1, against 5.2 and 8.3 | |
+| Flat loops over all draws of 128 sources | 3.2, 3.0, 2.2 | 21.2, 22.6 |
+
+The first attempt gained nothing, because each source still ended in an unpredictable branch behind a long chain of
+multiplications and a division. Whole rows are no faster than before: 20.4 and 13.5 ns a connection, against 13.7 and 13.2.
+
+The pass still grows with the whole network. Drawing hub connections at their target would remove it, but then no source's
+row could be generated by itself, which the reference needs. At 40 partitions a large share of all sources has a
+connection into each partition anyway.

@@ -101,3 +101,45 @@ earlier steps, so at the benchmark's mix it saves at most about 30%, by the figu
 **A larger network.** On 200 million neurons, 600,000 training rows and 375,000 scores took 464 CPU seconds, about half of
 them for the first digest, and 15.4 GB with a 6 GiB cache. With a 2 GiB cache, evicted weights took 64 MiB after 1.44
 million training rows.
+
+## A third round: several hundred million rows
+
+Five-minute runs at four times the base load, back to back on one cluster, have 78 million rows each. The aim was a
+replay several times faster. **It was missed:** all changes together give 1.15 times (99 against 87 CPU microseconds a
+row, both programs running at once on 3 threads each, one run). The profile was already flat, and about 30% of it is
+waiting for memory. `reference_throughput` now measures the whole replay, in steps of 40,000 rows; its earlier steps of
+4,000 had hidden the cost of the updates.
+
+Variants of the forward pass were compared within one process, by drawing one at random for each row. That resolves 1%
+on a machine whose speed varies by 30%.
+
+| Change | Own gain | Kept |
+|---|---|---|
+| One gradient shard for each 128 rows, so that its table fits the second-level cache | Updates from 17% to 5% of the profile, but writing the terms from 8% to 13% | Yes |
+| Terms appended to one buffer, and moved to the shards in bulk | Writing the terms from 13% to 12% | Yes |
+| Four buckets of one byte for each term, instead of one of four bytes | 4% of the forward pass | Yes |
+| The first line of each list prefetched in a loop of its own | 8% of the forward pass, against no such prefetch | Yes |
+| Losses and score checksums in parallel | Not measured | Yes |
+| A write prefetch for each gradient term | Backward pass 12% slower | No |
+| All lines of a layer prefetched into the second-level cache | None | No |
+| Prefetching 1,024 connections of a list instead of 256 | None | No |
+| A queue of addresses, and two prefetches for each chunk | 5% of the forward pass; 16% slower with the second-level hint | No: too much code for a reference |
+
+What does shorten the wait is `--follow`. Each run is replayed once, while the next one runs, so the wait after the last
+run is that for one run. A snapshot file would do the same, but would need a format and several gigabytes. The log loss
+is now compared for each run: every seed has its own labelling rule, and the last quarter of all rows said nothing about
+the earlier runs.
+
+## Overload made histories unverifiable
+
+Twenty load processes sent 4 and 12 times the base load for 20 s to a small cluster on the same six busy cores. A third
+run killed all nodes in its middle.
+
+| Load generator | Unresolved batches in the three runs | Bytes of a run's histories |
+|---|---|---|
+| After the drain timeout, resends only batches of unknown outcome, for one more timeout | 3,126; 76,320; 0 | 1.4 to 1.6 MB |
+| A window of 16 requests after a timeout, no deadline while acknowledgements arrive, and no unused times for failed attempts | 0; 0; 0 | 0.64 to 0.87 MB |
+
+The first version was a congestion collapse. After 5 s of silence a client dropped its connection and sent its whole
+backlog again, so each timeout made more batches unknown. The sizes extrapolate to 10 to 13 MB for five minutes. A
+cluster that answers all of that load was not available for this test.

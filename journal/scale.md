@@ -1,0 +1,55 @@
+# What grows with the cluster and with the network
+
+Runs on 1,000 machines are costly, so 1,000 server processes were first run on one busy 32-core machine. All figures are
+single runs.
+
+## Idle clusters
+
+`bench/cluster-size build/bin/neurocut examples/small.toml --partitions 40 --replicas R --gateways 4`
+
+| Servers | 120 | 400 | 1,000 |
+|---|---|---|---|
+| CPU seconds of a node until the cluster is ready | 0.28 | 0.30 | 0.34 |
+| The same with `--secure` | 0.42 | 0.54 | 0.97 |
+| Connections of a server: median, maximum | 16, 17 | 20, 56 | 26, 126 |
+| Connections of a gateway | 23 | 63 | 163 |
+| Connections of a controller | 128 | 408 | 1,008 |
+| Messages a second that a server sends | 10 | 3.8 | 2.5 |
+| Messages a second that the coordinator sends, and about as many received | 1,348 | 1,354 | 1,357 |
+| Messages a second that a gateway sends | 49 | 49 | 49 |
+| kB a second that the coordinator sends | 127 | 254 | 488 |
+| CPU of the coordinator | 14% | 15% | 19% |
+| Private MiB of a server, and of the coordinator | 10, 2.5 | 10.5, 3.6 | 11.5, 6.8 |
+
+- Before the roster limited the open links, a server had 42 connections at 120 servers and 126 at 400. Only a trainer's
+  still grow with the replica count.
+- Only controllers are connected to every server. With TLS, two thirds of their CPU time during the start of 1,000 servers
+  was in libcrypto; this machine's OpenSSL configuration prefers P-384.
+- A record has about one byte for each server, and travels in every heartbeat and version reply.
+- `/v1/status` has 256 kB at 1,000 servers. Every load process read it once a second; now only the first does.
+- Each node kept about 11 MiB from the threshold calibration, and a stand-in server at 48 partitions a median of 107 MiB
+  of read buffers, because freed memory is retained for the passes. Both are now released.
+
+With 1,000 servers, 4,000 training rows and 100 scores a second, the coordinator sent 1,760 and received 1,970 messages a
+second. Killing 50 servers at once left a longest version gap of 0.85 s, and `verify` passed.
+
+## Large networks
+
+`build/bin/model_load MODEL PARTITION_COUNT PARTITION`, for the last partition. The network of 2 billion neurons is `examples/large.toml`
+with ten times the neurons and communities again.
+
+| Neurons | Partitions | Connections of the partition | Load and digest, CPU s | Memory, MiB | Peak while loading, MiB |
+|---|---|---|---|---|---|
+| 200 million | 48 | 322 million | 23 + 7 | 2,983 | 3,196 |
+| 200 million | 44 | 351 million | 22 + 8 | 3,230 | 3,444 |
+| 200 million | 40 | 388 million | 22 + 7 | 3,537 | 3,730 |
+| 2 billion | 40 | 3,837 million | 326 + 118 | 35,036 | 36,206 |
+
+The 32-bit cell index holds that last partition with 7% to spare. What did stop it was `init`: the network has 154.5
+billion connections, not 150, which exceeded the limit of 4 billion parameters for the mean partition. The limit is now 4.1
+billion.
+
+Two clusters ran 15 s of light load and passed `verify`:
+
+- **Ids near 2 billion:** `neurons = 2_000_000_000` and `layer_shares = [1, 1, 1, 1997]` in 2 partitions.
+- **Connection indices above 2^31:** the stand-in with 36 million neurons in 1 partition.
