@@ -27,3 +27,21 @@ With a hash map from the user's ids, CPU time for 1.5, 15.5 and 155 million conn
 54 s, at a load average above 100. Look-ups were 10%, 29% and 60% of the samples while parsing, although the map was
 prefetched. An array in front of the map, for ids below 8 times the neuron count, gave 0.29 to 0.47 s, 2.9 to 4.0 s and 27 to 29 s, at a
 load average of 65 to 99. Files with large, sparse ids still use the map alone.
+
+## Silent misreads
+
+A sweep of 126 respellings of three small files found only rejections. Reading the code found three imports that succeeded
+with another network:
+
+| Input | Result | Now |
+|---|---|---|
+| The header `target,source,value` | One unknown name made all three count by position, so every connection was reversed | Each name counts by itself |
+| `w4x2.csv w2x1.csv` | Sorted by number, against the given order | Only numbers that count layers are sorted |
+| A row that starts with `#N/A` | Skipped as a comment | An error |
+
+## Destination lists
+
+A part has only incoming connections, so a server cannot tell where its neurons' activations are needed, and imported
+networks broadcast them. The masks come free with the pass that counts each part's connections. They are in files of their
+own, because a further tensor would change the public format of a part. A wrong mask would drop activations silently, so
+the checksum covers every part's digest too.

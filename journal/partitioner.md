@@ -59,7 +59,11 @@ neurons with 2,000 communities and a fan-out of 20 (planted cut 30.9%, with 20% 
 | 4% | 33.5% | 32.4% |
 | 25% | 31.1% | 31.1% |
 
-The limit is 25%. The full stand-in has not been run again with it.
+The limit is 25%, and took the full stand-in from 32.8% to 30.1%. The first comparison with METIS gave this slack to our
+partitioner only. With it, METIS improved from 33.9% to 30.5% on 200,000 neurons, and our apparent lead was gone.
+
+**Memory.** On 2 million neurons and 3 threads, 39 and 155 million connections took 172 and 286 MB. The threads' blocks grow
+with the connections until they reach their limit, at 134 million for this neuron count.
 
 **Activity.** With 20,000 Zipf rows on 2 million neurons and 40 partitions, measured on the same rows:
 
