@@ -19,7 +19,9 @@ SAMPLE_ROW_COUNT = 300
 def make_sample(model: Path) -> str:
     fields = tomllib.loads(model.read_text())["features"]["categorical"]
     generator = random.Random(1)
-    rows = ({field: generator.randrange(10**6) for field in fields} for _ in range(SAMPLE_ROW_COUNT))
+    rows = (
+        {field: generator.randrange(10**6) for field in fields} for _ in range(SAMPLE_ROW_COUNT)
+    )
     return "".join(json.dumps(row) + "\n" for row in rows)
 
 
