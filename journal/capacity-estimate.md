@@ -4,15 +4,34 @@
 
 Timing the engine on the user's machine would need the whole network in its memory. The reference generates only the
 connections that the sample visits, so it gives exact visit counts for a network of any size, but its speed says
-nothing about the engine's. The estimate therefore multiplies measured visits by constants in `src/inspect/capacity.h`,
+nothing about the engine's. The estimate therefore multiplies measured activity by constants in `src/inspect/capacity.cc`,
 and searches for the fewest servers that `init`'s own layout function accepts.
 
-| Constant | Value | Source |
-|---|---|---|
-| Scoring, for each visit | 40 ns | The engine's benchmark at 40 partitions: 31 to 52 ns |
-| Training, for each visit | 45 ns | The same: 41 to 45 ns |
-| For each row | 30 µs | Not measured |
-| Utilization | 50% | Not measured |
+The first model had one cost for each visit, and a guess for each row. It gave one partition the cost of forty.
 
-The model is linear. It leaves out that a visit costs more with more partitions, that every replica applies each delta,
-and the network between machines.
+**Measurements.** The stand-in's shape with 2 million neurons: about 13,500 visits and 240 active neurons a row. Single runs
+on 3 cores of a saturated machine, so the costs are on the high side. Microseconds of CPU a row:
+
+| Source | Partitions x replicas | Scored | Trained | The model |
+|---|---|---|---|---|
+| `engine_benchmark`, two rounds | 1 | 75, 108 | 134, 196 | 114 and 233 |
+| | 8 | 101, 103 | 148, 165 | 156 and 275 |
+| | 40 | 409, 273 | 448, 337 | 348 and 467 |
+| `server_cost.py`, the slope between two rates | 1 x 1 | 120 | 164 | 114 and 233 |
+| | 4 x 1 | 150 | 279 | 132 and 251 |
+| | 1 x 3, at a load average of up to 320 | 293 | 336 | 114 and 281 |
+
+Two constants come from [real machines](routing.md). There, 800 packets a second at 240 µs each are 0.2 cores a server;
+on loopback the intercept was 0.12. A utilization of 40% lets 40 one-core servers train 17,000 rows a second, where they
+saturated at 15,000 to 19,000 with the first, slower kernel.
+
+**Check** on layouts and a network that the fit did not use, in busy cores:
+
+| Network, layout | Scored and trained rows a second | Measured | Estimated |
+|---|---|---|---|
+| The same, 2 x 2 | 1,250 and 2,000 | 0.98 | 1.5 |
+| | 2,500 and 4,000 | 1.61 | 2.2 |
+| The wide variant with 1 million neurons, 3 x 1 | 200 and 300 | 0.99 | 1.4 |
+| | 500 and 300 | 1.72 | 1.7 |
+
+Servers with several threads, and networks with many layers, have not been checked.

@@ -45,3 +45,15 @@ A part has only incoming connections, so a server cannot tell where its neurons'
 networks broadcast them. The masks come free with the pass that counts each part's connections. They are in files of their
 own, because a further tensor would change the public format of a part. A wrong mask would drop activations silently, so
 the checksum covers every part's digest too.
+
+## The Graph Challenge gap
+
+The 1,200 rows visit 98 million connections, and the 8 servers send 52 MB. Shares of the servers' samples in `perf`, on 3 cores:
+
+| Requests | Kernel | Activation coding | Operating system | Allocation and copies | Other |
+|---|---|---|---|---|---|
+| One of 1,200 rows | 54% | 15% | 14% | 11% | 6% |
+| 24 of 50 rows | 24% | 6% | 45% | 12% | 13% |
+
+The gateway, with all request parsing, takes 0.01 to 0.07 s of CPU, or about 1%. Small requests pay for 119 exchanges in
+each pass. One partition needs twice the CPU time of GraphBLAS, and eight need about three times that of one.

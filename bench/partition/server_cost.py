@@ -1,4 +1,4 @@
-"""Measures the servers' busy cores under several loads, beside the estimate of `neurocut inspect`."""
+"""Measures the servers' busy cores under several loads, beside `neurocut inspect`'s estimate."""
 
 import argparse
 import json
