@@ -20,7 +20,9 @@ from harness.fault_cluster import FaultCluster  # noqa: E402
 from harness.load import Load  # noqa: E402
 
 # Rows are costly, so that the servers saturate before the gateway and the load generator do.
-MODEL_TEXT = (SOURCE_DIRECTORY / "examples/small.toml").read_text() + "fan_out = 250\ndense_neurons = 0\n"
+MODEL_TEXT = (
+    SOURCE_DIRECTORY / "examples/small.toml"
+).read_text() + "fan_out = 250\ndense_neurons = 0\n"
 SERVER_COUNT = 3
 WARMUP_SECONDS = 5
 

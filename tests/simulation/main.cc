@@ -79,7 +79,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_flag("--trace-messages", options.traces_messages, "Also print messages")->needs(trace);
   CLI11_PARSE(app, argc, argv);
   if (is_tracing) options.trace_file = stdout;
-  for (const int signal_number : {SIGABRT, SIGSEGV}) {
+  for (const int signal_number : {SIGABRT, SIGFPE, SIGSEGV}) {
     std::signal(signal_number, simulation::ReportCrash);
   }
   return simulation::RunSeeds(first_seed, seed_count, thread_count, options);

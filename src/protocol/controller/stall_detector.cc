@@ -115,7 +115,11 @@ std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
     return verdict;
   }
   const TimePoint now = environment_.GetTime();
-  const Duration round_duration = now - std::exchange(last_round_end_time_, now);
+  // One sample says little about a long pause between rounds, unless the previous one agrees.
+  TimePoint sample_start_time = std::exchange(last_round_end_time_, now);
+  if (std::exchange(last_busy_servers_, round.busy_servers) != round.busy_servers) {
+    sample_start_time = std::max(sample_start_time, round.start_time - kRoundInterval);
+  }
   const bool has_advanced =
       std::exchange(last_event_count_, round.event_count) != round.event_count;
   if (has_advanced || !round.busy_servers.empty()) {
@@ -127,7 +131,7 @@ std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
   }
 
   if (round.busy_servers.size() != 1) return std::nullopt;
-  return JudgeStraggler(round.busy_servers.front(), round_duration);
+  return JudgeStraggler(round.busy_servers.front(), now - sample_start_time);
 }
 
 std::optional<StallVerdict> StallDetector::JudgeStraggler(NodeId server, Duration round_duration) {

@@ -59,6 +59,7 @@ class StallDetector {
   uint64_t last_event_count_ = 0;
   TimePoint last_event_time_;
   TimePoint last_round_end_time_;
+  std::vector<NodeId> last_busy_servers_;
   std::map<NodeId, Duration> straggling_durations_;  // For how long each was the only busy server.
   bool has_straggler_ = false;
 };
