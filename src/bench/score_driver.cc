@@ -5,19 +5,28 @@
 namespace neurocut {
 namespace {
 
-constexpr PoolOptions kPoolOptions = {
-    .max_outstanding_count = 20'000, .stall_threshold = kScoreLatencyLimit, .response_timeout = 5s};
+// Replies keep their order on a connection. With one connection for each tick of the latency limit,
+// a late reply makes no other request late.
+constexpr size_t kMinConnectionCount = 64;
 // A driver that is behind its schedule still reads replies after this many requests.
 constexpr size_t kMaxRequestsPerTick = 1000;
 // A request that finds no usable connection waits this long for one, and then fails.
 constexpr Duration kConnectionWaitLimit = 1s;
 constexpr size_t kMaxRecordedRegressions = 16;
 
+PoolOptions MakePoolOptions(size_t gateway_count) {
+  return {.connections_per_gateway = (kMinConnectionCount + gateway_count - 1) / gateway_count,
+          .max_outstanding_count = 400,
+          .stall_threshold = kScoreLatencyLimit,
+          .response_timeout = 5s};
+}
+
 }  // namespace
 
 ScoreDriver::ScoreDriver(DriverContext context)
     : context_(context),
-      pool_(context.io_context, context.endpoints, kPoolOptions, MixBits(context.stream.id),
+      pool_(context.io_context, context.endpoints, MakePoolOptions(context.endpoints.size()),
+            MixBits(context.stream.id),
             [this](const PoolOutcome& outcome) { HandleOutcome(outcome); }),
       connection_versions_(pool_.connection_count()) {}
 

@@ -71,6 +71,13 @@ void RetainFreedMemory() {
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }
 
+// In a virtual machine the first touch of a page can take 100 us, so a pass or step that is larger
+// than any before it would stall the server. The heap keeps these pages; see RetainFreedMemory.
+void TouchHeap(size_t byte_count) {
+  constexpr size_t kBlockBytes = 1 << 20;
+  const std::vector<std::string> blocks(byte_count / kBlockBytes, std::string(kBlockBytes, '\1'));
+}
+
 // A machine's own name often resolves to a loopback address there, so names listen everywhere.
 std::string ChooseListenHost(const NodeOptions& options, const NodeConfig& node) {
   if (!options.listen_host.empty()) return options.listen_host;
@@ -95,6 +102,9 @@ Status RunLoop(const NodeContext& context, Node& node, EtcdConsensus* consensus 
 Status RunServer(const NodeContext& context) {
   ASSIGN_OR_RETURN(const auto checkpoints,
                    OpenPosixDirectory(context.options.data_directory / kCheckpointDirectoryName));
+  const size_t local_neuron_count =
+      context.network.settings().neuron_count() / context.loop.topology().partition_count;
+  TouchHeap(std::min<size_t>(64 << 20, 128 * local_neuron_count));
   ServerNode server(context.loop, context.network, *checkpoints, context.thread_count);
   return RunLoop(context, server);
 }

@@ -25,6 +25,7 @@ class Roster {
   uint32_t first_trainer_position() const { return topology_->replica_count - trainer_count(); }
   bool has_dedicated_trainers() const { return first_trainer_position() != 0; }
 
+  bool IsTrainer(NodeId server) const { return GetPosition(server) >= first_trainer_position(); }
   NodeId GetServer(PartitionId partition, uint32_t position) const;
   // The members of a group that are in `servers`, by position.
   std::vector<NodeId> ListMembers(PartitionId partition, const ServerSet& servers) const;

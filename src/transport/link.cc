@@ -23,6 +23,7 @@ constexpr size_t kStalledQueueBytes = 64 << 20;
 constexpr size_t kMaxQueueBytes = kStalledQueueBytes + kMaxFrameBytes;
 // Bounds the copy in the stream, and the time that one Flush takes.
 constexpr size_t kMaxFlushBytes = 1 << 20;
+constexpr size_t kWarmUpBytes = 256 << 10;
 
 }  // namespace
 
@@ -80,6 +81,20 @@ bool Link::DialIfKeptConnected() {
   return true;
 }
 
+// The first large transfer on a path is where windows adapt, and where tunnels lose packets and
+// take a retransmission timeout. No pass should wait for that.
+bool Link::WarmUpIfKeptConnected() {
+  if (!is_kept_connected_ || state_ != State::kOpen || std::exchange(is_warm_, true) ||
+      context_.options.topology.GetRole(peer_) != Role::kServer ||
+      context_.options.addresses[peer_.value()].IsLoopback()) {
+    return false;
+  }
+  wire::Envelope message;
+  message.mutable_padding()->resize(kWarmUpBytes);
+  Enqueue(std::make_shared<std::string>(*EncodeFrame(message, context_.has_checksums())));
+  return true;
+}
+
 void Link::Dial() {
   state_ = State::kConnecting;
   dial_time_ = BootClock::now();
@@ -115,6 +130,7 @@ void Link::Open(const wire::Handshake& handshake) {
   peer_incarnation_ = handshake.incarnation();
   peer_sequence_ = handshake.sequence();
   backoff_ = kMinBackoff;
+  is_warm_ = false;
   unacknowledged_since_ = kDistantFuture;
   is_congested_ = false;
   if (!std::exchange(is_flush_scheduled_, true)) context_.unflushed_peers.push_back(peer_);

@@ -29,6 +29,8 @@ class Link {
   void SetKeptConnected(bool is_kept_connected) { is_kept_connected_ = is_kept_connected; }
   // Returns true if it started a dial for KeepConnected.
   bool DialIfKeptConnected();
+  // Returns true if it sent the padding that a new connection between servers gets once.
+  bool WarmUpIfKeptConnected();
   // Applies timeouts and sends keepalives. Call it a few times a second.
   void CheckHealth(TimePoint now);
 
@@ -51,6 +53,7 @@ class Link {
   State state_ = State::kIdle;
   std::unique_ptr<Stream> stream_;  // Null in kIdle and kBackingOff.
   bool is_kept_connected_ = false;
+  bool is_warm_ = false;
   bool is_flush_scheduled_ = false;
   bool is_congested_ = false;  // Output waits for on_drained.
 

@@ -4,6 +4,7 @@ namespace neurocut {
 namespace {
 
 constexpr size_t kMaxDialsPerCheck = 32;
+constexpr size_t kMaxWarmUpsPerCheck = 8;
 // In addition to one for each node.
 constexpr size_t kMaxPendingConnections = 256;
 
@@ -54,11 +55,13 @@ void LinkTable::UpdateAddresses(std::vector<Address> addresses) {
 
 void LinkTable::CheckHealth(TimePoint now) {
   dial_quota_ = kMaxDialsPerCheck;
+  size_t warm_up_quota = kMaxWarmUpsPerCheck;
   const size_t first_index = dial_cursor_ + 1;
   for (size_t offset = 0; offset < links_.size(); ++offset) {
     const size_t index = (first_index + offset) % links_.size();
     if (!links_[index]) continue;
     links_[index]->CheckHealth(now);
+    if (warm_up_quota > 0 && links_[index]->WarmUpIfKeptConnected()) --warm_up_quota;
     if (dial_quota_ > 0 && links_[index]->DialIfKeptConnected()) {
       --dial_quota_;
       dial_cursor_ = index;

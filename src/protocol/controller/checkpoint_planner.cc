@@ -1,6 +1,7 @@
 #include "protocol/controller/checkpoint_planner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "protocol/timing.h"
@@ -11,12 +12,16 @@ namespace {
 // How long a checkpoint with enough copies waits for the remaining ones.
 constexpr Duration kStragglerTimeout = 2s;
 
+// Writing delays scoring passes, so a larger group leaves it to some of its trainers.
+constexpr uint32_t kWriterCount = 3;
+
 }  // namespace
 
 CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership& membership,
-                                     Duration interval)
+                                     const Roster& roster, Duration interval)
     : environment_(environment),
       membership_(membership),
+      roster_(roster),
       interval_(interval),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
@@ -24,14 +29,41 @@ CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership&
   }
 }
 
+bool CheckpointPlanner::HasWorkingDisk(NodeId server) const {
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  return status != nullptr && !status->has_disk_error();
+}
+
+std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) const {
+  const std::vector<NodeId> members = roster_.ListMembers(partition, membership_.view());
+  std::vector<NodeId> writers;
+  std::set<uint32_t> domains;
+  uint32_t working_count = 0;
+  for (const NodeId member : members | std::views::reverse) {
+    // A server with a disk error always writes, since only that can show that the disk works again.
+    if (HasWorkingDisk(member)) {
+      const bool adds_domain =
+          domains.size() < membership_.required_domain_count() &&
+          domains.insert(environment_.topology().failure_domains[member.value()]).second;
+      if (++working_count > kWriterCount && !adds_domain) continue;
+    }
+    writers.push_back(member);
+  }
+  std::ranges::sort(writers);
+  return writers;
+}
+
 bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
-  return !IsInitialState(state) &&
-         std::ranges::any_of(membership_.view().ListServers(), [&](NodeId server) {
-           const wire::ServerStatus* status = membership_.FindStatus(server);
-           return status != nullptr && !status->has_disk_error() &&
-                  !membership_.HoldsCheckpoint(server, environment_.topology().GetPartition(server),
-                                               state);
-         });
+  if (IsInitialState(state)) return false;
+  for (PartitionId partition; partition.value() < environment_.topology().partition_count;
+       partition = partition.GetNext()) {
+    for (const NodeId writer : ChooseWriters(partition)) {
+      if (HasWorkingDisk(writer) && !membership_.HoldsCheckpoint(writer, partition, state)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partitions) const {
@@ -95,10 +127,11 @@ void CheckpointPlanner::FillRecord(wire::Record& record) {
 
 void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive) const {
   if (!target_) return;
-  *directive.mutable_checkpoint_target() = target_->state();
   const Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
-  const std::vector<NodeId> members = membership_.view().ListGroupMembers(topology, partition);
+  const std::vector<NodeId> members = ChooseWriters(partition);
+  if (topology.replica_count > kWriterCount && !std::ranges::binary_search(members, server)) return;
+  *directive.mutable_checkpoint_target() = target_->state();
   if (members.empty() || members.front() != server) return;
   for (const NodeId partner : ChoosePartners(members)) {
     directive.add_checkpoint_partners(partner.value());
@@ -113,8 +146,7 @@ std::vector<NodeId> CheckpointPlanner::ChoosePartners(const std::vector<NodeId>&
   const Topology& topology = environment_.topology();
   std::set<uint32_t> domains;
   const auto adds_domain = [&](NodeId holder) {
-    const wire::ServerStatus* status = membership_.FindStatus(holder);
-    return status != nullptr && !status->has_disk_error() &&
+    return HasWorkingDisk(holder) &&
            domains.insert(topology.failure_domains[holder.value()]).second;
   };
   std::ranges::for_each(members, adds_domain);
@@ -131,8 +163,7 @@ std::vector<NodeId> CheckpointPlanner::ChoosePartners(const std::vector<NodeId>&
 }
 
 void CheckpointPlanner::ReplacePartners(PartitionId partition) {
-  const std::vector<NodeId> partners =
-      ChoosePartners(membership_.view().ListGroupMembers(environment_.topology(), partition));
+  const std::vector<NodeId> partners = ChoosePartners(ChooseWriters(partition));
   if (!partners.empty()) partner_search_starts_[partition.value()] = partners.front();
 }
 

@@ -13,7 +13,8 @@ namespace neurocut {
 class CheckpointPlanner {
  public:
   // The reference arguments must outlive this object.
-  CheckpointPlanner(Environment& environment, const Membership& membership, Duration interval);
+  CheckpointPlanner(Environment& environment, const Membership& membership, const Roster& roster,
+                    Duration interval);
 
   // `head` is the newest record, and the servers in the view hold its state.
   void Advance(const wire::Record& head);
@@ -22,15 +23,19 @@ class CheckpointPlanner {
   void FillRecord(wire::Record& record);
 
  private:
+  // The members of a group that write its checkpoints, ascending.
+  std::vector<NodeId> ChooseWriters(PartitionId partition) const;
+  bool HasWorkingDisk(NodeId server) const;
   bool IsMissingOnHealthyServer(const wire::StateId& state) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
   void StartCheckpoint(const wire::Record& head);
-  // The servers of other groups that get a copy from the first of `members`, a group's view.
+  // The servers of other groups that get a copy from the first of `members`, a group's writers.
   std::vector<NodeId> ChoosePartners(const std::vector<NodeId>& members) const;
   void ReplacePartners(PartitionId partition);
 
   Environment& environment_;
   const Membership& membership_;
+  const Roster& roster_;
   const Duration interval_;
   // For each partition, the server after which the search for partners starts.
   std::vector<NodeId> partner_search_starts_;

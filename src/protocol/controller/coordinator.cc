@@ -37,7 +37,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       pacer_(environment.topology()),
       failure_classifier_(environment),
       roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
-      checkpoints_(environment, membership_, checkpoint_interval),
+      checkpoints_(environment, membership_, roster_planner_.roster(), checkpoint_interval),
       recovery_(environment, log, membership_),
       reporter_(environment, membership_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),

@@ -20,7 +20,10 @@ constexpr float kSlowScorerFactor = 1.2;
 constexpr Duration kSwapInterval = 2s;
 // A server that was slow as a scorer is not tried again for this long.
 constexpr Duration kDemotionDuration = 60s;
-constexpr Duration kLinkSetupDuration = 1s;
+constexpr Duration kLinkSetupDuration = 1500ms;
+// A new trainer gets no passes while it opens its links.
+constexpr Duration kLinkSetupDurationPerTrainer = 600ms;
+constexpr float kNewTrainerSpeed = 1e-3;
 
 }  // namespace
 
@@ -35,7 +38,8 @@ RosterPlanner::RosterPlanner(Environment& environment, const wire::Roster& roste
 std::vector<float> RosterPlanner::EstimateSpeeds() const {
   std::vector<float> speeds(servers_.size());
   // A trainer's delay falls with its share of the passes, so it understates the slowness.
-  std::ranges::transform(servers_, speeds.begin(), [](const Server& server) {
+  std::ranges::transform(servers_, speeds.begin(), [this](const Server& server) {
+    if (environment_.GetTime() < server.training_start_time) return kNewTrainerSpeed;
     return std::clamp(std::pow(server.training.Estimate(kTrainingPriorCount), -1.5F), kMinSpeed,
                       kMaxSpeed);
   });
@@ -45,7 +49,10 @@ std::vector<float> RosterPlanner::EstimateSpeeds() const {
 std::vector<NodeId> RosterPlanner::ListPeers(NodeId server) const {
   std::vector<NodeId> peers;
   roster_.AppendPeers(server, peers);
-  if (apply_time_ != kDistantFuture) announced_roster_.AppendPeers(server, peers);
+  // A future trainer has many links to open, which would delay the passes that it still scores.
+  if (apply_time_ != kDistantFuture && !announced_roster_.IsTrainer(server)) {
+    announced_roster_.AppendPeers(server, peers);
+  }
   std::ranges::sort(peers);
   peers.erase(std::ranges::unique(peers).begin(), peers.end());
   return peers;
@@ -77,6 +84,12 @@ void RosterPlanner::Advance(const ServerSet& view, uint32_t trainer_count) {
   const Topology& topology = environment_.topology();
   DecayDelays();
   if (now >= apply_time_) {
+    for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+      if (!roster_.IsTrainer(server) && announced_roster_.IsTrainer(server)) {
+        servers_[server.value()].training_start_time =
+            now + announced_roster_.trainer_count() * kLinkSetupDurationPerTrainer;
+      }
+    }
     roster_ = announced_roster_;
     apply_time_ = kDistantFuture;
   }
@@ -106,7 +119,7 @@ void RosterPlanner::SwapSlowScorer(PartitionId partition, const ServerSet& view)
     const Server& server = servers_[id.value()];
     if (!view.Contains(id)) continue;
     if (position < roster_.first_trainer_position()) {
-      scorers.emplace_back(server.scoring.Estimate(kScoringPriorCount), position);
+      scorers.emplace_back(std::sqrt(server.scoring.Estimate(kScoringPriorCount)), position);
     } else if (now >= server.demotion_time + kDemotionDuration) {
       trainers.emplace_back(server.training.Estimate(kTrainingPriorCount), position);
     }

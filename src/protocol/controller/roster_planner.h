@@ -39,6 +39,7 @@ class RosterPlanner {
     MeanDelay scoring;
     MeanDelay training;
     TimePoint demotion_time = kDistantPast;
+    TimePoint training_start_time = kDistantPast;
   };
 
   void DecayDelays();

@@ -86,6 +86,7 @@ TimePoint CheckpointWriter::Advance() {
 
 bool CheckpointWriter::CanExtendChain(const Request& request) const {
   return chain_ && chain_->state.version() < request.state->id.version() &&
+         store_.Holds(environment_.topology().GetPartition(environment_.self()), chain_->state) &&
          std::ranges::includes(chain_->holders, request.holders) &&
          chain_->increment_count < kMaxIncrementCount &&
          chain_->increment_byte_count <= kMaxIncrementsToFullRatio * chain_->full_byte_count;

@@ -28,10 +28,9 @@ class DelayRecorder {
       sum.set_server(member.value());
       sum.set_is_training(is_training);
       sum.set_sample_count(sum.sample_count() + 1);
-      sum.set_relative_delay_sum(
-          sum.relative_delay_sum() +
-          static_cast<float>(ToSeconds((delay + kDelayOffset) * std::ssize(delays)) /
-                             ToSeconds(total)));
+      const auto ratio = static_cast<float>(ToSeconds((delay + kDelayOffset) * std::ssize(delays)) /
+                                            ToSeconds(total));
+      sum.set_relative_delay_sum(sum.relative_delay_sum() + (is_training ? ratio : ratio * ratio));
     }
   }
 
