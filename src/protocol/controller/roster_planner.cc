@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/random.h"
 #include "protocol/timing.h"
 
 namespace neurocut {
@@ -23,6 +24,8 @@ constexpr Duration kDemotionDuration = 60s;
 constexpr Duration kLinkSetupDuration = 1500ms;
 // A new trainer gets no passes while it opens its links.
 constexpr Duration kLinkSetupDurationPerTrainer = 600ms;
+// Gateways learn of a roster with the next commit, and score on the old one until then.
+constexpr Duration kRosterPublicationDuration = 1s;
 constexpr float kNewTrainerSpeed = 1e-3;
 
 }  // namespace
@@ -39,11 +42,27 @@ std::vector<float> RosterPlanner::EstimateSpeeds() const {
   std::vector<float> speeds(servers_.size());
   // A trainer's delay falls with its share of the passes, so it understates the slowness.
   std::ranges::transform(servers_, speeds.begin(), [this](const Server& server) {
-    if (environment_.GetTime() < server.training_start_time) return kNewTrainerSpeed;
+    if (environment_.GetTime() <
+        server.link_setup_time + GetTrainerSetupDuration() + kLinkSetupDuration)
+      return kNewTrainerSpeed;
     return std::clamp(std::pow(server.training.Estimate(kTrainingPriorCount), -1.5F), kMinSpeed,
                       kMaxSpeed);
   });
   return speeds;
+}
+
+Duration RosterPlanner::GetTrainerSetupDuration() const {
+  return roster_.trainer_count() * kLinkSetupDurationPerTrainer;
+}
+
+// All the handshakes of a new trainer at once would stall it for long enough to leave the view.
+bool RosterPlanner::IsLinkDue(NodeId server, NodeId peer) const {
+  if (peer.value() >= servers_.size()) return true;
+  const TimePoint setup_time =
+      std::max(servers_[server.value()].link_setup_time, servers_[peer.value()].link_setup_time);
+  const Duration offset(
+      ScaleToRange(MixBits(server.value() + peer.value()), GetTrainerSetupDuration() / 1ms) * 1ms);
+  return environment_.GetTime() >= setup_time + offset;
 }
 
 std::vector<NodeId> RosterPlanner::ListPeers(NodeId server) const {
@@ -53,6 +72,7 @@ std::vector<NodeId> RosterPlanner::ListPeers(NodeId server) const {
   if (apply_time_ != kDistantFuture && !announced_roster_.IsTrainer(server)) {
     announced_roster_.AppendPeers(server, peers);
   }
+  std::erase_if(peers, [&](NodeId peer) { return !IsLinkDue(server, peer); });
   std::ranges::sort(peers);
   peers.erase(std::ranges::unique(peers).begin(), peers.end());
   return peers;
@@ -86,8 +106,7 @@ void RosterPlanner::Advance(const ServerSet& view, uint32_t trainer_count) {
   if (now >= apply_time_) {
     for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
       if (!roster_.IsTrainer(server) && announced_roster_.IsTrainer(server)) {
-        servers_[server.value()].training_start_time =
-            now + announced_roster_.trainer_count() * kLinkSetupDurationPerTrainer;
+        servers_[server.value()].link_setup_time = now + kRosterPublicationDuration;
       }
     }
     roster_ = announced_roster_;

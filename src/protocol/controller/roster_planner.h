@@ -39,9 +39,11 @@ class RosterPlanner {
     MeanDelay scoring;
     MeanDelay training;
     TimePoint demotion_time = kDistantPast;
-    TimePoint training_start_time = kDistantPast;
+    TimePoint link_setup_time = kDistantPast;  // From when it opens the links of a trainer.
   };
 
+  Duration GetTrainerSetupDuration() const;
+  bool IsLinkDue(NodeId server, NodeId peer) const;
   void DecayDelays();
   void SwapSlowScorer(PartitionId partition, const ServerSet& view);
 

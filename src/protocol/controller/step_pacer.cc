@@ -38,7 +38,7 @@ StepPacer::StepPacer(const Topology& topology)
       min_trainer_count_(has_dedicated_trainers()
                              ? std::min(max_trainer_count_, (topology.replica_count + 2) / 3)
                              : max_trainer_count_),
-      trainer_count_(min_trainer_count_) {}
+      trainer_count_(max_trainer_count_) {}
 
 uint64_t StepPacer::GetNextStepRows() const {
   return retry_rows_ != 0 ? std::min(retry_rows_, max_step_rows_) : max_step_rows_;
