@@ -102,7 +102,9 @@ workers, and a worker polls for 50 us before it sleeps. The machine had no idle 
 unmeasured: at a load average of 100, four threads were slower than one both before (19 to 22 against
 14 to 16) and after (5.3 to 9.3 against 4.1 to 5.8). Decoding and gradient sums remain serial.
 
-## Not yet tried
+## Not tried then
+
+[kernel-tiles.md](kernel-tiles.md) continues from here.
 
 - A cursor with skip connections reads its line again in the next layer: 300 of the 1,600 page walks.
 - At 40 partitions a server's profile is flat: decoding activations 15% (before the last change to

@@ -53,13 +53,14 @@ class ScratchArray {
 
  private:
   struct Deleter {
-    void operator()(T* items) const { std::free(items); }
+    void operator()(T* items) const { std::free(static_cast<void*>(items)); }
   };
 
   [[gnu::noinline]] void Reallocate(size_t capacity) {
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer.
+    const size_t byte_count = capacity * sizeof(T);
     if (size_ == 0) items_.reset();  // Otherwise realloc would copy the old capacity.
-    items_.reset(
-        static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), capacity * sizeof(T))));
+    items_.reset(static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), byte_count)));
     const bool is_memory_available = items_ != nullptr;
     NEUROCUT_CHECK(is_memory_available);
     capacity_ = capacity;
