@@ -198,6 +198,21 @@ TEST_F(PartitionTest, RollsBackADeltaWhoseLastBlockIsTruncated) {
   EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
 }
 
+TEST_F(PartitionTest, DamagedDeltaIsRefusedOrCanBeDiscarded) {
+  const Digest digest = partition_->ComputeDigest(threads_);
+  const std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(150));
+  size_t refused_count = 0;
+  for (size_t bit = 0; bit < 8 * deltas[0].size(); ++bit) {
+    std::vector<std::string> damaged = deltas;
+    damaged[0][bit / 8] = static_cast<char>(damaged[0][bit / 8] ^ 1 << bit % 8);
+    partition_->StageDeltas(Version(1), damaged);
+    refused_count += partition_->ComputeStagingSlice().ok() ? 0 : 1;
+    partition_->DiscardStagedVersion();
+  }
+  EXPECT_GE(refused_count, 8 * sizeof(ListBlockHeader));
+  EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
+}
+
 TEST_F(PartitionTest, SnapshotRestoresItsVersionOverAnyEarlierOne) {
   const std::unique_ptr<Partition> lagging = LoadPartition();
   ASSERT_TRUE(ApplyChanges(*lagging, Version(1), ApplyRandomChanges(Version(1), 30'000)).ok());
