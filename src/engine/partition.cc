@@ -142,7 +142,7 @@ void Partition::CutIncrement(Version version) {
 }
 
 bool Partition::ComputeCutSlice() {
-  constexpr size_t kChangesPerSlice = 30'000;
+  constexpr size_t kChangesPerSlice = 4'000;
   for (size_t count = 0; !unmarked_changes_.empty() && count < kChangesPerSlice;) {
     std::span<const Change>& changes = unmarked_changes_.back();
     const size_t marked_count = std::min(changes.size(), kChangesPerSlice - count);

@@ -254,12 +254,12 @@ TEST_F(PartitionTest, IncrementHoldsTheStepsAfterTheLastCutWhateverSlicesWereRun
   for (uint64_t slice_count = 0; slice_count < 4; ++slice_count) {
     const Version cut = partition_->newest_version();
     digests_[cut] = partition_->ComputeDigest(threads_);
-    for (int step = 0; step < 20; ++step) {
+    for (int step = 0; step < 5; ++step) {
       ApplyRandomChanges(partition_->newest_version().GetNext(), 2000);
     }
     partition_->CutIncrement(cut);
     for (uint64_t slice = 0; slice < slice_count; ++slice) {
-      EXPECT_EQ(partition_->ComputeCutSlice(), slice > 0);
+      EXPECT_EQ(partition_->ComputeCutSlice(), slice > 1);
     }
     ExpectRestores(*restored, ReadSnapshot(*partition_, cut, SnapshotScope::kSinceLastCut), cut);
     partition_->DropVersionsBefore(partition_->newest_version());

@@ -77,9 +77,10 @@ TimePoint CheckpointWriter::Advance() {
     EndStream();
     return now;
   }
+  if (!replica_.partition().ComputeCutSlice()) return now;
   if (now >= stream_->send_time + kChunkInterval) {
     stream_->send_time = now;
-    if (replica_.partition().ComputeCutSlice()) SendChunk();
+    SendChunk();
   }
   return stream_->send_time + kChunkInterval;
 }
