@@ -7,7 +7,7 @@
 namespace neurocut {
 
 uint64_t OldLines::GetMemoryBytes() const {
-  return is_saved_.size_bytes() + indices_.size() * (sizeof(CellLine) + sizeof(LineIndex));
+  return is_saved_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
 }
 
 void OldLines::Clear() {
@@ -24,12 +24,6 @@ bool OldLines::ComputeClearingSlice() {
   return stale_count_ == 0;
 }
 
-void OldLines::Reserve(size_t change_count) {
-  if (change_count <= line_capacity_) return;
-  line_capacity_ = 2 * change_count;
-  lines_ = std::make_unique_for_overwrite<AlignedLine[]>(line_capacity_);
-}
-
 void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store) {
   const size_t first_position = indices_.size();
   {
@@ -41,12 +35,12 @@ void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store
       indices.AppendIf(index != std::exchange(previous_index, index), index);
     }
   }
-  NEUROCUT_CHECK(indices_.size() <= line_capacity_);
+  if (lines_.size() < indices_.size()) lines_.Grow(indices_.size() - lines_.size());
   for (size_t position = first_position; position < indices_.size(); ++position) {
     is_saved_.Prefetch(indices_[position]);
   }
   for (size_t position = first_position; position < indices_.size(); ++position) {
-    lines_[position].cells = store.lines()[indices_[position]];
+    lines_[position] = store.lines()[indices_[position]];
     is_saved_.Append(indices_[position]);
   }
 }
@@ -54,7 +48,7 @@ void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store
 void OldLines::FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const {
   if (indices_.size() == 0) return;
   for (const LineIndex index : indices) is_saved_.Prefetch(index);
-  const CellLine* const copies = reinterpret_cast<const CellLine*>(lines_.get());
+  const CellLine* const copies = lines_.data();
   for (const LineIndex index : indices) {
     const auto [is_saved, rank] = is_saved_.Find(index);
     *addresses = SelectValue(is_saved, copies + rank, *addresses);

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -28,8 +27,6 @@ class OldLines {
   void Clear();
   // Does about 0.2 ms of the work that Clear leaves. SaveLines requires that it has returned true.
   bool ComputeClearingSlice();
-  // Makes room for a step. Requires that no line is saved.
-  void Reserve(size_t change_count);
   // Call before `changes` are written to `store`. Indices must ascend over all calls since Clear.
   void SaveLines(std::span<const Change> changes, const CellStore& store);
 
@@ -37,15 +34,8 @@ class OldLines {
   void FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const;
 
  private:
-  struct alignas(kCacheLineBytes) AlignedLine {
-    CellLine cells;
-  };
-
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.
-  // On small pages, whose faults spread over the slices. That of a huge page takes milliseconds in
-  // a virtual machine, and every server would have it in the same step.
-  std::unique_ptr<AlignedLine[]> lines_;
-  size_t line_capacity_ = 0;
+  HugePageArray<CellLine> lines_;
   ScratchArray<LineIndex> indices_;
   size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.
 };

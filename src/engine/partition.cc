@@ -61,7 +61,6 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
     old_lines_.back().Clear();
   }
   unwritten_changes_.emplace(steps_.back()->deltas());
-  old_lines_.back().Reserve(unwritten_changes_->record_count());
 }
 
 StatusOr<bool> Partition::ComputeStagingSlice() {
