@@ -52,12 +52,16 @@ time, and decoding one integer, 21 instructions, takes 3 ns here.
 | Table probes and searches for errors' neurons in rounds over a block | Backward time over forward time on the small network: 0.21 to 0.175 |
 | Prefetching each search's next probe | 0.175 to 0.155 |
 | A column encoded in one pass, with its order from a sample | Encoding a row of a batch: 530 to 440 ns, for 0.3% more bytes |
-| Cuts in slices | The longest calls, 2 to 5 ms (14 at 8 partitions), became 1.5 to 1.9 (2.7 to 3.7). The slices were then made 8 times smaller. |
+| Cuts in slices | The longest calls, 2 to 5 ms (14 at 8 partitions), became 0.4 to 0.5 (0.8 to 1.0) at p99. |
 | Increments read in runs of 65,536 cells | 39 to 23 ns a cell at 40 partitions, 35 to 33 at 8. Chunk p99 from 1.5 ms to 0.5 to 0.7. |
-| Copies of old lines on small pages | With huge pages, staging slices took 8 ms at p99 while the buffers grew. Scoring one version behind went from 1.08 to 1.13 times the newest, which is within the noise. |
 
 ## What failed
 
+- While the four buffers of old lines grow, each new huge page stalls staging for about 5 ms. Small
+  pages did not help: p99 of a slice went from 8.3 to 7.0 ms at 8 partitions, probably because the host
+  backs them 2 MiB at a time too. That run was also slower in nearly every phase at 8 partitions (29 us
+  backward, 10 encoding, 9 staging), the unchanged forward pass included. Writing the buffers while
+  loading would cost about 0.7 bytes a connection, which training uses anyway.
 - A branch-free binary search for one error at a time was no faster than `lower_bound`. The cost was
   cache misses that did not overlap.
 - A software pipeline of prefetches in the update and in the split by shard, and staging in blocks of
