@@ -38,8 +38,7 @@ Exchange::Exchange(const Route& route, PartitionId self, ExchangeKind kind,
     return;
   }
   for (size_t index = 0; index < payloads.size(); ++index) {
-    AppendParcel(content_, route.partition_count(),
-                 {self, PartitionId(index), payloads[index], filter.destinations});
+    AppendParcel(content_, {self, PartitionId(index), payloads[index], filter.destinations});
   }
 }
 
@@ -83,7 +82,7 @@ Status Exchange::ScatterHop(FrameSender send_frame) {
   std::vector<std::string> contents(route_.partition_count());
   RETURN_IF_ERROR(VisitParcels(content_, route_.partition_count(), [&](const RoutedParcel& parcel) {
     const PartitionId holder = route_.GetNextHolder(hop_index_, self_, parcel.destination);
-    AppendParcel(contents[holder.value()], route_.partition_count(), parcel);
+    AppendParcel(contents[holder.value()], parcel);
   }));
   for (const PartitionId& receiver : hops_[hop_index_].receivers) {
     send_frame({&receiver, 1}, hop_index_, contents[receiver.value()]);
@@ -111,18 +110,18 @@ Status Exchange::FilterHop(FrameSender send_frame) {
   std::vector<uint64_t> destinations;
   RETURN_IF_ERROR(VisitParcels(content_, partition_count, [&](const RoutedParcel& parcel) {
     if (parcel.destinations.empty()) {
-      for (std::string& content : contents) AppendParcel(content, partition_count, parcel);
+      for (std::string& content : contents) AppendParcel(content, parcel);
       return;
     }
     is_valid &= split_records_(parcel.payload, parcel.destinations, filters, payloads);
     for (size_t index = 0; index < receivers.size(); ++index) {
       destinations.clear();
       if (served_counts[index] > 1) {
-        std::ranges::copy_if(parcel.destinations, std::back_inserter(destinations),
-                             [&](uint64_t bits) { return (bits & filters[index]) != 0; });
+        for (const uint64_t bits : parcel.destinations) {
+          if ((bits & filters[index]) != 0) destinations.push_back(bits & filters[index]);
+        }
       }
-      AppendParcel(contents[index], partition_count,
-                   {parcel.origin, {}, payloads[index], destinations});
+      AppendParcel(contents[index], {parcel.origin, {}, payloads[index], destinations});
     }
   }));
   if (!is_valid) return absl::DataLossError("a parcel's destinations do not match its records");

@@ -1,9 +1,9 @@
 // The content of a broadcast or scatter frame: a sequence of
 //
 //   parcel = varint(origin) varint(destination) varint(payload size) varint(record count) payload
-//            destinations[record count]
+//            [varint(shift) varint(size) destinations[record count]]
 //
-// where each record's destinations take one bit for each partition, up to 64, rounded up to bytes.
+// where each record's destinations are `size` bytes of its bit mask, from bit `shift` on.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -26,7 +26,7 @@ struct RoutedParcel {
 };
 
 // Appends nothing for an empty payload.
-void AppendParcel(std::string& content, uint32_t partition_count, const RoutedParcel& parcel);
+void AppendParcel(std::string& content, const RoutedParcel& parcel);
 
 // Each parcel's payload points into `content`; its destinations last only for the call.
 Status VisitParcels(std::string_view content, uint32_t partition_count,

@@ -14,29 +14,30 @@ Route::Route(uint32_t partition_count, uint32_t group_count, bool uses_relays, u
 }
 
 uint32_t Route::GetGroupSize(uint32_t group) const {
-  return (partition_count_ - group + group_count_ - 1) / group_count_;
+  return GetGroupBegin(group + 1) - GetGroupBegin(group);
 }
 
 PartitionId Route::GetMember(uint32_t group, uint32_t rank) const {
-  return PartitionId(rank % GetGroupSize(group) * group_count_ + group);
+  return PartitionId(GetGroupBegin(group) + rank % GetGroupSize(group));
 }
 
 PartitionId Route::GetLeader(PartitionId partition) const {
   // All leaders share a rank where their groups allow it, so relays use the links of the grid.
-  return GetMember(GetGroup(partition), rotation_ % GetGroupSize(0));
+  return GetMember(GetGroup(partition), rotation_ % rotation_count());
 }
 
 std::vector<PartitionId> Route::ListLeaders() const {
   std::vector<PartitionId> leaders(group_count_);
   for (uint32_t group = 0; group < group_count_; ++group) {
-    leaders[group] = GetLeader(PartitionId(group));
+    leaders[group] = GetLeader(GetMember(group, 0));
   }
   return leaders;
 }
 
 std::vector<PartitionId> Route::ListGroupPeers(PartitionId partition) const {
   std::vector<PartitionId> peers;
-  for (uint32_t peer = GetGroup(partition); peer < partition_count_; peer += group_count_) {
+  const uint32_t group = GetGroup(partition);
+  for (uint32_t peer = GetGroupBegin(group); peer < GetGroupBegin(group + 1); ++peer) {
     if (peer != partition.value()) peers.emplace_back(peer);
   }
   return peers;

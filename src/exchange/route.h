@@ -18,7 +18,7 @@ struct Hop {
   bool keeps_content = true;
 };
 
-// Partition p belongs to group p % group_count, and each group has a leader.
+// The partitions form groups of consecutive ids and nearly equal size, and each group has a leader.
 //
 //   Grid:  every partition sends to its whole group, and then to one member of each other group.
 //   Relay: members send to their leader, leaders to each other, and leaders back to their members.
@@ -31,6 +31,8 @@ class Route {
 
   uint32_t partition_count() const { return partition_count_; }
   uint32_t group_count() const { return group_count_; }
+  // The size of the largest group.
+  uint32_t rotation_count() const { return (partition_count_ + group_count_ - 1) / group_count_; }
   bool uses_relays() const { return uses_relays_; }
 
   PartitionId GetLeader(PartitionId partition) const;
@@ -40,6 +42,8 @@ class Route {
 
   // The hops after which every partition has heard from every other.
   std::vector<Hop> PlanAllToAll(PartitionId self) const;
+  // With relays, the hop of PlanAllToAll between the leaders.
+  static constexpr uint32_t kLeaderHopIndex = 1;
   // The first hop of PlanAllToAll that has frames.
   uint32_t GetFirstHopIndex() const { return group_count_ == partition_count_ ? 1 : 0; }
   // The hop after which each leader has heard from its group.
@@ -48,8 +52,13 @@ class Route {
   PartitionId GetNextHolder(uint32_t hop_index, PartitionId holder, PartitionId destination) const;
 
  private:
-  uint32_t GetGroup(PartitionId partition) const { return partition.value() % group_count_; }
-  uint32_t GetRank(PartitionId partition) const { return partition.value() / group_count_; }
+  uint32_t GetGroup(PartitionId partition) const {
+    return ((partition.value() + 1) * group_count_ - 1) / partition_count_;
+  }
+  uint32_t GetGroupBegin(uint32_t group) const { return group * partition_count_ / group_count_; }
+  uint32_t GetRank(PartitionId partition) const {
+    return partition.value() - GetGroupBegin(GetGroup(partition));
+  }
   uint32_t GetGroupSize(uint32_t group) const;
   // `rank` wraps around at the group's size.
   PartitionId GetMember(uint32_t group, uint32_t rank) const;

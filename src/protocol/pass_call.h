@@ -17,24 +17,31 @@ void SetGlobalParameters(wire::Record& record, const GlobalParameters& parameter
 class PassCall {
  public:
   // `message` is a PassStart with its rows, and with its attempt and labels if it trains. The pass
-  // reads the version of `record`.
+  // reads the version of `record`. With a `twin_lineup` it runs twice; see wire::PassStart.
   PassCall(Environment& environment, wire::Envelope message, const wire::Record& record,
-           Lineup lineup, uint32_t rotation);
+           Lineup lineup, uint32_t rotation, const Lineup& twin_lineup = {});
+
+  // The id of the call that `result` belongs to.
+  static uint64_t GetCallId(const wire::PassResult& result) {
+    return result.pass_id() & ~uint64_t{1};
+  }
 
   uint64_t id() const { return id_; }
   const Lineup& lineup() const { return lineup_; }
   TimePoint start_time() const { return start_time_; }
-  bool is_complete() const { return missing_result_count_ == 0; }
+  bool is_complete() const { return awaited_leaders_.empty(); }
   const std::string& sum() const { return sum_; }
 
   // Fails if the result declines the pass or is malformed.
-  Status AddResult(const wire::PassResult& result);
+  Status AddResult(PartitionId leader, const wire::PassResult& result);
 
  private:
+  void SendStart(Environment& environment, const wire::Envelope& message) const;
+
   uint64_t id_;
   Lineup lineup_;
   TimePoint start_time_;
-  uint32_t missing_result_count_ = 0;
+  std::vector<PartitionId> awaited_leaders_;
   std::string sum_;
 };
 

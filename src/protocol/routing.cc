@@ -17,8 +17,7 @@ uint32_t GetGroupCount(uint32_t partition_count) {
 }
 
 uint32_t GetRotationCount(uint32_t partition_count) {
-  const uint32_t group_count = GetGroupCount(partition_count);
-  return (partition_count + group_count - 1) / group_count;
+  return ChooseRoute(partition_count, 0).rotation_count();
 }
 
 }  // namespace

@@ -102,6 +102,8 @@ StatusOr<std::shared_ptr<SSL_CTX>> CreateContext(int verify_mode) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context.get(), kCipherSuites) != 1 ||
+      // Some system configurations prefer P-384, which makes a handshake much slower.
+      SSL_CTX_set1_groups_list(context.get(), "X25519:P-256:P-384") != 1 ||
       SSL_CTX_set_num_tickets(context.get(), 0) != 1) {
     return TakeOpenSslError(StatusCode::kInternal, "cannot create a TLS context");
   }

@@ -11,7 +11,7 @@ namespace {
 TEST(ParcelTest, PayloadMayHaveFewerBytesThanRecords) {
   const std::vector<uint64_t> destinations(20, 0b101);
   std::string content;
-  AppendParcel(content, 400, {PartitionId(7), {}, "short", destinations});
+  AppendParcel(content, {PartitionId(7), {}, "short", destinations});
   std::vector<uint64_t> decoded;
   EXPECT_TRUE(VisitParcels(content, 400, [&](const RoutedParcel& parcel) {
                 decoded.assign(parcel.destinations.begin(), parcel.destinations.end());

@@ -24,7 +24,7 @@ class MessageTracer final : public Observer {
 ClusterOptions DrawClusterOptions(Scheduler& source) {
   Random& random = source.random();
   ClusterOptions options;
-  // More than 6 partitions use routing in groups.
+  // More than 5 partitions use routing in groups.
   const uint32_t max_partition_count = random.DrawBool(0.88) ? 4 : random.DrawBool(0.8) ? 10 : 24;
   options.partition_count =
       max_partition_count - random.DrawBelow(std::max(4U, max_partition_count / 2));
@@ -37,6 +37,8 @@ ClusterOptions DrawClusterOptions(Scheduler& source) {
   options.max_disk_job_duration = source.DrawDuration(1ms, 30ms);
   options.links.min_delay = source.DrawDuration(20us, 2ms);
   options.links.max_delay = options.links.min_delay * (2 + random.DrawBelow(6));
+  // More replicas have dedicated trainers, and members that write no checkpoints.
+  if (random.DrawBool(0.15)) options.replica_count += 3;
   return options;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/controller/membership.h"
+#include "protocol/roster.h"
 
 namespace neurocut {
 

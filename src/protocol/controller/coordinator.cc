@@ -253,19 +253,22 @@ void Coordinator::WithdrawStep() {
 
 void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
                                const wire::StateId* replayed_state) {
-  Roster roster = roster_planner_.roster();
+  membership_.AdmitServers();
+  ServerSet owners = roster_planner_.ChooseOwners(membership_.view());
+  uint32_t owners_per_group = roster_planner_.roster().trainer_count();
   std::vector<float> speeds = roster_planner_.EstimateSpeeds();
   if (replayed_state != nullptr) {
     // No score is served during a replay, so every server trains, over the links that it has.
-    roster.SetTrainerCount(environment_.topology().replica_count);
+    owners = membership_.view();
+    owners_per_group = environment_.topology().replica_count;
     std::ranges::fill(speeds, 1);
   }
   AttemptPlan plan{.base = base,
                    .segments = segments,
-                   .participants = membership_.BeginAttempt(roster),
-                   .roster = roster,
+                   .participants = membership_.BeginAttempt(std::move(owners)),
+                   .roster = roster_planner_.roster(),
                    .speeds = std::move(speeds),
-                   .passes_in_flight = pacer_.GetPassesInFlight() * roster.trainer_count()};
+                   .passes_in_flight = pacer_.GetPassesInFlight() * owners_per_group};
   plan.id.set_epoch(epoch_.value());
   plan.id.set_number(++attempt_count_);
   if (replayed_state != nullptr) {

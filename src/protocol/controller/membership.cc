@@ -187,15 +187,14 @@ void Membership::AdmitServers() {
                                                 DescribeNodes(environment_.topology(), admitted)));
 }
 
-Participants Membership::BeginAttempt(const Roster& roster) {
-  AdmitServers();
+Participants Membership::BeginAttempt(ServerSet owners) {
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
       joiners_.Insert(server);
     }
   }
   is_attempt_intact_ = true;
-  Participants participants{roster.ChooseTrainers(view_), GetNextView()};
+  Participants participants{std::move(owners), GetNextView()};
   for (const NodeId owner : participants.owners.ListServers()) participants.followers.Erase(owner);
   return participants;
 }

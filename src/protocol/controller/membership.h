@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/identifiers.h"
-#include "protocol/roster.h"
+#include "protocol/server_set.h"
 #include "runtime/environment.h"
 
 namespace neurocut {
@@ -63,8 +63,8 @@ class Membership {
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
 
-  // The owners are the roster's trainers.
-  Participants BeginAttempt(const Roster& roster);
+  // `owners` are servers of the view. Call AdmitServers before choosing them.
+  Participants BeginAttempt(ServerSet owners);
   // Whether every participant of the present attempt is still in it.
   bool is_attempt_intact() const { return is_attempt_intact_; }
   // The view after the present attempt has committed.

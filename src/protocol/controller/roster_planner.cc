@@ -17,7 +17,7 @@ constexpr float kTrainingPriorCount = 30;
 constexpr float kMinSpeed = 0.1;
 constexpr float kMaxSpeed = 1.5;
 // A scorer is slow if its delay exceeds the median of its group's scorers by this factor.
-constexpr float kSlowScorerFactor = 1.2;
+constexpr float kSlowScorerFactor = 1.3;
 constexpr Duration kSwapInterval = 2s;
 // A server that was slow as a scorer is not tried again for this long.
 constexpr Duration kDemotionDuration = 60s;
@@ -26,7 +26,6 @@ constexpr Duration kLinkSetupDuration = 1500ms;
 constexpr Duration kLinkSetupDurationPerTrainer = 600ms;
 // Gateways learn of a roster with the next commit, and score on the old one until then.
 constexpr Duration kRosterPublicationDuration = 1s;
-constexpr float kNewTrainerSpeed = 1e-3;
 
 }  // namespace
 
@@ -41,14 +40,25 @@ RosterPlanner::RosterPlanner(Environment& environment, const wire::Roster& roste
 std::vector<float> RosterPlanner::EstimateSpeeds() const {
   std::vector<float> speeds(servers_.size());
   // A trainer's delay falls with its share of the passes, so it understates the slowness.
-  std::ranges::transform(servers_, speeds.begin(), [this](const Server& server) {
-    if (environment_.GetTime() <
-        server.link_setup_time + GetTrainerSetupDuration() + kLinkSetupDuration)
-      return kNewTrainerSpeed;
+  std::ranges::transform(servers_, speeds.begin(), [](const Server& server) {
     return std::clamp(std::pow(server.training.Estimate(kTrainingPriorCount), -1.5F), kMinSpeed,
                       kMaxSpeed);
   });
   return speeds;
+}
+
+ServerSet RosterPlanner::ChooseOwners(const ServerSet& view) const {
+  const Topology& topology = environment_.topology();
+  ServerSet owners = roster_.ChooseTrainers(view);
+  for (const NodeId owner : owners.ListServers()) {
+    const TimePoint ready_time =
+        servers_[owner.value()].link_setup_time + GetTrainerSetupDuration() + kLinkSetupDuration;
+    if (environment_.GetTime() < ready_time &&
+        owners.ListGroupMembers(topology, topology.GetPartition(owner)).size() > 1) {
+      owners.Erase(owner);
+    }
+  }
+  return owners;
 }
 
 Duration RosterPlanner::GetTrainerSetupDuration() const {

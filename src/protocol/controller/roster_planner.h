@@ -19,6 +19,8 @@ class RosterPlanner {
   RosterPlanner(Environment& environment, const wire::Roster& roster);
 
   const Roster& roster() const { return roster_; }
+  // The trainers in `view`, without those that are still opening their links.
+  ServerSet ChooseOwners(const ServerSet& view) const;
   // For each server, its speed as a trainer; 1 is usual.
   std::vector<float> EstimateSpeeds() const;
   // The peers of `server` under the present and the announced roster.

@@ -9,9 +9,9 @@
 namespace neurocut {
 namespace {
 
-// An attempt should take a few times its fixed cost, within these bounds.
+// An attempt should take ten times its fixed cost, within these bounds.
 constexpr Duration kMinTargetDuration = 250ms;
-constexpr Duration kMaxTargetDuration = 600ms;
+constexpr Duration kMaxTargetDuration = 700ms;
 constexpr Duration kMaxRetryDuration = 150ms;
 constexpr Duration kMaxStepInterval = 120ms;
 constexpr Duration kMinStepInterval = 2ms;
@@ -23,7 +23,7 @@ constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
 constexpr uint32_t kMinReplicasForDedicatedRelayTrainers = 3;
 // A new trainer count applies only after the servers have opened their links.
 constexpr uint32_t kAttemptsBeforeAddingTrainers = 10;
-constexpr double kMaxLoadAfterRemoval = 0.5;
+constexpr double kMaxLoadAfterRemoval = 0.7;
 constexpr uint32_t kAttemptsBeforeRemovingTrainers = 40;
 
 }  // namespace
@@ -55,11 +55,12 @@ Duration StepPacer::GetStepInterval() const {
 }
 
 Duration StepPacer::GetAttemptTimeout() const {
-  return std::max<Duration>(1s, 3 * typical_duration_);
+  return std::max<Duration>(
+      {1s, has_dedicated_trainers() ? 2 * GetTargetDuration() : 0s, 3 * typical_duration_});
 }
 
 Duration StepPacer::GetTargetDuration() const {
-  return std::clamp(4 * fixed_duration_, kMinTargetDuration, kMaxTargetDuration);
+  return std::clamp(10 * fixed_duration_, kMinTargetDuration, kMaxTargetDuration);
 }
 
 size_t StepPacer::ChooseSegmentCount(uint64_t row_count) const {

@@ -19,6 +19,8 @@ constexpr Duration kLostPassMargin = 250ms;
 // servers that the gateway otherwise never contacts.
 constexpr int kMinTimelyLineupsForDeferredProbes = 3;
 constexpr Duration kDeferredProbeDelay = 600ms;
+// If even the fastest pass takes this long, a hedge starts too late to help.
+constexpr Duration kMinLatencyForTwins = 8ms;
 constexpr Duration kPassLifetime = 2s;
 constexpr Duration kCheckInterval = 10ms;
 
@@ -33,6 +35,13 @@ PassDispatcher::PassDispatcher(Environment& environment, const VersionReader& ve
 void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   jobs_.push_back(std::make_shared<Job>(Job{work}));
   hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgeCreditPerPass);
+}
+
+uint32_t PassDispatcher::GetCopyCount() const {
+  return UsesRelays(environment_.topology().partition_count) && monitor_.lineups().size() >= 2 &&
+                 min_latency_ >= kMinLatencyForTwins
+             ? 2
+             : 1;
 }
 
 Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {
@@ -76,8 +85,13 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
   const VersionSnapshot& version = versions_.snapshot();
   wire::Envelope message;
   message.mutable_pass_start()->set_rows(work.rows);
+  const LineupSet& lineups = monitor_.lineups();
+  const Lineup twin_lineup =
+      job->live_pass_count == 0 && GetCopyCount() == 2 && work.row_count <= kMaxOrdinaryRowCount
+          ? lineups.BuildLineup((*lineup_index + 1) % lineups.size(), pass_index)
+          : Lineup();
   PassCall call(environment_, std::move(message), *version.record,
-                monitor_.lineups().BuildLineup(*lineup_index, pass_index), rotation);
+                lineups.BuildLineup(*lineup_index, pass_index), rotation, twin_lineup);
   const Duration delay = GetHedgeDelay(work.row_count);
   job->hedge_time = call.start_time() + delay * (1 << std::min(job->pass_count, 8U));
   ++job->pass_count;
@@ -94,14 +108,16 @@ void PassDispatcher::MarkDead(Pass& pass) {
 }
 
 void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result) {
-  const auto found = passes_.find(result.pass_id());
+  const auto found = passes_.find(PassCall::GetCallId(result));
   if (found == passes_.end()) return;
   Pass& pass = found->second;
-  if (!pass.call.AddResult(result).ok()) {
+  if (!pass.call.AddResult(environment_.topology().GetPartition(sender), result).ok()) {
     monitor_.Suspect(sender);
   } else if (!pass.call.is_complete()) {
     return;
   } else {
+    min_latency_ = std::min(min_latency_.value_or(Duration::max()),
+                            environment_.GetTime() - pass.call.start_time());
     if (pass.row_count <= kMaxOrdinaryRowCount) {
       // The bound keeps the passes that a paused server finally answers from inflating the delays.
       latencies_.Add(std::min(environment_.GetTime() - pass.call.start_time(),

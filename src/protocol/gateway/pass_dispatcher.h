@@ -32,6 +32,9 @@ class PassDispatcher {
 
   const ServerMonitor& monitor() const { return monitor_; }
 
+  // 2 if each pass has a twin on the next lineup, which hides the stalls of either; else 1.
+  uint32_t GetCopyCount() const;
+
   // Keeps trying until `work` has a sum or its other owners have dropped it. Each pass reads the
   // VersionReader's snapshot at the time when it starts.
   void Submit(const std::shared_ptr<ScoringWork>& work);
@@ -82,6 +85,7 @@ class PassDispatcher {
   std::vector<std::shared_ptr<Job>> jobs_;
   std::map<uint64_t, Pass> passes_;  // By id.
   LatencyWindow latencies_{15ms};
+  std::optional<Duration> min_latency_;
   uint32_t pass_count_ = 0;
   std::vector<uint32_t> pass_indices_;  // The next one for each lineup.
   // Each pass earns a part of a hedge, which bounds the extra load when every pass is late.
