@@ -125,13 +125,18 @@ void CheckpointPlanner::FillRecord(wire::Record& record) {
   *record.mutable_checkpoint() = *target_;
 }
 
+bool CheckpointPlanner::IsWriter(NodeId server) const {
+  const Topology& topology = environment_.topology();
+  return topology.replica_count <= kWriterCount ||
+         std::ranges::binary_search(ChooseWriters(topology.GetPartition(server)), server);
+}
+
 void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive) const {
-  if (!target_) return;
+  if (!target_ || !IsWriter(server)) return;
+  *directive.mutable_checkpoint_target() = target_->state();
   const Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const std::vector<NodeId> members = ChooseWriters(partition);
-  if (topology.replica_count > kWriterCount && !std::ranges::binary_search(members, server)) return;
-  *directive.mutable_checkpoint_target() = target_->state();
   if (members.empty() || members.front() != server) return;
   for (const NodeId partner : ChoosePartners(members)) {
     directive.add_checkpoint_partners(partner.value());

@@ -19,6 +19,8 @@ class CheckpointPlanner {
 
   // `head` is the newest record, and the servers in the view hold its state.
   void Advance(const wire::Record& head);
+  // Whether `server` is to keep a copy of each checkpoint.
+  bool IsWriter(NodeId server) const;
   void FillDirective(NodeId server, wire::Directive& directive) const;
   // Enters a checkpoint that has become complete, which lets controllers and servers trim.
   void FillRecord(wire::Record& record);

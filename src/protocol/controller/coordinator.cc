@@ -39,7 +39,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
       checkpoints_(environment, membership_, roster_planner_.roster(), checkpoint_interval),
       recovery_(environment, log, membership_),
-      reporter_(environment, membership_, peers),
+      reporter_(environment, membership_, checkpoints_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       next_segment_key_(epoch_.value(), 0),
       last_covered_time_(start_time_) {

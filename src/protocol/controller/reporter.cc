@@ -65,7 +65,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
                                     status->scored_rows_per_second() / topology.partition_count);
-  // Healthy includes a copy on this disk and enough copies of the partition elsewhere, so that an
+  // Healthy includes a writer's own copy and enough copies of the partition elsewhere, so that an
   // operator who waits for every server to be healthy may take the next one.
   const auto holds = [&](const wire::Checkpoint& checkpoint) {
     return IsInitialState(checkpoint.state()) ||
@@ -76,7 +76,8 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   } else if (head != nullptr && membership_.view().Contains(server) &&
              membership_.state() == head->state() && !status->has_disk_error() &&
              !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
-             (holds(head->checkpoint()) || holds(head->previous_checkpoint()))) {
+             (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||
+              holds(head->previous_checkpoint()))) {
     entry.set_health(wire::NodeReport::HEALTHY);
     entry.set_version(head->version());
   } else {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 
+#include "protocol/controller/checkpoint_planner.h"
 #include "protocol/controller/membership.h"
 #include "protocol/controller/peer_tracker.h"
 #include "protocol/controller/step.h"
@@ -13,9 +14,11 @@ namespace neurocut {
 class Reporter {
  public:
   // The arguments must outlive this object.
-  Reporter(Environment& environment, const Membership& membership, const PeerTracker& peers)
+  Reporter(Environment& environment, const Membership& membership,
+           const CheckpointPlanner& checkpoints, const PeerTracker& peers)
       : environment_(environment),
         membership_(membership),
+        checkpoints_(checkpoints),
         peers_(peers),
         start_time_(environment.GetTime()) {}
 
@@ -36,6 +39,7 @@ class Reporter {
 
   Environment& environment_;
   const Membership& membership_;
+  const CheckpointPlanner& checkpoints_;
   const PeerTracker& peers_;
   const TimePoint start_time_;
   std::deque<StepSample> samples_;  // Those of the last few seconds before the newest.
