@@ -9,8 +9,8 @@
 namespace neurocut {
 
 // Decides when the servers write a checkpoint, and when it is complete: once every partition is on
-// disk in two failure domains, or in the only one. Every server in the view writes its own copy,
-// and a group that spans too few domains also sends it to partners.
+// disk in two failure domains, or in the only one. Three members of each group write their own
+// copy, and a group that spans too few domains also sends it to partners.
 class CheckpointPlanner {
  public:
   // The reference arguments must outlive this object.
