@@ -15,14 +15,15 @@ uint64_t CountEdgeChunks(const CellStore& store) {
 }
 
 // The values of the cells in the non-empty range [begin, end).
-std::vector<float> ReadValues(const ParameterReader& reader, ParameterIndex begin,
-                              ParameterIndex end) {
+std::vector<float> ReadValues(const ParameterReader& reader, const UndoTable& undo_table,
+                              ParameterIndex begin, ParameterIndex end) {
   std::vector<float> values(end - begin);
   for (ParameterIndex index = begin; index < end; ++index) {
     values[index - begin] = reader.store().cells[index].value;
   }
   reader.VisitOldValues(begin, end,
                         [&](Change change) { values[change.index - begin] = change.value; });
+  undo_table.RestoreValues(begin, values);
   return values;
 }
 
@@ -48,10 +49,10 @@ size_t FindSourceWord(const CellStore& store, ParameterIndex cell) {
   return low;
 }
 
-std::vector<Edge> ReadEdges(const ParameterReader& reader, ParameterIndex begin,
-                            ParameterIndex end) {
+std::vector<Edge> ReadEdges(const ParameterReader& reader, const UndoTable& undo_table,
+                            ParameterIndex begin, ParameterIndex end) {
   const CellStore& store = reader.store();
-  const std::vector<float> weights = ReadValues(reader, begin, end);
+  const std::vector<float> weights = ReadValues(reader, undo_table, begin, end);
   std::vector<Edge> edges;
   edges.reserve(weights.size());
   for (size_t word_index = FindSourceWord(store, begin); edges.size() < weights.size();
@@ -67,11 +68,11 @@ std::vector<Edge> ReadEdges(const ParameterReader& reader, ParameterIndex begin,
   return edges;
 }
 
-std::vector<NeuronRecord> ReadNeurons(const ParameterReader& reader, LocalIndex begin,
-                                      LocalIndex end) {
+std::vector<NeuronRecord> ReadNeurons(const ParameterReader& reader, const UndoTable& undo_table,
+                                      LocalIndex begin, LocalIndex end) {
   const CellStore& store = reader.store();
   const std::vector<float> values =
-      ReadValues(reader, store.GetNeuronCell(begin), store.GetNeuronCell(end));
+      ReadValues(reader, undo_table, store.GetNeuronCell(begin), store.GetNeuronCell(end));
   std::vector<NeuronRecord> neurons;
   neurons.reserve(end - begin);
   for (LocalIndex neuron = begin; neuron < end; ++neuron) {
@@ -90,17 +91,18 @@ uint64_t CountExportChunks(const CellStore& store) {
          (store.layer_offsets.back() + kNeuronsPerChunk - 1) / kNeuronsPerChunk;
 }
 
-ExportChunk ReadExportChunk(const ParameterReader& reader, uint64_t chunk_index) {
+ExportChunk ReadExportChunk(const ParameterReader& reader, const UndoTable& undo_table,
+                            uint64_t chunk_index) {
   const CellStore& store = reader.store();
   if (chunk_index >= CountExportChunks(store)) return {};
   if (chunk_index < CountEdgeChunks(store)) {
     const uint64_t begin = chunk_index * kEdgesPerChunk;
     const uint64_t end = std::min<uint64_t>(begin + kEdgesPerChunk, store.connection_count);
-    return {.edges = ReadEdges(reader, begin, end)};
+    return {.edges = ReadEdges(reader, undo_table, begin, end)};
   }
   const uint64_t begin = (chunk_index - CountEdgeChunks(store)) * kNeuronsPerChunk;
   const uint64_t end = std::min<uint64_t>(begin + kNeuronsPerChunk, store.layer_offsets.back());
-  return {.neurons = ReadNeurons(reader, begin, end)};
+  return {.neurons = ReadNeurons(reader, undo_table, begin, end)};
 }
 
 }  // namespace neurocut

@@ -61,6 +61,10 @@ class Partition {
 
   // The deltas that made `version`. The version before it must still be readable.
   const std::vector<std::string>& GetDeltas(Version version) const;
+  // The old values of the step after the readable `version`, which must precede newest_version().
+  std::span<const Change> GetOverwrittenValues(Version version) const {
+    return GetStepsAfter(version).front()->old_values();
+  }
   // The number of cells that the last retained step wrote, or 0.
   size_t GetLastChangeCount() const {
     return steps_.empty() ? 0 : steps_.back()->old_values().size();

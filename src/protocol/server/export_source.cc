@@ -12,17 +12,12 @@ namespace {
 constexpr Duration kLeaseDuration = 30s;
 constexpr uint64_t kMinRetainedByteLimit = uint64_t{1} << 30;
 constexpr Duration kBusyReadInterval = 4ms;
+// A busy server waits this many times the duration of a merge slice before the next one. Merging a
+// step costs far less than staging it, so no backlog grows.
+constexpr int kBusyMergeDelayFactor = 4;
 constexpr size_t kMaxQueuedReadCount = 128;  // A gateway resends a read that is dropped.
 
 }  // namespace
-
-bool ExportSource::IsOverMemoryLimit(const Lease& lease) {
-  const Partition& partition = replica_.partition();
-  const uint64_t store_bytes = partition.store().GetMemoryBytes();
-  // `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
-  return partition.GetMemoryBytes() >
-         lease.initial_bytes + std::max(store_bytes / 4, kMinRetainedByteLimit);
-}
 
 void ExportSource::HandleLease(const wire::ExportLease& lease) {
   if (!replica_.is_open()) return;
@@ -33,16 +28,53 @@ void ExportSource::HandleLease(const wire::ExportLease& lease) {
     found->second.expiry_time = expiry_time;
   } else if (lease.has_state()) {
     if (StateHandle state = replica_.Acquire(lease.state())) {
-      leases_[lease.export_id()] = {std::move(state), expiry_time,
-                                    replica_.partition().GetMemoryBytes()};
+      leases_.emplace(lease.export_id(),
+                      Lease{.undo_table = UndoTable(replica_.partition().store().cells.size()),
+                            .merged_state = std::move(state),
+                            .expiry_time = expiry_time});
     }
   }
-  if (const auto found = leases_.find(lease.export_id());
-      found != leases_.end() && IsOverMemoryLimit(found->second)) {
-    leases_.erase(found);
-    environment_.Log(Severity::kWarning,
-                     "ended the lease of an export: the retained changes exceed the memory limit");
+}
+
+uint64_t ExportSource::GetMemoryBytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [export_id, lease] : leases_) byte_count += lease.undo_table.GetMemoryBytes();
+  return byte_count;
+}
+
+bool ExportSource::MergeSlice(bool is_idle) {
+  if (leases_.empty()) return false;
+  const TimePoint start_time = environment_.GetTime();
+  if (!is_idle && start_time < next_busy_merge_time_) return false;
+  bool has_merged = false;
+  for (auto& [export_id, lease] : leases_) {
+    if (lease.merged_state == replica_.newest()) continue;
+    const std::span old_values =
+        replica_.partition().GetOverwrittenValues(lease.merged_state->version());
+    lease.merged_change_count +=
+        lease.undo_table.MergeSlice(old_values.subspan(lease.merged_change_count));
+    if (lease.merged_change_count == old_values.size()) {
+      lease.merged_state = replica_.FindSuccessor(lease.merged_state->id);
+      lease.merged_change_count = 0;
+    }
+    has_merged = true;
   }
+  if (!has_merged) return false;
+  const TimePoint end_time = environment_.GetTime();
+  next_busy_merge_time_ = end_time + kBusyMergeDelayFactor * (end_time - start_time);
+  EnforceMemoryLimit();
+  return true;
+}
+
+void ExportSource::EnforceMemoryLimit() {
+  // `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
+  const uint64_t byte_limit =
+      std::max(replica_.partition().store().GetMemoryBytes() / 4, kMinRetainedByteLimit);
+  if (GetMemoryBytes() <= byte_limit) return;
+  leases_.erase(std::ranges::max_element(
+      leases_, {}, [](const auto& entry) { return entry.second.undo_table.GetMemoryBytes(); }));
+  environment_.Log(Severity::kWarning,
+                   "ended the lease of an export: the retained values exceed the memory limit");
 }
 
 void ExportSource::HandleRead(NodeId gateway, const wire::ExportRequest& request) {
@@ -59,8 +91,9 @@ bool ExportSource::ServeRead(bool is_idle) {
   reply.set_request_id(request.request_id());
   if (const auto found = leases_.find(request.export_id()); found != leases_.end()) {
     const Partition& partition = replica_.partition();
-    const ExportChunk chunk = ReadExportChunk(partition.OpenVersion(found->second.state->version()),
-                                              request.chunk_index());
+    const Lease& lease = found->second;
+    const ExportChunk chunk = ReadExportChunk(partition.OpenVersion(lease.merged_state->version()),
+                                              lease.undo_table, request.chunk_index());
     reply.set_chunk_count(CountExportChunks(partition.store()));
     reply.mutable_neurons()->assign(ViewBytes(chunk.neurons));
     reply.mutable_edges()->assign(ViewBytes(chunk.edges));

@@ -4,41 +4,49 @@
 #include <deque>
 #include <map>
 
+#include "engine/undo_table.h"
 #include "protocol/server/replica.h"
 
 namespace neurocut {
 
-// Keeps the state of each running export readable, and serves its chunks.
+// Keeps the state of each running export readable, and serves its chunks. Ends the largest lease
+// if the undo tables together exceed both 1 GiB and a quarter of the partition.
 class ExportSource {
  public:
   // The arguments must outlive this object.
   ExportSource(Environment& environment, Replica& replica)
       : environment_(environment), replica_(replica) {}
 
-  // Ends the lease if the retained changes exceed both 1 GiB and a quarter of the partition.
   void HandleLease(const wire::ExportLease& lease);
   void HandleRead(NodeId gateway, const wire::ExportRequest& request);
-  // Answers the oldest queued read, and returns false if none is due. A server that has other work
-  // answers only a few hundred a second.
-  bool ServeRead(bool is_idle);
+  // Merges a part of a committed step or answers a queued read, and returns false if neither is
+  // due. Unless `is_idle`, both have a rate limit.
+  bool ComputeSlice(bool is_idle) { return MergeSlice(is_idle) || ServeRead(is_idle); }
+  uint64_t GetMemoryBytes() const;
 
   void DiscardExpiredLeases();
   void DiscardLeases() { leases_.clear(); }
 
  private:
   struct Lease {
-    StateHandle state;
+    // Has the steps from the exported state to merged_state, and the first merged_change_count
+    // changes of the next one.
+    UndoTable undo_table;
+    StateHandle merged_state;
+    size_t merged_change_count = 0;
     TimePoint expiry_time;
-    uint64_t initial_bytes = 0;  // The partition's memory when the lease began.
   };
 
-  bool IsOverMemoryLimit(const Lease& lease);
+  bool MergeSlice(bool is_idle);
+  bool ServeRead(bool is_idle);
+  void EnforceMemoryLimit();
 
   Environment& environment_;
   Replica& replica_;
   std::map<uint64_t, Lease> leases_;  // By export id.
   std::deque<std::pair<NodeId, wire::ExportRequest>> reads_;
   TimePoint next_busy_read_time_ = kDistantPast;
+  TimePoint next_busy_merge_time_ = kDistantPast;
 };
 
 }  // namespace neurocut

@@ -161,8 +161,8 @@ TimePoint ServerNode::Advance() {
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
   const TimePoint checkpoint_time = checkpoint_writer_.Advance();
-  if (export_source_.ServeRead(/*is_idle=*/false) || ComputeSlice() ||
-      export_source_.ServeRead(/*is_idle=*/true)) {
+  if (export_source_.ComputeSlice(/*is_idle=*/false) || ComputeSlice() ||
+      export_source_.ComputeSlice(/*is_idle=*/true)) {
     compute_time_ += environment_.GetTime() - now;
     return now;
   }
@@ -224,7 +224,8 @@ void ServerNode::SendStatus() {
     *status.mutable_state() = replica_.newest()->id;
     status.set_digest(replica_.newest()->digest);
     report.set_connection_count(replica_.partition().connection_count());
-    report.set_parameter_bytes(replica_.partition().GetMemoryBytes());
+    report.set_parameter_bytes(replica_.partition().GetMemoryBytes() +
+                               export_source_.GetMemoryBytes());
   }
   status.set_is_following(synchronizer_.is_following());
   checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());

@@ -1,0 +1,122 @@
+// Exports during training. HistoryChecker compares the digest of each record with the reference,
+// and these tests compare the exported parameters with that digest.
+#include "base/bytes.h"
+#include "model/directory/sorted_parts.h"
+#include "protocol/pass_call.h"
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+// Sends `request` through each gateway in turn, until one gives a final answer.
+StatusOr<wire::ExportReply> CallExport(Simulation& run, const wire::ExportRequest& request) {
+  const Topology& topology = run.cluster.topology();
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    if (!run.cluster.IsUp(topology.GetGateway(index))) continue;
+    const auto result = std::make_shared<std::optional<StatusOr<wire::ExportReply>>>();
+    run.cluster.CallGateway(topology.GetGateway(index), [=](GatewayService& gateway) {
+      gateway.Export(request,
+                     [=](StatusOr<wire::ExportReply> reply) { *result = std::move(reply); });
+    });
+    if (run.scheduler.RunUntil([&] { return result->has_value(); }, 15s)) return **result;
+  }
+  return absl::UnavailableError("no gateway answered the export request");
+}
+
+// The digest of all chunks, with the global parameters of the record in `start`.
+StatusOr<Digest> ReadExportDigest(Simulation& run, const wire::ExportReply& start) {
+  const wire::Record& record = start.record();
+  Digest digest = ComputeDigest(GetGlobalParameters(record));
+  wire::ExportRequest request;
+  request.set_action(wire::ExportRequest::READ);
+  request.set_export_id(start.export_id());
+  for (uint32_t partition = 0; partition < start.partition_count(); ++partition) {
+    request.set_partition(partition);
+    for (uint64_t index = 0, chunk_count = 1; index < chunk_count; ++index) {
+      request.set_chunk_index(index);
+      ASSIGN_OR_RETURN(const wire::ExportReply reply, CallExport(run, request));
+      chunk_count = reply.chunk_count();
+      PartChecker checker(run.model->settings());
+      RETURN_IF_ERROR(checker.AddNeurons(CopyArray<NeuronRecord>(reply.neurons()).value()));
+      RETURN_IF_ERROR(checker.AddEdges(CopyArray<Edge>(reply.edges()).value()));
+      digest += checker.digest();
+    }
+  }
+  return digest;
+}
+
+void ExpectExportedVersion(Simulation& run, const wire::ExportReply& start) {
+  EXPECT_NE(run.cluster.decision().record().digest(), start.record().digest());
+  EXPECT_EQ(ReadExportDigest(run, start), StatusOr<Digest>(start.record().digest()));
+}
+
+TEST(ExportTest, OverlappingExportsKeepTheirVersionsAfterTheStepsAreDropped) {
+  RunScenario({}, [](Simulation& run) {
+    std::vector<wire::ExportReply> exports;
+    for (int round = 0; round < 3; ++round) {
+      exports.push_back(CallExport(run, {}).value());
+      run.scheduler.RunFor(run.scheduler.DrawDuration(2s, 5s));
+      for (const wire::ExportReply& start : exports) ExpectExportedVersion(run, start);
+    }
+    // A server that still had the steps since the first export would grant a new lease on it.
+    wire::ExportReply late_export = exports.front();
+    late_export.set_export_id(1);
+    wire::Envelope message;
+    message.mutable_export_lease()->set_export_id(late_export.export_id());
+    *message.mutable_export_lease()->mutable_state() = late_export.record().state();
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      run.cluster.Deliver(run.cluster.topology().GetGateway(0), server, message);
+    }
+    EXPECT_TRUE(GetMessage(ReadExportDigest(run, late_export).status())
+                    .starts_with("no server of partition 0 holds"));
+  });
+}
+
+TEST(ExportTest, ContinuesOnTheLastReplicaAndGateway) {
+  RunScenario({}, [](Simulation& run) {
+    const Topology& topology = run.cluster.topology();
+    const wire::ExportReply start = CallExport(run, {}).value();
+    std::vector<NodeId> nodes = topology.ListGroupMembers(PartitionId(1));
+    std::erase(nodes, NodeId(run.scheduler.DrawElement(nodes)));
+    nodes.push_back(topology.GetGateway(0));
+    nodes.push_back(run.cluster.GetCoordinator());
+    for (const NodeId node : nodes) {
+      run.scheduler.RunFor(run.scheduler.DrawDuration(2s, 5s));
+      // The node fails while chunks are in flight.
+      run.scheduler.Schedule(run.scheduler.DrawDuration(10us, 1ms), [&run, node] {
+        run.cluster.Kill(node,
+                         run.scheduler.DrawElement(std::array{Crash::kProcess, Crash::kPower}), 1s);
+      });
+      ExpectExportedVersion(run, start);
+      run.ExpectHealth();
+      ExpectExportedVersion(run, start);
+    }
+  });
+}
+
+TEST(ExportTest, ContinuesOnAReplicaThatCaughtUpFromDeltas) {
+  RunScenario({.replica_count = 2}, [](Simulation& run) {
+    const std::vector<NodeId> servers = run.cluster.topology().ListGroupMembers(PartitionId(0));
+    const wire::ExportReply start = CallExport(run, {}).value();
+    run.scheduler.RunFor(1s);
+    run.cluster.Pause(servers[1], 2s);
+    run.scheduler.RunFor(6s);
+    run.cluster.Kill(servers[0], Crash::kProcess, 3s);
+    ExpectExportedVersion(run, start);
+  });
+}
+
+TEST(ExportTest, FailsOnceEveryReplicaOfAPartitionHasRestarted) {
+  RunScenario({.replica_count = 2}, [](Simulation& run) {
+    const wire::ExportReply start = CallExport(run, {}).value();
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      run.scheduler.RunFor(5s);
+      run.cluster.Kill(server, Crash::kProcess, 100ms);
+      run.ExpectHealth();
+    }
+    EXPECT_EQ(ReadExportDigest(run, start).status().code(), StatusCode::kNotFound);
+  });
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
