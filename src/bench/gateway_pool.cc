@@ -40,6 +40,8 @@ void GatewayPool::CheckConnections(TimePoint now) {
       if (idle_time >= kReconnectInterval) SendProbe(index, now);
     } else if (link.state == LinkState::kProbing || !link.requests.empty()) {
       if (idle_time >= options_.response_timeout) CloseLink(index, "timeout");
+    } else if (!link.connection->IsOpen()) {
+      SendProbe(index, now);
     }
   }
 }
@@ -88,7 +90,8 @@ HttpConnection::Handler GatewayPool::TrackRequest(PoolRequest request) {
     if (response.ok()) {
       FinishRequest(link_index, *response, GetFailureCode(*response));
     } else {
-      CloseLink(link_index, "connection_lost");
+      CloseLink(link_index,
+                absl::IsAborted(response.status()) ? kNotProcessedCode : "connection_lost");
     }
   };
 }
@@ -103,9 +106,19 @@ void GatewayPool::SendProbe(size_t link_index, TimePoint now) {
       links_[link_index].state = LinkState::kOpen;
     } else {
       CloseLink(link_index, "connection_lost");
+      // A gateway that no longer listens is draining. A request could cross its close of these.
+      CloseIdleLinks(link_index);
     }
   });
   link.connection->Flush();
+}
+
+void GatewayPool::CloseIdleLinks(size_t link_index) {
+  const size_t gateway_count = links_.size() / options_.connections_per_gateway;
+  for (size_t index = link_index % gateway_count; index < links_.size(); index += gateway_count) {
+    const Link& link = links_[index];
+    if (link.state == LinkState::kOpen && link.requests.empty()) CloseLink(index, {});
+  }
 }
 
 void GatewayPool::FinishRequest(size_t link_index, HttpResponse response,

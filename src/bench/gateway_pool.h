@@ -13,6 +13,10 @@
 
 namespace neurocut {
 
+// The failure code of a request behind a response with "Connection: close", which the gateway has
+// not run (RFC 9112, section 9.6).
+inline constexpr std::string_view kNotProcessedCode = "not_processed";
+
 struct PoolOptions {
   size_t connections_per_gateway = 1;
   // A connection takes no more requests than this.
@@ -82,6 +86,8 @@ class GatewayPool {
 
   HttpConnection::Handler TrackRequest(PoolRequest request);
   void SendProbe(size_t link_index, TimePoint now);
+  // Closes the links without requests that go to the same gateway as `link_index`.
+  void CloseIdleLinks(size_t link_index);
   void FinishRequest(size_t link_index, HttpResponse response, std::string_view failure_code);
   void CloseLink(size_t link_index, std::string_view failure_code);
 

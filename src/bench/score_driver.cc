@@ -38,9 +38,16 @@ void ScoreDriver::Tick(TimePoint now) {
     while (const auto scheduled_time = context_.schedule.TakeDueTime(now - kConnectionWaitLimit)) {
       RecordFailure(*scheduled_time, "no_connection");
     }
+    FailUnprocessedRequests(now - kConnectionWaitLimit, "no_connection");
     return;
   }
-  for (size_t count = 0; count < capacity; ++count) {
+  size_t count = 0;
+  for (; count < capacity && !unprocessed_requests_.empty(); ++count) {
+    const PoolRequest request = unprocessed_requests_.front();
+    unprocessed_requests_.pop_front();
+    SendRequest({request.id, request.scheduled_time, now});
+  }
+  for (; count < capacity; ++count) {
     const std::optional<TimePoint> scheduled_time = context_.schedule.TakeDueTime(now);
     if (!scheduled_time) break;
     if (count == 0) {
@@ -48,20 +55,34 @@ void ScoreDriver::Tick(TimePoint now) {
         statistics.max_send_delay = std::max(statistics.max_send_delay, now - *scheduled_time);
       });
     }
-    body_ = R"({"transactions":[)";
-    context_.rows.AppendJson(context_.stream, next_row_, body_);
-    body_ += "]}";
-    pool_.Post("/v1/score", body_, {next_row_++, *scheduled_time, now});
+    SendRequest({next_row_++, *scheduled_time, now});
   }
   pool_.Flush();
 }
 
+void ScoreDriver::SendRequest(PoolRequest request) {
+  body_ = R"({"transactions":[)";
+  context_.rows.AppendJson(context_.stream, request.id, body_);
+  body_ += "]}";
+  pool_.Post("/v1/score", body_, request);
+}
+
+void ScoreDriver::FailUnprocessedRequests(TimePoint max_scheduled_time, std::string_view code) {
+  while (!unprocessed_requests_.empty() &&
+         unprocessed_requests_.front().scheduled_time <= max_scheduled_time) {
+    RecordFailure(unprocessed_requests_.front().scheduled_time, code);
+    unprocessed_requests_.pop_front();
+  }
+}
+
 bool ScoreDriver::IsFinished() const {
-  return context_.schedule.IsFinished() && pool_.outstanding_count() == 0;
+  return context_.schedule.IsFinished() && pool_.outstanding_count() == 0 &&
+         unprocessed_requests_.empty();
 }
 
 void ScoreDriver::AbandonRequests() {
   pool_.AbandonRequests();
+  FailUnprocessedRequests(kDistantFuture, "timeout");
   while (const auto scheduled_time = context_.schedule.TakeDueTime(kDistantFuture)) {
     RecordFailure(*scheduled_time, "timeout");
   }
@@ -69,6 +90,9 @@ void ScoreDriver::AbandonRequests() {
 
 void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
   const TimePoint scheduled_time = outcome.request.scheduled_time;
+  if (outcome.failure_code == kNotProcessedCode) {
+    return unprocessed_requests_.push_back(outcome.request);
+  }
   if (!outcome.failure_code.empty()) return RecordFailure(scheduled_time, outcome.failure_code);
   const ParsedReply* reply = parser_.ParseScoreReply(outcome.response.body);
   if (reply == nullptr || reply->scores.size() != 1) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -13,7 +14,7 @@
 namespace neurocut {
 
 // Sends one stream of scoring requests on its schedule, and records their outcomes. A request is
-// never resent. Not thread-safe.
+// resent only if the gateway has declared that it did not run it. Not thread-safe.
 class ScoreDriver {
  public:
   explicit ScoreDriver(DriverContext context);
@@ -35,12 +36,16 @@ class ScoreDriver {
     std::vector<RowRange> ranges;
   };
 
+  void SendRequest(PoolRequest request);
+  void FailUnprocessedRequests(TimePoint max_scheduled_time, std::string_view code);
   void HandleOutcome(const PoolOutcome& outcome);
   void RecordScore(const PoolOutcome& outcome, const ParsedReply& reply);
   void RecordFailure(TimePoint scheduled_time, std::string_view code);
 
   DriverContext context_;
   GatewayPool pool_;
+  // To be resent. Their latency still counts from the scheduled time.
+  std::deque<PoolRequest> unprocessed_requests_;
   ReplyParser parser_;
   std::string body_;
   uint64_t next_row_ = 0;

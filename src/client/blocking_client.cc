@@ -68,6 +68,9 @@ class BlockingClient::State {
   };
 
   void SendRequests() {
+    // Detects that the gateway has closed an idle connection, which would cost an attempt.
+    io_context_.restart();
+    io_context_.poll();
     if (!connection_)
       connection_ = HttpConnection::Create(io_context_, endpoints_[endpoint_index_]);
     for (Request& request : requests_) {

@@ -40,6 +40,7 @@ class PipelinedConnection final : public HttpConnection {
     if (stream_) stream_->Flush();
   }
 
+  bool IsOpen() const override { return stream_ != nullptr; }
   size_t GetOutstandingCount() const override { return handlers_.size(); }
   const Endpoint& endpoint() const override { return endpoint_; }
 
@@ -74,7 +75,7 @@ class PipelinedConnection final : public HttpConnection {
       handlers_.pop_front();
       // The stream is detached first, so that a request made by the handler opens a new one.
       std::optional<Failure> failure;
-      if (!message.is_keep_alive) failure = DetachStream(OkStatus());
+      if (!message.is_keep_alive) failure = DetachStream(StatusCode::kAborted, OkStatus());
       handler(HttpResponse{message.status_code, message.body});
       if (failure) {
         failure->Report();
@@ -96,16 +97,17 @@ class PipelinedConnection final : public HttpConnection {
     Status error;
   };
 
-  Failure DetachStream(const Status& cause) {
+  Failure DetachStream(StatusCode code, const Status& cause) {
     stream_.reset();
     return {is_alive_, std::exchange(handlers_, {}),
-            MakeError(cause.code() == StatusCode::kUnauthenticated ? cause.code()
-                                                                   : StatusCode::kUnavailable,
-                      "no response from {}: {}", endpoint_.url.ToString(),
+            MakeError(code, "no response from {}: {}", endpoint_.url.ToString(),
                       cause.ok() ? "the server closed the connection" : GetMessage(cause))};
   }
 
-  void Disconnect(const Status& cause) { DetachStream(cause).Report(); }
+  void Disconnect(const Status& cause) {
+    DetachStream(absl::IsUnauthenticated(cause) ? cause.code() : StatusCode::kUnavailable, cause)
+        .Report();
+  }
 
   boost::asio::io_context& io_context_;
   const Endpoint endpoint_;

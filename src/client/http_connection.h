@@ -25,8 +25,9 @@ Status ToStatus(const HttpResponse& response);
 // called from a handler. The destructor drops outstanding handlers without a call.
 class HttpConnection {
  public:
-  // An error means that no response came, so the server may or may not have run the request. Its
-  // code is kUnauthenticated after a failed TLS handshake, and kUnavailable otherwise.
+  // An error means that no response came. Its code is kAborted if the server did not run the
+  // request, because an earlier response had "Connection: close". It is kUnauthenticated after a
+  // failed TLS handshake. Otherwise it is kUnavailable, and the request may or may not have run.
   using Handler = std::move_only_function<void(StatusOr<HttpResponse>)>;
 
   // Connects on the first request, and again on the first request after a failure.
@@ -42,6 +43,8 @@ class HttpConnection {
   // Sends the queued requests with one system call.
   virtual void Flush() = 0;
 
+  // False if the next request would open a new TCP connection.
+  virtual bool IsOpen() const = 0;
   // Requests whose handler has not been called.
   virtual size_t GetOutstandingCount() const = 0;
   virtual const Endpoint& endpoint() const = 0;

@@ -28,12 +28,21 @@ struct ServerContext {
                      "the gateway's request buffers are at their limit of {} bytes", limit);
   }
 
+  bool is_draining() const { return grace_end_time.load() != kDistantFuture; }
+  bool HasGracePeriodEnded() const {
+    return is_draining() && BootClock::now() >= grace_end_time.load();
+  }
+  Status CheckNotDraining() const {
+    return is_draining() ? absl::UnavailableError("the gateway is shutting down") : OkStatus();
+  }
+
   const HttpServerOptions options;
   GatewayService& service;
   const AccessPolicy access{options.tokens};
   GatewayMetrics metrics;
   std::atomic<size_t> connection_count = 0;
   std::atomic<size_t> buffered_bytes = 0;
+  std::atomic<TimePoint> grace_end_time = kDistantFuture;  // Set by HttpServer::Drain.
 };
 
 // Shared by the sessions of one thread, and used on that thread only.

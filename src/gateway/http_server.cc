@@ -24,6 +24,7 @@ using ErrorCode = boost::system::error_code;
 constexpr size_t kMaxRefusedConnections = 256;
 // After a failed accept, which usually means that the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr Duration kDrainCheckInterval = 10ms;
 
 // One thread, the connections that it serves, and a second thread that parses their large bodies.
 class Worker {
@@ -138,6 +139,7 @@ class ThreadedServer final : public HttpServer {
         workers_(CreateWorkers(context_, tls)),
         acceptor_(workers_.front()->io_context()),
         retry_timer_(workers_.front()->io_context()),
+        drain_timer_(workers_.front()->io_context()),
         address_(context_.options.address) {}
 
   ~ThreadedServer() override {
@@ -145,6 +147,16 @@ class ThreadedServer final : public HttpServer {
   }
 
   const Address& address() const override { return address_; }
+
+  void Drain(std::move_only_function<void(size_t)> on_done) override {
+    asio::post(acceptor_.get_executor(), [this, on_done = std::move(on_done)]() mutable {
+      // The port closes first, so that a client whose connection ends cannot reconnect to it.
+      StopListening();
+      const HttpLimits& limits = context_.options.limits;
+      context_.grace_end_time = BootClock::now() + limits.drain_grace_period;
+      WaitForConnections(BootClock::now() + limits.drain_timeout, std::move(on_done));
+    });
+  }
 
   Status Listen() {
     ErrorCode error;
@@ -159,7 +171,8 @@ class ThreadedServer final : public HttpServer {
       return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address_.ToString(),
                        error.message());
     }
-    address_.port = acceptor_.local_endpoint().port();
+    endpoint_ = acceptor_.local_endpoint();
+    address_.port = endpoint_.port();
     AcceptConnection();
     for (const auto& worker : workers_) worker->Start();
     return OkStatus();
@@ -174,19 +187,42 @@ class ThreadedServer final : public HttpServer {
   }
 
   void AcceptConnection() {
+    if (!acceptor_.is_open()) return;
     acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
       if (error) {
         retry_timer_.expires_after(kAcceptRetryDelay);
         retry_timer_.async_wait([this](ErrorCode) { AcceptConnection(); });
         return;
       }
-      const size_t limit = context_.options.limits.max_connections + kMaxRefusedConnections;
-      if (context_.connection_count < limit) {
-        Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::session_count);
-        worker.AddConnection(Tcp::socket(worker.io_context(), acceptor_.local_endpoint().protocol(),
-                                         socket.release()));
-      }
+      AssignConnection(std::move(socket));
       AcceptConnection();
+    });
+  }
+
+  void AssignConnection(Tcp::socket socket) {
+    const size_t limit = context_.options.limits.max_connections + kMaxRefusedConnections;
+    if (context_.connection_count >= limit) return;
+    Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::session_count);
+    worker.AddConnection(Tcp::socket(worker.io_context(), endpoint_.protocol(), socket.release()));
+  }
+
+  // Closing the socket would reset the connections in its backlog, so they are accepted first.
+  void StopListening() {
+    ErrorCode error;
+    std::ignore = acceptor_.non_blocking(true, error);
+    for (int count = 0; !error && count < Tcp::acceptor::max_listen_connections; ++count) {
+      Tcp::socket socket = acceptor_.accept(error);
+      if (!error) AssignConnection(std::move(socket));
+    }
+    std::ignore = acceptor_.close(error);
+  }
+
+  void WaitForConnections(TimePoint deadline, std::move_only_function<void(size_t)> on_done) {
+    drain_timer_.expires_after(kDrainCheckInterval);
+    drain_timer_.async_wait([this, deadline, on_done = std::move(on_done)](ErrorCode) mutable {
+      const size_t connection_count = context_.connection_count;
+      if (connection_count == 0 || BootClock::now() >= deadline) return on_done(connection_count);
+      WaitForConnections(deadline, std::move(on_done));
     });
   }
 
@@ -194,6 +230,8 @@ class ThreadedServer final : public HttpServer {
   std::vector<std::unique_ptr<Worker>> workers_;
   Tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_;
+  asio::steady_timer drain_timer_;
+  Tcp::endpoint endpoint_;
   Address address_;
 };
 

@@ -56,6 +56,11 @@ class HttpServer {
 
   // Has the port that was bound.
   virtual const Address& address() const = 0;
+
+  // Stops listening, fails readiness probes, and ends each connection after its responses. Calls
+  // `on_done` on one of the server's threads, when no connection is left or after
+  // HttpLimits::drain_timeout. Call it once, from any thread.
+  virtual void Drain(std::move_only_function<void(size_t open_connection_count)> on_done) = 0;
 };
 
 }  // namespace neurocut

@@ -89,7 +89,7 @@ void HttpSession::HandleMessage() {
   operation_ = Operation::kNone;
   has_inference_path_ = false;
   receive_deadline_ = kDistantFuture;
-  has_last_request_ = !parser_->message().is_keep_alive;
+  has_last_request_ = !parser_->message().is_keep_alive || server_.HasGracePeriodEnded();
 }
 
 Status HttpSession::CheckAccess(const HttpMessage& message) const {
@@ -164,6 +164,12 @@ void HttpSession::WriteResponses() {
     while (thread_.output.size() < kWriteBytes) {
       const PendingRequest* request = pipeline_.GetWritableRequest(now);
       if (request == nullptr) break;
+      // A drain ends the connection once all input is answered, so that few requests cross the
+      // close.
+      if (server_.is_draining() && pipeline_.size() == 1 && !is_paused_ &&
+          !parser_->IsInMessage()) {
+        has_last_request_ = true;
+      }
       AppendResponse(*request, has_last_request_ && pipeline_.size() == 1, now);
       pipeline_.RemoveWrittenRequest(now);
     }
@@ -287,7 +293,9 @@ bool HttpSession::HasExpired(TimePoint now) {
                      ToSeconds(limits_.receive_timeout)));
     return false;
   }
-  return pipeline_.empty() && !parser_->IsInMessage() && now >= written_at_ + limits_.idle_timeout;
+  const Duration idle_timeout =
+      server_.HasGracePeriodEnded() ? limits_.drain_grace_period : limits_.idle_timeout;
+  return pipeline_.empty() && !parser_->IsInMessage() && now >= written_at_ + idle_timeout;
 }
 
 }  // namespace neurocut

@@ -25,6 +25,9 @@ struct HttpLimits {
   Duration receive_timeout = 30s;
   // For a client that does not read its replies.
   Duration send_timeout = 30s;
+  // From HttpServer::Drain, for further requests on open connections, and for all responses.
+  Duration drain_grace_period = 1s;
+  Duration drain_timeout = 5s;
 };
 
 }  // namespace neurocut

@@ -64,6 +64,10 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
 }
 
 void RequestPipeline::StartReadinessProbe() {
+  if (Status status = server_.CheckNotDraining(); !status.ok()) {
+    requests_.back().reply = std::move(status);
+    return;
+  }
   server_.service.Score(MakeReadinessProbe(), MakeHandler<ScoreReply>(requests_.size() - 1));
 }
 

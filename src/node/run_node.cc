@@ -3,6 +3,8 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
 #include <csignal>
 
 #include "base/thread_pool.h"
@@ -153,6 +155,22 @@ std::vector<MetricSample> CollectTransportMetrics(const EventLoop& loop) {
           make_counter("failures", "Links that closed or did not open.", counters.link_failures)};
 }
 
+// The first signal drains `server` and then stops `loop`. A second one stops `loop` at once.
+void DrainOnSignal(boost::asio::signal_set& signals, HttpServer& server, EventLoop& loop) {
+  signals.async_wait([&](boost::system::error_code error, int) {
+    if (error) return;
+    loop.Log(Severity::kInfo, "draining client connections");
+    server.Drain([&loop](size_t open_connection_count) {
+      loop.Post([&loop, open_connection_count] {
+        loop.Log(open_connection_count == 0 ? Severity::kInfo : Severity::kWarning,
+                 fmt::format("stopping with {} open client connections", open_connection_count));
+        loop.Stop();
+      });
+    });
+    signals.async_wait([&loop](boost::system::error_code, int) { loop.Stop(); });
+  });
+}
+
 Status RunGateway(const NodeContext& context) {
   HttpServerOptions http_options{
       .address = {ChooseListenHost(context.options, context.node), context.node.http_port},
@@ -174,6 +192,8 @@ Status RunGateway(const NodeContext& context) {
   GatewayNode gateway(context.loop, context.network.settings());
   PostingGatewayService service(context.loop, gateway);
   ASSIGN_OR_RETURN(const auto http_server, HttpServer::Start(std::move(http_options), service));
+  boost::asio::signal_set signals(context.loop.io_context(), SIGTERM, SIGINT);
+  DrainOnSignal(signals, *http_server, context.loop);
   return RunLoop(context, gateway);
 }
 
@@ -200,7 +220,8 @@ Status RunNode(const NodeOptions& options) {
                                 .listen_address = {ChooseListenHost(options, node), node.port},
                                 .tls = tls,
                                 .cluster_id = GetLayoutId(config),
-                                .model_fingerprint = network->GetFingerprint()};
+                                .model_fingerprint = network->GetFingerprint(),
+                                .stop_on_signals = node.role != Role::kGateway};
   ASSIGN_OR_RETURN(const auto loop, EventLoop::Create(std::move(loop_options)));
 
   size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;

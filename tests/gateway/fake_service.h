@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <map>
 #include <mutex>
 #include <string>
@@ -175,6 +176,14 @@ class GatewayFixture : public testing::Test {
   Endpoint GetEndpoint() {
     if (!server) server = HttpServer::Start(options, service).value();
     return {.url = {.address = server->address()}};
+  }
+
+  // The result is the number of connections that were open at the end of the drain.
+  std::future<size_t> StartDrain() {
+    std::packaged_task<size_t(size_t)> task(std::identity{});
+    std::future<size_t> result = task.get_future();
+    server->Drain(std::move(task));
+    return result;
   }
 
   FakeService service;

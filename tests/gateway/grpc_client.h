@@ -109,6 +109,10 @@ class GrpcClient {
     return call.fields.contains("grpc-status") ? std::stoi(call.fields["grpc-status"]) : -1;
   }
 
+  void WaitForGoaway() {
+    RunUntil([this] { return nghttp2_session_check_request_allowed(session_) == 0; });
+  }
+
  private:
   static Call& GetCall(void* self, int32_t id) {
     return static_cast<GrpcClient*>(self)->calls_[id];

@@ -69,6 +69,27 @@ TEST_F(GrpcTest, ASlowCallDelaysNoOtherAndAStaleScoreIsRepeated) {
   EXPECT_EQ(client.ReceiveStatusCode(slow_call), 0);
 }
 
+TEST_F(GrpcTest, ADrainSendsGoawayAndAnswersTheReceivedMessages) {
+  options.limits.drain_grace_period = 0s;
+  service.HoldScores();
+  GrpcClient client(GetEndpoint());
+  auto& unary_call = client.StartCall("ModelInfer", Frame(MakeRequest(1)));
+  FakeService::ScoreCall unary_score = service.TakeScoreCall();
+  auto& stream = client.StartCall("ModelStreamInfer", Frame(MakeRequest(2)), /*ends_input=*/false);
+  FakeService::ScoreCall stream_score = service.TakeScoreCall();
+  server->Drain([](size_t) {});
+  client.WaitForGoaway();
+
+  unary_score.Reply(5);
+  stream_score.Reply(5);
+  EXPECT_EQ(GetLogit(client.ReceiveMessage<ModelInferResponse>(unary_call).value()), 1);
+  EXPECT_EQ(client.ReceiveStatusCode(unary_call), 0);
+  EXPECT_EQ(
+      GetLogit(client.ReceiveMessage<ModelStreamInferResponse>(stream).value().infer_response()),
+      2);
+  EXPECT_EQ(static_cast<StatusCode>(client.ReceiveStatusCode(stream)), kUnavailable);
+}
+
 TEST_F(GrpcTest, AStreamKeepsRequestAndVersionOrderAndSurvivesErrors) {
   service.HoldScores();
   GrpcClient client(GetEndpoint());

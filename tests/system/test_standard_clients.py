@@ -1,8 +1,10 @@
 """Unmodified tritonclient and grpcurl, over the Open Inference Protocol."""
 
 import base64
+import contextlib
 import json
 import os
+import signal
 import subprocess
 from array import array
 from pathlib import Path
@@ -103,3 +105,31 @@ def test_readiness_follows_the_ability_to_score(start_cluster):
         assert not is_ready()
         assert gateway.send_request("/v2/health/live").status_code == 200
     wait_until(is_ready, "the gateway is ready again")
+
+
+@requires_standard_clients
+def test_grpc_channel_loses_no_score_while_gateways_restart(start_cluster):
+    cluster = start_cluster(servers=1, gateways=2)
+    addresses = [url.partition("://")[2] for url in cluster.list_urls()]
+    driver = Path(__file__).parent / "harness/grpc_load.py"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+
+    def restart_gateway(index):
+        name = f"gateway-{index}"
+        old_pid = cluster.get_pid(name)
+        cluster.signal_node(name, signal.SIGTERM)
+        wait_until(lambda: cluster.get_pid(name) not in (old_pid, None), f"{name} has restarted")
+
+        def is_ready():
+            with contextlib.suppress(ConnectionError):
+                return cluster.get_gateway(index).fetch_json("/v2/health/ready")
+
+        wait_until(is_ready, f"{name} is ready")
+
+    with subprocess.Popen([PROGRAM_DIRECTORY / "python", driver, *addresses], **pipes) as process:
+        assert process.stdout.readline() == "started\n"
+        for index in (0, 1, 0):
+            restart_gateway(index)
+        output, _ = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 0
+    assert int(output) > 0

@@ -5,6 +5,7 @@ import ipaddress
 import json
 import os
 import random
+import selectors
 import ssl
 import time
 from collections import deque
@@ -25,6 +26,15 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def is_reusable(connection: http.client.HTTPConnection) -> bool:
+    """An idle connection is readable only if the gateway has closed it."""
+    if connection.sock is None:
+        return False
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return not selector.select(timeout=0)
 
 
 class Gateway:
@@ -98,8 +108,9 @@ class Gateway:
                 connection, idle_since, process_id = self._idle_connections.pop()
             except IndexError:
                 return None
+            is_recent = time.monotonic() - idle_since < MAX_IDLE_SECONDS
             # A forked process must not read its parent's responses.
-            if process_id == os.getpid() and time.monotonic() - idle_since < MAX_IDLE_SECONDS:
+            if process_id == os.getpid() and is_recent and is_reusable(connection):
                 return connection
             connection.close()
 

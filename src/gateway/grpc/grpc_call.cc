@@ -161,6 +161,7 @@ std::optional<Status> GrpcCall::GetFinalStatus() const {
 
 bool GrpcCall::HasExpired(TimePoint now) {
   const HttpLimits& limits = server_.options.limits;
+  if (method_.is_streaming && server_.HasGracePeriodEnded()) Fail(server_.CheckNotDraining());
   if (!output_.empty()) return now >= std::min(output_stale_at_, written_at_ + limits.send_timeout);
   const bool is_receiving = !method_.is_streaming || message_size_ || !input_.empty();
   receive_deadline_ = is_receiving && !pipeline_.IsFull()

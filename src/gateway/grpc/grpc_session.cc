@@ -73,6 +73,7 @@ class GrpcSession final : public Session {
       return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
     }
     if (is_closing_) return now >= written_at_ + kLingerTimeout;
+    if (thread_.server.is_draining()) SubmitGoaway();
     for (auto& [id, entry] : calls_) {
       if (entry.call.HasExpired(now)) ResetStream(id, NGHTTP2_REFUSED_STREAM);
     }
@@ -198,6 +199,18 @@ class GrpcSession final : public Session {
     return 0;
   }
 
+  // RFC 9113, section 6.8: the first GOAWAY admits the calls that are in transit, and the second
+  // names the last call that is answered.
+  void SubmitGoaway() {
+    if (!std::exchange(has_first_goaway_, true)) {
+      nghttp2_submit_shutdown_notice(http2_.get());
+    } else if (thread_.server.HasGracePeriodEnded() && !std::exchange(has_last_goaway_, true)) {
+      nghttp2_submit_goaway(http2_.get(), NGHTTP2_FLAG_NONE,
+                            nghttp2_session_get_last_proc_stream_id(http2_.get()), NGHTTP2_NO_ERROR,
+                            nullptr, 0);
+    }
+  }
+
   void ResetStream(int32_t id, nghttp2_error_code code) {
     nghttp2_submit_rst_stream(http2_.get(), NGHTTP2_FLAG_NONE, id, code);
   }
@@ -289,6 +302,8 @@ class GrpcSession final : public Session {
   RequestHeader header_;
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> http2_{nullptr,
                                                                           nghttp2_session_del};
+  bool has_first_goaway_ = false;
+  bool has_last_goaway_ = false;
   bool is_closing_ = false;
 
   TimePoint now_ = BootClock::now();  // The start of the present write.

@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,27 +63,6 @@ def test_flood_of_rows_over_the_work_limit(start_scenario):
         scenario.cluster.wait_for_training(step_count=20)
     assert {response.body["error"]["code"] for response in responses} == {"limit_exceeded"}
     scenario.finish()
-
-
-def test_every_node_is_restarted_in_turn(start_scenario):
-    """Only the requests that are open on a stopping gateway may fail."""
-    scenario = start_scenario()
-    cluster = scenario.cluster
-
-    def restart_nodes(names):
-        for name in names:
-            assert cluster.stop_node(name, signal.SIGTERM) == 0
-            cluster.start_node(name)
-            # A report from after the restart no longer shows the old process as healthy.
-            cluster.wait_for_training()
-            scenario.wait_for_recovery()
-
-    restart_nodes(cluster.list_names("server") + cluster.list_names("controller"))
-    scenario.check_load()
-    scenario.start_load()
-    restart_nodes(cluster.list_names("gateway"))
-    assert cluster.count_recoveries() == 0
-    scenario.finish(["connection_lost"])
 
 
 def test_huge_inputs_leave_the_model_finite_and_recoverable(start_cluster):
