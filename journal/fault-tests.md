@@ -85,8 +85,17 @@ Checks that were missing, or could not fail:
 
 Four light clusters on 4 cores that other programs also used refused scores in 7 of 81 case runs.
 
+## Gateway memory
+
+It rose from 29 to 44 MB in the first 30-minute run, which looked like a leak. In a later run, a preloaded
+library logged `mallinfo2` every 10 s. Allocated bytes went from 3 MB to 10 MB while the machine was saturated,
+and back to 5 MB at the end. The resident size stayed at its peak of 38 MB from minute 8 on, because nodes
+tell glibc to keep freed memory.
+
 ## Open
 
+- A small cluster queues 20,000 training rows whatever its speed, so acknowledgements took up to 20 s
+  under overload.
 - A step that is split after a second, and is then slow again, makes the version stale, so a starved
   cluster refuses scores that it could compute.
 - A gateway does not drain on SIGTERM. Restarting both failed 2 to 15 open scores.
