@@ -25,6 +25,7 @@ there cannot be replayed. The simulation runs about 170 simulated seconds in eac
 | With most servers down after a power failure, each coordinator resigned before its recovery could start. | 6 of 2,000 seeds, once some nodes stayed down | No resignation while each partition has a live server. |
 | A partner that restarted during a checkpoint blocked checkpoints for 20 s. | Reading the seed with the slowest return to health | A link failure drops the partner, and so do four unanswered polls. A shorter timeout alone would have dropped partners with slow disks. |
 | A disk error never cleared on an idle cluster. | 1 of 1,000 seeds | The server retries the write. |
+| The trainer count could fall to 0, and the coordinator divided by it. | A crash within 1,100 seeds, once 3 replicas could have dedicated trainers | The count has a minimum. |
 
 No run has shown a wrong logit, digest, version order or duplicate.
 
