@@ -10,21 +10,14 @@ namespace {
 constexpr uint64_t kEdgesPerChunk = 16'384;
 constexpr uint64_t kNeuronsPerChunk = 4096;
 
-uint64_t CountEdgeChunks(const CellStore& store) {
-  return (store.connection_count + kEdgesPerChunk - 1) / kEdgesPerChunk;
-}
-
-// The values of the cells in the non-empty range [begin, end).
-std::vector<float> ReadValues(const ParameterReader& reader, const UndoTable& undo_table,
-                              ParameterIndex begin, ParameterIndex end) {
-  std::vector<float> values(end - begin);
-  for (ParameterIndex index = begin; index < end; ++index) {
-    values[index - begin] = reader.store().cells[index].value;
-  }
+// The cells in the non-empty range [begin, end).
+std::vector<Cell> ReadCells(const ParameterReader& reader, const UndoTable& undo_table,
+                            ParameterIndex begin, ParameterIndex end) {
+  std::vector<Cell> cells(reader.store().cells.data() + begin, reader.store().cells.data() + end);
   reader.VisitOldValues(begin, end,
-                        [&](Change change) { values[change.index - begin] = change.value; });
-  undo_table.RestoreValues(begin, values);
-  return values;
+                        [&](Change change) { cells[change.index - begin].value = change.value; });
+  undo_table.RestoreValues(begin, cells);
+  return cells;
 }
 
 // The index of the word of store.sources that has the source of the connection `cell`.
@@ -49,60 +42,78 @@ size_t FindSourceWord(const CellStore& store, ParameterIndex cell) {
   return low;
 }
 
-std::vector<Edge> ReadEdges(const ParameterReader& reader, const UndoTable& undo_table,
-                            ParameterIndex begin, ParameterIndex end) {
-  const CellStore& store = reader.store();
-  const std::vector<float> weights = ReadValues(reader, undo_table, begin, end);
-  std::vector<Edge> edges;
-  edges.reserve(weights.size());
-  for (size_t word_index = FindSourceWord(store, begin); edges.size() < weights.size();
-       ++word_index) {
-    store.sources.VisitWord(word_index, [&](NeuronId source, ParameterIndex first,
-                                            ParameterIndex last) {
-      for (ParameterIndex index = std::max(first, begin); index < std::min(last, end); ++index) {
-        const NeuronId target = store.cells[store.GetNeuronCell(store.cells[index].key)].key;
-        edges.push_back({source, target, weights[index - begin]});
-      }
+std::vector<SourceRun> ListSourceRuns(const CellStore& store, ParameterIndex begin,
+                                      ParameterIndex end) {
+  std::vector<SourceRun> runs;
+  for (size_t word_index = FindSourceWord(store, begin); begin < end; ++word_index) {
+    store.sources.VisitWord(word_index, [&](NeuronId source, ParameterIndex, ParameterIndex last) {
+      const ParameterIndex run_end = std::min(last, end);
+      if (run_end <= begin) return;
+      runs.push_back({source, run_end - begin});
+      begin = run_end;
     });
   }
-  return edges;
+  return runs;
 }
 
-std::vector<NeuronRecord> ReadNeurons(const ParameterReader& reader, const UndoTable& undo_table,
-                                      LocalIndex begin, LocalIndex end) {
-  const CellStore& store = reader.store();
-  const std::vector<float> values =
-      ReadValues(reader, undo_table, store.GetNeuronCell(begin), store.GetNeuronCell(end));
+std::vector<NeuronRecord> ConvertNeuronCells(std::span<const Cell> cells) {
   std::vector<NeuronRecord> neurons;
-  neurons.reserve(end - begin);
-  for (LocalIndex neuron = begin; neuron < end; ++neuron) {
-    const auto fields = std::span(values).subspan(neurons.size() * kNeuronFieldCount);
-    neurons.push_back(
-        {store.cells[store.GetNeuronCell(neuron)].key,
-         {fields[kBiasField], {fields[kOutputWeightField], fields[kSquareSumField]}}});
+  neurons.reserve(cells.size() / kNeuronFieldCount);
+  for (; !cells.empty(); cells = cells.subspan(kNeuronFieldCount)) {
+    neurons.push_back({cells[kBiasField].key,
+                       {cells[kBiasField].value,
+                        {cells[kOutputWeightField].value, cells[kSquareSumField].value}}});
   }
   return neurons;
 }
 
 }  // namespace
 
+uint64_t CountNeuronChunks(const CellStore& store) {
+  return (store.layer_offsets.back() + kNeuronsPerChunk - 1) / kNeuronsPerChunk;
+}
+
 uint64_t CountExportChunks(const CellStore& store) {
-  return CountEdgeChunks(store) +
-         (store.layer_offsets.back() + kNeuronsPerChunk - 1) / kNeuronsPerChunk;
+  return CountNeuronChunks(store) + (store.connection_count + kEdgesPerChunk - 1) / kEdgesPerChunk;
 }
 
 ExportChunk ReadExportChunk(const ParameterReader& reader, const UndoTable& undo_table,
                             uint64_t chunk_index) {
   const CellStore& store = reader.store();
   if (chunk_index >= CountExportChunks(store)) return {};
-  if (chunk_index < CountEdgeChunks(store)) {
-    const uint64_t begin = chunk_index * kEdgesPerChunk;
-    const uint64_t end = std::min<uint64_t>(begin + kEdgesPerChunk, store.connection_count);
-    return {.edges = ReadEdges(reader, undo_table, begin, end)};
+  if (chunk_index < CountNeuronChunks(store)) {
+    const uint64_t begin = chunk_index * kNeuronsPerChunk;
+    const uint64_t end = std::min<uint64_t>(begin + kNeuronsPerChunk, store.layer_offsets.back());
+    return {.neurons = ConvertNeuronCells(ReadCells(reader, undo_table, store.GetNeuronCell(begin),
+                                                    store.GetNeuronCell(end)))};
   }
-  const uint64_t begin = (chunk_index - CountEdgeChunks(store)) * kNeuronsPerChunk;
-  const uint64_t end = std::min<uint64_t>(begin + kNeuronsPerChunk, store.layer_offsets.back());
-  return {.neurons = ReadNeurons(reader, undo_table, begin, end)};
+  const uint64_t begin = (chunk_index - CountNeuronChunks(store)) * kEdgesPerChunk;
+  const uint64_t end = std::min<uint64_t>(begin + kEdgesPerChunk, store.connection_count);
+  return {.source_runs = ListSourceRuns(store, begin, end),
+          .connections = ReadCells(reader, undo_table, begin, end)};
+}
+
+Status AppendEdges(const ExportChunk& chunk, std::span<const NeuronId> neuron_ids,
+                   std::vector<Edge>& edges) {
+  uint64_t connection_count = 0;
+  for (const SourceRun& run : chunk.source_runs) connection_count += run.connection_count;
+  if (connection_count != chunk.connections.size()) {
+    return MakeError(StatusCode::kDataLoss,
+                     "an export chunk has {} connections, but sources for {}",
+                     chunk.connections.size(), connection_count);
+  }
+  const Cell* cell = chunk.connections.data();
+  for (const SourceRun run : chunk.source_runs) {
+    for (const Cell* const run_end = cell + run.connection_count; cell != run_end; ++cell) {
+      if (cell->key >= neuron_ids.size()) {
+        return MakeError(StatusCode::kDataLoss,
+                         "an export chunk has target index {}, but its partition has {} neurons",
+                         cell->key, neuron_ids.size());
+      }
+      edges.emplace_back(run.source, neuron_ids[cell->key], cell->value);
+    }
+  }
+  return OkStatus();
 }
 
 }  // namespace neurocut

@@ -1,7 +1,8 @@
-// A partition's parameters under their neuron ids, in chunks that can be read in any order.
+// A partition's parameters, in chunks that can be read in any order.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "engine/change_set.h"
@@ -10,13 +11,23 @@
 
 namespace neurocut {
 
-// At most 192 KiB.
-struct ExportChunk {
-  std::vector<NeuronRecord> neurons;
-  std::vector<Edge> edges;
+// Consecutive connections that have the same source.
+struct SourceRun {
+  NeuronId source = 0;
+  uint32_t connection_count = 0;
 };
 
-// Depends only on the partition's structure, so every replica has the same chunks.
+// Either neurons, by ascending LocalIndex, or connections. Usually 130 KiB, at most 256 KiB.
+struct ExportChunk {
+  std::vector<NeuronRecord> neurons;
+  std::vector<SourceRun> source_runs;
+  // The receiver translates the keys: a lookup for each would be most of a server's cost.
+  std::vector<Cell> connections;
+};
+
+// Both depend only on the partition's structure, so every replica has the same chunks. Those with
+// neurons come first.
+uint64_t CountNeuronChunks(const CellStore& store);
 uint64_t CountExportChunks(const CellStore& store);
 
 // Reads the version before the first step in `undo_table`, which must have every step from there to
@@ -24,5 +35,10 @@ uint64_t CountExportChunks(const CellStore& store);
 // CountExportChunks(reader.store()).
 ExportChunk ReadExportChunk(const ParameterReader& reader, const UndoTable& undo_table,
                             uint64_t chunk_index);
+
+// Appends the connections of `chunk` to `edges`. `neuron_ids` has the id of each neuron of the
+// partition, by LocalIndex. Fails with kDataLoss if the chunk is malformed.
+Status AppendEdges(const ExportChunk& chunk, std::span<const NeuronId> neuron_ids,
+                   std::vector<Edge>& edges);
 
 }  // namespace neurocut

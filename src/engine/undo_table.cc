@@ -50,8 +50,8 @@ void UndoTable::AppendValue(Change old_value) {
   segment.values[slot] = old_value.value;
 }
 
-void UndoTable::RestoreValues(ParameterIndex begin, std::span<float> values) const {
-  const size_t end = begin + values.size();
+void UndoTable::RestoreValues(ParameterIndex begin, std::span<Cell> cells) const {
+  const size_t end = begin + cells.size();
   for (size_t first_cell = begin - begin % kCellsPerBlock; first_cell < end;
        first_cell += kCellsPerBlock) {
     auto [remaining_count, segment_index] = blocks_[first_cell / kCellsPerBlock];
@@ -60,7 +60,7 @@ void UndoTable::RestoreValues(ParameterIndex begin, std::span<float> values) con
       const size_t slot_count = (remaining_count - 1) % kSegmentCapacity + 1;
       for (size_t slot = 0; slot < slot_count; ++slot) {
         const size_t index = first_cell + segment.cell_offsets[slot];
-        if (index >= begin && index < end) values[index - begin] = segment.values[slot];
+        if (index >= begin && index < end) cells[index - begin].value = segment.values[slot];
       }
       remaining_count -= slot_count;
       segment_index = segment.previous_segment_index;

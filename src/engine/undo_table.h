@@ -22,8 +22,8 @@ class UndoTable {
   // That is 0 only if `old_values` is empty. Steps must be merged from the oldest to the newest.
   size_t MergeSlice(std::span<const Change> old_values);
 
-  // `values` belongs to the cells from `begin` on. Overwrites those that have an old value here.
-  void RestoreValues(ParameterIndex begin, std::span<float> values) const;
+  // `cells` is a copy of the cells from `begin` on. Writes the old values that are here into it.
+  void RestoreValues(ParameterIndex begin, std::span<Cell> cells) const;
 
  private:
   static constexpr size_t kCellsPerBlock = 16'384;

@@ -9,6 +9,7 @@
 
 #include "client/blocking_client.h"
 #include "cluster/files.h"
+#include "engine/export_chunk.h"
 #include "model/directory/ledger_file.h"
 #include "model/directory/network_writer.h"
 #include "protocol/controller/ledger.h"
@@ -28,6 +29,19 @@ struct ChunkRange {
   uint64_t end = 0;
 };
 
+struct PartitionIndex {
+  std::vector<NeuronId> neuron_ids;  // By LocalIndex.
+  std::vector<ChunkRange> connection_ranges;
+};
+
+std::vector<ChunkRange> SplitRange(ChunkRange range) {
+  std::vector<ChunkRange> parts;
+  for (uint64_t begin = range.begin; begin < range.end; begin += kChunksPerPart) {
+    parts.push_back({range.partition, begin, std::min(begin + kChunksPerPart, range.end)});
+  }
+  return parts;
+}
+
 Status MakeMalformedReplyError() {
   return absl::InternalError("the response to an export request is malformed");
 }
@@ -37,6 +51,14 @@ StatusOr<wire::ExportReply> ParseReply(const StatusOr<std::string>& body) {
   wire::ExportReply reply;
   if (!reply.ParseFromString(*body)) return MakeMalformedReplyError();
   return reply;
+}
+
+StatusOr<ExportChunk> ParseChunk(const wire::ExportReply& reply) {
+  auto neurons = CopyArray<NeuronRecord>(reply.neurons());
+  auto source_runs = CopyArray<SourceRun>(reply.source_runs());
+  auto connections = CopyArray<Cell>(reply.connections());
+  if (!neurons || !source_runs || !connections) return MakeMalformedReplyError();
+  return ExportChunk{*std::move(neurons), *std::move(source_runs), *std::move(connections)};
 }
 
 // Writes the ledger file, and returns the settings that continue from the exported version.
@@ -71,21 +93,20 @@ class ChunkReader {
         export_id_(export_id),
         max_bytes_per_second_(max_bytes_per_second) {}
 
-  // Consecutive ranges are in different partitions, which spreads the work over the servers.
-  StatusOr<std::vector<ChunkRange>> ListRanges(uint32_t partition_count) {
-    std::vector<ChunkRange> ranges;
-    for (uint32_t partition = 0; partition < partition_count; ++partition) {
-      RequestChunk(partition, UINT64_MAX);  // The reply has only chunk_count.
-      ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client_.AwaitResponse()));
-      for (uint64_t begin = 0; begin < reply.chunk_count(); begin += kChunksPerPart) {
-        ranges.push_back({partition, begin, std::min(begin + kChunksPerPart, reply.chunk_count())});
-      }
+  // Writes the neurons of `partition`, and returns what reading its connections requires.
+  StatusOr<PartitionIndex> CopyNeurons(uint32_t partition, NetworkWriter& writer) {
+    RequestChunk(partition, UINT64_MAX);  // The reply has only the counts.
+    ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client_.AwaitResponse()));
+    PartitionIndex index{.connection_ranges = SplitRange(
+                             {partition, reply.neuron_chunk_count(), reply.chunk_count()})};
+    for (const ChunkRange range : SplitRange({partition, 0, reply.neuron_chunk_count()})) {
+      RETURN_IF_ERROR(CopyRange(range, /*neuron_ids=*/{}, writer));
+      for (const NeuronRecord& neuron : neurons_) index.neuron_ids.push_back(neuron.id);
     }
-    std::ranges::stable_sort(ranges, {}, &ChunkRange::begin);
-    return ranges;
+    return index;
   }
 
-  Status CopyRange(ChunkRange range, NetworkWriter& writer) {
+  Status CopyRange(ChunkRange range, std::span<const NeuronId> neuron_ids, NetworkWriter& writer) {
     neurons_.clear();
     edges_.clear();
     for (uint64_t index = range.begin, next_index = index; index < range.end; ++index) {
@@ -94,12 +115,10 @@ class ChunkReader {
         RequestChunk(range.partition, next_index);
       }
       ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client_.AwaitResponse()));
-      const auto neurons = CopyArray<NeuronRecord>(reply.neurons());
-      const auto edges = CopyArray<Edge>(reply.edges());
-      if (!neurons || !edges) return MakeMalformedReplyError();
-      neurons_.insert(neurons_.end(), neurons->begin(), neurons->end());
-      edges_.insert(edges_.end(), edges->begin(), edges->end());
-      const size_t byte_count = reply.neurons().size() + reply.edges().size();
+      ASSIGN_OR_RETURN(const ExportChunk chunk, ParseChunk(reply));
+      neurons_.insert(neurons_.end(), chunk.neurons.begin(), chunk.neurons.end());
+      RETURN_IF_ERROR(AppendEdges(chunk, neuron_ids, edges_));
+      const size_t byte_count = reply.ByteSizeLong();
       std::this_thread::sleep_until(
           start_time + std::chrono::duration<double>(byte_count / max_bytes_per_second_));
     }
@@ -131,10 +150,22 @@ Status CopyPartitions(std::vector<Endpoint> endpoints, const wire::ExportReply& 
                          limits.max_megabytes_per_second * 1e6 / limits.thread_count);
     std::ranges::rotate(endpoints, endpoints.begin() + 1);
   }
-  ASSIGN_OR_RETURN(const auto ranges, readers.front().ListRanges(start.partition_count()));
   ThreadPool threads(limits.thread_count);
+  std::vector<PartitionIndex> partitions(start.partition_count());
+  RETURN_IF_ERROR(
+      RunFallibleTasks(threads, partitions.size(), [&](size_t index, size_t thread_index) {
+        ASSIGN_OR_RETURN(partitions[index], readers[thread_index].CopyNeurons(index, writer));
+        return OkStatus();
+      }));
+  std::vector<ChunkRange> ranges;
+  for (const PartitionIndex& partition : partitions) {
+    std::ranges::copy(partition.connection_ranges, std::back_inserter(ranges));
+  }
+  // Consecutive ranges are then in different partitions, which spreads the work over the servers.
+  std::ranges::stable_sort(ranges, {}, &ChunkRange::begin);
   return RunFallibleTasks(threads, ranges.size(), [&](size_t index, size_t thread_index) {
-    return readers[thread_index].CopyRange(ranges[index], writer);
+    const ChunkRange range = ranges[index];
+    return readers[thread_index].CopyRange(range, partitions[range.partition].neuron_ids, writer);
   });
 }
 

@@ -85,7 +85,7 @@ void RequestPipeline::StartProducerQuery(std::string producer_id) {
 
 void RequestPipeline::StartExport(wire::ExportRequest request) {
   // Charged for its reply, so that one connection has at most 16 chunks in memory.
-  SetSize(requests_.back(), server_.options.limits.max_pipelined_rows / 16, size_t{192} << 10);
+  SetSize(requests_.back(), server_.options.limits.max_pipelined_rows / 16, size_t{256} << 10);
   server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));
 }
 

@@ -33,7 +33,7 @@ std::string ReadAllChunks(const Partition& partition, Version version, const Und
   for (uint64_t index = 0; index < CountExportChunks(partition.store()); ++index) {
     const ExportChunk chunk = ReadExportChunk(partition.OpenVersion(version), table, index);
     bytes += ViewBytes(chunk.neurons);
-    bytes += ViewBytes(chunk.edges);
+    bytes += ViewBytes(chunk.connections);
   }
   return bytes;
 }
@@ -92,11 +92,24 @@ TEST(UndoTableTest, KeepsTheFirstValuesAtBothEndsOfTheIndexRange) {
   UndoTable table(size_t{kLastIndex} + 1);
   MergeValues(table, std::vector<Change>{{0, 1}, {kLastIndex, 2}});
   MergeValues(table, std::vector<Change>{{0, 3}, {kLastIndex - 2, 4}, {kLastIndex, 5}});
-  std::vector<float> values = {9, 9, 9};
-  table.RestoreValues(0, values);
-  EXPECT_EQ(values, (std::vector<float>{1, 9, 9}));
-  table.RestoreValues(kLastIndex - 2, values);
-  EXPECT_EQ(values, (std::vector<float>{4, 9, 2}));
+  std::vector<Cell> cells(3, {0, 9});
+  const auto get_values = [&] {
+    return std::array{cells[0].value, cells[1].value, cells[2].value};
+  };
+  table.RestoreValues(0, cells);
+  EXPECT_EQ(get_values(), (std::array<float, 3>{1, 9, 9}));
+  table.RestoreValues(kLastIndex - 2, cells);
+  EXPECT_EQ(get_values(), (std::array<float, 3>{4, 9, 2}));
+}
+
+TEST(ExportChunkTest, AppendEdgesRejectsWrongCountsAndTargets) {
+  const std::vector<NeuronId> neuron_ids = {7, 8};
+  std::vector<Edge> edges;
+  for (const ExportChunk& chunk : {ExportChunk{.source_runs = {{1, 2}}, .connections = {{0, 1}}},
+                                   ExportChunk{.connections = {{0, 1}}},
+                                   ExportChunk{.source_runs = {{1, 1}}, .connections = {{2, 1}}}}) {
+    EXPECT_EQ(AppendEdges(chunk, neuron_ids, edges).code(), StatusCode::kDataLoss);
+  }
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Exports during training. HistoryChecker compares the digest of each record with the reference,
 // and these tests compare the exported parameters with that digest.
 #include "base/bytes.h"
+#include "engine/export_chunk.h"
 #include "model/directory/sorted_parts.h"
 #include "protocol/pass_call.h"
 #include "tests/simulation/scenario.h"
@@ -32,13 +33,20 @@ StatusOr<Digest> ReadExportDigest(Simulation& run, const wire::ExportReply& star
   request.set_export_id(start.export_id());
   for (uint32_t partition = 0; partition < start.partition_count(); ++partition) {
     request.set_partition(partition);
+    std::vector<NeuronId> neuron_ids;
     for (uint64_t index = 0, chunk_count = 1; index < chunk_count; ++index) {
       request.set_chunk_index(index);
       ASSIGN_OR_RETURN(const wire::ExportReply reply, CallExport(run, request));
       chunk_count = reply.chunk_count();
+      const ExportChunk chunk{CopyArray<NeuronRecord>(reply.neurons()).value(),
+                              CopyArray<SourceRun>(reply.source_runs()).value(),
+                              CopyArray<Cell>(reply.connections()).value()};
+      for (const NeuronRecord& neuron : chunk.neurons) neuron_ids.push_back(neuron.id);
+      std::vector<Edge> edges;
+      RETURN_IF_ERROR(AppendEdges(chunk, neuron_ids, edges));
       PartChecker checker(run.model->settings());
-      RETURN_IF_ERROR(checker.AddNeurons(CopyArray<NeuronRecord>(reply.neurons()).value()));
-      RETURN_IF_ERROR(checker.AddEdges(CopyArray<Edge>(reply.edges()).value()));
+      RETURN_IF_ERROR(checker.AddNeurons(chunk.neurons));
+      RETURN_IF_ERROR(checker.AddEdges(edges));
       digest += checker.digest();
     }
   }

@@ -41,9 +41,11 @@ void ExportRelay::Export(wire::ExportRequest request, ReplyHandler<wire::ExportR
   } else {
     ExtendSession(request.export_id());
     call.candidates = topology.ListGroupMembers(PartitionId(request.partition()));
+    std::ranges::rotate(call.candidates,
+                        call.candidates.begin() + request.chunk_index() % call.candidates.size());
   }
-  std::ranges::partition(call.candidates,
-                         [this](NodeId node) { return responsive_nodes_.contains(node); });
+  std::ranges::stable_partition(call.candidates,
+                                [this](NodeId node) { return !failed_nodes_.contains(node); });
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);
   call.deadline = environment_.GetTime() + kCallTimeout;
@@ -61,7 +63,7 @@ void ExportRelay::HandleReply(NodeId sender, wire::ExportReply& reply) {
   if (found == calls_.end()) return;
   Call& call = found->second;
   if (reply.is_declined()) {
-    responsive_nodes_.erase(sender);
+    failed_nodes_.insert(sender);
     std::erase(call.candidates, sender);
     call.send_time = kDistantPast;
     if (!call.candidates.empty()) return;
@@ -70,8 +72,9 @@ void ExportRelay::HandleReply(NodeId sender, wire::ExportReply& reply) {
                             "or the lease expired or exceeded its memory limit; export again",
                             call.request.partition()));
   } else {
-    responsive_nodes_.insert(sender);
+    failed_nodes_.erase(sender);
     if (call.request.action() == wire::ExportRequest::START) {
+      failed_nodes_.clear();
       reply.set_export_id(reply.request_id());
       reply.set_model_text(FormatModelFile({.settings = settings_}));
       reply.set_partition_count(environment_.topology().partition_count);
@@ -99,7 +102,7 @@ TimePoint ExportRelay::SendCallIfDue(Call& call) {
     call.ticket.reset();
   }
   if (const TimePoint now = environment_.GetTime(); now >= call.send_time) {
-    if (call.send_time != kDistantPast) responsive_nodes_.erase(call.candidates.back());
+    if (call.send_time != kDistantPast) failed_nodes_.insert(call.candidates.back());
     wire::Envelope message;
     *message.mutable_export_request() = call.request;
     environment_.Send(call.candidates.front(), message);

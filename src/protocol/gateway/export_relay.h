@@ -49,7 +49,7 @@ class ExportRelay {
   VersionReader& versions_;
   std::map<uint64_t, Session> sessions_;  // By export id.
   std::map<uint64_t, Call> calls_;        // By request id.
-  std::set<NodeId> responsive_nodes_;     // Those that answered their last call are tried first.
+  std::set<NodeId> failed_nodes_;         // Silent or declining since the last START; tried last.
 };
 
 }  // namespace neurocut

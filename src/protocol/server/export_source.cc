@@ -11,7 +11,7 @@ namespace {
 // Longer than a client takes to move from a silent gateway to the next.
 constexpr Duration kLeaseDuration = 30s;
 constexpr uint64_t kMinRetainedByteLimit = uint64_t{1} << 30;
-constexpr Duration kBusyReadInterval = 4ms;
+constexpr Duration kBusyReadInterval = 10ms;
 // A busy server waits this many times the duration of a merge slice before the next one. Merging a
 // step costs far less than staging it, so no backlog grows.
 constexpr int kBusyMergeDelayFactor = 4;
@@ -78,7 +78,9 @@ void ExportSource::EnforceMemoryLimit() {
 }
 
 void ExportSource::HandleRead(NodeId gateway, const wire::ExportRequest& request) {
-  if (reads_.size() < kMaxQueuedReadCount) reads_.emplace_back(gateway, request);
+  const bool is_queued = std::ranges::any_of(
+      reads_, [&](const auto& read) { return read.second.request_id() == request.request_id(); });
+  if (!is_queued && reads_.size() < kMaxQueuedReadCount) reads_.emplace_back(gateway, request);
 }
 
 bool ExportSource::ServeRead(bool is_idle) {
@@ -95,8 +97,10 @@ bool ExportSource::ServeRead(bool is_idle) {
     const ExportChunk chunk = ReadExportChunk(partition.OpenVersion(lease.merged_state->version()),
                                               lease.undo_table, request.chunk_index());
     reply.set_chunk_count(CountExportChunks(partition.store()));
+    reply.set_neuron_chunk_count(CountNeuronChunks(partition.store()));
     reply.mutable_neurons()->assign(ViewBytes(chunk.neurons));
-    reply.mutable_edges()->assign(ViewBytes(chunk.edges));
+    reply.mutable_source_runs()->assign(ViewBytes(chunk.source_runs));
+    reply.mutable_connections()->assign(ViewBytes(chunk.connections));
   } else {
     reply.set_is_declined(true);
   }
