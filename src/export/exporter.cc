@@ -191,7 +191,9 @@ StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
   NetworkWriter writer(directory, std::move(model));
   RETURN_IF_ERROR(CopyPartitions(endpoints, start, limits, writer));
   std::move(release_lease).Invoke();
-  return writer.Finish();  // Compares the written parameters with the record's digest.
+  // Compares the written parameters with the record's digest. These threads never wait for a
+  // server, so more of them would starve the nodes on this machine.
+  return writer.Finish(std::clamp<size_t>(CountAvailableCores() / 4, 1, limits.thread_count));
 }
 
 }  // namespace

@@ -8,10 +8,10 @@ namespace {
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 // Reads the parts back, which also finds the connections that are in two of them.
-Status CheckWrittenParts(const std::filesystem::path& directory, const ModelFile& model) {
+Status CheckWrittenParts(const std::filesystem::path& directory, const ModelFile& model,
+                         size_t max_thread_count) {
   constexpr uint64_t kConnectionsPerTask = 1 << 18;
-  constexpr size_t kMaxThreadCount = 8;
-  ThreadPool threads(std::min(CountAvailableCores(), kMaxThreadCount));
+  ThreadPool threads(std::min(CountAvailableCores(), max_thread_count));
   ASSIGN_OR_RETURN(const SortedParts parts, SortedParts::Open(directory, model, threads));
   // A second copy of a connection would change the digest.
   if (model.digest) return CheckDigest(model);
@@ -96,7 +96,7 @@ StatusOr<size_t> NetworkWriter::RegisterPart(std::span<const NeuronRecord> neuro
   return contents.part_digests.size() - 1;
 }
 
-StatusOr<ModelFile> NetworkWriter::Finish() {
+StatusOr<ModelFile> NetworkWriter::Finish(size_t max_thread_count) {
   if (!neurons_.empty() || !edges_.empty()) RETURN_IF_ERROR(Flush());
   neurons_.shrink_to_fit();
   edges_.shrink_to_fit();
@@ -105,7 +105,7 @@ StatusOr<ModelFile> NetworkWriter::Finish() {
     return MakeError(kInvalid, "neuron {} is in no part; the parts must list all {} neurons",
                      missing - is_neuron_added_.begin(), is_neuron_added_.size());
   }
-  RETURN_IF_ERROR(CheckWrittenParts(directory_, model_));
+  RETURN_IF_ERROR(CheckWrittenParts(directory_, model_, max_thread_count));
   RETURN_IF_ERROR(WriteModelFile(directory_, model_));
   return model_;
 }

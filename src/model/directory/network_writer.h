@@ -33,7 +33,7 @@ class NetworkWriter {
   // Reads the parts back. Checks that each neuron was added, and model.digest or, if that is not
   // set, that no connection was added twice (see GetDuplicateEdge). Writes model.toml last, so a
   // directory that has it is complete and durable. Returns that file's content.
-  StatusOr<ModelFile> Finish();
+  StatusOr<ModelFile> Finish(size_t max_thread_count = 8);
 
  private:
   Status FlushIfFull();
