@@ -240,7 +240,8 @@ class LayerKernel {
 
   // Passes the rest of each unfinished line on to the layer of its next target.
   [[gnu::noinline]] void DeferSkipRanges(const Tile& tile, const VisitFilter& filter) {
-    for (const auto [line, cell_mask] : filter.unfinished_lines) {
+    for (const uint32_t line : filter.unfinished_lines) {
+      const uint32_t cell_mask = tile.cell_masks[line] - filter.visit_masks[line];
       const uint32_t visit = line * kCellsPerLine + std::countr_zero(cell_mask);
       const LocalIndex target = tile.GetCell(visit).key;
       const uint32_t layer_index = target < store_.layer_offsets[layer_index_ + 2]

@@ -9,6 +9,9 @@
 
 namespace neurocut::engine {
 
+// Arrays have this many spare elements, so that whole vectors can be loaded and stored.
+inline constexpr uint32_t kMaxLaneCount = 16;
+
 // The range at position i is the cells [begins[i], begins[i] + sizes[i]).
 struct CellRanges {
   uint64_t CountCells(size_t begin, size_t end) const { return size_sums[end] - size_sums[begin]; }
@@ -18,12 +21,12 @@ struct CellRanges {
   ScratchArray<uint64_t> size_sums;  // Element i is the sum of the first i sizes.
 };
 
-// Each array has one element for each line.
+// Each array has one element for each line, and `cell_masks` has spare elements.
 struct LineList {
   size_t size() const { return indices.size(); }
   void Resize(size_t size) {
     indices.resize(size);
-    cell_masks.resize(size);
+    cell_masks.resize(size + kMaxLaneCount);
     source_positions.resize(size);
   }
 

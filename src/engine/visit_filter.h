@@ -6,6 +6,7 @@
 #include <span>
 
 #include "engine/cell_store.h"
+#include "engine/line_list.h"
 #include "engine/pass_state.h"
 #include "engine/scratch_array.h"
 
@@ -20,9 +21,8 @@ struct Tile {
   ParameterIndex GetIndex(uint32_t visit) const {
     return line_indices[visit / kCellsPerLine] * kCellsPerLine + visit % kCellsPerLine;
   }
-  const Source& GetSource(uint32_t visit) const {
-    return sources[source_positions[visit / kCellsPerLine]];
-  }
+  const Source& GetLineSource(size_t line) const { return sources[source_positions[line]]; }
+  const Source& GetSource(uint32_t visit) const { return GetLineSource(visit / kCellsPerLine); }
 
   uint32_t row_begin;
   uint32_t row_end;
@@ -33,35 +33,27 @@ struct Tile {
   size_t line_count;  // The length of the arrays below.
   const CellLine* const* lines;
   const LineIndex* line_indices;
-  const uint32_t* cell_masks;
+  const uint32_t* cell_masks;  // With kMaxLaneCount readable elements after the last.
   const uint32_t* source_positions;
 };
 
 // The results and temporary memory of the functions below.
 struct VisitFilter {
-  struct UnfinishedLine {
-    uint32_t line;
-    uint32_t cell_mask;  // The cells for later layers; not 0.
-  };
-
-  ScratchArray<UnfinishedLine> unfinished_lines;
+  ScratchArray<uint32_t> unfinished_lines;  // Those with cells for later layers.
   uint64_t visit_count = 0;
-  ScratchArray<uint32_t> visit_masks;      // For each line, the bits of its mask that are visits.
+  ScratchArray<uint8_t> visit_masks;       // For each line, the bits of its mask that are visits.
   ScratchArray<uint32_t> selected_visits;  // In ascending order.
 
-  ScratchArray<uint32_t> keys;            // The row and the target of each visit; not unique.
-  ScratchArray<float> terms;              // One for each visit.
-  ScratchArray<uint32_t> positive_terms;  // A hash and a rounded term in each.
-  ScratchArray<uint16_t> narrow_bounds;
-  ScratchArray<uint32_t> wide_bounds;
-  ScratchArray<uint32_t> running_bounds;  // One for each positive term.
-  ScratchArray<uint32_t> hash_bitmap;
+  ScratchArray<uint32_t> cell_buckets;    // For each cell of each line, a hash of row and target.
+  ScratchArray<uint32_t> positive_terms;  // A bucket and a rounded term in each.
+  ScratchArray<uint8_t> bounds;           // For each bucket, the sum of its positive terms.
+  ScratchArray<uint8_t> running_bounds;   // One for each positive term.
 };
 
 // Sets unfinished_lines, visit_count and visit_masks.
 void FindVisits(const Tile& tile, VisitFilter& filter);
 
-// Sets unfinished_lines, visit_count and selected_visits. It selects every visit to a target whose
+// Sets selected_visits too. It selects every visit to a target whose
 // sum in that row exceeds tile.sum_bound, and all or none of the visits to any other target.
 void FilterVisits(const Tile& tile, VisitFilter& filter);
 
