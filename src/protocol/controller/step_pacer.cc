@@ -23,8 +23,8 @@ constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
 constexpr uint32_t kMinReplicasForDedicatedRelayTrainers = 3;
 // A new trainer count applies only after the servers have opened their links.
 constexpr uint32_t kAttemptsBeforeAddingTrainers = 10;
-constexpr double kMaxLoadAfterRemoval = 0.7;
-constexpr uint32_t kAttemptsBeforeRemovingTrainers = 40;
+constexpr double kMaxLoadAfterRemoval = 0.8;
+constexpr uint32_t kAttemptsBeforeRemovingTrainers = 30;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ StepPacer::StepPacer(const Topology& topology)
                              ? topology.replica_count
                              : topology.replica_count / 2),
       min_trainer_count_(has_dedicated_trainers()
-                             ? std::min(max_trainer_count_, (topology.replica_count + 2) / 3)
+                             ? std::min(max_trainer_count_, (topology.replica_count + 1) / 3)
                              : max_trainer_count_),
       trainer_count_(max_trainer_count_) {}
 
@@ -103,17 +103,18 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
 
 void StepPacer::AdjustTrainerCount(double rows_per_second) {
   ++attempts_since_adjustment_;
-  const double trainer_capacity =
-      static_cast<double>(max_step_rows_) / ToSeconds(GetTargetDuration()) / trainer_count_;
+  typical_rate_ += (rows_per_second - typical_rate_) / 8;
   const bool is_light =
-      rows_per_second < kMaxLoadAfterRemoval * trainer_capacity * (trainer_count_ - 1);
+      typical_duration_ < GetTargetDuration() * 2 / 3 &&
+      typical_rate_ < kMaxLoadAfterRemoval * trainer_capacity_ * (trainer_count_ - 1);
   light_attempt_count_ = is_light ? light_attempt_count_ + 1 : 0;
   if (typical_duration_ > GetTargetDuration() * 7 / 8 && trainer_count_ < max_trainer_count_ &&
       attempts_since_adjustment_ >= kAttemptsBeforeAddingTrainers) {
+    trainer_capacity_ = typical_rate_ / trainer_count_;
     trainer_count_ = std::min(max_trainer_count_, trainer_count_ + 1 + trainer_count_ / 8);
   } else if (light_attempt_count_ >= kAttemptsBeforeRemovingTrainers &&
              trainer_count_ > min_trainer_count_) {
-    max_step_rows_ -= max_step_rows_ / trainer_count_--;
+    trainer_count_ = std::max(min_trainer_count_, trainer_count_ - 1 - trainer_count_ / 8);
   } else {
     return;
   }

@@ -50,6 +50,9 @@ class StepPacer {
   uint32_t trainer_count_;
   uint32_t attempts_since_adjustment_ = 0;
   uint32_t light_attempt_count_ = 0;  // In a row, with a load that fewer trainers would carry.
+  double typical_rate_ = 0;           // In rows a second.
+  // The rate for each trainer when they were last too few.
+  double trainer_capacity_ = 1e9;
   uint64_t max_step_rows_ = 2000;
   uint64_t retry_rows_ = 0;  // If not 0, the limit until an attempt succeeds.
   uint64_t last_row_count_ = 0;

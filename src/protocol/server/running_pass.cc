@@ -68,6 +68,7 @@ RunningPass::RunningPass(Environment& environment, const wire::PassStart& start,
       stage_start_time_(start_time_) {}
 
 Status RunningPass::ComputeSlice(Workspace& workspace) {
+  if (has_inputs_) RETURN_IF_ERROR(AcceptInputs());
   if (!evaluator_->ComputeSlice(workspace)) return OkStatus();
   StageOutput output = evaluator_->TakeOutput();
   is_last_exchange_ = output.kind == StageOutputKind::kResult;
@@ -111,7 +112,7 @@ void RunningPass::RecordDelay(NodeId sender, const wire::PassFrame& frame,
 }
 
 Status RunningPass::AddFrame(wire::PassFrame frame) {
-  if (!exchange_ || frame.exchange_index() != exchange_index_) {
+  if (is_runnable() || frame.exchange_index() != exchange_index_) {
     early_frames_.push_back(std::move(frame));
     return OkStatus();
   }
@@ -124,22 +125,26 @@ Status RunningPass::AdvanceExchange() {
                    exchange_->Advance(std::bind_front(&RunningPass::SendFrame, this)));
   if (!is_complete) return OkStatus();
   stage_start_time_ = environment_.GetTime();
+  // The next slice decodes the inputs, after the frames of the last hop have left.
+  (is_last_exchange_ ? is_finished_ : has_inputs_) = true;
+  ++exchange_index_;
+  if (!is_finished_ || route_.GetLeader(partition_id_) != partition_id_) return OkStatus();
   ASSIGN_OR_RETURN(const std::vector<Parcel> parcels, exchange_->GetParcels());
-  if (is_last_exchange_) {
-    is_finished_ = true;
-    if (route_.GetLeader(partition_id_) != partition_id_) return OkStatus();
-    wire::Envelope message;
-    message.mutable_pass_result()->set_pass_id(id_);
-    message.mutable_pass_result()->mutable_sum()->assign(parcels.front().payload);
-    environment_.Send(client_, message);
-    return OkStatus();
-  }
+  wire::Envelope message;
+  message.mutable_pass_result()->set_pass_id(id_);
+  message.mutable_pass_result()->mutable_sum()->assign(parcels.front().payload);
+  environment_.Send(client_, message);
+  return OkStatus();
+}
+
+Status RunningPass::AcceptInputs() {
+  ASSIGN_OR_RETURN(const std::vector<Parcel> parcels, exchange_->GetParcels());
   std::vector<StageInput> inputs;
   inputs.reserve(parcels.size());
   for (const Parcel& parcel : parcels) inputs.push_back({parcel.origin, parcel.payload});
   RETURN_IF_ERROR(evaluator_->AcceptInputs(inputs));
   exchange_.reset();
-  ++exchange_index_;
+  has_inputs_ = false;
   return OkStatus();
 }
 

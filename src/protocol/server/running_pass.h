@@ -43,7 +43,7 @@ class RunningPass {
   uint32_t row_count() const { return row_count_; }
   TimePoint start_time() const { return start_time_; }
   const AttemptWork* work() const { return work_.get(); }
-  bool is_runnable() const { return !exchange_.has_value(); }
+  bool is_runnable() const { return !exchange_.has_value() || has_inputs_; }
   bool is_finished() const { return is_finished_; }
 
   // Requires is_runnable().
@@ -56,6 +56,7 @@ class RunningPass {
 
  private:
   Status AdvanceExchange();
+  Status AcceptInputs();
   void SendFrame(std::span<const PartitionId> receivers, uint32_t hop_index,
                  std::string_view content);
 
@@ -79,6 +80,7 @@ class RunningPass {
   uint32_t first_hop_sender_count_;
   TimePoint stage_start_time_;
   std::vector<MemberDelay> member_delays_;  // Of this stage.
+  bool has_inputs_ = false;  // exchange_ is complete, and holds the inputs of the next stage.
   bool is_last_exchange_ = false;
   bool is_finished_ = false;
 };
