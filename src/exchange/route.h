@@ -42,8 +42,6 @@ class Route {
 
   // The hops after which every partition has heard from every other.
   std::vector<Hop> PlanAllToAll(PartitionId self) const;
-  // With relays, the hop of PlanAllToAll between the leaders.
-  static constexpr uint32_t kLeaderHopIndex = 1;
   // The first hop of PlanAllToAll that has frames.
   uint32_t GetFirstHopIndex() const { return group_count_ == partition_count_ ? 1 : 0; }
   // The hop after which each leader has heard from its group.

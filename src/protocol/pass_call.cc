@@ -28,7 +28,6 @@ PassCall::PassCall(Environment& environment, wire::Envelope message, const wire:
   *start.mutable_thresholds() = record.thresholds();
   start.set_output_bias(record.output_bias());
   for (const NodeId server : lineup_) start.add_lineup(server.value());
-  for (const NodeId server : twin_lineup) start.add_twin_lineup(server.value());
   *start.mutable_routing() = ChooseRouting(lineup_.size(), rotation);
   // All training rows leave one coordinator, so it sends them once. Gateways save the extra hop.
   start.set_has_single_entry(start.has_attempt());
@@ -37,7 +36,8 @@ PassCall::PassCall(Environment& environment, wire::Envelope message, const wire:
   SendStart(environment, message);
   if (twin_lineup.empty()) return;
   start.set_pass_id(id_ ^ 1);
-  start.mutable_lineup()->Swap(start.mutable_twin_lineup());
+  start.clear_lineup();
+  for (const NodeId server : twin_lineup) start.add_lineup(server.value());
   SendStart(environment, message);
 }
 

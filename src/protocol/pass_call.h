@@ -17,7 +17,8 @@ void SetGlobalParameters(wire::Record& record, const GlobalParameters& parameter
 class PassCall {
  public:
   // `message` is a PassStart with its rows, and with its attempt and labels if it trains. The pass
-  // reads the version of `record`. With a `twin_lineup` it runs twice; see wire::PassStart.
+  // reads the version of `record`. With a `twin_lineup` it runs on both, with the same routing, and
+  // each group's result comes from whichever answers first.
   PassCall(Environment& environment, wire::Envelope message, const wire::Record& record,
            Lineup lineup, uint32_t rotation, const Lineup& twin_lineup = {});
 

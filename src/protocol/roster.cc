@@ -87,17 +87,11 @@ void Roster::AppendPeers(NodeId server, std::vector<NodeId>& peers) const {
     for (uint32_t index = begin; index < end; ++index) peers.push_back(GetServer(partition, index));
   };
   append_positions(own_partition, is_trainer ? 0 : first_trainer_position(), replica_count);
-  const Route route = ChooseRoute(topology_->partition_count, 0);
   for (const PartitionId peer : ListPeerPartitions(topology_->partition_count, own_partition)) {
     if (is_trainer) {
       append_positions(peer, first_trainer_position(), replica_count);
     } else {
       append_positions(peer, position, position + 1);
-      if (!route.uses_relays() || route.GetLeader(peer) == route.GetLeader(own_partition)) continue;
-      // The leaders of twin passes.
-      const uint32_t scorer_count = first_trainer_position();
-      peers.push_back(GetServer(peer, (position + 1) % scorer_count));
-      peers.push_back(GetServer(peer, (position + scorer_count - 1) % scorer_count));
     }
   }
   if (is_trainer && has_dedicated_trainers()) return;

@@ -64,7 +64,6 @@ TEST_F(RosterTest, GroupBorrowsScorersOnlyAfterLosingMostTrainers) {
 TEST_F(RosterTest, ScoringUsesOnlyKeptLinksAndEveryServerLeadsEqually) {
   const LineupSet lineups(topology_, roster_, roster_.ChooseScorers(view_, view_));
   const Lineup lineup = lineups.BuildLineup(4, 0);
-  const Lineup twin = lineups.BuildLineup(0, 0);
   std::vector<uint32_t> lead_counts(topology_.partition_count);
   for (uint32_t index = 0; index < 8 * topology_.gateway_count; ++index) {
     const Route route = ChooseRoute(40, ChooseGatewayRotation(topology_, index / 8, index));
@@ -77,7 +76,6 @@ TEST_F(RosterTest, ScoringUsesOnlyKeptLinksAndEveryServerLeadsEqually) {
       }
       for (const PartitionId peer : route.ListLeaders()) {
         EXPECT_EQ(HasPeer(server, lineup[peer.value()]), peer != leader);
-        EXPECT_EQ(HasPeer(server, twin[peer.value()]), peer != leader);
       }
     }
   }

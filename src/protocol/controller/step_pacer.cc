@@ -36,7 +36,7 @@ StepPacer::StepPacer(const Topology& topology)
                              ? topology.replica_count
                              : topology.replica_count / 2),
       min_trainer_count_(has_dedicated_trainers()
-                             ? std::min(max_trainer_count_, (topology.replica_count + 1) / 3)
+                             ? std::min(max_trainer_count_, (topology.replica_count + 2) / 3)
                              : max_trainer_count_),
       trainer_count_(max_trainer_count_) {}
 

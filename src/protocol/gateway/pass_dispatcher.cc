@@ -37,11 +37,9 @@ void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgeCreditPerPass);
 }
 
-uint32_t PassDispatcher::GetCopyCount() const {
+bool PassDispatcher::UsesTwins() const {
   return UsesRelays(environment_.topology().partition_count) && monitor_.lineups().size() >= 2 &&
-                 min_latency_ >= kMinLatencyForTwins
-             ? 2
-             : 1;
+         min_latency_ >= kMinLatencyForTwins;
 }
 
 Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {
@@ -87,7 +85,7 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
   message.mutable_pass_start()->set_rows(work.rows);
   const LineupSet& lineups = monitor_.lineups();
   const Lineup twin_lineup =
-      job->live_pass_count == 0 && GetCopyCount() == 2 && work.row_count <= kMaxOrdinaryRowCount
+      job->live_pass_count == 0 && UsesTwins() && work.row_count <= kMaxOrdinaryRowCount
           ? lineups.BuildLineup((*lineup_index + 1) % lineups.size(), pass_index)
           : Lineup();
   PassCall call(environment_, std::move(message), *version.record,

@@ -32,8 +32,8 @@ class PassDispatcher {
 
   const ServerMonitor& monitor() const { return monitor_; }
 
-  // 2 if each pass has a twin on the next lineup, which hides the stalls of either; else 1.
-  uint32_t GetCopyCount() const;
+  // Whether each pass has a twin on the next lineup, which hides the stalls of either.
+  bool UsesTwins() const;
 
   // Keeps trying until `work` has a sum or its other owners have dropped it. Each pass reads the
   // VersionReader's snapshot at the time when it starts.

@@ -20,7 +20,6 @@ constexpr Duration kPipelineDuration = 40ms;
 constexpr Duration kMaxCutDelay = 500ms;
 // Applies only while a micro-batch is in flight, so a client that waits for each reply is spared.
 constexpr Duration kMinBusyLineupInterval = 10ms;
-constexpr Duration kMaxTwinBatchInterval = 12ms;
 
 }  // namespace
 
@@ -39,10 +38,10 @@ Duration ScoreBatcher::GetBatchInterval() const {
       1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
   if (!batches_.empty()) lineup_interval = std::max(lineup_interval, kMinBusyLineupInterval);
   const uint32_t lineup_count = std::max(1U, dispatcher_.monitor().lineups().size());
-  const uint32_t copy_count = dispatcher_.GetCopyCount();
-  return std::min<Duration>(
-      lineup_interval * topology.gateway_count * copy_count / lineup_count,
-      std::max(lineup_interval, copy_count == 1 ? kMinBusyLineupInterval : kMaxTwinBatchInterval));
+  // Twins double the passes, but are used where latency binds before CPU does.
+  if (dispatcher_.UsesTwins()) lineup_interval += lineup_interval / 2;
+  return std::min<Duration>(lineup_interval * topology.gateway_count / lineup_count,
+                            std::max(lineup_interval, kMinBusyLineupInterval));
 }
 
 void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {

@@ -21,14 +21,10 @@ PassRunner::PassRunner(Environment& environment, const ModelSettings& settings, 
 bool PassRunner::IsValid(const wire::PassStart& start) const {
   const Topology& topology = environment_.topology();
   const uint32_t group_count = start.routing().group_count();
-  const auto is_valid_lineup = [&](const auto& lineup) {
-    return static_cast<uint32_t>(lineup.size()) == topology.partition_count &&
-           std::ranges::max(lineup) < topology.server_count();
-  };
-  return is_valid_lineup(start.lineup()) && group_count >= 1 &&
-         group_count <= topology.partition_count && start.client() < topology.node_count() &&
-         (start.twin_lineup().empty() ||
-          (start.routing().uses_relays() && is_valid_lineup(start.twin_lineup())));
+  return static_cast<uint32_t>(start.lineup_size()) == topology.partition_count &&
+         group_count >= 1 && group_count <= topology.partition_count &&
+         start.client() < topology.node_count() &&
+         std::ranges::max(start.lineup()) < topology.server_count();
 }
 
 void PassRunner::StartPass(NodeId sender, const wire::Envelope& message,
@@ -78,7 +74,6 @@ void PassRunner::HandleFrame(NodeId sender, wire::PassFrame frame) {
     return;
   }
   RunningPass& pass = **found;
-  if (!pass.RegisterFrame(sender, frame)) return;
   pass.RecordDelay(sender, frame, delays_);
   SettlePass(pass, pass.AddFrame(std::move(frame)));
 }

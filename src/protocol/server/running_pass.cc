@@ -1,6 +1,5 @@
 #include "protocol/server/running_pass.h"
 
-#include <algorithm>
 #include <numeric>
 
 namespace neurocut {
@@ -58,7 +57,6 @@ RunningPass::RunningPass(Environment& environment, const wire::PassStart& start,
       client_(start.client()),
       start_time_(environment.GetTime()),
       lineup_(start.lineup().begin(), start.lineup().end()),
-      twin_lineup_(start.twin_lineup().begin(), start.twin_lineup().end()),
       route_(MakeRoute(lineup_.size(), start.routing())),
       partition_id_(environment.topology().GetPartition(environment.self())),
       state_(std::move(state)),
@@ -88,14 +86,6 @@ Status RunningPass::ComputeSlice(Workspace& workspace) {
     }
   }
   return AdvanceExchange();
-}
-
-bool RunningPass::RegisterFrame(NodeId sender, const wire::PassFrame& frame) {
-  if (twin_lineup_.empty() || frame.hop_index() != Route::kLeaderHopIndex) return true;
-  const std::pair key(frame.exchange_index(), environment_.topology().GetPartition(sender));
-  if (std::ranges::count(leader_frames_, key) != 0) return false;
-  leader_frames_.push_back(key);
-  return true;
 }
 
 void RunningPass::RecordDelay(NodeId sender, const wire::PassFrame& frame,
@@ -163,11 +153,6 @@ void RunningPass::SendFrame(std::span<const PartitionId> receivers, uint32_t hop
     if (work_) work_->contacted_peers.Insert(peers.back());
   }
   environment_.Multicast(peers, message);
-  if (twin_lineup_.empty() || hop_index != Route::kLeaderHopIndex) return;
-  frame.set_pass_id(id_ ^ 1);
-  for (const PartitionId receiver : receivers) {
-    environment_.Send(twin_lineup_[receiver.value()], message);
-  }
 }
 
 }  // namespace neurocut

@@ -48,8 +48,6 @@ class RunningPass {
 
   // Requires is_runnable().
   Status ComputeSlice(Workspace& workspace);
-  // Returns false for the later of the two copies of a frame that a pass and its twin send.
-  bool RegisterFrame(NodeId sender, const wire::PassFrame& frame);
   // Call it before AddFrame.
   void RecordDelay(NodeId sender, const wire::PassFrame& frame, DelayRecorder& recorder);
   Status AddFrame(wire::PassFrame frame);
@@ -65,7 +63,6 @@ class RunningPass {
   NodeId client_;
   TimePoint start_time_;
   Lineup lineup_;
-  Lineup twin_lineup_;  // Empty without a twin.
   Route route_;
   PartitionId partition_id_;
   StateHandle state_;
@@ -76,7 +73,6 @@ class RunningPass {
   uint32_t exchange_index_ = 0;       // Of the exchange that is under way or comes next.
   std::optional<Exchange> exchange_;  // Absent while a stage is being computed.
   std::vector<wire::PassFrame> early_frames_;
-  std::vector<std::pair<uint32_t, PartitionId>> leader_frames_;  // Exchange indices and senders.
   uint32_t first_hop_sender_count_;
   TimePoint stage_start_time_;
   std::vector<MemberDelay> member_delays_;  // Of this stage.
