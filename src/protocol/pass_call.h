@@ -27,6 +27,8 @@ class PassCall {
     return result.pass_id() & ~uint64_t{1};
   }
 
+  static bool IsTwin(uint64_t pass_id) { return (pass_id & 1) != 0; }
+
   uint64_t id() const { return id_; }
   const Lineup& lineup() const { return lineup_; }
   TimePoint start_time() const { return start_time_; }

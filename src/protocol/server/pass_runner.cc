@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/pass_call.h"
+
 namespace neurocut {
 namespace {
 
@@ -108,7 +110,7 @@ void PassRunner::SettlePass(RunningPass& pass, const Status& status) {
     DeclinePass(pass.client(), pass.id(), status);
   } else if (!pass.is_finished()) {
     return;
-  } else if (pass.work() == nullptr) {
+  } else if (pass.work() == nullptr && !PassCall::IsTwin(pass.id())) {
     scored_row_count_ += pass.row_count();
   }
   passes_.erase(std::ranges::find(passes_, pass.id(), &RunningPass::id));
