@@ -22,6 +22,17 @@ def sum_parameter_bytes(cluster: Cluster) -> int:
     return sum(node.get("parameter_bytes", 0) for node in cluster.fetch_status()["nodes"])
 
 
+def find_passing_load(cluster: Cluster, loads: list[float]) -> float:
+    """Returns the highest of `loads` that passes without an export. The lowest is not tested."""
+    *higher_loads, lowest_load = sorted(loads, reverse=True)
+    for load in higher_loads:
+        with cluster.start_bench(f"--load={load}", f"--duration={WINDOW_SECONDS}") as bench:
+            bench.communicate()
+        if bench.returncode == 0:
+            return load
+    return lowest_load
+
+
 def run_export(cluster: Cluster, output_directory: Path, options: list[str]) -> None:
     initial_bytes = peak_bytes = sum_parameter_bytes(cluster)
     start_time = time.monotonic()
@@ -50,7 +61,9 @@ def print_interval(name: str, seconds: list[Any]) -> None:
         return miss_count / request_count
 
     window_starts = range(max(1, len(seconds) - WINDOW_SECONDS + 1))
-    worst_share = max(compute_miss_share(seconds[start:][:WINDOW_SECONDS]) for start in window_starts)
+    worst_share = max(
+        compute_miss_share(seconds[start : start + WINDOW_SECONDS]) for start in window_starts
+    )
     latencies = list_values("p99_ms")
     print(
         f"{name}: {sum(list_values('miss_count'))} of {sum(list_values('request_count'))} scores"
@@ -65,7 +78,9 @@ def main() -> None:
     parser.add_argument("model", type=Path)
     parser.add_argument("--partitions", type=int, default=8)
     parser.add_argument("--replicas", type=int, default=3)
-    parser.add_argument("--load", type=float, default=1)
+    parser.add_argument(
+        "--load", type=float, nargs="+", default=[1], help="of several, the highest that passes"
+    )
     parser.add_argument("--output-directory", type=Path, help="where to write the temporary export")
     parser.add_argument(
         "--export", action="append", help="the options of one export; repeat it for more exports"
@@ -73,9 +88,11 @@ def main() -> None:
     arguments = parser.parse_args()
     intervals = []
     with run_cluster(arguments.model, arguments.partitions, arguments.replicas) as cluster:
+        load = find_passing_load(cluster, arguments.load)
+        print(f"Load: {load}")
         start_time = math.ceil(time.time()) + 2
         schedule = [f"--start-time={start_time}", f"--warmup={WARMUP_SECONDS}", "--duration=3600"]
-        with cluster.start_bench(f"--load={arguments.load}", *schedule) as bench:
+        with cluster.start_bench(f"--load={load}", *schedule) as bench:
             try:
                 time.sleep(start_time + WARMUP_SECONDS - time.time())
                 for options in arguments.export or [""]:
