@@ -165,10 +165,10 @@ class LayerKernel {
     lines.Resize(0);
     scratch_.tiles.clear();
     const uint32_t max_row_count = TileSummer::kMaxKeyCount / (target_end_ - target_begin_ + 1);
-    const auto row_cell_count = 1 + GetBiasActivatedNeurons().size();
+    const auto row_cell_count = GetBiasActivatedNeurons().size();
     uint32_t row = group_begin_;
     do {
-      const uint32_t begin = row;
+      uint32_t begin = row;
       const size_t first_line = lines.size();
       bool is_stopped = false;
       for (uint64_t cell_count = 0;
@@ -179,6 +179,8 @@ class LayerKernel {
         if (is_stopped) break;
         cell_count += row_cell_count + new_count +
                       ranges.CountCells(GetSkipPosition(row), GetSkipPosition(row + 1));
+        // Leading empty rows would add only targets, and so make a dense tile seem sparse.
+        if (cell_count == 0) ++begin;
         work_budget_ -= std::ssize(GetBiasActivatedNeurons()) * kCandidateWork;
       }
       AppendLines(ranges, GetNewPosition(begin), GetNewPosition(row), lines, scratch_.buffer);
