@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint32_t kMaxNeuronWidth = 32;
 constexpr uint32_t kMaxValueWidth = 31;
+// This many bits fit in a word at any bit offset within a byte.
+constexpr uint32_t kMaxWordWidth = 56;
 
 size_t CountBytes(uint64_t bit_count) { return (bit_count + 7) / 8; }
 
@@ -23,7 +25,7 @@ uint64_t LoadWord(const char* bytes) {
   return word;
 }
 
-// `width` is at most 32.
+// `width` is at most kMaxWordWidth.
 uint64_t LoadBits(const char* bytes, uint64_t first_bit, uint32_t width) {
   return LoadWord(bytes + first_bit / 8) >> first_bit % 8 & ((uint64_t{1} << width) - 1);
 }
@@ -75,10 +77,9 @@ void WritePayload(CodeFormat format, size_t count, Function get_record, std::str
     word >>= bit_count / 8 * 8;
     bit_count %= 8;
   };
-  constexpr uint32_t kMaxAppendedWidth = 56;
   for (size_t index = 0; index < count; ++index) {
     const uint64_t code = get_record(index).code;
-    if (format.width() <= kMaxAppendedWidth) [[likely]] {
+    if (format.width() <= kMaxWordWidth) [[likely]] {
       append_bits(code, format.width());
     } else {
       append_bits(static_cast<uint32_t>(code), 32);
@@ -90,11 +91,13 @@ void WritePayload(CodeFormat format, size_t count, Function get_record, std::str
 
 // A payload whose sizes have been checked. A word can be loaded from any of its bytes.
 struct Payload {
-  uint64_t LoadNeuronCode(size_t index) const {
-    return LoadBits(codes, index * format.width(), format.neuron_width);
-  }
-  uint64_t LoadValueCode(size_t index) const {
-    return LoadBits(codes, index * format.width() + format.neuron_width, format.value_width);
+  uint64_t LoadCode(size_t index) const {
+    const uint64_t first_bit = index * format.width();
+    if (format.width() <= kMaxWordWidth) [[likely]] {
+      return LoadBits(codes, first_bit, format.width());
+    }
+    return LoadBits(codes, first_bit + 32, format.width() - 32) << 32 |
+           LoadBits(codes, first_bit, 32);
   }
 
   uint64_t count;
@@ -142,14 +145,16 @@ bool VisitRows(const Payload payload, uint32_t row_count, Visitor visit) {
 }
 
 // Stores each record at sources[row_ends[its row]++]. Returns false if one is malformed.
-bool ScatterRecords(const Payload payload, PartitionId origin, const uint32_t* rows,
-                    const LayerSettings& layer, float cap, size_t* row_ends, Source* sources) {
+[[gnu::noinline]] bool ScatterRecords(const Payload payload, PartitionId origin,
+                                      const uint32_t* rows, const LayerSettings& layer, float cap,
+                                      size_t* row_ends, Source* sources) {
   const auto cap_bits = std::bit_cast<uint32_t>(cap);
   uint64_t max_neuron_code = 0;
   uint64_t max_value_code = 0;
   for (size_t index = 0; index < payload.count; ++index) {
-    const uint64_t neuron_code = payload.LoadNeuronCode(index);
-    const uint64_t value_code = payload.LoadValueCode(index);
+    const uint64_t code = payload.LoadCode(index);
+    const uint64_t neuron_code = code & ((uint64_t{1} << payload.format.neuron_width) - 1);
+    const uint64_t value_code = code >> payload.format.neuron_width;
     max_neuron_code = std::max(max_neuron_code, neuron_code);
     max_value_code = std::max(max_value_code, value_code);
     const uint32_t row = rows[index];
@@ -207,8 +212,7 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
   const auto append_record = [input = *parsed, output = records.data(),
                               index = size_t{0}](uint32_t row) mutable {
     output[index].row = row;
-    output[index].code =
-        input.LoadValueCode(index) << input.format.neuron_width | input.LoadNeuronCode(index);
+    output[index].code = input.LoadCode(index);
     ++index;
   };
   if (!VisitRows(*parsed, row_count, append_record)) return false;
