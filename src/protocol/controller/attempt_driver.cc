@@ -40,6 +40,7 @@ void AttemptDriver::StartPass(ScheduledPass schedule) {
   wire::Envelope message;
   wire::PassStart& start = *message.mutable_pass_start();
   *start.mutable_attempt() = plan_.id;
+  start.set_version_age_ms((environment_.GetTime() - plan_.last_commit_time) / 1ms);
   for (const wire::Batch& batch : plan_.segments[segment_index].batches()) {
     start.mutable_rows()->append(batch.rows());
     start.mutable_labels()->append(batch.labels());
@@ -98,6 +99,7 @@ void AttemptDriver::SendPrepare() {
   wire::Envelope message;
   wire::Prepare& prepare = *message.mutable_prepare();
   *prepare.mutable_attempt() = plan_.id;
+  prepare.set_version_age_ms((*prepare_time_ - plan_.last_commit_time) / 1ms);
   prepare.set_coordinator(environment_.self().value());
   *prepare.mutable_base() = plan_.base.state();
   *prepare.mutable_result() = plan_.result;

@@ -30,6 +30,7 @@ struct AttemptPlan {
   Roster roster;
   std::vector<float> speeds;  // For each server; see TrainerScheduler.
   uint32_t passes_in_flight = 1;
+  TimePoint last_commit_time;
 };
 
 struct AttemptResult {

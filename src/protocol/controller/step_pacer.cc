@@ -1,6 +1,7 @@
 #include "protocol/controller/step_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/arithmetic.h"
 #include "model/rows.h"
@@ -12,6 +13,11 @@ namespace {
 // An attempt should take ten times its fixed cost, within these bounds.
 constexpr Duration kMinTargetDuration = 250ms;
 constexpr Duration kMaxTargetDuration = 700ms;
+// On servers that also score. With one more batch, it is still below the attempt timeout.
+constexpr Duration kSharedStepDuration = 550ms;
+static_assert(kSharedStepDuration <= kMaxTargetDuration);
+// A shorter attempt may be mostly fixed cost.
+constexpr Duration kMinExtrapolatedDuration = 100ms;
 constexpr Duration kMaxRetryDuration = 150ms;
 constexpr Duration kMaxStepInterval = 120ms;
 constexpr Duration kMinStepInterval = 2ms;
@@ -41,7 +47,7 @@ StepPacer::StepPacer(const Topology& topology)
       trainer_count_(max_trainer_count_) {}
 
 uint64_t StepPacer::GetNextStepRows() const {
-  return retry_rows_ != 0 ? std::min(retry_rows_, max_step_rows_) : max_step_rows_;
+  return std::min({max_step_rows_, next_step_rows_, retry_rows_ != 0 ? retry_rows_ : UINT64_MAX});
 }
 
 uint64_t StepPacer::GetMaxWaitingRows() const {
@@ -98,7 +104,22 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
   if (has_dedicated_trainers()) {
     AdjustTrainerCount(static_cast<double>(row_count) /
                        ToSeconds(std::max(duration, GetStepInterval())));
+  } else {
+    LimitNextStep(row_count, duration);
   }
+}
+
+// Scoring can take most of a server at any moment, which max_step_rows_ follows only slowly. A
+// slow step also leaves a backlog, so its successor would be larger and slower still.
+void StepPacer::LimitNextStep(uint64_t row_count, Duration duration) {
+  next_step_rows_ = UINT64_MAX;
+  if (duration > kMinExtrapolatedDuration) {
+    const Duration max_duration =
+        std::clamp(2 * fixed_duration_, kSharedStepDuration, kMaxTargetDuration);
+    next_step_rows_ = std::max<uint64_t>(1, row_count * max_duration / duration);
+  }
+  // The attempt after a timeout may have had priority over scoring, so its pace proves nothing.
+  if (std::exchange(has_timed_out_, false)) next_step_rows_ = std::min(next_step_rows_, row_count);
 }
 
 void StepPacer::AdjustTrainerCount(double rows_per_second) {
@@ -122,6 +143,7 @@ void StepPacer::AdjustTrainerCount(double rows_per_second) {
 }
 
 void StepPacer::ObserveTimeout(uint64_t row_count) {
+  has_timed_out_ = true;
   max_step_rows_ = std::max<uint64_t>(1, row_count / 8);
 }
 

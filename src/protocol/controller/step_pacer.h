@@ -42,6 +42,7 @@ class StepPacer {
  private:
   bool has_dedicated_trainers() const { return max_trainer_count_ < topology_.replica_count; }
   Duration GetTargetDuration() const;
+  void LimitNextStep(uint64_t row_count, Duration duration);
   void AdjustTrainerCount(double rows_per_second);
 
   const Topology& topology_;
@@ -54,7 +55,9 @@ class StepPacer {
   // The rate for each trainer when they were last too few.
   double trainer_capacity_ = 1e9;
   uint64_t max_step_rows_ = 2000;
-  uint64_t retry_rows_ = 0;  // If not 0, the limit until an attempt succeeds.
+  uint64_t retry_rows_ = 0;               // If not 0, the limit until an attempt succeeds.
+  uint64_t next_step_rows_ = UINT64_MAX;  // A limit from the last attempt alone.
+  bool has_timed_out_ = false;            // Since the last successful attempt.
   uint64_t last_row_count_ = 0;
   Duration typical_duration_{};
   // A slowly rising minimum: the cost of an attempt whatever its size.

@@ -15,6 +15,9 @@ constexpr double kSlowToLateRatio = 1.75;
 constexpr uint32_t kSlowIntervalCount = 4;
 constexpr double kDegradedMissShare = 0.1;
 constexpr uint32_t kDegradedIntervalCount = 30;
+// A queue that takes this long to drain starts the limit sooner, before its scores become stale.
+constexpr Duration kLongQueueDuration = 1s;
+constexpr Duration kMinStallDuration = 300ms;
 constexpr uint32_t kMaxTrialBackoff = 256;
 constexpr Duration kTrialDuration = 10s;
 constexpr uint32_t kCalmIntervalCount = 10;
@@ -64,7 +67,8 @@ void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
 void AdmissionController::EndInterval(Duration duration) {
   const Summary summary{interval_.latency_sum / interval_.answer_count,
                         static_cast<double>(interval_.offered_row_count) / ToSeconds(duration),
-                        static_cast<double>(interval_.released_row_count) / ToSeconds(duration)};
+                        static_cast<double>(interval_.released_row_count) / ToSeconds(duration),
+                        duration};
   base_latency_ = std::min(base_latency_, summary.mean_latency);
   if (!row_limit_) {
     WatchForOverload(summary);
@@ -87,7 +91,12 @@ void AdmissionController::WatchForOverload(const Summary& summary) {
   const bool is_slow = summary.mean_latency > kSlowToLateRatio * GetLateThreshold();
   slow_interval_count_ = is_slow ? slow_interval_count_ + 1 : 0;
   const bool is_trial = interval_.start_time < limit_end_time_ + kTrialDuration;
-  if (slow_interval_count_ < (is_trial ? kSlowIntervalCount / 2 : kSlowIntervalCount) &&
+  // A stall also leaves a queue, but it makes the interval long, because answers end intervals.
+  const bool has_long_queue =
+      summary.duration<kMinStallDuration&& static_cast<double>(row_count_)> summary.throughput *
+      ToSeconds(kLongQueueDuration);
+  if (slow_interval_count_ <
+          (is_trial || has_long_queue ? kSlowIntervalCount / 2 : kSlowIntervalCount) &&
       degraded_interval_count_ < kDegradedIntervalCount) {
     return;
   }

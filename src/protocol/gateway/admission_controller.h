@@ -38,6 +38,7 @@ class AdmissionController {
     Duration mean_latency;
     double offered_rate = 0;
     double throughput = 0;
+    Duration duration;
   };
 
   Duration GetLateThreshold() const;

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMinHedgeDelay = 8ms;
 constexpr double kHedgeCreditPerPass = 0.08;
 constexpr double kMaxHedgeCredit = 20;
+// After this many consecutive slow passes, a hedge would be late too.
+constexpr uint32_t kMaxSlowPassCount = 2;
+constexpr Duration kSlowPassLatency = 80ms;
 // Larger passes get more time, and do not count toward the usual latency.
 constexpr uint32_t kMaxOrdinaryRowCount = 1000;
 constexpr Duration kExtraDelayPerRow = 100us;
@@ -105,6 +108,19 @@ void PassDispatcher::MarkDead(Pass& pass) {
   if (std::exchange(pass.is_live, false)) --pass.job->live_pass_count;
 }
 
+void PassDispatcher::ObserveQueueing(const Pass& completed) {
+  const TimePoint now = environment_.GetTime();
+  const TimePoint start_time = completed.call.start_time();
+  if (completed.row_count <= kMaxOrdinaryRowCount) {
+    slow_pass_count_ = now - start_time > kSlowPassLatency ? slow_pass_count_ + 1 : 0;
+  }
+  for (auto& [id, pass] : passes_) {
+    if (pass.lineup_index == completed.lineup_index && pass.call.start_time() > start_time) {
+      pass.queued_until = now;
+    }
+  }
+}
+
 void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result) {
   const auto found = passes_.find(PassCall::GetCallId(result));
   if (found == passes_.end()) return;
@@ -121,6 +137,7 @@ void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result)
       latencies_.Add(std::min(environment_.GetTime() - pass.call.start_time(),
                               2 * (pass.late_time - pass.call.start_time())));
     }
+    ObserveQueueing(pass);
     if (const std::shared_ptr<ScoringWork> work = std::exchange(pass.job->work, {}).lock()) {
       work->version = pass.version;
       work->sum = pass.call.sum();
@@ -149,7 +166,8 @@ TimePoint PassDispatcher::CheckPasses() {
     const TimePoint probe_time = pass.late_time + std::max(delay, min_probe_delay);
     // Without another lineup, a pass on a suspect is still the best chance.
     if ((!monitor_.IsUsable(pass.call.lineup()) && monitor_.lineups().size() != 0) ||
-        now > probe_time + (delay + kLostPassMargin) * pass.job->pass_count) {
+        now > std::max(probe_time, pass.queued_until) +
+                  (delay + kLostPassMargin) * pass.job->pass_count) {
       MarkDead(pass);
       continue;
     }
@@ -168,7 +186,8 @@ TimePoint PassDispatcher::Advance() {
   for (const std::shared_ptr<Job>& job : jobs_) {
     if (job->live_pass_count == 0) {
       StartPass(job, *job->work.lock());
-    } else if (now >= job->hedge_time && hedge_credit_ >= 1 && StartPass(job, *job->work.lock())) {
+    } else if (now >= job->hedge_time && hedge_credit_ >= 1 &&
+               slow_pass_count_ < kMaxSlowPassCount && StartPass(job, *job->work.lock())) {
       hedge_credit_ -= 1;
     }
     deadline = std::min(deadline, job->hedge_time > now ? job->hedge_time : now + kCheckInterval);

@@ -61,6 +61,8 @@ class PassDispatcher {
     uint32_t row_count = 0;
     TimePoint late_time;
     // A pass that is not live is still accepted, but nothing waits for it.
+    // The last completion of an older pass on its lineup, behind which it was queued.
+    TimePoint queued_until = kDistantPast;
     bool is_live = true;
   };
 
@@ -77,6 +79,8 @@ class PassDispatcher {
   std::optional<uint32_t> ChooseLineup(bool is_hedge);
   bool StartPass(const std::shared_ptr<Job>& job, ScoringWork& work);
   static void MarkDead(Pass& pass);
+  // Notes the signs of overload, under which further copies of a pass only add to the queues.
+  void ObserveQueueing(const Pass& completed);
   TimePoint CheckPasses();
 
   Environment& environment_;
@@ -86,6 +90,7 @@ class PassDispatcher {
   std::map<uint64_t, Pass> passes_;  // By id.
   LatencyWindow latencies_{15ms};
   std::optional<Duration> min_latency_;
+  uint32_t slow_pass_count_ = 0;  // Consecutive completed passes over kSlowPassLatency.
   uint32_t pass_count_ = 0;
   std::vector<uint32_t> pass_indices_;  // The next one for each lineup.
   // Each pass earns a part of a hedge, which bounds the extra load when every pass is late.

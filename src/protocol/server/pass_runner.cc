@@ -97,6 +97,11 @@ RunningPass* PassRunner::ChoosePass(PassKind kind) const {
   return best;
 }
 
+Duration PassRunner::GetScoringDelay() const {
+  const RunningPass* pass = ChoosePass(PassKind::kScoring);
+  return pass == nullptr ? Duration() : environment_.GetTime() - pass->start_time();
+}
+
 bool PassRunner::ComputeSlice(PassKind kind) {
   RunningPass* pass = ChoosePass(kind);
   if (pass == nullptr) return false;

@@ -31,6 +31,8 @@ class PassRunner {
   void HandleFrame(NodeId sender, wire::PassFrame frame);
 
   bool HasRunnablePass(PassKind kind) const { return ChoosePass(kind) != nullptr; }
+  // The age of the scoring pass that would run next, or 0 if there is none.
+  Duration GetScoringDelay() const;
   // Returns false if no pass of this kind can run.
   bool ComputeSlice(PassKind kind);
 

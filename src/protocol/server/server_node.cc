@@ -12,8 +12,6 @@ constexpr Duration kCleanupInterval = 50ms;
 constexpr Duration kLoadSampleInterval = 1s;
 // A directive that answers an older status may describe a cluster that has since moved on.
 constexpr Duration kMaxDirectiveAge = 2s;
-// While both kinds of work wait, training gets one slice after this many scoring slices.
-constexpr uint32_t kScoringSlicesPerTrainingSlice = 4;
 
 }  // namespace
 
@@ -47,6 +45,8 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kPrepare:
       ObserveCoordinator(Epoch(message.prepare().attempt().epoch()),
                          NodeId(message.prepare().coordinator()));
+      slice_scheduler_.set_last_commit_time(environment_.GetTime() -
+                                            message.prepare().version_age_ms() * 1ms);
       return attempts_.HandlePrepare(message);
     case wire::Envelope::kShardGradients:
       return attempts_.HandleGradients(*message.mutable_shard_gradients());
@@ -93,6 +93,7 @@ void ServerNode::HandlePassStart(NodeId sender, const wire::Envelope& message) {
   const wire::PassStart& start = message.pass_start();
   if (!start.has_attempt()) return passes_.StartPass(sender, message, nullptr);
   if (attempts_.IsObsolete(start.attempt())) return;
+  slice_scheduler_.set_last_commit_time(environment_.GetTime() - start.version_age_ms() * 1ms);
   passes_.StartPass(sender, message, attempts_.JoinPass(start));
 }
 
@@ -170,14 +171,10 @@ TimePoint ServerNode::Advance() {
 }
 
 bool ServerNode::ComputeSlice() {
-  if (scoring_slice_count_ < kScoringSlicesPerTrainingSlice &&
-      passes_.ComputeSlice(PassKind::kScoring)) {
-    ++scoring_slice_count_;
-    return true;
-  }
-  scoring_slice_count_ = 0;
-  return attempts_.ComputeSlice() || passes_.ComputeSlice(PassKind::kTraining) ||
-         passes_.ComputeSlice(PassKind::kScoring);
+  return slice_scheduler_.ComputeSlice(
+      slice_scheduler_.IsStepOverdue(environment_.GetTime(), passes_.GetScoringDelay()),
+      [this] { return passes_.ComputeSlice(PassKind::kScoring); },
+      [this] { return attempts_.ComputeSlice() || passes_.ComputeSlice(PassKind::kTraining); });
 }
 
 void ServerNode::ReleaseReplica() {

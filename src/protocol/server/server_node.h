@@ -13,6 +13,7 @@
 #include "protocol/server/pass_runner.h"
 #include "protocol/server/peer_checker.h"
 #include "protocol/server/replica.h"
+#include "protocol/server/slice_scheduler.h"
 #include "protocol/server/state_source.h"
 #include "protocol/server/synchronizer.h"
 #include "protocol/stamp_clock.h"
@@ -73,7 +74,7 @@ class ServerNode final : public Node {
   TimePoint last_status_time_ = kDistantPast;
   TimePoint next_status_time_ = kDistantPast;
   TimePoint next_cleanup_time_ = kDistantPast;
-  uint32_t scoring_slice_count_ = 0;  // Since the last training slice.
+  SliceScheduler slice_scheduler_;
   Duration compute_time_{};
   LoadSample load_;
 };

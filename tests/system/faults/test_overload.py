@@ -2,18 +2,24 @@
 
 import os
 
+import pytest
 from harness.load import REFUSAL_CODES
 from harness.workload import BENCH_MODEL
+
+# Beside saturated scoring, even a step of one batch takes about a second without priority.
+HEAVY_MODEL = BENCH_MODEL + "fan_out = 1000\n"
 
 
 def run_load(scenario, rate, line_count):
     load = scenario.start_load(score_rate=rate, train_rate=rate / 2)
     load.wait_for_progress(line_count)
-    return scenario.check_load(REFUSAL_CODES)["scoring"]
+    return scenario.check_load(set(REFUSAL_CODES) - {"stale_version"})["scoring"]
 
 
-def test_three_times_the_capacity(create_scenario):
-    scenario = create_scenario(model_text=BENCH_MODEL)
+@pytest.mark.needs_all_cores
+@pytest.mark.parametrize("model_text", [BENCH_MODEL, HEAVY_MODEL], ids=["default", "heavy"])
+def test_three_times_the_capacity(create_scenario, model_text):
+    scenario = create_scenario(model_text=model_text)
     cluster = scenario.cluster
     # One core for all servers keeps the capacity low on any machine.
     core = str(max(os.sched_getaffinity(0)))

@@ -1,0 +1,57 @@
+// The policies that keep steps short while scoring saturates the servers.
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "protocol/controller/step_pacer.h"
+#include "protocol/server/slice_scheduler.h"
+
+namespace neurocut {
+namespace {
+
+// Returns one character for each of 10 slices: 's' for scoring and 't' for training.
+std::string RecordSlices(Duration version_age, Duration scoring_delay, bool has_training = true) {
+  const TimePoint now{1000s};
+  SliceScheduler scheduler;
+  scheduler.set_last_commit_time(now - version_age);
+  std::string slices;
+  const auto compute_slice = [&](char kind, bool has_work) {
+    if (has_work) slices += kind;
+    return has_work;
+  };
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_TRUE(scheduler.ComputeSlice(
+        scheduler.IsStepOverdue(now, scoring_delay), [&] { return compute_slice('s', true); },
+        [&] { return compute_slice('t', has_training); }));
+  }
+  return slices;
+}
+
+TEST(SliceSchedulerTest, TrainingHasPriorityOnlyWhileFreshnessIsAtRisk) {
+  EXPECT_EQ(RecordSlices(800ms, 10ms), "sssstsssst");
+  EXPECT_EQ(RecordSlices(1s, 10ms), "ttttstttts");
+  EXPECT_EQ(RecordSlices(500ms, 300ms), "ttttstttts");
+  EXPECT_EQ(RecordSlices(300ms, 1s), "sssstsssst");
+  EXPECT_EQ(RecordSlices(5s, 0s, /*has_training=*/false), "ssssssssss");
+}
+
+TEST(StepPacerTest, ASlowAttemptLimitsOnlyTheNextStep) {
+  const Topology topology;
+  StepPacer pacer(topology);
+  pacer.ObserveAttempt(200, 1400ms);
+  EXPECT_EQ(pacer.GetNextStepRows(), 100);
+  pacer.ObserveAttempt(100, 20ms);
+  EXPECT_GE(pacer.GetNextStepRows(), 2000);
+}
+
+TEST(StepPacerTest, TheRetryAfterATimeoutDoesNotEnlargeTheNextStep) {
+  const Topology topology;
+  StepPacer pacer(topology);
+  pacer.ObserveTimeout(2000);
+  const uint64_t row_count = pacer.GetNextStepRows();
+  pacer.ObserveAttempt(row_count, 100ms);
+  EXPECT_EQ(pacer.GetNextStepRows(), row_count);
+}
+
+}  // namespace
+}  // namespace neurocut
