@@ -10,6 +10,7 @@
 #include "client/blocking_client.h"
 #include "cluster/files.h"
 #include "engine/export_chunk.h"
+#include "export/backlog_throttle.h"
 #include "model/directory/ledger_file.h"
 #include "model/directory/network_writer.h"
 #include "protocol/controller/ledger.h"
@@ -88,10 +89,12 @@ StatusOr<ModelFile> WriteLedger(wire::ExportReply& start, const std::filesystem:
 // One connection to a gateway, and the buffers of one part. Not thread-safe.
 class ChunkReader {
  public:
-  ChunkReader(std::vector<Endpoint> endpoints, uint64_t export_id, double max_bytes_per_second)
+  ChunkReader(std::vector<Endpoint> endpoints, uint64_t export_id, double max_bytes_per_second,
+              BacklogThrottle& throttle)
       : client_(std::move(endpoints), {.retry_timeout = 30s}),
         export_id_(export_id),
-        max_bytes_per_second_(max_bytes_per_second) {}
+        max_bytes_per_second_(max_bytes_per_second),
+        throttle_(throttle) {}
 
   // Writes the neurons of `partition`, and returns what reading its connections requires.
   StatusOr<PartitionIndex> CopyNeurons(uint32_t partition, NetworkWriter& writer) {
@@ -110,6 +113,7 @@ class ChunkReader {
     neurons_.clear();
     edges_.clear();
     for (uint64_t index = range.begin, next_index = index; index < range.end; ++index) {
+      throttle_.WaitForTraining();
       const auto start_time = std::chrono::steady_clock::now();
       for (; next_index < std::min(range.end, index + kMaxChunksInFlight); ++next_index) {
         RequestChunk(range.partition, next_index);
@@ -138,16 +142,18 @@ class ChunkReader {
   BlockingClient client_;
   uint64_t export_id_;
   double max_bytes_per_second_;
+  BacklogThrottle& throttle_;
   std::vector<NeuronRecord> neurons_;
   std::vector<Edge> edges_;
 };
 
 Status CopyPartitions(std::vector<Endpoint> endpoints, const wire::ExportReply& start,
                       ExportLimits limits, NetworkWriter& writer) {
+  BacklogThrottle throttle(endpoints);
   std::deque<ChunkReader> readers;
   while (readers.size() < limits.thread_count) {
     readers.emplace_back(endpoints, start.export_id(),
-                         limits.max_megabytes_per_second * 1e6 / limits.thread_count);
+                         limits.max_megabytes_per_second * 1e6 / limits.thread_count, throttle);
     std::ranges::rotate(endpoints, endpoints.begin() + 1);
   }
   ThreadPool threads(limits.thread_count);
