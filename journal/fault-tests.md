@@ -63,7 +63,7 @@ An independent review ran the original forms, on 4 cores of a busy machine.
 | Change | Original form | Verdict |
 |---|---|---|
 | Lighter workload | With 2 cores for each cluster, 54 of 59 cases passed, and 5 stopped at their start on the TLS cache bug below. With a simulation on the same cores, 2 of 8 refused scores. | It hid no broken promise, but it flattered the figures: with one server paused or slow, gaps were 0.6 to 1.8 s instead of 0.3 to 0.4 s. Restored wherever a pytest worker has 4 cores. The case with 400 servers keeps the light model, and was not rerun. |
-| Overload model | Not recorded. Fan-out 1,000 comes close. At 1,600 scores and 800 rows a second, 3 of 4 runs had a gap of 2.2 to 2.9 s, and refused 7% to 17% of the scores as `stale_version`. | **It hid a product fault**, the second item under Open. A step of 900 rows is discarded after a second, and the next one takes another. Retrying with a single batch did not cure it (2 of 3 runs). |
+| Overload model | Not recorded. Fan-out 1,000 comes close. At 1,600 scores and 800 rows a second, 3 of 4 runs had a gap of 2.2 to 2.9 s, and refused 7% to 17% of the scores as `stale_version`. | **It hid a product fault**, since fixed ([overload-freshness.md](overload-freshness.md)). A step of 900 rows is discarded after a second, and the next one takes another. Retrying with a single batch did not cure it (2 of 3 runs). |
 | `drop_next_commit` | With a lost reply forced, the first write seen is a repetition of one that has landed, and etcd rightly refuses it. | The test was wrong. The skipped interleaving now has a case of its own. |
 | Soak model | 10 minutes and 86 faults on the light model passed every check, `learning` included. | Sound. That model is too close to logistic regression for the check, and the replacement is heavier. |
 | `is_running` | etcd's port was still bound after 10 of 15 kills by the old condition, and after none by the new, at most 49 ms later. | The harness was wrong: the process had not ended. |
@@ -92,12 +92,21 @@ library logged `mallinfo2` every 10 s. Allocated bytes went from 3 MB to 10 MB w
 and back to 5 MB at the end. The resident size stayed at its peak of 38 MB from minute 8 on, because nodes
 tell glibc to keep freed memory.
 
+## Draining a gateway
+
+Restarting both gateways failed 2 to 15 open scores. With the drain, none of 42,318 and 44,744 failed in two
+runs of four restarts at 3,000 scores a second. A gRPC channel over both gateways fails without it, and not with it.
+
+| Option | Verdict |
+|---|---|
+| Stop reading at the signal | Not built: every request that is pipelined during one score's latency would need a resend. |
+| `Connection: close` once all input is answered, or after a second | Chosen. Only the requests in transit need a resend. |
+| An unsolicited 408 before closing an idle connection | Not built: a client may pass it on as a response. |
+| `bench` resends after any lost connection | Rejected: it would hide the failures of a killed gateway. It resends only behind `Connection: close`, and closes its idle connections once a gateway refuses a new one. |
+
 ## Open
 
 - A small cluster queues 20,000 training rows whatever its speed, so acknowledgements took up to 20 s
   under overload.
-- A step that is split after a second, and is then slow again, makes the version stale, so a starved
-  cluster refuses scores that it could compute.
-- A gateway does not drain on SIGTERM. Restarting both failed 2 to 15 open scores.
 - `bench` closes a training connection that is silent for 5 s and resends all its batches, which adds
   load to a cluster that is already behind.

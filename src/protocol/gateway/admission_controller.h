@@ -9,10 +9,11 @@ namespace neurocut {
 
 // Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
 //
-// The limit starts when the mean is over 80 ms for 0.4 s, or a tenth miss 50 ms for 3 s. A failover
-// causes neither. It then settles where under 1% of the requests are late. Lateness may also have
-// causes that no limit removes, so the limit keeps a part of the known throughput, and is lifted on
-// trial while the offered load is one that the cluster might carry.
+// The limit starts when the mean is over 80 ms for 0.4 s (0.2 s behind a queue of a second), or a
+// tenth miss 50 ms for 3 s. A failover causes neither. It then settles where under 1% of the
+// requests are late. Lateness may also have causes that no limit removes, so the limit keeps a part
+// of the known throughput, and is lifted on trial while the offered load is one that the cluster
+// might carry.
 class AdmissionController {
  public:
   // If it returns true, Release must follow.
