@@ -268,7 +268,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::S
                    .participants = membership_.BeginAttempt(std::move(owners)),
                    .roster = roster_planner_.roster(),
                    .speeds = std::move(speeds),
-                   .passes_in_flight = pacer_.GetPassesInFlight() * owners_per_group,
+                   .passes_in_flight = StepPacer::GetPassesInFlight() * owners_per_group,
                    .last_commit_time = last_commit_time_};
   plan.id.set_epoch(epoch_.value());
   plan.id.set_number(++attempt_count_);

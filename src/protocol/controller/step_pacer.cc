@@ -18,6 +18,9 @@ constexpr Duration kSharedStepDuration = 550ms;
 static_assert(kSharedStepDuration <= kMaxTargetDuration);
 // A shorter attempt may be mostly fixed cost.
 constexpr Duration kMinExtrapolatedDuration = 100ms;
+// Without dedicated trainers to add, only larger steps clear the backlog after a pause.
+constexpr Duration kMinSharedTargetDuration = 400ms;
+constexpr uint32_t kPassesInFlight = 16;
 constexpr Duration kMaxRetryDuration = 150ms;
 constexpr Duration kMaxStepInterval = 120ms;
 constexpr Duration kMinStepInterval = 2ms;
@@ -66,7 +69,9 @@ Duration StepPacer::GetAttemptTimeout() const {
 }
 
 Duration StepPacer::GetTargetDuration() const {
-  return std::clamp(10 * fixed_duration_, kMinTargetDuration, kMaxTargetDuration);
+  return std::clamp(10 * fixed_duration_,
+                    has_dedicated_trainers() ? kMinTargetDuration : kMinSharedTargetDuration,
+                    kMaxTargetDuration);
 }
 
 size_t StepPacer::ChooseSegmentCount(uint64_t row_count) const {
@@ -76,7 +81,7 @@ size_t StepPacer::ChooseSegmentCount(uint64_t row_count) const {
 }
 
 // Further passes keep the servers computing while one is in an exchange.
-uint32_t StepPacer::GetPassesInFlight() const { return has_dedicated_trainers() ? 16 : 3; }
+uint32_t StepPacer::GetPassesInFlight() { return kPassesInFlight; }
 
 void StepPacer::ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count) {
   max_step_rows_ = std::max<uint64_t>(1, max_step_rows);

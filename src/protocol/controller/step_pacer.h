@@ -27,7 +27,7 @@ class StepPacer {
   Duration GetAttemptTimeout() const;
   size_t ChooseSegmentCount(uint64_t row_count) const;
   // For each trainer of a group.
-  uint32_t GetPassesInFlight() const;
+  static uint32_t GetPassesInFlight();
   // The time over which a step's segments are sent to the other controllers. A burst would delay
   // the passes, which leave over the same network interface.
   Duration GetLogWriteDuration() const { return typical_duration_ / 3; }
