@@ -17,8 +17,8 @@ void SetGlobalParameters(wire::Record& record, const GlobalParameters& parameter
 }
 
 PassCall::PassCall(Environment& environment, wire::Envelope message, const wire::Record& record,
-                   Lineup lineup, uint32_t rotation, const Lineup& twin_lineup)
-    : id_(environment.DrawRandomBits() << 1),
+                   Lineup lineup, uint32_t rotation)
+    : id_(environment.DrawRandomBits()),
       lineup_(std::move(lineup)),
       start_time_(environment.GetTime()) {
   wire::PassStart& start = *message.mutable_pass_start();
@@ -32,29 +32,20 @@ PassCall::PassCall(Environment& environment, wire::Envelope message, const wire:
   // All training rows leave one coordinator, so it sends them once. Gateways save the extra hop.
   start.set_has_single_entry(start.has_attempt());
 
-  awaited_leaders_ = MakeRoute(lineup_.size(), start.routing()).ListLeaders();
-  SendStart(environment, message);
-  if (twin_lineup.empty()) return;
-  start.set_pass_id(id_ ^ 1);
-  start.clear_lineup();
-  for (const NodeId server : twin_lineup) start.add_lineup(server.value());
-  SendStart(environment, message);
-}
-
-void PassCall::SendStart(Environment& environment, const wire::Envelope& message) const {
-  const wire::PassStart& start = message.pass_start();
   std::vector<NodeId> leaders;
-  leaders.reserve(awaited_leaders_.size());
-  for (const PartitionId leader : awaited_leaders_) {
-    leaders.emplace_back(start.lineup(leader.value()));
+  for (const PartitionId leader : MakeRoute(lineup_.size(), start.routing()).ListLeaders()) {
+    leaders.push_back(lineup_[leader.value()]);
   }
+  missing_result_count_ = leaders.size();
   if (start.has_single_entry()) leaders = {leaders[ScaleToRange(id_, leaders.size())]};
   environment.Multicast(leaders, message);
 }
 
-Status PassCall::AddResult(PartitionId leader, const wire::PassResult& result) {
+Status PassCall::AddResult(const wire::PassResult& result) {
   if (result.is_declined()) return absl::UnavailableError("the server declined the pass");
-  return std::erase(awaited_leaders_, leader) == 0 ? OkStatus() : AddArray(sum_, result.sum());
+  RETURN_IF_ERROR(AddArray(sum_, result.sum()));
+  --missing_result_count_;
+  return OkStatus();
 }
 
 }  // namespace neurocut

@@ -68,6 +68,21 @@ TEST_P(AvailabilityTest, ServerPausedForTwentySeconds) {
   ExpectAvailability(23s, [](Simulation& run) { run.cluster.Pause(DrawServer(run), 20s); });
 }
 
+TEST_P(AvailabilityTest, ReturningControllerLeavesTheCoordinatorAlone) {
+  ExpectAvailability(1s, [](Simulation& run) {
+    const NodeId coordinator = run.cluster.GetCoordinator();
+    const NodeId follower = GetFollower(run);
+    // Its link from the coordinator is the last to return.
+    for (const NodeId peer : run.cluster.topology().ListControllers()) {
+      if (peer == follower) continue;
+      run.cluster.network().AddCut({peer}, {follower}, CutKind::kDrop,
+                                   peer == coordinator ? 3500ms : 3s);
+    }
+    run.scheduler.RunFor(5s);
+    EXPECT_EQ(run.cluster.GetCoordinator(), coordinator);
+  });
+}
+
 TEST_P(AvailabilityTest, ServerKilled) {
   ExpectAvailability(
       5s, [](Simulation& run) { run.cluster.Kill(DrawServer(run), Crash::kProcess, 2s); });

@@ -73,9 +73,7 @@ void AttemptDriver::HandleLinkFailure(NodeId peer) {
 void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& result) {
   const auto found = passes_.find(result.pass_id());
   if (found == passes_.end()) return;
-  if (const Status status =
-          found->second.call.AddResult(environment_.topology().GetPartition(sender), result);
-      !status.ok()) {
+  if (const Status status = found->second.call.AddResult(result); !status.ok()) {
     failure_ = {{sender}, std::string(GetMessage(status)), result.error()};
     return;
   }

@@ -15,6 +15,8 @@ constexpr size_t kMaxCountedEpochs = 5;
 constexpr Duration kCandidacyStagger = 50ms;
 constexpr Duration kLaggingCandidateDelay = 300ms;
 constexpr Duration kResignationDelay = 1s;
+constexpr Duration kReconnectionDelay = 1s;
+constexpr uint64_t kMaxUnheardCommitCount = 5;
 constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
@@ -37,6 +39,7 @@ void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
       (heartbeat.is_coordinator() && Epoch(heartbeat.hint().epoch()) == locator_.epoch())) {
     last_coordinator_activity_time_ =
         std::max(last_coordinator_activity_time_, environment_.GetTime());
+    if (log_.head() != nullptr) heard_version_ = Version(log_.head()->version());
   }
 }
 
@@ -138,6 +141,14 @@ void Election::FinishOperation(const RegisterValue& value) {
 
   const TimePoint now = environment_.GetTime();
   const bool is_read = operation.bytes.empty();
+  // The coordinator went on committing while this controller was cut off, whose links need time to
+  // return.
+  const Version version(decision.record().version());
+  if (is_read && is_caught_up_ &&
+      version.value() > heard_version_.value() + kMaxUnheardCommitCount) {
+    last_coordinator_activity_time_ = now + kReconnectionDelay;
+  }
+  heard_version_ = version;
   if (is_read && is_caught_up_ && !is_new_epoch && epoch == locator_.epoch() &&
       now >= GetCandidacyTime()) {
     // A coordinator that commits but whose heartbeats do not arrive here gets one more timeout.

@@ -64,6 +64,7 @@ class Election {
   bool is_coordinator_ = false;
   int64_t revision_ = 0;
   TimePoint last_coordinator_activity_time_;
+  Version heard_version_;  // The newest at the last heartbeat of the coordinator, or operation.
   std::deque<TimePoint> epoch_start_times_;
 
   std::optional<Operation> operation_;

@@ -75,7 +75,6 @@ void AdmissionController::EndInterval(Duration duration) {
   } else if (HasOverloadEnded(summary)) {
     row_limit_.reset();
     limit_end_time_ = interval_.start_time;
-    carried_rate_ *= 0.7;  // The capacity may have fallen. If not, this is soon measured again.
   } else {
     AdjustLimit(summary);
   }

@@ -7,7 +7,7 @@ namespace neurocut {
 GatewayNode::GatewayNode(Environment& environment, const ModelSettings& settings)
     : locator_(environment.topology()),
       versions_(environment),
-      dispatcher_(environment, versions_),
+      dispatcher_(environment, settings, versions_),
       scores_(environment, settings, versions_, dispatcher_),
       batches_(environment, locator_),
       queries_(environment, versions_),

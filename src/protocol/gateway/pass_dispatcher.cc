@@ -1,6 +1,7 @@
 #include "protocol/gateway/pass_dispatcher.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "protocol/routing.h"
 
@@ -29,8 +30,10 @@ constexpr Duration kCheckInterval = 10ms;
 
 }  // namespace
 
-PassDispatcher::PassDispatcher(Environment& environment, const VersionReader& versions)
+PassDispatcher::PassDispatcher(Environment& environment, const ModelSettings& settings,
+                               const VersionReader& versions)
     : environment_(environment),
+      settings_(settings),
       versions_(versions),
       monitor_(environment),
       pass_indices_(environment.topology().replica_count, environment.self().value()) {}
@@ -40,7 +43,7 @@ void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgeCreditPerPass);
 }
 
-bool PassDispatcher::UsesTwins() const {
+bool PassDispatcher::UsesRedundancy() const {
   return UsesRelays(environment_.topology().partition_count) && monitor_.lineups().size() >= 2 &&
          min_latency_ >= kMinLatencyForTwins;
 }
@@ -61,11 +64,14 @@ std::vector<PassDispatcher::LineupLoad> PassDispatcher::MeasureLoads() const {
   return loads;
 }
 
-std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge) {
+std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge, const Job* repeated_job) {
   const uint32_t lineup_count = monitor_.lineups().size();
   if (lineup_count == 0) return std::nullopt;
   // One late pass is enough to avoid a lineup. Among the rest, the one with fewest rows wins.
-  const std::vector<LineupLoad> loads = MeasureLoads();
+  std::vector<LineupLoad> loads = MeasureLoads();
+  if (repeated_job != nullptr && repeated_job->lineup_index < lineup_count) {
+    loads[repeated_job->lineup_index].row_count = std::numeric_limits<uint64_t>::max();
+  }
   uint32_t best = pass_count_ % lineup_count;
   for (uint32_t offset = 1; offset < lineup_count; ++offset) {
     const uint32_t candidate = (pass_count_ + offset) % lineup_count;
@@ -75,8 +81,19 @@ std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge) {
   return best;
 }
 
+std::shared_ptr<PassDispatcher::Job> PassDispatcher::FindJobToRepeat() const {
+  const auto found = std::ranges::find_if(
+      jobs_, [](const std::shared_ptr<Job>& job) { return job->repeat_time != kDistantFuture; });
+  return found == jobs_.end() ? nullptr : *found;
+}
+
 bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& work) {
-  const std::optional<uint32_t> lineup_index = ChooseLineup(job->live_pass_count != 0);
+  const bool is_redundant = job->pass_count == 0 && UsesRedundancy() &&
+                            slow_pass_count_ < kMaxSlowPassCount && work.max_repeat_delay > 0ns;
+  const std::shared_ptr<Job> repeated_job = is_redundant ? FindJobToRepeat() : nullptr;
+  const bool is_hedge = job->live_pass_count != 0;
+  const std::optional<uint32_t> lineup_index =
+      ChooseLineup(is_hedge, is_hedge ? job.get() : repeated_job.get());
   if (!lineup_index) return false;
   ++pass_count_;
   const uint32_t pass_index = pass_indices_[*lineup_index]++;
@@ -85,22 +102,28 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
       ChooseGatewayRotation(topology, topology.GetGatewayIndex(environment_.self()), pass_index);
   const VersionSnapshot& version = versions_.snapshot();
   wire::Envelope message;
-  message.mutable_pass_start()->set_rows(work.rows);
-  const LineupSet& lineups = monitor_.lineups();
-  const Lineup twin_lineup =
-      job->live_pass_count == 0 && UsesTwins() && work.row_count <= kMaxOrdinaryRowCount
-          ? lineups.BuildLineup((*lineup_index + 1) % lineups.size(), pass_index)
-          : Lineup();
+  wire::PassStart& start = *message.mutable_pass_start();
+  start.set_rows(work.rows);
+  uint32_t row_count = work.row_count;
+  if (repeated_job) {
+    const std::shared_ptr<ScoringWork> repeated_work = repeated_job->work.lock();
+    start.mutable_rows()->append(repeated_work->rows);
+    row_count += repeated_work->row_count;
+    repeated_job->repeat_time = kDistantFuture;
+  }
+  start.set_repeated_row_count(is_hedge ? row_count : row_count - work.row_count);
   PassCall call(environment_, std::move(message), *version.record,
-                lineups.BuildLineup(*lineup_index, pass_index), rotation, twin_lineup);
+                monitor_.lineups().BuildLineup(*lineup_index, pass_index), rotation);
+  job->lineup_index = *lineup_index;
+  if (is_redundant) job->repeat_time = call.start_time() + work.max_repeat_delay;
   const Duration delay = GetHedgeDelay(work.row_count);
   job->hedge_time = call.start_time() + delay * (1 << std::min(job->pass_count, 8U));
   ++job->pass_count;
   ++job->live_pass_count;
   const uint64_t pass_id = call.id();
   const TimePoint late_time = call.start_time() + delay;
-  passes_.emplace(pass_id,
-                  Pass{std::move(call), job, version, *lineup_index, work.row_count, late_time});
+  passes_.emplace(pass_id, Pass{std::move(call), job, repeated_job, version, *lineup_index,
+                                row_count, late_time});
   return true;
 }
 
@@ -121,27 +144,38 @@ void PassDispatcher::ObserveQueueing(const Pass& completed) {
   }
 }
 
+void PassDispatcher::CompletePass(const Pass& pass) {
+  const Duration latency = environment_.GetTime() - pass.call.start_time();
+  min_latency_ = std::min(min_latency_.value_or(latency), latency);
+  if (pass.row_count <= kMaxOrdinaryRowCount) {
+    // The bound keeps the passes that a paused server finally answers from inflating the delays.
+    latencies_.Add(std::min(latency, 2 * (pass.late_time - pass.call.start_time())));
+  }
+  for (const std::shared_ptr<Job>& job : {pass.job, pass.repeated_job}) {
+    const std::shared_ptr<ScoringWork> work = job ? std::exchange(job->work, {}).lock() : nullptr;
+    if (!work) continue;
+    StatusOr<std::vector<RowResult>> results = DecodeScoringResult(
+        settings_, pass.version.record->output_bias(), pass.row_count, pass.call.sum());
+    if (results.ok()) {
+      if (job != pass.job) results->erase(results->begin(), results->end() - work->row_count);
+      results->resize(work->row_count);
+    }
+    work->version = pass.version;
+    work->results = std::move(results);
+  }
+}
+
 void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result) {
-  const auto found = passes_.find(PassCall::GetCallId(result));
+  const auto found = passes_.find(result.pass_id());
   if (found == passes_.end()) return;
   Pass& pass = found->second;
-  if (!pass.call.AddResult(environment_.topology().GetPartition(sender), result).ok()) {
+  if (!pass.call.AddResult(result).ok()) {
     monitor_.Suspect(sender);
   } else if (!pass.call.is_complete()) {
     return;
   } else {
-    min_latency_ = std::min(min_latency_.value_or(Duration::max()),
-                            environment_.GetTime() - pass.call.start_time());
-    if (pass.row_count <= kMaxOrdinaryRowCount) {
-      // The bound keeps the passes that a paused server finally answers from inflating the delays.
-      latencies_.Add(std::min(environment_.GetTime() - pass.call.start_time(),
-                              2 * (pass.late_time - pass.call.start_time())));
-    }
     ObserveQueueing(pass);
-    if (const std::shared_ptr<ScoringWork> work = std::exchange(pass.job->work, {}).lock()) {
-      work->version = pass.version;
-      work->sum = pass.call.sum();
-    }
+    CompletePass(pass);
   }
   MarkDead(pass);
   passes_.erase(found);
@@ -190,7 +224,14 @@ TimePoint PassDispatcher::Advance() {
                slow_pass_count_ < kMaxSlowPassCount && StartPass(job, *job->work.lock())) {
       hedge_credit_ -= 1;
     }
-    deadline = std::min(deadline, job->hedge_time > now ? job->hedge_time : now + kCheckInterval);
+  }
+  for (const std::shared_ptr<Job>& job : jobs_) {
+    if (now >= job->repeat_time) {
+      job->repeat_time = kDistantFuture;
+      StartPass(job, *job->work.lock());
+    }
+    deadline = std::min({deadline, job->repeat_time,
+                         job->hedge_time > now ? job->hedge_time : now + kCheckInterval});
   }
   return deadline;
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/pass_result.h"
 #include "protocol/gateway/latency_window.h"
 #include "protocol/gateway/server_monitor.h"
 #include "protocol/gateway/version_reader.h"
@@ -18,9 +19,12 @@ namespace neurocut {
 struct ScoringWork {
   std::string rows;
   uint32_t row_count = 0;
+  // With redundancy, how long its second evaluation waits to share a pass with later work. If 0, it
+  // has none.
+  Duration max_repeat_delay{};
   // Set by the first pass that completes.
   VersionSnapshot version;
-  std::optional<std::string> sum;
+  std::optional<StatusOr<std::vector<RowResult>>> results;
 };
 
 // Runs scoring work as passes: it spreads them over the model replicas, hedges the late ones and
@@ -28,12 +32,14 @@ struct ScoringWork {
 class PassDispatcher {
  public:
   // The arguments must outlive this object.
-  PassDispatcher(Environment& environment, const VersionReader& versions);
+  PassDispatcher(Environment& environment, const ModelSettings& settings,
+                 const VersionReader& versions);
 
   const ServerMonitor& monitor() const { return monitor_; }
 
-  // Whether each pass has a twin on the next lineup, which hides the stalls of either.
-  bool UsesTwins() const;
+  // Whether all rows are evaluated on two lineups, which hides the stalls of either. Each pass then
+  // also has the rows of the previous one.
+  bool UsesRedundancy() const;
 
   // Keeps trying until `work` has a sum or its other owners have dropped it. Each pass reads the
   // VersionReader's snapshot at the time when it starts.
@@ -52,10 +58,13 @@ class PassDispatcher {
     uint32_t live_pass_count = 0;
     uint32_t pass_count = 0;
     TimePoint hedge_time = kDistantPast;
+    TimePoint repeat_time = kDistantFuture;  // While its second evaluation has not started.
+    uint32_t lineup_index = 0;               // Of its last pass.
   };
   struct Pass {
     PassCall call;
     std::shared_ptr<Job> job;
+    std::shared_ptr<Job> repeated_job;  // If not null, its rows follow those of `job`.
     VersionSnapshot version;
     uint32_t lineup_index = 0;
     uint32_t row_count = 0;
@@ -76,7 +85,9 @@ class PassDispatcher {
   std::vector<LineupLoad> MeasureLoads() const;
   Duration GetHedgeDelay(uint32_t row_count) const;
   // Returns nullopt if there is no lineup, or if `is_hedge` and each has a late pass.
-  std::optional<uint32_t> ChooseLineup(bool is_hedge);
+  std::optional<uint32_t> ChooseLineup(bool is_hedge, const Job* repeated_job);
+  std::shared_ptr<Job> FindJobToRepeat() const;
+  void CompletePass(const Pass& pass);
   bool StartPass(const std::shared_ptr<Job>& job, ScoringWork& work);
   static void MarkDead(Pass& pass);
   // Notes the signs of overload, under which further copies of a pass only add to the queues.
@@ -84,6 +95,7 @@ class PassDispatcher {
   TimePoint CheckPasses();
 
   Environment& environment_;
+  const ModelSettings& settings_;
   const VersionReader& versions_;
   ServerMonitor monitor_;
   std::vector<std::shared_ptr<Job>> jobs_;

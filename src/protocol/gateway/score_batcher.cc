@@ -38,8 +38,8 @@ Duration ScoreBatcher::GetBatchInterval() const {
       1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
   if (!batches_.empty()) lineup_interval = std::max(lineup_interval, kMinBusyLineupInterval);
   const uint32_t lineup_count = std::max(1U, dispatcher_.monitor().lineups().size());
-  // Twins double the passes, but are used where latency binds before CPU does.
-  if (dispatcher_.UsesTwins()) lineup_interval += lineup_interval / 2;
+  // Redundancy is used where latency binds before CPU does.
+  if (dispatcher_.UsesRedundancy()) lineup_interval = lineup_interval * 3 / 4;
   return std::min<Duration>(lineup_interval * topology.gateway_count / lineup_count,
                             std::max(lineup_interval, kMinBusyLineupInterval));
 }
@@ -108,7 +108,7 @@ bool ScoreBatcher::AdvanceMicroBatch(MicroBatch& batch) {
     if ((!batch.work || batch.work_state != snapshot.record->state()) && SubmitWork(batch))
       return true;
   }
-  if (batch.read_result && batch.work->sum) {
+  if (batch.read_result && batch.work->results) {
     AnswerRequests(batch);
     return true;
   }
@@ -146,6 +146,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
   }
   batch.requests = std::move(included);
   if (batch.requests.empty()) return true;
+  if (batch.has_small_requests) work->max_repeat_delay = GetBatchInterval() * 3 / 2;
   batch.work = std::move(work);
   batch.work_state = versions_.snapshot().record->state();
   dispatcher_.Submit(batch.work);
@@ -186,8 +187,7 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
                                      ? newest.current
                                      : std::ranges::max(work.version.current, *batch.read_result,
                                                         {}, &CurrentVersion::version);
-  const StatusOr<std::vector<RowResult>> results =
-      DecodeScoringResult(settings_, work.version.record->output_bias(), work.row_count, *work.sum);
+  const StatusOr<std::vector<RowResult>>& results = *work.results;
   const Status status =
       results.ok() ? CheckFreshness(current) : absl::UnavailableError(results.status().message());
 

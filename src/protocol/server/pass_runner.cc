@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/pass_call.h"
-
 namespace neurocut {
 namespace {
 
@@ -115,8 +113,8 @@ void PassRunner::SettlePass(RunningPass& pass, const Status& status) {
     DeclinePass(pass.client(), pass.id(), status);
   } else if (!pass.is_finished()) {
     return;
-  } else if (pass.work() == nullptr && !PassCall::IsTwin(pass.id())) {
-    scored_row_count_ += pass.row_count();
+  } else if (pass.work() == nullptr) {
+    scored_row_count_ += pass.new_row_count();
   }
   passes_.erase(std::ranges::find(passes_, pass.id(), &RunningPass::id));
 }

@@ -41,6 +41,7 @@ StatusOr<std::unique_ptr<RunningPass>> RunningPass::Create(
   const Version version = state->version();
   auto pass = std::make_unique<RunningPass>(environment, start, std::move(state), std::move(work));
   pass->row_count_ = rows.row_count();
+  pass->new_row_count_ = pass->row_count_ - std::min(pass->row_count_, start.repeated_row_count());
   if (pass->work_) {
     pass->evaluator_.emplace(partition, version, std::move(parameters), std::move(rows),
                              std::move(training), pass->work_->gradients);

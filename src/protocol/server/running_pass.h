@@ -41,6 +41,7 @@ class RunningPass {
   uint64_t id() const { return id_; }
   NodeId client() const { return client_; }
   uint32_t row_count() const { return row_count_; }
+  uint32_t new_row_count() const { return new_row_count_; }
   TimePoint start_time() const { return start_time_; }
   const AttemptWork* work() const { return work_.get(); }
   bool is_runnable() const { return !exchange_.has_value() || has_inputs_; }
@@ -68,6 +69,7 @@ class RunningPass {
   StateHandle state_;
   std::shared_ptr<AttemptWork> work_;
   uint32_t row_count_ = 0;
+  uint32_t new_row_count_ = 0;  // Without those that an earlier pass also has.
   std::optional<PassEvaluator> evaluator_;
 
   uint32_t exchange_index_ = 0;       // Of the exchange that is under way or comes next.

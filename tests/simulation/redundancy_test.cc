@@ -1,10 +1,10 @@
-// Wide clusters on a slow network evaluate each scoring pass twice.
+// Wide clusters on a slow network evaluate each scored row twice.
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
 namespace {
 
-TEST(TwinPassTest, PausedScorerDelaysNoScore) {
+TEST(RedundancyTest, PausedScorerDelaysNoScore) {
   const ClusterOptions options{
       .partition_count = 18, .replica_count = 6, .links = {.min_delay = 1800us, .max_delay = 2ms}};
   RunScenario(options, [&](Simulation& simulation) {
