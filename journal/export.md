@@ -28,7 +28,7 @@ One busy 32-core machine, single runs.
 ## Export under load
 
 The first version missed no score under 300 scores and 1,000 training rows a second. With the
-whole cluster on two cores (155 million connections, 750 scores and 1,200 rows a second; the setting of docs/export.md) it did:
+whole cluster on two cores (155 million connections, 750 scores and 1,200 rows a second) it did:
 
 | Version | Time | CPU of the command | Missed scores |
 |---|---|---|---|
@@ -45,10 +45,48 @@ run had a burst of refusals, whose cause was not found on the shared machine.
 The limit on retained changes was the size of the partition. `init` leaves only 30% of slack, so a long export could
 have run every replica out of memory at once. It is now a quarter.
 
+## Keeping the exported version
+
+A lease first kept every step since the exported version. That took 4 to 6 KB for each trained row with steps of about
+100 rows. Each chunk was looked up in every one of those steps: reading values had 23 samples in 8 s at the start of a
+slow export, and 207 after 100 s. The servers' cost was thus quadratic in the duration. On the stand-in, at only 1,200
+rows a second on two cores, an export limited to 60 MB/s took 363 s and 1,967 MB, and 20% of scores missed.
+
+| Option | Verdict |
+|---|---|
+| Copy a chunk when a step first changes it | Not built. Changes are scattered, so a few steps would copy every chunk. |
+| One sorted list of old values | Not built. Each merge would cost the size of the list, not of the step. |
+| A vector of old values for each chunk | Not built. Ending a lease would free up to 262,144 allocations in one slice. |
+| A bitmap of saved cells, and a linked list of segments for each block, in one array | Chosen. Merging is about 1% of a server's samples, at 155 million connections and on the stand-in. |
+| Also forget the chunks that were read | Not built. Every replica would have to learn which replies the command has received. |
+
+## Exports near capacity
+
+155 million connections, 2 partitions and 1 replica, 3,750 scores and 6,000 rows a second, with everything on 4 cores.
+A server is 88% busy before the export. Each row adds to the one above. Other work on the machine varied, and the later
+builds also had unrelated engine changes.
+
+| Version | Runs | Time | Servers' added memory | Misses in the worst 10 s | Acknowledgement p99 in the worst second |
+|---|---|---|---|---|---|
+| Every step retained | 3 | 17 to 19 s | 219 to 240 MB | 2.7% to 6.6% | 6.4 s, 10 s; 34 s in a run that was overloaded beforehand |
+| Undo table | 2 | 16 s | 30 MB | 2.3%, 2.9% | 2.1 s, 6.2 s |
+| Raw cells, and a busy server answers once in 10 ms | 1 | 13 s | | 3.7% | 0.9 s |
+| The final check on a quarter of the cores | 4 | 19 to 28 s | 57 to 74 MB | 0, 0, 0, 0.3% | 0.6 to 2.2 s |
+| Pauses during a training backlog | 1 | 30 s | 76 MB | 0.2% | 1.2 s |
+
+The undo table was expected to fix the acknowledgements too, and did not. Two other causes remained:
+
+- Translating each target to a neuron id was 11% of a server's samples, which it did not have to spare. With raw
+  cells, building a chunk is 0.4% plus the copies, and a third fewer bytes pass the gateway.
+- Nearly all misses came in the last two seconds, when the command checked its files with a thread on every core.
+  A nice value of 10 did not help, probably because Linux schedules each session as a group. Fewer threads did.
+
+On the stand-in (4 partitions, 3 replicas, 32 cores, 1x) without the pauses, an export took 82 s and 1,761 MB. 0.6% of
+scores missed, 4.3% in the worst 10 s, and acknowledgements reached 50 s. That load had passed for only 25 s beforehand,
+so the export's share of the backlog is unknown. This run led to the pauses. Another, at 0.7x on 18 cores, failed the
+gates even before its export, because other work took the cores.
+
 ## Open
 
-A lease keeps every step since the exported version. That took 4 to 6 KB for each trained row with steps of about
-100 rows. Each chunk is looked up in every one of those steps: `ReadValues` had 23 samples in 8 s at the start of the
-slow export, and 207 after 100 s. The servers' cost of an export is thus quadratic in its duration.
-
-Merging old steps into one set of old values for each chunk would bound both. It has not been built.
+Chunks pass through the threads of a gateway that also relay scores. In that last run the export added about 20% of a
+core to each of two threads. The pauses react to a training backlog, but not to late scores.
