@@ -57,8 +57,14 @@ HWY_INLINE hn::Mask<LineTag> LoadCells(LineTag tag, const Tile& tile, size_t lin
 }
 
 // Sets each lane to get_value of its line.
-template <typename Function>
-HWY_INLINE hn::Vec<LineTag> BroadcastByLine(LineTag tag, size_t line, Function get_value) {
+template <typename Tag, typename Function>
+HWY_INLINE hn::Vec<Tag> BroadcastByLine(Tag tag, size_t line, Function get_value) {
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (hn::MaxLanes(Tag()) > kCellsPerLine) {
+    return hn::ConcatUpperLower(tag, hn::Set(tag, get_value(line + 1)),
+                                hn::Set(tag, get_value(line)));
+  }
+#endif
   return hn::Set(tag, get_value(line));
 }
 
@@ -75,12 +81,6 @@ HWY_INLINE hn::Mask<ScanTag> LoadCells(ScanTag tag, const Tile& tile, size_t lin
   weights = hn::ConcatOdd(tag, second, first);
   const uint64_t bits = tile.cell_masks[line] | tile.cell_masks[line + 1] << kCellsPerLine;
   return hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
-}
-
-template <typename Function>
-HWY_INLINE hn::Vec<ScanTag> BroadcastByLine(ScanTag tag, size_t line, Function get_value) {
-  return hn::ConcatUpperLower(tag, hn::Set(tag, get_value(line + 1)),
-                              hn::Set(tag, get_value(line)));
 }
 #else
 using ScanTag = LineTag;
@@ -119,9 +119,8 @@ struct LineScanner {
     const hn::RebindToFloat<Tag> float_tag;
     const auto rows =
         BroadcastByLine(tag, line, [&](size_t index) { return tile.GetLineSource(index).row; });
-    const auto activations = BroadcastByLine(tag, line, [&](size_t index) {
-      return std::bit_cast<uint32_t>(tile.GetLineSource(index).activation);
-    });
+    const auto activations = BroadcastByLine(
+        float_tag, line, [&](size_t index) { return tile.GetLineSource(index).activation; });
     const auto hashes =
         hn::Mul(hn::Add(targets, hn::ShiftLeft<16>(rows)), hn::Set(tag, kGoldenRatio64 >> 32));
     const auto buckets = hn::ShiftRightSame(hashes, 32 - bucket_bits);
@@ -130,8 +129,8 @@ struct LineScanner {
     // Adding kIntegerBias rounds to an integer, and moves that to the low bits.
     constexpr float kIntegerBias = 0x1.8p23F;
     const auto biased_terms =
-        hn::MulAdd(hn::Mul(hn::BitCast(float_tag, weights), hn::BitCast(float_tag, activations)),
-                   hn::Set(float_tag, scale), hn::Set(float_tag, kIntegerBias + 1));
+        hn::MulAdd(hn::Mul(hn::BitCast(float_tag, weights), activations), hn::Set(float_tag, scale),
+                   hn::Set(float_tag, kIntegerBias + 1));
     const auto is_positive = hn::And(
         is_visit, hn::RebindMask(tag, hn::Gt(biased_terms, hn::Set(float_tag, kIntegerBias))));
     const auto terms = hn::BitCast(
