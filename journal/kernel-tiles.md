@@ -84,7 +84,7 @@ Other shapes, in the same way on 4 million neurons, before the last change; rang
 | 32 dense neurons, 4 partitions | 8.8 to 11.3 | 6.7 to 9.8 | 17.2 to 22.3 | 10.2 to 11.6 |
 | Passes of one row, 8 partitions | 18.9 to 19.4 | 17.1 to 19.0 | 30.1 to 34.3 | 18.6 to 21.6 |
 
-So the wide variant **lost** about 20% at the newest version; the cause was not found.
+So the wide variant **lost** about 20% at the newest version; [kernel-long-rows.md](kernel-long-rows.md) continues from here.
 
 ## Older versions
 
