@@ -47,7 +47,7 @@ four intervals of 2 s resolves small differences, but has warmer caches (40 part
 ## What stands in the way
 
 A row of the full stand-in took 44 us at one partition, at a load of 11. MKL's level 1 took 72 us in another run, so
-3 times needs 24 us. The shares of a profile, scaled to those 44 us:
+3 times needs 24 us. The shares of a profile, scaled to those 44 us, with estimated counts:
 
 | Work | us |
 |---|---|
@@ -61,7 +61,7 @@ A row of the full stand-in took 44 us at one partition, at a load of 11. MKL's l
 | Activation coding, allocation and the rest | 5.5 |
 
 The first four rows alone take 25 us, and only fetch each weight and add it once. MKL's loop pays for the same
-cache misses. So 3 times needs the misses to overlap the arithmetic **and** a fifth of the remaining 30 us removed.
+cache misses. So 3 times needs the misses to overlap the arithmetic **and** a fifth of the arithmetic's 30 us removed.
 
 ## Attempts
 
