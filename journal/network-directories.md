@@ -56,4 +56,5 @@ The 1,200 rows visit 98 million connections, and the 8 servers send 52 MB. Share
 | 24 of 50 rows | 24% | 6% | 45% | 12% | 13% |
 
 The gateway, with all request parsing, takes 0.01 to 0.07 s of CPU, or about 1%. Small requests pay for 119 exchanges in
-each pass. One partition needs twice the CPU time of GraphBLAS, and eight need about three times that of one.
+each pass. One partition needed twice the CPU time of GraphBLAS, and eight about three times that of one.
+[kernel-long-rows.md](kernel-long-rows.md#the-graph-challenge) continues from here.
