@@ -71,6 +71,18 @@ void Coordinator::HandleLinkFailure(NodeId peer) {
   if (attempt_) attempt_->HandleLinkFailure(peer);
 }
 
+// Serving a copy delays passes, so scorers are spared while two trainers can do it.
+std::vector<NodeId> Coordinator::ChooseSources(NodeId server) const {
+  const Topology& topology = environment_.topology();
+  std::vector<NodeId> members =
+      membership_.view().ListGroupMembers(topology, topology.GetPartition(server));
+  std::erase(members, server);
+  std::vector<NodeId> trainers = members;
+  std::erase_if(trainers,
+                [this](NodeId member) { return !roster_planner_.roster().IsTrainer(member); });
+  return trainers.size() < 2 || recovery_.is_active() ? members : trainers;
+}
+
 void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   const Topology& topology = environment_.topology();
   if (topology.GetRole(server) != Role::kServer) return;
@@ -83,10 +95,7 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   directive.set_epoch(epoch_.value());
   *directive.mutable_state() = membership_.state();
   directive.set_is_in_view(membership_.view().Contains(server));
-  for (const NodeId source :
-       membership_.view().ListGroupMembers(topology, topology.GetPartition(server))) {
-    if (source != server) directive.add_sources(source.value());
-  }
+  for (const NodeId source : ChooseSources(server)) directive.add_sources(source.value());
   if (head_) directive.set_oldest_needed_version(head_->previous_checkpoint().state().version());
   recovery_.FillDirective(server, directive);
   if (!recovery_.is_active()) checkpoints_.FillDirective(server, directive);

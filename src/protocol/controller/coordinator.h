@@ -40,6 +40,7 @@ class Coordinator {
   TimePoint Advance();
 
  private:
+  std::vector<NodeId> ChooseSources(NodeId server) const;
   void HandleStatus(NodeId server, wire::ServerStatus status);
   void SendReport(NodeId gateway, uint64_t request_id);
   void Supervise();

@@ -32,6 +32,8 @@ constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
 constexpr uint32_t kMinReplicasForDedicatedRelayTrainers = 3;
 // A new trainer count applies only after the servers have opened their links.
 constexpr uint32_t kAttemptsBeforeAddingTrainers = 10;
+// With fewer, the loss of one would take too much of the capacity.
+constexpr uint32_t kMinTrainerCount = 3;
 constexpr double kMaxLoadAfterRemoval = 0.8;
 constexpr uint32_t kAttemptsBeforeRemovingTrainers = 30;
 
@@ -44,9 +46,11 @@ StepPacer::StepPacer(const Topology& topology)
                                                        : kMinReplicasForDedicatedTrainers)
                              ? topology.replica_count
                              : topology.replica_count / 2),
-      min_trainer_count_(has_dedicated_trainers()
-                             ? std::min(max_trainer_count_, (topology.replica_count + 2) / 3)
-                             : max_trainer_count_),
+      min_trainer_count_(
+          has_dedicated_trainers()
+              ? std::min(max_trainer_count_,
+                         std::max(kMinTrainerCount, (topology.replica_count + 2) / 3))
+              : max_trainer_count_),
       trainer_count_(max_trainer_count_) {}
 
 uint64_t StepPacer::GetNextStepRows() const {
