@@ -67,17 +67,45 @@ So each pass runs twice from the start. Share of misses, with seven scoring line
 | Feeding twins, a pass every 7.6 ms on each lineup instead of every 10 | 0.10% | 4.8% |
 
 We expected feeding to lower the median too, since each stage would wait for the faster of two groups.
-It did not: leaders then handle twice the frames. Independent twins are simpler and were kept.
+It did not: leaders then handle twice the frames. 
 
 Twins with only five scoring lineups were worse than none: 4.6% at 1x and 14% at 1.5x. Each 100 rows in
 a pass add 4 to 9 ms, mostly in the leaders' tunnels, and twins double the rows. Between that run and
 the table, relayed frames also stopped waiting for the leader's own compute slice.
 
+## Five minutes at 1x
+
+With independent twins and six scoring lineups, a 5-minute run missed 1.3% and failed gate 1. Few
+seconds had over 1% of misses until second 170, including those of both pauses, and most did after
+second 210. Position changes became three times as frequent then, and one gateway lost 17% of its
+time to steal. A later cluster's idle pass took 28 to 30 ms against 21 earlier, so the hosts' other load
+moves the result by more than the remaining margin. We did not rule out causes of our own: all
+writers start a full checkpoint together, and every scorer stages a step at the same moment, so a twin
+does not hide either.
+
+Twins were then replaced by repeating each pass's rows in the next pass. The number of passes is the
+same, and the first copy waits half as long. On 125 machines, in two pairs of adjacent runs, p50 fell
+from 38.9 to 34.8 ms and from 44.0 to 41.0 ms. Four, six or eight relay groups were no better than five.
+This has not run on 400 machines.
+
+## Faults on 400 machines
+
+- **A returning controller took over.** Its links to the other controllers came back before the one to the
+  coordinator. It then removed 220 servers that it could not reach yet. A controller that finds several
+  commits which it has not heard of now waits a second.
+- **The score limit stayed on.** It refused a fifth of a load that the cluster could carry, because each trial
+  without it lowered the remembered capacity by 30%. Trials now only become rarer.
+
+On 45 machines, a server that returned from a pause copied its deltas from a scorer, and 8% of scores
+missed for 3 s. It now copies from a trainer. With two trainers in a group, pausing one raised the
+acknowledgement p99 to 3.7 s, so three is now the least. Misses still rise to 4% to 29% for a second
+after a pause. The likely cause, not yet tested, is the staging of the large step that follows.
+
 ## What stands between 1x and 4x
 
 Latency, not CPU. At 2.25x the cluster answered every score and trained 88,000 rows a second with the
 median server 44% busy, but p50 was 52 ms and p99 90 ms. At 4x a lineup would carry 20,000 rows a second
-without twins, and a run at 12,500 already missed 14%.
+without redundancy, and a run at 12,500 already missed 14%.
 
 Fewer hops would need the last layer's connections on the leaders, or partitions that follow the
 layers. Both change the benchmark's crossing share, so neither was built.
