@@ -5,7 +5,6 @@
 
 #include "model/arithmetic.h"
 #include "model/rows.h"
-#include "protocol/routing.h"
 
 namespace neurocut {
 namespace {
@@ -28,30 +27,10 @@ constexpr Duration kIntervalPerServer = 400us;
 // Above 1 / kIntervalPerRow rows a second, the interval grows to its maximum: larger steps cost
 // less for each row. Below that rate steps stay small, and small steps learn better.
 constexpr Duration kIntervalPerRow = 30us;
-constexpr uint32_t kMinReplicasForDedicatedTrainers = 5;
-constexpr uint32_t kMinReplicasForDedicatedRelayTrainers = 3;
-// A new trainer count applies only after the servers have opened their links.
-constexpr uint32_t kAttemptsBeforeAddingTrainers = 10;
-// With fewer, the loss of one would take too much of the capacity.
-constexpr uint32_t kMinTrainerCount = 3;
-constexpr double kMaxLoadAfterRemoval = 0.8;
-constexpr uint32_t kAttemptsBeforeRemovingTrainers = 30;
 
 }  // namespace
 
-StepPacer::StepPacer(const Topology& topology)
-    : topology_(topology),
-      max_trainer_count_(topology.replica_count < (UsesRelays(topology.partition_count)
-                                                       ? kMinReplicasForDedicatedRelayTrainers
-                                                       : kMinReplicasForDedicatedTrainers)
-                             ? topology.replica_count
-                             : topology.replica_count / 2),
-      min_trainer_count_(
-          has_dedicated_trainers()
-              ? std::min(max_trainer_count_,
-                         std::max(kMinTrainerCount, (topology.replica_count + 2) / 3))
-              : max_trainer_count_),
-      trainer_count_(max_trainer_count_) {}
+StepPacer::StepPacer(const Topology& topology) : topology_(topology), trainers_(topology) {}
 
 uint64_t StepPacer::GetNextStepRows() const {
   return std::min({max_step_rows_, next_step_rows_, retry_rows_ != 0 ? retry_rows_ : UINT64_MAX});
@@ -80,8 +59,8 @@ Duration StepPacer::GetTargetDuration() const {
 
 size_t StepPacer::ChooseSegmentCount(uint64_t row_count) const {
   const uint64_t rows_per_segment = has_dedicated_trainers() ? 1000 : 500;
-  const uint64_t rows_per_round = rows_per_segment * trainer_count_;
-  return (row_count + rows_per_round - 1) / rows_per_round * trainer_count_;
+  const uint64_t rows_per_round = rows_per_segment * trainer_count();
+  return (row_count + rows_per_round - 1) / rows_per_round * trainer_count();
 }
 
 // Further passes keep the servers computing while one is in an exchange.
@@ -89,7 +68,7 @@ uint32_t StepPacer::GetPassesInFlight() { return kPassesInFlight; }
 
 void StepPacer::ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count) {
   max_step_rows_ = std::max<uint64_t>(1, max_step_rows);
-  trainer_count_ = std::clamp(trainer_count, min_trainer_count_, max_trainer_count_);
+  trainers_.ResumeFrom(trainer_count);
 }
 
 void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
@@ -111,8 +90,9 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
   // A step may pass its row limit by one batch.
   max_step_rows_ = std::clamp<uint64_t>(max_step_rows_, 1, kMaxRowsPerStep - kMaxRowsPerRequest);
   if (has_dedicated_trainers()) {
-    AdjustTrainerCount(static_cast<double>(row_count) /
-                       ToSeconds(std::max(duration, GetStepInterval())));
+    trainers_.ObserveAttempt(
+        static_cast<double>(row_count) / ToSeconds(std::max(duration, GetStepInterval())),
+        ToSeconds(typical_duration_) / ToSeconds(target));
   } else {
     LimitNextStep(row_count, duration);
   }
@@ -129,26 +109,6 @@ void StepPacer::LimitNextStep(uint64_t row_count, Duration duration) {
   }
   // The attempt after a timeout may have had priority over scoring, so its pace proves nothing.
   if (std::exchange(has_timed_out_, false)) next_step_rows_ = std::min(next_step_rows_, row_count);
-}
-
-void StepPacer::AdjustTrainerCount(double rows_per_second) {
-  ++attempts_since_adjustment_;
-  typical_rate_ += (rows_per_second - typical_rate_) / 8;
-  const bool is_light =
-      typical_duration_ < GetTargetDuration() * 2 / 3 &&
-      typical_rate_ < kMaxLoadAfterRemoval * trainer_capacity_ * (trainer_count_ - 1);
-  light_attempt_count_ = is_light ? light_attempt_count_ + 1 : 0;
-  if (typical_duration_ > GetTargetDuration() * 7 / 8 && trainer_count_ < max_trainer_count_ &&
-      attempts_since_adjustment_ >= kAttemptsBeforeAddingTrainers) {
-    trainer_capacity_ = typical_rate_ / trainer_count_;
-    trainer_count_ = std::min(max_trainer_count_, trainer_count_ + 1 + trainer_count_ / 8);
-  } else if (light_attempt_count_ >= kAttemptsBeforeRemovingTrainers &&
-             trainer_count_ > min_trainer_count_) {
-    trainer_count_ = std::max(min_trainer_count_, trainer_count_ - 1 - trainer_count_ / 8);
-  } else {
-    return;
-  }
-  attempts_since_adjustment_ = light_attempt_count_ = 0;
 }
 
 void StepPacer::ObserveTimeout(uint64_t row_count) {

@@ -4,21 +4,18 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "protocol/controller/trainer_count_policy.h"
 #include "runtime/topology.h"
 
 namespace neurocut {
 
-// The policy for when steps start, how large they are, and how many servers of each group train.
-//
-// With few replicas every server both scores and trains. With more, some members of each group only
-// train, at full load and in large passes, and the others only score: a scoring pass waits for the
-// slowest of its servers at every hop, so it must not meet a burst of training on any of them.
+// The policy for when steps start and how large they are.
 class StepPacer {
  public:
   explicit StepPacer(const Topology& topology);
 
   uint64_t max_step_rows() const { return max_step_rows_; }
-  uint32_t trainer_count() const { return trainer_count_; }
+  uint32_t trainer_count() const { return trainers_.count(); }
   uint64_t GetNextStepRows() const;
   uint64_t GetMaxWaitingRows() const;
   // The least time from the start of one step to the start of the next.
@@ -40,20 +37,12 @@ class StepPacer {
   bool ObserveFailure(uint64_t row_count);
 
  private:
-  bool has_dedicated_trainers() const { return max_trainer_count_ < topology_.replica_count; }
+  bool has_dedicated_trainers() const { return trainers_.has_dedicated_trainers(); }
   Duration GetTargetDuration() const;
   void LimitNextStep(uint64_t row_count, Duration duration);
-  void AdjustTrainerCount(double rows_per_second);
 
   const Topology& topology_;
-  const uint32_t max_trainer_count_;
-  const uint32_t min_trainer_count_;
-  uint32_t trainer_count_;
-  uint32_t attempts_since_adjustment_ = 0;
-  uint32_t light_attempt_count_ = 0;  // In a row, with a load that fewer trainers would carry.
-  double typical_rate_ = 0;           // In rows a second.
-  // The rate for each trainer when they were last too few.
-  double trainer_capacity_ = 1e9;
+  TrainerCountPolicy trainers_;
   uint64_t max_step_rows_ = 2000;
   uint64_t retry_rows_ = 0;               // If not 0, the limit until an attempt succeeds.
   uint64_t next_step_rows_ = UINT64_MAX;  // A limit from the last attempt alone.

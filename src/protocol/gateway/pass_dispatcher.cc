@@ -24,7 +24,7 @@ constexpr Duration kLostPassMargin = 250ms;
 constexpr int kMinTimelyLineupsForDeferredProbes = 3;
 constexpr Duration kDeferredProbeDelay = 600ms;
 // If even the fastest pass takes this long, a hedge starts too late to help.
-constexpr Duration kMinLatencyForTwins = 8ms;
+constexpr Duration kMinLatencyForRedundancy = 8ms;
 constexpr Duration kPassLifetime = 2s;
 constexpr Duration kCheckInterval = 10ms;
 
@@ -45,7 +45,7 @@ void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
 
 bool PassDispatcher::UsesRedundancy() const {
   return UsesRelays(environment_.topology().partition_count) && monitor_.lineups().size() >= 2 &&
-         min_latency_ >= kMinLatencyForTwins;
+         min_latency_ >= kMinLatencyForRedundancy;
 }
 
 Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {

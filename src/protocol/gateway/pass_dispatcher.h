@@ -41,7 +41,7 @@ class PassDispatcher {
   // also has the rows of the previous one.
   bool UsesRedundancy() const;
 
-  // Keeps trying until `work` has a sum or its other owners have dropped it. Each pass reads the
+  // Keeps trying until `work` has results or its other owners have dropped it. Each pass reads the
   // VersionReader's snapshot at the time when it starts.
   void Submit(const std::shared_ptr<ScoringWork>& work);
 
