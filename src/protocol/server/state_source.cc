@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kLeaseDuration = 3s;
 // After a snapshot the reader is silent while it computes its digest.
-constexpr Duration kDigestTimePerConnection = 20ns;
+constexpr Duration kDigestTimePerConnection = 100ns;
 
 }  // namespace
 
