@@ -53,3 +53,10 @@ Two clusters ran 15 s of light load and passed `verify`:
 
 - **Ids near 2 billion:** `neurons = 2_000_000_000` and `layer_shares = [1, 1, 1, 1997]` in 2 partitions.
 - **Connection indices above 2^31:** the stand-in with 36 million neurons in 1 partition.
+
+## The large network on real machines
+
+After a power loss of 44 x 3 one-core machines, one slow server copied a snapshot four times and did not
+rejoin within the run. Its digest of 355 million connections took longer than the 20 ns a connection for which
+the source kept that version, so each request for the next delta came too late. The source now allows 100 ns.
+The run has not been repeated.
