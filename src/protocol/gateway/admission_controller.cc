@@ -10,14 +10,23 @@ constexpr Duration kClientMargin = 4ms;  // For the part of the latency that the
 constexpr Duration kMinLateThreshold = 50ms - kClientMargin;
 // Under 1%, because a late reply also delays those behind it on a pipelined connection.
 constexpr double kTargetLateShare = 0.003;
-// Either pair starts the limit, and means that over 1% of a 10-second window has already missed.
+// After a rise of the load, either pair starts the limit. Each means that over 1% of a 10-second
+// window has already missed.
 constexpr double kSlowToLateRatio = 1.75;
 constexpr uint32_t kSlowIntervalCount = 4;
 constexpr double kDegradedMissShare = 0.1;
 constexpr uint32_t kDegradedIntervalCount = 30;
 // A queue that takes this long to drain starts the limit sooner, before its scores become stale.
 constexpr Duration kLongQueueDuration = 1s;
-constexpr Duration kMinStallDuration = 300ms;
+// The ratio of the offered rate to the carried rate that counts as a rise of the load.
+constexpr double kMinLoadRiseRatio = 1.5;
+// The carried rate is a mean over this many intervals. As many degraded ones in a row disprove it.
+constexpr uint32_t kCarriedIntervalCount = 100;
+// The burst after a stall is averaged with the stall. A longer interval is an idle period.
+constexpr Duration kMaxStallDuration = 2s;
+// At any load, this pair starts the limit. A stall causes one peak of the backlog.
+constexpr Duration kSaturatedLatency = 500ms;
+constexpr uint32_t kSaturatedPeakCount = 4;
 constexpr uint32_t kMaxTrialBackoff = 256;
 constexpr Duration kTrialDuration = 10s;
 constexpr uint32_t kCalmIntervalCount = 10;
@@ -30,6 +39,7 @@ constexpr uint64_t kMinRequestCount = 32;
 
 bool AdmissionController::Admit(uint32_t row_count) {
   interval_.offered_row_count += row_count;
+  ++interval_.offered_request_count;
   if (request_count_ >= kMinRequestCount &&
       static_cast<double>(row_count_ + row_count) > row_limit_.value_or(kMaxRowCount)) {
     interval_.has_refused = true;
@@ -44,6 +54,7 @@ void AdmissionController::Release(uint32_t row_count) {
   interval_.released_row_count += row_count;
   row_count_ -= row_count;
   --request_count_;
+  interval_.backlog_row_count = std::min(interval_.backlog_row_count, row_count_);
 }
 
 // A cluster that is slow even when idle is judged against its own latency.
@@ -67,8 +78,12 @@ void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
 void AdmissionController::EndInterval(Duration duration) {
   const Summary summary{interval_.latency_sum / interval_.answer_count,
                         static_cast<double>(interval_.offered_row_count) / ToSeconds(duration),
-                        static_cast<double>(interval_.released_row_count) / ToSeconds(duration),
-                        duration};
+                        static_cast<double>(interval_.released_row_count) / ToSeconds(duration)};
+  recent_load_.row_count +=
+      (static_cast<double>(interval_.offered_row_count) - recent_load_.row_count) / 8;
+  recent_load_.request_count +=
+      (static_cast<double>(interval_.offered_request_count) - recent_load_.request_count) / 8;
+  recent_load_.duration += (std::min(duration, kMaxStallDuration) - recent_load_.duration) / 8;
   base_latency_ = std::min(base_latency_, summary.mean_latency);
   if (!row_limit_) {
     WatchForOverload(summary);
@@ -86,21 +101,50 @@ void AdmissionController::WatchForOverload(const Summary& summary) {
       static_cast<double>(interval_.miss_count) / static_cast<double>(interval_.answer_count);
   miss_share_ += (miss_share - miss_share_) / 4;
   degraded_interval_count_ = miss_share_ > kDegradedMissShare ? degraded_interval_count_ + 1 : 0;
-  if (degraded_interval_count_ == 0) carried_rate_ += (summary.throughput - carried_rate_) / 24;
-  const bool is_slow = summary.mean_latency > kSlowToLateRatio * GetLateThreshold();
-  slow_interval_count_ = is_slow ? slow_interval_count_ + 1 : 0;
-  const bool is_trial = interval_.start_time < limit_end_time_ + kTrialDuration;
-  // A stall also leaves a queue, but it makes the interval long, because answers end intervals.
-  const bool has_long_queue =
-      summary.duration<kMinStallDuration&& static_cast<double>(row_count_)> summary.throughput *
-      ToSeconds(kLongQueueDuration);
-  if (slow_interval_count_ <
-          (is_trial || has_long_queue ? kSlowIntervalCount / 2 : kSlowIntervalCount) &&
-      degraded_interval_count_ < kDegradedIntervalCount) {
-    return;
+  if (degraded_interval_count_ == 0) {
+    carried_interval_count_ = std::min(carried_interval_count_ + 1, kCarriedIntervalCount);
+    carried_rate_ += (summary.throughput - carried_rate_) / carried_interval_count_;
   }
+  const bool is_backlog_growing = UpdateSlowPeriod(summary);
+  const bool is_trial = interval_.start_time < limit_end_time_ + kTrialDuration;
+  const bool has_long_queue =
+      static_cast<double>(row_count_) > summary.throughput * ToSeconds(kLongQueueDuration);
+  const bool is_slow =
+      is_backlog_growing &&
+      slow_period_.interval_count >=
+          (is_trial || has_long_queue ? kSlowIntervalCount / 2 : kSlowIntervalCount);
+  const bool is_late = is_trial || HasLoadRisen()
+                           ? is_slow || degraded_interval_count_ >= kDegradedIntervalCount
+                           : degraded_interval_count_ >= kCarriedIntervalCount;
+  const bool is_saturated = slow_period_.saturated_peak_count >= kSaturatedPeakCount;
+  if (!is_saturated && !(is_late && CanLimitRestoreLatency())) return;
   trial_backoff_ = is_trial ? std::min(4 * trial_backoff_, kMaxTrialBackoff) : 1;
   StartLimit(std::max(carried_rate_, summary.throughput));
+}
+
+bool AdmissionController::UpdateSlowPeriod(const Summary& summary) {
+  const bool has_saturated_latency = summary.mean_latency > kSaturatedLatency;
+  if (!has_saturated_latency && summary.mean_latency <= kSlowToLateRatio * GetLateThreshold()) {
+    slow_period_ = {};
+    return false;
+  }
+  ++slow_period_.interval_count;
+  if (!has_saturated_latency) slow_period_.saturated_peak_count = 0;
+  if (interval_.backlog_row_count <= std::max(slow_period_.peak_row_count, kMinRequestCount))
+    return false;
+  slow_period_.peak_row_count = interval_.backlog_row_count;
+  if (has_saturated_latency) ++slow_period_.saturated_peak_count;
+  return true;
+}
+
+bool AdmissionController::HasLoadRisen() const {
+  return recent_load_.row_count >
+         kMinLoadRiseRatio * carried_rate_ * ToSeconds(recent_load_.duration);
+}
+
+// By Little's law, requests at a lower rate are late before kMinRequestCount are in flight.
+bool AdmissionController::CanLimitRestoreLatency() const {
+  return recent_load_.request_count * kMinLateThreshold > kMinRequestCount * recent_load_.duration;
 }
 
 void AdmissionController::StartLimit(double capacity) {
@@ -110,14 +154,15 @@ void AdmissionController::StartLimit(double capacity) {
   min_throughput_ = kMinThroughputShare * capacity;
   is_draining_ = true;
   peak_latency_ = {};
-  slow_interval_count_ = degraded_interval_count_ = 0;
-  moderate_interval_count_ = calm_interval_count_ = 0;
+  slow_period_ = {};
+  degraded_interval_count_ = moderate_interval_count_ = calm_interval_count_ = 0;
   miss_share_ = 0;
 }
 
 bool AdmissionController::HasOverloadEnded(const Summary& summary) {
   // After a slow start, carried_rate_ is unknown. So the first trial needs less evidence.
-  const bool is_slow_start = trial_backoff_ == 1 && carried_rate_ < summary.offered_rate / 5;
+  const bool is_slow_start = trial_backoff_ == 1 && (carried_interval_count_ < kCalmIntervalCount ||
+                                                     carried_rate_ < summary.offered_rate / 5);
   const bool is_moderate =
       summary.offered_rate < (is_slow_start ? 2 * summary.throughput : 1.25 * carried_rate_);
   moderate_interval_count_ = is_moderate ? moderate_interval_count_ + 1 : 0;

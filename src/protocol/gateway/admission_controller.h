@@ -9,11 +9,16 @@ namespace neurocut {
 
 // Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
 //
-// The limit starts when the mean is over 80 ms for 0.4 s (0.2 s behind a queue of a second), or a
-// tenth miss 50 ms for 3 s. A failover causes neither. It then settles where under 1% of the
-// requests are late. Lateness may also have causes that no limit removes, so the limit keeps a part
-// of the known throughput, and is lifted on trial while the offered load is one that the cluster
-// might carry.
+// Latency alone does not start the limit, because stalls and failovers raise it too. It starts:
+// - after a rise of the load, if the mean is over 80 ms for 0.4 s (0.2 s behind a queue of a
+//   second) and the backlog is growing, or if a tenth miss 50 ms for 3 s;
+// - at a load that was carried before, if a tenth miss 50 ms for 10 s;
+// - if the mean is over 500 ms and the backlog keeps growing although answers arrive.
+// Under 700 requests a second, only the last rule applies.
+//
+// The limit then settles where under 1% of the requests are late. Lateness may also have causes
+// that no limit removes, so the limit keeps a part of the known throughput, and is lifted on trial
+// while the offered load is one that the cluster might carry.
 class AdmissionController {
  public:
   // If it returns true, Release must follow.
@@ -31,7 +36,9 @@ class AdmissionController {
     int64_t late_count = 0;
     int64_t miss_count = 0;  // Late by so much that the client certainly counts a miss.
     uint64_t offered_row_count = 0;
+    uint64_t offered_request_count = 0;
     uint64_t released_row_count = 0;
+    uint64_t backlog_row_count = UINT64_MAX;  // The minimum of the rows in flight.
     bool has_refused = false;
   };
   // Of an interval that has ended. Rates are in rows a second.
@@ -39,12 +46,27 @@ class AdmissionController {
     Duration mean_latency;
     double offered_rate = 0;
     double throughput = 0;
-    Duration duration;
+  };
+  // Moving averages over the intervals.
+  struct OfferedLoad {
+    double row_count = 0;
+    double request_count = 0;
+    Duration duration{};
+  };
+  // Consecutive intervals with a very high mean latency.
+  struct SlowPeriod {
+    uint32_t interval_count = 0;
+    uint64_t peak_row_count = 0;        // The maximum of their backlogs.
+    uint32_t saturated_peak_count = 0;  // New maxima since the mean has exceeded 500 ms.
   };
 
   Duration GetLateThreshold() const;
   void EndInterval(Duration duration);
   void WatchForOverload(const Summary& summary);
+  // Returns whether the backlog has reached a new maximum.
+  bool UpdateSlowPeriod(const Summary& summary);
+  bool HasLoadRisen() const;
+  bool CanLimitRestoreLatency() const;
   void StartLimit(double capacity);
   bool HasOverloadEnded(const Summary& summary);
   void AdjustLimit(const Summary& summary);
@@ -54,9 +76,11 @@ class AdmissionController {
   std::optional<double> row_limit_;
   bool is_draining_ = false;  // Latency still shows the queue from before the limit.
   Interval interval_;
-  // Intervals in a row: with a very high mean; with a high
-  // miss_share_; with a load that might be carried; and with no refusal.
-  uint32_t slow_interval_count_ = 0;
+  OfferedLoad recent_load_;
+  SlowPeriod slow_period_;
+  uint32_t carried_interval_count_ = 0;  // The samples in carried_rate_.
+  // Consecutive intervals: with a high miss_share_; with a load that might be carried; and with no
+  // refusal.
   uint32_t degraded_interval_count_ = 0;
   uint32_t moderate_interval_count_ = 0;
   uint32_t calm_interval_count_ = 0;
