@@ -1,25 +1,19 @@
 // Times the engine on a generated network. All partitions are loaded, and take turns on the same
 // threads, so a figure is the total cost of a row over all partitions, without any network.
-#include <hwy/targets.h>
-#include <malloc.h>
 
-#include <CLI/CLI.hpp>
 #include <ctime>
-#include <exception>
 
 #include "base/time.h"
-#include "model/load_network.h"
+#include "bench/engine/benchmark_main.h"
 #include "tests/engine/local_cluster.h"
 #include "traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
 
-constexpr uint32_t kRowsPerBatch = 100;
 constexpr uint32_t kBatchesPerPass = 5;
 
 struct Options {
-  std::string model_path;
   LocalClusterOptions cluster;
   uint32_t load_thread_count = 8;
   uint32_t warmup_step_count = 10;
@@ -162,13 +156,9 @@ class Benchmark {
   uint64_t start_visit_count_ = 0;
 };
 
-Status RunBenchmark(const Options& options) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(options.model_path));
-  if (!network->settings().features) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has no [features]", options.model_path);
-  }
+void RunBenchmark(const Network& network, const Options& options) {
   const TimePoint load_start = BootClock::now();
-  Benchmark benchmark(*network, options);
+  Benchmark benchmark(network, options);
   fmt::print("loaded in {:.1f} s: ", ToSeconds(BootClock::now() - load_start));
   benchmark.PrintMemory();
   for (uint32_t step = 0; step < options.warmup_step_count; ++step) {
@@ -180,34 +170,21 @@ Status RunBenchmark(const Options& options) {
     benchmark.TimeScoring(true);
     benchmark.TimeOneServer();
   }
-  return OkStatus();
 }
 
 }  // namespace
-}  // namespace neurocut
 
-int main(int argc, char** argv) try {
-  // As in a node process: freed buffers are reused rather than returned to the system.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
-  neurocut::Options options;
-  CLI::App app("Times scoring and training passes of the engine.");
-  app.option_defaults()->always_capture_default();
-  app.add_option("model", options.model_path, "Model file")->required();
-  app.add_option("--partitions", options.cluster.partition_count)->check(CLI::PositiveNumber);
-  app.add_option("--threads", options.cluster.thread_count)->check(CLI::PositiveNumber);
-  app.add_option("--load-threads", options.load_thread_count)->check(CLI::PositiveNumber);
-  app.add_option("--warmup-steps", options.warmup_step_count);
-  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
-  app.add_option("--rounds", options.round_count);
-  app.add_option("--step-rows", options.rows_per_step)
-      ->check(CLI::Range(neurocut::kRowsPerBatch, 1U << 20));
-  app.add_option("--pass-rows", options.rows_per_scoring_pass)->check(CLI::PositiveNumber);
-  CLI11_PARSE(app, argc, argv);
-  const neurocut::Status status = neurocut::RunBenchmark(options);
-  if (!status.ok()) fmt::print(stderr, "{}\n", neurocut::GetMessage(status));
-  return status.ok() ? 0 : 1;
-} catch (const std::exception& error) {
-  std::fputs(error.what(), stderr);
-  return 1;
+BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.description("Times scoring and training passes of the engine.");
+  app.add_option("--partitions", options->cluster.partition_count)->check(CLI::PositiveNumber);
+  app.add_option("--threads", options->cluster.thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--load-threads", options->load_thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--warmup-steps", options->warmup_step_count);
+  app.add_option("--rounds", options->round_count);
+  app.add_option("--step-rows", options->rows_per_step)->check(CLI::Range(kRowsPerBatch, 1U << 20));
+  app.add_option("--pass-rows", options->rows_per_scoring_pass)->check(CLI::PositiveNumber);
+  return [options](const Network& network) { RunBenchmark(network, *options); };
 }
+
+}  // namespace neurocut

@@ -1,27 +1,21 @@
-// Accounts for the CPU time and the bytes of training steps, phase by phase. One copy of each
-// partition stands for all its replicas, and the partitions take turns on one thread.
-#include <hwy/targets.h>
-#include <malloc.h>
+// Accounts for the elapsed time and the bytes of training steps, phase by phase. One copy of each
+// partition stands for all its replicas, and the partitions take turns on the same threads.
 #include <sys/resource.h>
 
-#include <CLI/CLI.hpp>
 #include <deque>
-#include <exception>
 
 #include "base/time.h"
-#include "model/load_network.h"
+#include "bench/engine/benchmark_main.h"
 #include "tests/engine/local_cluster.h"
 #include "traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
 
-constexpr uint32_t kRowsPerBatch = 100;
-
 struct Options {
-  std::string model_path;
   uint32_t partition_count = 40;
   uint32_t trainer_count = 4;
+  uint32_t thread_count = 1;
   uint32_t load_thread_count = 8;
   uint32_t round_count = 3;
   uint32_t steps_per_round = 4;
@@ -67,7 +61,9 @@ class StepBenchmark {
       : settings_(network.settings()),
         options_(options),
         traffic_(*settings_.features, settings_.input_count(), 1),
-        cluster_(network, {.partition_count = options.partition_count}, options.load_thread_count),
+        cluster_(network,
+                 {.partition_count = options.partition_count, .thread_count = options.thread_count},
+                 options.load_thread_count),
         version_(cluster_.version()),
         parameters_(cluster_.parameters()) {}
 
@@ -231,46 +227,31 @@ class StepBenchmark {
   std::deque<PhaseCost> costs_;
 };
 
-Status RunBenchmark(const Options& options) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(options.model_path));
-  if (!network->settings().features) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has no [features]", options.model_path);
-  }
-  StepBenchmark benchmark(*network, options);
+void RunBenchmark(const Network& network, const Options& options) {
+  StepBenchmark benchmark(network, options);
   benchmark.RunRound();  // Warm-up.
   for (uint32_t round = 0; round < options.round_count; ++round) {
     benchmark.RunRound();
     benchmark.PrintCosts();
   }
-  return OkStatus();
 }
 
 }  // namespace
-}  // namespace neurocut
 
-int main(int argc, char** argv) try {
-  // As in a node process: freed buffers are reused rather than returned to the system.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
-  neurocut::Options options;
-  CLI::App app("Times each phase of a training step, and counts its bytes.");
-  app.option_defaults()->always_capture_default();
-  app.add_option("model", options.model_path, "Model file")->required();
-  for (const auto& [name, value] : {std::pair{"--partitions", &options.partition_count},
-                                    {"--trainers", &options.trainer_count},
-                                    {"--load-threads", &options.load_thread_count},
-                                    {"--rounds", &options.round_count},
-                                    {"--round-steps", &options.steps_per_round},
-                                    {"--step-passes", &options.passes_per_step},
-                                    {"--pass-rows", &options.rows_per_pass}}) {
+BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.description("Times each phase of a training step, and counts its bytes.");
+  for (const auto& [name, value] : {std::pair{"--partitions", &options->partition_count},
+                                    {"--trainers", &options->trainer_count},
+                                    {"--threads", &options->thread_count},
+                                    {"--load-threads", &options->load_thread_count},
+                                    {"--rounds", &options->round_count},
+                                    {"--round-steps", &options->steps_per_round},
+                                    {"--step-passes", &options->passes_per_step},
+                                    {"--pass-rows", &options->rows_per_pass}}) {
     app.add_option(name, *value)->check(CLI::PositiveNumber);
   }
-  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
-  CLI11_PARSE(app, argc, argv);
-  const neurocut::Status status = neurocut::RunBenchmark(options);
-  if (!status.ok()) fmt::print(stderr, "{}\n", neurocut::GetMessage(status));
-  return status.ok() ? 0 : 1;
-} catch (const std::exception& error) {
-  std::fputs(error.what(), stderr);
-  return 1;
+  return [options](const Network& network) { RunBenchmark(network, *options); };
 }
+
+}  // namespace neurocut

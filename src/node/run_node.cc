@@ -7,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
+#include "base/allocator.h"
 #include "base/thread_pool.h"
 #include "cluster/cluster_file.h"
 #include "cluster/credential_files.h"
@@ -65,13 +66,6 @@ class ControllerProcess final : public Node {
   Node& controller_;
   Node& consensus_;
 };
-
-// By default glibc unmaps freed buffers over 128 KiB and trims the heap eagerly, so each pass would
-// fault the pages of its frames in again.
-void RetainFreedMemory() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
-}
 
 // In a virtual machine the first touch of a page can take 100 us, so a pass or step that is larger
 // than any before it would stall the server. The heap keeps these pages; see RetainFreedMemory.
