@@ -19,14 +19,14 @@ MUTATIONS = [
     (
         "commit before every server is prepared",
         "protocol/controller/attempt_driver.cc",
-        "if (prepared_entries_.size() == servers_.size()) SumDigests();",
-        "if (prepared_entries_.size() * 2 > servers_.size()) SumDigests();",
+        "if (!unprepared_servers_.empty()) return;",
+        "if (unprepared_servers_.size() >= prepared_entries_.size()) return;",
     ),
     (
         "stage before every delta has arrived",
         "protocol/server/attempt_participant.cc",
-        "return attempt_->delta_count == attempt_->owners.size();",
-        "return attempt_->delta_count > 0;",
+        "return attempt_->deltas.size() == attempt_->owners.size();",
+        "return !attempt_->deltas.empty();",
     ),
     (
         "prepare without checking the pass count",

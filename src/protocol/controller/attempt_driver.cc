@@ -7,10 +7,21 @@ namespace neurocut {
 namespace {
 
 constexpr Duration kStallMargin = 50ms;
+// The size of a partial round of probes.
+constexpr size_t kPartialProbeCount = 32;
+// A new coordinator's estimate of the duration of a pass, and of the phase after Prepare.
+constexpr Duration kMinInitialDuration = 20ms;
+constexpr Duration kMaxInitialDuration = 100ms;
+constexpr Duration kInitialDurationPerServer = 250us;
 
 void UpdateAverage(Duration& average, Duration sample) { average += (sample - average) / 8; }
 
 }  // namespace
+
+AttemptTiming::AttemptTiming(const Topology& topology)
+    : pass_duration(std::clamp<Duration>(topology.server_count() * kInitialDurationPerServer,
+                                         kMinInitialDuration, kMaxInitialDuration)),
+      prepare_duration(pass_duration) {}
 
 AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& settings,
                              AttemptPlan plan, AttemptTiming& timing)
@@ -19,11 +30,10 @@ AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& sett
       plan_(std::move(plan)),
       timing_(timing),
       start_time_(environment.GetTime()),
-      servers_(plan_.participants.owners.ListServers()),
       scheduler_(environment.topology(), plan_.roster, plan_.participants.owners, plan_.speeds,
                  plan_.id.number() * (plan_.segments.size() + 1)),
-      pass_counts_(environment.topology().server_count()) {
-  std::ranges::copy(plan_.participants.followers.ListServers(), std::back_inserter(servers_));
+      pass_counts_(environment.topology().server_count()),
+      stall_detector_(environment, plan_.participants, timing.timeout_scale) {
   result_.segments.resize(plan_.segments.size());
   StartPasses();
 }
@@ -57,17 +67,21 @@ void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) 
   if (failure_ || is_prepared()) return;
   if (message.has_pass_result()) HandlePassResult(sender, message.pass_result());
   if (message.has_prepared()) HandlePrepared(sender, message.prepared());
-  if (message.has_probe_reply() && stall_detector_) {
-    stall_detector_->HandleReply(sender, message.probe_reply());
-  }
+  if (message.has_probe_reply()) stall_detector_.HandleReply(sender, message.probe_reply());
 }
 
 void AttemptDriver::HandleLinkFailure(NodeId peer) {
-  if (!plan_.participants.owners.Contains(peer) && !plan_.participants.followers.Contains(peer)) {
-    return;
+  if (failure_ || is_prepared() || !plan_.participants.Contains(peer)) return;
+  stall_detector_.HandleLinkFailure(peer);
+}
+
+void AttemptDriver::RetainFollowers(const ServerSet& view) {
+  for (const NodeId follower : plan_.participants.followers.ListServers()) {
+    if (view.Contains(follower)) continue;
+    plan_.participants.followers.Erase(follower);
+    unprepared_servers_.erase(follower);
   }
-  has_link_failure_ = true;
-  if (stall_detector_) stall_detector_->HandleLinkFailure(peer);
+  if (prepare_time_ && !failure_ && !is_prepared()) FinishIfPrepared();
 }
 
 void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& result) {
@@ -87,6 +101,7 @@ void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& resu
     return;
   }
   result_.segments[pass.segment_index] = *std::move(decoded);
+  progress_time_ = environment_.GetTime();
   scheduler_.FinishPass(pass.schedule);
   StartPasses();
   if (passes_.empty()) SendPrepare();
@@ -94,6 +109,7 @@ void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& resu
 
 void AttemptDriver::SendPrepare() {
   prepare_time_ = environment_.GetTime();
+  progress_time_.reset();
   wire::Envelope message;
   wire::Prepare& prepare = *message.mutable_prepare();
   *prepare.mutable_attempt() = plan_.id;
@@ -107,11 +123,13 @@ void AttemptDriver::SendPrepare() {
   const Topology& topology = environment_.topology();
   const auto subtree_count = std::min(
       topology.partition_count, static_cast<uint32_t>(2 * std::sqrt(topology.server_count())));
-  std::vector<std::vector<NodeId>> subtrees(subtree_count);
-  for (const NodeId server : servers_) {
-    subtrees[topology.GetPartition(server).value() % subtree_count].push_back(server);
+  subtrees_.resize(subtree_count);
+  // Owners come first, so a follower never leads a subtree.
+  for (const NodeId server : plan_.participants.ListServers()) {
+    subtrees_[topology.GetPartition(server).value() % subtree_count].push_back(server);
+    unprepared_servers_.insert(server);
   }
-  for (const std::vector<NodeId>& subtree : subtrees) {
+  for (const std::vector<NodeId>& subtree : subtrees_) {
     prepare.clear_subtree();
     prepare.clear_pass_counts();
     for (const NodeId server : subtree) {
@@ -123,21 +141,26 @@ void AttemptDriver::SendPrepare() {
 }
 
 void AttemptDriver::HandlePrepared(NodeId sender, const wire::Prepared& prepared) {
-  if (prepared.attempt() != plan_.id) return;
+  if (prepared.attempt() != plan_.id || !prepare_time_ || !plan_.participants.Contains(sender)) {
+    return;
+  }
   if (prepared.is_declined()) {
     failure_ = {{sender}, "the server declined to prepare a step", prepared.error()};
     return;
   }
   for (const wire::Prepared::Entry& entry : prepared.entries()) {
+    if (unprepared_servers_.erase(NodeId(entry.server())) == 0) continue;
     prepared_entries_[NodeId(entry.server())] = entry;
+    progress_time_ = environment_.GetTime();
   }
-  if (prepared_entries_.size() == servers_.size()) SumDigests();
+  FinishIfPrepared();
 }
 
-void AttemptDriver::SumDigests() {
+void AttemptDriver::FinishIfPrepared() {
+  if (!unprepared_servers_.empty()) return;
   const Topology& topology = environment_.topology();
   std::vector<const wire::Prepared::Entry*> first_entries(topology.partition_count);
-  for (const NodeId server : servers_) {
+  for (const NodeId server : plan_.participants.ListServers()) {
     const wire::Prepared::Entry& entry = prepared_entries_[server];
     const wire::Prepared::Entry*& first = first_entries[topology.GetPartition(server).value()];
     if (first == nullptr) {
@@ -156,25 +179,55 @@ void AttemptDriver::SumDigests() {
   UpdateAverage(timing_.prepare_duration, environment_.GetTime() - *prepare_time_);
 }
 
-TimePoint AttemptDriver::GetStallTime() const {
-  if (has_link_failure_) return kDistantPast;
+TimePoint AttemptDriver::GetLateTime() const {
   if (prepare_time_) return *prepare_time_ + timing_.prepare_duration * 3 / 2 + kStallMargin;
   TimePoint oldest = kDistantFuture;
   for (const auto& [id, pass] : passes_) oldest = std::min(oldest, pass.call.start_time());
   return oldest + timing_.pass_duration * 3 / 2 + kStallMargin;
 }
 
+std::vector<NodeId> AttemptDriver::ListAwaitedServers(size_t min_count) const {
+  std::map<size_t, std::span<const NodeId>> groups;
+  for (const auto& [id, pass] : passes_) groups[pass.segment_index] = pass.call.lineup();
+  const auto is_unprepared = [this](NodeId server) { return unprepared_servers_.contains(server); };
+  for (size_t index = 0; index < subtrees_.size(); ++index) {
+    if (std::ranges::any_of(subtrees_[index], is_unprepared)) groups[index] = subtrees_[index];
+  }
+  std::set<NodeId> servers;
+  for (const auto& [index, group] : groups) {
+    if (servers.size() >= min_count) break;
+    std::ranges::copy_if(group, std::inserter(servers, servers.end()),
+                         [this](NodeId server) { return plan_.participants.Contains(server); });
+  }
+  return {servers.begin(), servers.end()};
+}
+
+// Results that stop arriving start partial rounds, and a late attempt gets complete ones.
+TimePoint AttemptDriver::StartProbesIfDue() {
+  const TimePoint now = environment_.GetTime();
+  const TimePoint late_time = stall_detector_.has_straggler() ? kDistantPast : GetLateTime();
+  const bool is_late = now >= late_time;
+  if (!is_late) stall_detector_.ResetHistory();
+  const TimePoint stall_time = progress_time_ && !stall_detector_.has_straggler()
+                                   ? *progress_time_ + kStallMargin
+                                   : late_time;
+  const TimePoint round_time = std::max(stall_time, stall_detector_.deadline());
+  if (now < round_time) return round_time;
+  stall_detector_.StartRound(ListAwaitedServers(is_late ? SIZE_MAX : kPartialProbeCount),
+                             is_late ? ProbeScope::kComplete : ProbeScope::kPartial);
+  return now;
+}
+
 TimePoint AttemptDriver::Advance() {
   if (failure_ || is_prepared()) return kDistantFuture;
-  if (const TimePoint stall_time = GetStallTime();
-      environment_.GetTime() < stall_time &&
-      !(stall_detector_ && stall_detector_->has_straggler())) {
-    stall_detector_.reset();
-    return stall_time;
-  }
-  if (!stall_detector_) stall_detector_.emplace(environment_, servers_, timing_.timeout_scale);
-  failure_ = stall_detector_->Advance();
-  return stall_detector_->deadline();
+  std::optional<StallVerdict> verdict = stall_detector_.Advance();
+  if (!verdict) return stall_detector_.is_probing() ? stall_detector_.deadline() : StartProbesIfDue();
+  const auto is_owner = [this](NodeId server) { return plan_.participants.owners.Contains(server); };
+  const bool can_continue =
+      !verdict->suspects.empty() && std::ranges::none_of(verdict->suspects, is_owner);
+  (can_continue ? follower_failure_ : failure_) = std::move(verdict);
+  stall_detector_.ResetHistory();
+  return environment_.GetTime();
 }
 
 }  // namespace neurocut

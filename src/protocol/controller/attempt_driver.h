@@ -3,21 +3,24 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "engine/pass_result.h"
-#include "protocol/controller/membership.h"
 #include "protocol/controller/stall_detector.h"
 #include "protocol/controller/trainer_scheduler.h"
+#include "protocol/identifiers.h"
 #include "protocol/pass_call.h"
 
 namespace neurocut {
 
 // What the coordinator has learned about how long an attempt's parts take.
 struct AttemptTiming {
-  Duration pass_duration = 20ms;
-  Duration prepare_duration = 20ms;
+  explicit AttemptTiming(const Topology& topology);
+
+  Duration pass_duration;
+  Duration prepare_duration;
   int timeout_scale = 1;  // Grows while attempts keep failing.
 };
 
@@ -42,6 +45,9 @@ struct AttemptResult {
 
 // Drives one attempt, from its first pass until every participant has staged the step or the
 // attempt has failed. It commits nothing, so the coordinator may discard it at any time.
+//
+// A follower contributes nothing to the step's values, so the attempt goes on without one that
+// stalls. That server has staged the whole step or none of it, and rejoins like any other.
 class AttemptDriver {
  public:
   // The reference arguments must outlive this object.
@@ -55,6 +61,12 @@ class AttemptDriver {
   Duration duration() const { return *duration_; }
   const AttemptResult& result() const { return result_; }
   const std::optional<StallVerdict>& failure() const { return failure_; }
+  // A verdict whose suspects are all followers. The caller removes them from the view.
+  std::optional<StallVerdict> TakeFollowerFailure() {
+    return std::exchange(follower_failure_, std::nullopt);
+  }
+  // Stops waiting for the followers that are not in `view`.
+  void RetainFollowers(const ServerSet& view);
 
   // Takes PassResult, Prepared and ProbeReply messages, and ignores those of other attempts.
   void HandleMessage(NodeId sender, const wire::Envelope& message);
@@ -74,28 +86,35 @@ class AttemptDriver {
   void HandlePassResult(NodeId sender, const wire::PassResult& result);
   void SendPrepare();
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
-  void SumDigests();
-  TimePoint GetStallTime() const;
+  void FinishIfPrepared();
+  TimePoint GetLateTime() const;
+  // The servers that the attempt waits for, in whole lineups or subtrees, oldest first. The list
+  // ends once it has `min_count` servers.
+  std::vector<NodeId> ListAwaitedServers(size_t min_count) const;
+  TimePoint StartProbesIfDue();
 
   Environment& environment_;
   const ModelSettings& settings_;
-  const AttemptPlan plan_;
+  AttemptPlan plan_;  // Only its followers change.
   AttemptTiming& timing_;
   const TimePoint start_time_;
-  std::vector<NodeId> servers_;  // The owners and the followers.
   TrainerScheduler scheduler_;
 
   size_t next_segment_index_ = 0;
   std::map<uint64_t, Pass> passes_;    // In flight, by id.
   std::vector<uint32_t> pass_counts_;  // For each server of the cluster.
   std::optional<TimePoint> prepare_time_;
+  std::vector<std::vector<NodeId>> subtrees_;
+  std::set<NodeId> unprepared_servers_;  // From prepare_time_ on, the participants with no entry.
   std::map<NodeId, wire::Prepared::Entry> prepared_entries_;
   std::optional<Duration> duration_;  // Until every participant had staged the step.
   AttemptResult result_;
 
-  bool has_link_failure_ = false;
-  std::optional<StallDetector> stall_detector_;
+  // Of the last completed pass or, from prepare_time_ on, the last new entry.
+  std::optional<TimePoint> progress_time_;
+  StallDetector stall_detector_;
   std::optional<StallVerdict> failure_;
+  std::optional<StallVerdict> follower_failure_;
 };
 
 }  // namespace neurocut

@@ -41,6 +41,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       recovery_(environment, log, membership_),
       reporter_(environment, membership_, checkpoints_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
+      timing_(environment.topology()),
       next_segment_key_(epoch_.value(), 0),
       last_covered_time_(start_time_) {
   if (log.head() == nullptr) {
@@ -205,6 +206,11 @@ void Coordinator::CommitFirstRecordIfReady() {
 TimePoint Coordinator::AdvanceAttempt() {
   if (!attempt_) return kDistantFuture;
   const TimePoint deadline = attempt_->Advance();
+  if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeSuspects(*failure);
+  if (const uint64_t count = membership_.view_change_count();
+      std::exchange(handled_view_change_count_, count) != count) {
+    attempt_->RetainFollowers(membership_.GetNextView());
+  }
   if (attempt_->is_prepared() && membership_.is_every_partition_covered()) return kDistantFuture;
   const Duration duration = environment_.GetTime() - attempt_->start_time();
   if (attempt_->failure()) {
@@ -224,6 +230,11 @@ TimePoint Coordinator::AdvanceAttempt() {
   return kDistantFuture;
 }
 
+void Coordinator::ExcludeSuspects(const StallVerdict& failure) {
+  membership_.Exclude(failure.suspects, failure.reason);
+  last_exclusion_time_ = environment_.GetTime();
+}
+
 void Coordinator::HandleFailedAttempt() {
   const StallVerdict failure = *attempt_->failure();
   // A replayed step has been computed before, so its batches are not at fault.
@@ -231,8 +242,7 @@ void Coordinator::HandleFailedAttempt() {
   if (!recovery_.is_active())
     blame = failure_classifier_.ClassifyFailure(failure, membership_.view());
   if (blame.is_on_suspects) {
-    membership_.Exclude(failure.suspects, failure.reason);
-    last_exclusion_time_ = environment_.GetTime();
+    ExcludeSuspects(failure);
     if (failure.suspects.empty()) {
       environment_.Log(Severity::kWarning, "repeating an attempt: " + failure.reason);
     }

@@ -47,6 +47,7 @@ class Coordinator {
   void CommitFirstRecordIfReady();
 
   TimePoint AdvanceAttempt();
+  void ExcludeSuspects(const StallVerdict& failure);
   void HandleFailedAttempt();
   void WithdrawStep();
   void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
@@ -85,6 +86,7 @@ class Coordinator {
   AttemptTiming timing_;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t attempt_count_ = 0;
+  uint64_t handled_view_change_count_ = 0;
   SegmentKey next_segment_key_;
 
   Status history_status_;

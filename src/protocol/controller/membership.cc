@@ -139,6 +139,7 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     }
     view_.Erase(server);
     joiners_.Erase(server);
+    if (owners_.Contains(server)) is_attempt_intact_ = false;
     Server& entry = servers_[server.value()];
     const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
     entry.admission_delay =
@@ -150,7 +151,6 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     excluded.push_back(server);
   }
   if (excluded.empty()) return;
-  is_attempt_intact_ = false;
   ++view_change_count_;
   environment_.Log(Severity::kWarning,
                    fmt::format("removed {} from the view: {}",
@@ -194,7 +194,8 @@ Participants Membership::BeginAttempt(ServerSet owners) {
     }
   }
   is_attempt_intact_ = true;
-  Participants participants{std::move(owners), GetNextView()};
+  owners_ = std::move(owners);
+  Participants participants{owners_, GetNextView()};
   for (const NodeId owner : participants.owners.ListServers()) participants.followers.Erase(owner);
   return participants;
 }

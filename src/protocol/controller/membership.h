@@ -6,18 +6,10 @@
 #include <vector>
 
 #include "protocol/identifiers.h"
-#include "protocol/server_set.h"
+#include "protocol/participants.h"
 #include "runtime/environment.h"
 
 namespace neurocut {
-
-// The servers of one attempt.
-struct Participants {
-  ServerSet owners;  // They run the passes and compute the new values.
-  // They only stage the new values: the rest of the view, and the servers that are about to hold
-  // the base state and enter the view if the attempt commits.
-  ServerSet followers;
-};
 
 // The coordinator's knowledge of the servers: their last reports, and the view.
 //
@@ -65,7 +57,7 @@ class Membership {
 
   // `owners` are servers of the view. Call AdmitServers before choosing them.
   Participants BeginAttempt(ServerSet owners);
-  // Whether every participant of the present attempt is still in it.
+  // Whether every owner of the present attempt is still in the view.
   bool is_attempt_intact() const { return is_attempt_intact_; }
   // The view after the present attempt has committed.
   ServerSet GetNextView() const;
@@ -91,6 +83,7 @@ class Membership {
   ServerSet view_;
   std::vector<uint32_t> member_counts_;  // In the view, for each partition.
   uint32_t uncovered_partition_count_;
+  ServerSet owners_;  // Of the last attempt.
   ServerSet joiners_;
   bool is_attempt_intact_ = false;
   uint64_t view_change_count_ = 0;

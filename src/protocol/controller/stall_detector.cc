@@ -5,12 +5,12 @@
 namespace neurocut {
 namespace {
 
-constexpr Duration kProbeTimeout = 120ms;
-constexpr Duration kProbeTimeoutPerServer = 100us;
-constexpr Duration kWholePartitionTimeout = 1500ms;
-constexpr Duration kRoundInterval = 50ms;
+constexpr Duration kMinRoundInterval = 50ms;
+constexpr Duration kMaxRoundInterval = 500ms;
 // Keeps the probes from taking most of the coordinator's network interface.
-constexpr Duration kRoundIntervalPerServer = 500us;
+constexpr Duration kRoundIntervalPerServer = 1ms;
+// A TCP retransmission timeout stalls a working link for 200 to 300 ms.
+constexpr Duration kBrokenLinkTimeout = 300ms;
 constexpr Duration kIdleTimeout = 400ms;
 constexpr Duration kStragglerTimeout = 350ms;
 
@@ -36,97 +36,63 @@ std::vector<NodeId> CoverLinks(std::vector<std::pair<NodeId, NodeId>> links) {
 
 }  // namespace
 
-StallDetector::StallDetector(Environment& environment, std::vector<NodeId> servers,
-                             int timeout_scale)
-    : environment_(environment),
-      servers_(std::move(servers)),
-      timeout_scale_(timeout_scale),
-      last_event_time_(environment.GetTime()),
-      last_round_end_time_(last_event_time_) {}
-
-void StallDetector::StartRound() {
-  round_ = {.probe_id = environment_.DrawRandomBits(), .start_time = environment_.GetTime()};
-  for (const NodeId server : servers_) round_->awaited[server] = false;
-  wire::Envelope message;
-  message.mutable_probe()->set_id(round_->probe_id);
+void StallDetector::StartRound(std::vector<NodeId> servers, ProbeScope scope) {
+  deadline_ = environment_.GetTime();
+  round_interval_ = std::clamp(std::ssize(servers) * kRoundIntervalPerServer, kMinRoundInterval,
+                               kMaxRoundInterval);
   // Probes between servers cost much more, so they wait until the attempt has stopped advancing.
-  message.mutable_probe()->set_checks_peers(round_count_++ > 0 &&
-                                            last_event_time_ + kRoundInterval * 2 <= deadline_);
-  environment_.Multicast(servers_, message);
-  deadline_ =
-      environment_.GetTime() +
-      timeout_scale_ * (kProbeTimeout + static_cast<int>(servers_.size()) * kProbeTimeoutPerServer);
+  const bool checks_peers = scope == ProbeScope::kComplete &&
+history_.last_event_count && deadline_ - history_.last_event_time >= 2 * kMinRoundInterval;
+  round_.emplace(Round{{environment_, participants_, timeout_scale_, checks_peers}, scope});
+  round_->probes.ProbeServers(std::move(servers));
 }
 
 void StallDetector::HandleReply(NodeId server, const wire::ProbeReply& reply) {
-  if (!round_ || reply.id() != round_->probe_id) return;
-  const auto entry = round_->awaited.extract(server);
-  if (entry.empty()) return;
-  // While many replies are missing, the delay is this controller's or the network's.
-  if (4 * round_->awaited.size() > servers_.size()) {
-    deadline_ = std::max(deadline_, environment_.GetTime() + timeout_scale_ * kProbeTimeout);
-  }
-  round_->link_failure_count -= entry.mapped() ? 1 : 0;
+  if (!round_ || !round_->probes.HandleReply(server, reply)) return;
   round_->event_count += reply.training_event_count();
   if (reply.has_training_work()) round_->busy_servers.push_back(server);
   for (const uint32_t peer : reply.silent_peers()) {
-    round_->broken_links.emplace_back(server, NodeId(peer));
+    if (participants_.Contains(NodeId(peer))) round_->broken_links.emplace_back(server, peer);
   }
 }
 
 void StallDetector::HandleLinkFailure(NodeId server) {
-  if (!round_) return;
-  const auto entry = round_->awaited.find(server);
-  if (entry != round_->awaited.end() && !std::exchange(entry->second, true)) {
-    ++round_->link_failure_count;
-  }
-}
-
-bool StallDetector::IsWholePartitionSilent() const {
-  const Topology& topology = environment_.topology();
-  std::vector<bool> is_silent(topology.partition_count, true);
-  for (const NodeId server : servers_) {
-    if (!round_->awaited.contains(server)) is_silent[topology.GetPartition(server).value()] = false;
-  }
-  return std::ranges::count(is_silent, true) != 0;
+  if (!round_) return StartRound({server}, ProbeScope::kPartial);
+  round_->probes.HandleLinkFailure(server);
+  round_->probes.ProbeServers({server});
 }
 
 std::optional<StallVerdict> StallDetector::Advance() {
-  const TimePoint now = environment_.GetTime();
-  if (!round_) {
-    if (now >= deadline_) StartRound();
-    return std::nullopt;
+  if (!round_) return std::nullopt;
+  deadline_ = round_->probes.Advance();
+  if (deadline_ != kDistantPast) return std::nullopt;
+  deadline_ = environment_.GetTime() + round_interval_;
+  const Round round = *std::move(round_);
+  round_.reset();
+  if (std::vector<NodeId> silent = round.probes.ListAwaitedServers(); !silent.empty()) {
+    return StallVerdict{std::move(silent), "no answer to a probe"};
   }
-  if (now < deadline_ && round_->awaited.size() > round_->link_failure_count) return std::nullopt;
-  // Removing every server of a partition cannot help the step, so those get much longer to answer.
-  if (round_->awaited.size() > round_->link_failure_count && IsWholePartitionSilent() &&
-      now < round_->start_time + kWholePartitionTimeout) {
-    deadline_ = now + kRoundInterval;
-    return std::nullopt;
-  }
-  deadline_ = now + std::max(kRoundInterval, std::ssize(servers_) * kRoundIntervalPerServer);
-  return JudgeRound(*std::exchange(round_, std::nullopt));
+  return round.scope == ProbeScope::kComplete ? JudgeProgress(round) : std::nullopt;
 }
 
-std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
-  if (!round.awaited.empty()) {
-    StallVerdict verdict{.reason = "no answer to a probe"};
-    for (const auto& [server, has_failed_link] : round.awaited) verdict.suspects.push_back(server);
-    return verdict;
-  }
+std::optional<StallVerdict> StallDetector::JudgeProgress(const Round& round) {
   const TimePoint now = environment_.GetTime();
   // One sample says little about a long pause between rounds, unless the previous one agrees.
-  TimePoint sample_start_time = std::exchange(last_round_end_time_, now);
-  if (std::exchange(last_busy_servers_, round.busy_servers) != round.busy_servers) {
-    sample_start_time = std::max(sample_start_time, round.start_time - kRoundInterval);
+  TimePoint sample_start_time = std::exchange(history_.last_round_end_time, now);
+  if (!history_.last_event_count) sample_start_time = round.probes.start_time();
+  if (std::exchange(history_.last_busy_servers, round.busy_servers) != round.busy_servers) {
+    sample_start_time = std::max(sample_start_time, round.probes.start_time() - kMinRoundInterval);
   }
   const bool has_advanced =
-      std::exchange(last_event_count_, round.event_count) != round.event_count;
-  if (has_advanced || !round.busy_servers.empty()) {
-    last_event_time_ = now;
-  } else if (!round.broken_links.empty()) {
+      std::exchange(history_.last_event_count, round.event_count) != round.event_count;
+  if (has_advanced || !round.busy_servers.empty()) history_.last_event_time = now;
+  const Duration idle_duration = now - history_.last_event_time;
+  if (!round.broken_links.empty() && idle_duration > kBrokenLinkTimeout) {
     return StallVerdict{CoverLinks(round.broken_links), "a link between servers does not work"};
-  } else if (now - last_event_time_ > timeout_scale_ * kIdleTimeout) {
+  }
+  // The second round that checks peers is the first that can show a broken link.
+  history_.idle_round_count = idle_duration == 0s ? 0 : history_.idle_round_count + 1;
+  if (idle_duration > timeout_scale_ * kIdleTimeout && history_.idle_round_count >= 2) {
     return StallVerdict{.reason = "a message was lost"};
   }
 
@@ -136,12 +102,11 @@ std::optional<StallVerdict> StallDetector::JudgeRound(const Round& round) {
 
 std::optional<StallVerdict> StallDetector::JudgeStraggler(NodeId server, Duration round_duration) {
   const Topology& topology = environment_.topology();
-  const auto is_standby = [&](NodeId other) {
-    return other != server && topology.GetPartition(other) == topology.GetPartition(server);
-  };
-  if (std::ranges::none_of(servers_, is_standby)) return std::nullopt;
-  const Duration duration = straggling_durations_[server] += round_duration;
-  has_straggler_ |= duration > kProbeTimeout;
+  if (participants_.ListGroupMembers(topology, topology.GetPartition(server)).size() < 2) {
+    return std::nullopt;
+  }
+  const Duration duration = history_.straggling_durations[server] += round_duration;
+  history_.has_straggler |= duration > ProbeRound::kMinTimeout;
   if (duration <= timeout_scale_ * kStragglerTimeout) return std::nullopt;
   return StallVerdict{{server}, "it is much slower than the others"};
 }

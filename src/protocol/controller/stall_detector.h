@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "protocol/controller/probe_round.h"
 
 namespace neurocut {
 
@@ -18,50 +18,65 @@ struct StallVerdict {
   std::string computation_error;
 };
 
+enum class ProbeScope {
+  // Some of the servers that the attempt waits for. The round finds only silent servers.
+  kPartial,
+  // All of them. Successive rounds also find a straggler, a broken link and a lost message.
+  kComplete,
+};
+
 // Finds out why an attempt is late. A stalled exchange makes all its servers look slow, so this
-// probes each of them directly, in rounds, until the attempt ends or there is a verdict.
+// probes each of them, in rounds, until the attempt ends or there is a verdict.
 class StallDetector {
  public:
-  // `timeout_scale` multiplies every timeout.
-  StallDetector(Environment& environment, std::vector<NodeId> servers, int timeout_scale);
+  // The reference arguments must outlive this object. `timeout_scale` multiplies every timeout.
+  StallDetector(Environment& environment, const Participants& participants, int timeout_scale)
+      : environment_(environment), participants_(participants), timeout_scale_(timeout_scale) {}
 
-  void HandleReply(NodeId server, const wire::ProbeReply& reply);
-  // A link failure during a round counts as that server's silence, without waiting.
-  void HandleLinkFailure(NodeId server);
-  std::optional<StallVerdict> Advance();
+  bool is_probing() const { return round_.has_value(); }
+  // When to call Advance again during a round, and otherwise the earliest start of the next one.
   TimePoint deadline() const { return deadline_; }
   // Whether one server has long been the only busy one. The rounds must then go on until the
   // attempt ends, also if it is no longer late, so that the server's delays in all phases add up.
-  bool has_straggler() const { return has_straggler_; }
+  bool has_straggler() const { return history_.has_straggler; }
+
+  // Requires that is_probing() is false.
+  void StartRound(std::vector<NodeId> servers, ProbeScope scope);
+  void HandleReply(NodeId server, const wire::ProbeReply& reply);
+  // Probes the participant `server` at once.
+  void HandleLinkFailure(NodeId server);
+  std::optional<StallVerdict> Advance();
+  // Discards what the complete rounds so far have shown.
+  void ResetHistory() { history_ = {}; }
 
  private:
   struct Round {
-    uint64_t probe_id = 0;
-    TimePoint start_time;
-    std::map<NodeId, bool> awaited;  // The value says whether the server's link has failed.
+    ProbeRound probes;
+    ProbeScope scope = ProbeScope::kPartial;
     std::vector<NodeId> busy_servers;
     std::vector<std::pair<NodeId, NodeId>> broken_links;
     uint64_t event_count = 0;
-    size_t link_failure_count = 0;
+  };
+  struct History {
+    std::optional<uint64_t> last_event_count;
+    TimePoint last_event_time;
+    uint32_t idle_round_count = 0;  // Since last_event_time.
+    TimePoint last_round_end_time = kDistantPast;
+    std::vector<NodeId> last_busy_servers;
+    std::map<NodeId, Duration> straggling_durations;  // For how long each was the only busy server.
+    bool has_straggler = false;
   };
 
-  void StartRound();
-  bool IsWholePartitionSilent() const;
-  std::optional<StallVerdict> JudgeRound(const Round& round);
+  std::optional<StallVerdict> JudgeProgress(const Round& round);
   std::optional<StallVerdict> JudgeStraggler(NodeId server, Duration round_duration);
 
   Environment& environment_;
-  const std::vector<NodeId> servers_;
+  const Participants& participants_;
   const int timeout_scale_;
   std::optional<Round> round_;
-  uint32_t round_count_ = 0;
-  TimePoint deadline_ = kDistantPast;  // Of the round, or of the pause after it.
-  uint64_t last_event_count_ = 0;
-  TimePoint last_event_time_;
-  TimePoint last_round_end_time_;
-  std::vector<NodeId> last_busy_servers_;
-  std::map<NodeId, Duration> straggling_durations_;  // For how long each was the only busy server.
-  bool has_straggler_ = false;
+  Duration round_interval_{};  // From the end of the present round to the start of the next.
+  TimePoint deadline_ = kDistantPast;
+  History history_;
 };
 
 }  // namespace neurocut

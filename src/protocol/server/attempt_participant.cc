@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/participants.h"
+
 namespace neurocut {
 
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
@@ -60,9 +62,9 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   const Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(self);
   attempt->prepare = prepare;
-  attempt->owners = ServerSet(prepare.owners()).ListGroupMembers(topology, partition);
-  attempt->members = ServerSet(prepare.followers()).ListGroupMembers(topology, partition);
-  std::ranges::copy(attempt->owners, std::back_inserter(attempt->members));
+  const Participants participants{ServerSet(prepare.owners()), ServerSet(prepare.followers())};
+  attempt->owners = participants.owners.ListGroupMembers(topology, partition);
+  attempt->members = participants.ListGroupMembers(topology, partition);
   if (!IsOwner()) {
     attempt->phase = Phase::kWaitingForBase;
     return;
@@ -94,6 +96,14 @@ void AttemptParticipant::HandlePrepared(const wire::Prepared& prepared) {
   if (attempt == nullptr) return;
   attempt->report.mutable_prepared()->mutable_entries()->MergeFrom(prepared.entries());
   ReportIfComplete();
+}
+
+void AttemptParticipant::ReportDirectly() {
+  if (!attempt_ || attempt_->phase == Phase::kRunningPasses) return;
+  attempt_->reports_directly = true;
+  if (attempt_->phase == Phase::kStaged) {
+    environment_.Send(NodeId(attempt_->prepare.coordinator()), attempt_->report);
+  }
 }
 
 bool AttemptParticipant::HasWork() const {
@@ -186,9 +196,8 @@ void AttemptParticipant::ReportIfComplete() {
   wire::Prepared& report = *attempt_->report.mutable_prepared();
   *report.mutable_attempt() = newest_id_;
   const NodeId leader(prepare.subtree(0));
-  if (leader != environment_.self()) {
-    environment_.Send(leader, attempt_->report);
-  } else if (report.entries_size() == prepare.subtree_size()) {
+  if (leader != environment_.self()) environment_.Send(leader, attempt_->report);
+  if (attempt_->reports_directly || report.entries_size() == prepare.subtree_size()) {
     environment_.Send(NodeId(prepare.coordinator()), attempt_->report);
   }
 }
@@ -205,7 +214,7 @@ void AttemptParticipant::Decline(const Status& error) {
 std::vector<NodeId> AttemptParticipant::ListContactedPeers() const {
   if (!attempt_) return {};
   ServerSet peers = attempt_->work ? attempt_->work->contacted_peers : ServerSet();
-  for (const NodeId member : attempt_->members) peers.Insert(member);
+  for (const NodeId member : IsOwner() ? attempt_->members : attempt_->owners) peers.Insert(member);
   if (!attempt_->prepare.subtree().empty()) peers.Insert(NodeId(attempt_->prepare.subtree(0)));
   if (attempt_->prepare.subtree_size() > 0 &&
       attempt_->prepare.subtree(0) == environment_.self().value()) {

@@ -34,6 +34,9 @@ class AttemptParticipant {
   void HandleGradients(wire::ShardGradients& gradients);
   void HandleDelta(wire::ShardDelta& delta);
   void HandlePrepared(const wire::Prepared& prepared);
+  // Sends the present attempt's report to the coordinator, now or once the step is staged, without
+  // waiting for the rest of the subtree. Does nothing before Prepare.
+  void ReportDirectly();
 
   bool HasWork() const;
   // Returns false if there was nothing to do.
@@ -67,6 +70,7 @@ class AttemptParticipant {
     std::vector<std::string> deltas;
     Digest digest_change = 0;
     wire::Envelope report;  // The entries of this server, and of its subtree if it leads one.
+    bool reports_directly = false;
   };
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.

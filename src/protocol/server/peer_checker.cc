@@ -23,4 +23,24 @@ std::vector<NodeId> PeerChecker::CheckPeers(const std::vector<NodeId>& peers) {
   return silent_peers;
 }
 
+void PeerChecker::HandleIndirectProbe(NodeId sender, const wire::Envelope& message) {
+  const wire::Probe& probe = message.probe();
+  if (const NodeId target(probe.route().target()); target != environment_.self()) {
+    if (target.value() < environment_.topology().server_count()) environment_.Send(target, message);
+    return;
+  }
+  wire::Envelope reply;
+  reply.mutable_probe_reply()->set_id(probe.id());
+  *reply.mutable_probe_reply()->mutable_route() = probe.route();
+  environment_.Send(sender, reply);
+}
+
+void PeerChecker::HandleReply(NodeId peer, const wire::Envelope& message) {
+  first_probe_times_.erase(peer);
+  const wire::ProbeReply& reply = message.probe_reply();
+  if (reply.has_route() && environment_.topology().GetRole(NodeId(reply.route().origin())) == Role::kController) {
+    environment_.Send(NodeId(reply.route().origin()), message);
+  }
+}
+
 }  // namespace neurocut

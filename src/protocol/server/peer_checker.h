@@ -8,14 +8,18 @@
 
 namespace neurocut {
 
-// Finds the peers that this server cannot exchange messages with, although the coordinator can.
+// Finds the peers that this server cannot exchange messages with, although the coordinator can,
+// and carries the coordinator's probes to the peers that only this server may reach.
 class PeerChecker {
  public:
   explicit PeerChecker(Environment& environment) : environment_(environment) {}
 
   // Probes `peers`, and returns those that have left an earlier probe unanswered for too long.
   std::vector<NodeId> CheckPeers(const std::vector<NodeId>& peers);
-  void HandleReply(NodeId peer) { first_probe_times_.erase(peer); }
+  // `message` is a Probe with a route. Answers it if this server is the target, else forwards it.
+  void HandleIndirectProbe(NodeId sender, const wire::Envelope& message);
+  // `message` is a ProbeReply. One with a route is forwarded to its origin.
+  void HandleReply(NodeId peer, const wire::Envelope& message);
 
  private:
   Environment& environment_;

@@ -55,9 +55,10 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kPrepared:
       return attempts_.HandlePrepared(message.prepared());
     case wire::Envelope::kProbe:
-      return HandleProbe(sender, message.probe());
+      return message.probe().has_route() ? peer_checker_.HandleIndirectProbe(sender, message)
+                                         : HandleProbe(sender, message.probe());
     case wire::Envelope::kProbeReply:
-      return peer_checker_.HandleReply(sender);
+      return peer_checker_.HandleReply(sender, message);
     case wire::Envelope::kDirective:
       return HandleDirective(sender, message.directive());
     case wire::Envelope::kCoordinatorHint:
@@ -104,6 +105,7 @@ void ServerNode::HandleProbe(NodeId sender, const wire::Probe& probe) {
   reply.set_has_state(replica_.is_open());
   reply.set_has_training_work(attempts_.HasWork() || passes_.HasRunnablePass(PassKind::kTraining));
   reply.set_training_event_count(attempts_.event_count() + passes_.training_event_count());
+  if (probe.requests_report()) attempts_.ReportDirectly();
   if (probe.checks_peers()) {
     for (const NodeId peer : peer_checker_.CheckPeers(attempts_.ListContactedPeers())) {
       reply.add_silent_peers(peer.value());
