@@ -100,8 +100,12 @@ Status RunServer(const NodeContext& context) {
                    OpenPosixDirectory(context.options.data_directory / kCheckpointDirectoryName));
   const size_t local_neuron_count =
       context.network.settings().neuron_count() / context.loop.topology().partition_count;
-  TouchHeap(std::min<size_t>(64 << 20, 128 * local_neuron_count));
-  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count);
+  const auto prepare_heap = [local_neuron_count] {
+    malloc_trim(0);  // Releases the read buffers, up to 150 MB, and every other free page.
+    TouchHeap(std::min<size_t>(64 << 20, 128 * local_neuron_count));
+  };
+  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count,
+                    prepare_heap);
   return RunLoop(context, server);
 }
 

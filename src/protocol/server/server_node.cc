@@ -16,7 +16,7 @@ constexpr Duration kMaxDirectiveAge = 2s;
 }  // namespace
 
 ServerNode::ServerNode(Environment& environment, const Network& network, Directory& checkpoints,
-                       size_t thread_count)
+                       size_t thread_count, std::function<void()> on_loaded)
     : environment_(environment),
       clock_(environment),
       threads_(thread_count),
@@ -27,7 +27,7 @@ ServerNode::ServerNode(Environment& environment, const Network& network, Directo
       export_source_(environment, replica_),
       synchronizer_(
           environment, network, replica_, thread_count, [this] { ReleaseReplica(); },
-          [this] { RequestStatus(); }),
+          [this] { RequestStatus(); }, std::move(on_loaded)),
       checkpoint_store_(environment, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment, replica_, checkpoint_store_),
       peer_checker_(environment),
@@ -114,10 +114,9 @@ void ServerNode::HandleProbe(NodeId sender, const wire::Probe& probe) {
   environment_.Send(sender, message);
 }
 
+// The next status keeps its time: one from every server at once would delay the first steps.
 void ServerNode::ObserveCoordinator(Epoch epoch, NodeId coordinator) {
-  if (!locator_.Observe(epoch, coordinator)) return;
-  unanswered_status_count_ = 0;
-  RequestStatus();
+  if (locator_.Observe(epoch, coordinator)) unanswered_status_count_ = 0;
 }
 
 void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive) {

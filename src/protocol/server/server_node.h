@@ -26,9 +26,10 @@ namespace neurocut {
 // and reports to the coordinator.
 class ServerNode final : public Node {
  public:
-  // The reference arguments must outlive this object.
+  // The reference arguments must outlive this object. `on_loaded` is called on the node's thread
+  // after each load of the initial network, before the server uses it.
   ServerNode(Environment& environment, const Network& network, Directory& checkpoints,
-             size_t thread_count);
+             size_t thread_count, std::function<void()> on_loaded = {});
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;

@@ -1,7 +1,5 @@
 #include "protocol/server/synchronizer.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 namespace neurocut {
@@ -15,13 +13,14 @@ constexpr Duration kRetryDelay = 100ms;
 
 Synchronizer::Synchronizer(Environment& environment, const Network& network, Replica& replica,
                            size_t thread_count, std::function<void()> release_replica,
-                           std::function<void()> report_progress)
+                           std::function<void()> report_progress, std::function<void()> on_loaded)
     : environment_(environment),
       network_(network),
       replica_(replica),
       thread_count_(thread_count),
       release_replica_(std::move(release_replica)),
       report_progress_(std::move(report_progress)),
+      on_loaded_(std::move(on_loaded)),
       source_rotation_(environment.DrawRandomBits()) {}
 
 void Synchronizer::HandleDirective(const wire::Directive& directive) {
@@ -102,12 +101,12 @@ void Synchronizer::LoadInitialNetwork() {
         ThreadPool threads(thread_count);
         ASSIGN_OR_RETURN(auto partition,
                          Partition::Load(network, partition_id, partition_count, threads));
-        malloc_trim(0);  // The read buffers, up to 150 MB, would stay in this thread's arena.
         const Digest digest = partition->ComputeDigest(threads);
         return LoadedPartition{std::move(partition), digest};
       },
       [this](StatusOr<LoadedPartition> loaded) {
         if (!loaded.ok()) return environment_.Halt(loaded.status());
+        if (on_loaded_) on_loaded_();
         environment_.Log(Severity::kInfo, fmt::format("loaded {} connections",
                                                       loaded->partition->connection_count()));
         replica_.Open(std::move(loaded->partition),

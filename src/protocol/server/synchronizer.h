@@ -16,9 +16,10 @@ class Synchronizer {
  public:
   // The reference arguments must outlive this object. `release_replica` must discard every user of
   // the replica's partition, and `report_progress` asks for a status message soon.
+  // `on_loaded`, if set, is called after each load of the initial network.
   Synchronizer(Environment& environment, const Network& network, Replica& replica,
                size_t thread_count, std::function<void()> release_replica,
-               std::function<void()> report_progress);
+               std::function<void()> report_progress, std::function<void()> on_loaded);
 
   // Whether the replica trails a peer by one delta at most.
   bool is_following() const { return is_following_; }
@@ -53,6 +54,7 @@ class Synchronizer {
   size_t thread_count_;
   std::function<void()> release_replica_;
   std::function<void()> report_progress_;
+  std::function<void()> on_loaded_;
 
   std::optional<wire::Directive> directive_;
   bool is_job_running_ = false;
