@@ -16,6 +16,9 @@ constexpr Duration kRewriteDelay = 2s;
 // These bound disk use and restore time, and how long undetected damage can stay in a chain.
 constexpr uint32_t kMaxIncrementCount = 30;
 constexpr uint64_t kMaxIncrementsToFullRatio = 3;
+// Each chain ends at a random share of those limits, so that the writers, which all begin together,
+// write their full files at different checkpoints.
+constexpr uint32_t kMinLimitPercent = 50;
 
 }  // namespace
 
@@ -89,8 +92,8 @@ bool CheckpointWriter::CanExtendChain(const Request& request) const {
   return chain_ && chain_->state.version() < request.state->id.version() &&
          store_.Holds(environment_.topology().GetPartition(environment_.self()), chain_->state) &&
          std::ranges::includes(chain_->holders, request.holders) &&
-         chain_->increment_count < kMaxIncrementCount &&
-         chain_->increment_byte_count <= kMaxIncrementsToFullRatio * chain_->full_byte_count;
+         chain_->increment_count < chain_->max_increment_count &&
+         chain_->increment_byte_count <= chain_->max_increment_byte_count;
 }
 
 void CheckpointWriter::StartStream() {
@@ -145,7 +148,11 @@ void CheckpointWriter::EndStream() {
     ++chain_->increment_count;
     chain_->increment_byte_count += stream_->byte_count;
   } else {
-    chain_ = {.full_byte_count = stream_->byte_count};
+    const uint32_t percent =
+        100 - ScaleToRange(environment_.DrawRandomBits(), 101 - kMinLimitPercent);
+    chain_ = {.max_increment_count = kMaxIncrementCount * percent / 100,
+              .max_increment_byte_count =
+                  kMaxIncrementsToFullRatio * stream_->byte_count * percent / 100};
   }
   chain_->state = stream_->request.state->id;
   chain_->holders = std::move(stream_->request.holders);

@@ -50,8 +50,9 @@ class CheckpointWriter {
     wire::StateId state;
     std::vector<NodeId> holders;
     uint32_t increment_count = 0;
-    uint64_t full_byte_count = 0;
+    uint32_t max_increment_count = 0;
     uint64_t increment_byte_count = 0;
+    uint64_t max_increment_byte_count = 0;
     TimePoint end_time;
   };
 
