@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace neurocut {
 
 void ServerSet::Insert(NodeId server) {
@@ -27,6 +29,12 @@ std::vector<NodeId> ServerSet::ListGroupMembers(const Topology& topology,
   std::vector<NodeId> members = topology.ListGroupMembers(partition);
   std::erase_if(members, [this](NodeId member) { return !Contains(member); });
   return members;
+}
+
+uint32_t ServerSet::CountSmallestGroup(const Topology& topology) const {
+  std::vector<uint32_t> member_counts(topology.partition_count);
+  for (const NodeId server : ListServers()) ++member_counts[topology.GetPartition(server).value()];
+  return std::ranges::min(member_counts);
 }
 
 std::string DescribeNodes(const Topology& topology, const std::vector<NodeId>& nodes) {

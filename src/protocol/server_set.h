@@ -28,6 +28,8 @@ class ServerSet {
   // In ascending order.
   std::vector<NodeId> ListServers() const;
   std::vector<NodeId> ListGroupMembers(const Topology& topology, PartitionId partition) const;
+  // The least number of members that any replica group has in this set.
+  uint32_t CountSmallestGroup(const Topology& topology) const;
 
  private:
   static char GetMask(NodeId server) { return static_cast<char>(1 << (server.value() % 8)); }

@@ -11,10 +11,15 @@ class StallDetectorTest : public testing::Test {
  protected:
   static constexpr uint32_t kServerCount = 1000;
 
-  void StartRound() {
+  void StartRound(uint32_t server_count = kServerCount) {
     if (detector_.deadline() > environment_.GetTime()) {
       environment_.AdvanceTime(detector_.deadline() - environment_.GetTime());
     }
+    environment_.TakeMessages();
+    std::vector<NodeId> servers = participants_.ListServers();
+    servers.resize(server_count);
+    detector_.StartRound(
+        servers, server_count == kServerCount ? ProbeScope::kComplete : ProbeScope::kPartial);
     EXPECT_FALSE(detector_.Advance().has_value());
     probe_id_ = environment_.TakeMessages().at(0).message.probe().id();
   }
@@ -29,15 +34,28 @@ class StallDetectorTest : public testing::Test {
     }
   }
 
+  void AnswerIndirectProbe(uint32_t index) {
+    wire::ProbeReply reply;
+    reply.set_id(probe_id_);
+    reply.mutable_route()->set_target(index);
+    detector_.HandleReply(NodeId(0), reply);
+  }
+
+  // Calls Advance at each deadline within `delay`, and at its end.
   std::vector<NodeId> ListSuspectsAfter(Duration delay) {
-    environment_.AdvanceTime(delay);
-    return detector_.Advance().value_or(StallVerdict{}).suspects;
+    const TimePoint end_time = environment_.GetTime() + delay;
+    while (environment_.GetTime() < end_time) {
+      const TimePoint time = detector_.is_probing() ? detector_.deadline() : end_time;
+      environment_.AdvanceTime(std::min(time, end_time) - environment_.GetTime());
+      if (const auto verdict = detector_.Advance()) return verdict->suspects;
+    }
+    return {};
   }
 
  private:
   FakeEnvironment environment_{Topology{1, kServerCount, 1, 1}, NodeId(kServerCount)};
-  StallDetector detector_{environment_, environment_.topology().ListGroupMembers(PartitionId(0)),
-                          1};
+  Participants participants_{ServerSet(std::string(kServerCount / 8, '\xff'))};
+  StallDetector detector_{environment_, participants_, 1};
   uint64_t probe_id_ = 0;
 };
 
@@ -60,6 +78,24 @@ TEST_F(StallDetectorTest, TimeoutCountsFromWhenMostServersHaveAnswered) {
   AnswerProbes(kServerCount / 2, kServerCount - 1);
   EXPECT_TRUE(ListSuspectsAfter(100ms).empty());
   EXPECT_EQ(ListSuspectsAfter(30ms), std::vector{NodeId(kServerCount - 1)});
+}
+
+TEST_F(StallDetectorTest, IndirectAnswerExtendsTheTimeoutButDoesNotEndIt) {
+  StartRound();
+  AnswerProbes(0, kServerCount - 1);
+  EXPECT_TRUE(ListSuspectsAfter(120ms).empty());
+  AnswerIndirectProbe(kServerCount - 1);
+  EXPECT_TRUE(ListSuspectsAfter(200ms).empty());
+  EXPECT_EQ(ListSuspectsAfter(50ms), std::vector{NodeId(kServerCount - 1)});
+}
+
+TEST_F(StallDetectorTest, PartialRoundWithSeveralSilentServersFindsTheOthersToo) {
+  StartRound(10);
+  AnswerProbes(2, 10);
+  EXPECT_TRUE(ListSuspectsAfter(120ms).empty());
+  AnswerProbes(10, kServerCount - 1);
+  EXPECT_EQ(ListSuspectsAfter(300ms),
+            (std::vector{NodeId(0), NodeId(1), NodeId(kServerCount - 1)}));
 }
 
 }  // namespace

@@ -221,8 +221,11 @@ TimePoint AttemptDriver::StartProbesIfDue() {
 TimePoint AttemptDriver::Advance() {
   if (failure_ || is_prepared()) return kDistantFuture;
   std::optional<StallVerdict> verdict = stall_detector_.Advance();
-  if (!verdict) return stall_detector_.is_probing() ? stall_detector_.deadline() : StartProbesIfDue();
-  const auto is_owner = [this](NodeId server) { return plan_.participants.owners.Contains(server); };
+  if (!verdict)
+    return stall_detector_.is_probing() ? stall_detector_.deadline() : StartProbesIfDue();
+  const auto is_owner = [this](NodeId server) {
+    return plan_.participants.owners.Contains(server);
+  };
   const bool can_continue =
       !verdict->suspects.empty() && std::ranges::none_of(verdict->suspects, is_owner);
   (can_continue ? follower_failure_ : failure_) = std::move(verdict);

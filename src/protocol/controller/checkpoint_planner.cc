@@ -23,6 +23,7 @@ CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership&
       membership_(membership),
       roster_(roster),
       interval_(interval),
+      writers_(environment.topology().partition_count),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
     partner_search_starts_.push_back(environment.topology().GetServer(PartitionId(index), 0));
@@ -53,11 +54,17 @@ std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) cons
   return writers;
 }
 
+void CheckpointPlanner::UpdateWriters() {
+  for (uint32_t index = 0; index < writers_.size(); ++index) {
+    writers_[index] = ChooseWriters(PartitionId(index));
+  }
+}
+
 bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
   if (IsInitialState(state)) return false;
   for (PartitionId partition; partition.value() < environment_.topology().partition_count;
        partition = partition.GetNext()) {
-    for (const NodeId writer : ChooseWriters(partition)) {
+    for (const NodeId writer : writers_[partition.value()]) {
       if (HasWorkingDisk(writer) && !membership_.HoldsCheckpoint(writer, partition, state)) {
         return true;
       }
@@ -128,7 +135,7 @@ void CheckpointPlanner::FillRecord(wire::Record& record) {
 bool CheckpointPlanner::IsWriter(NodeId server) const {
   const Topology& topology = environment_.topology();
   return topology.replica_count <= kWriterCount ||
-         std::ranges::binary_search(ChooseWriters(topology.GetPartition(server)), server);
+         std::ranges::binary_search(writers_[topology.GetPartition(server).value()], server);
 }
 
 void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive) const {
@@ -136,7 +143,7 @@ void CheckpointPlanner::FillDirective(NodeId server, wire::Directive& directive)
   *directive.mutable_checkpoint_target() = target_->state();
   const Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
-  const std::vector<NodeId> members = ChooseWriters(partition);
+  const std::vector<NodeId>& members = writers_[partition.value()];
   if (members.empty() || members.front() != server) return;
   for (const NodeId partner : ChoosePartners(members)) {
     directive.add_checkpoint_partners(partner.value());
@@ -168,7 +175,7 @@ std::vector<NodeId> CheckpointPlanner::ChoosePartners(const std::vector<NodeId>&
 }
 
 void CheckpointPlanner::ReplacePartners(PartitionId partition) {
-  const std::vector<NodeId> partners = ChoosePartners(ChooseWriters(partition));
+  const std::vector<NodeId> partners = ChoosePartners(writers_[partition.value()]);
   if (!partners.empty()) partner_search_starts_[partition.value()] = partners.front();
 }
 

@@ -17,6 +17,8 @@ class CheckpointPlanner {
   CheckpointPlanner(Environment& environment, const Membership& membership, const Roster& roster,
                     Duration interval);
 
+  // Chooses the writers from the present view, roster and disks. The other methods use this choice.
+  void UpdateWriters();
   // `head` is the newest record, and the servers in the view hold its state.
   void Advance(const wire::Record& head);
   // Whether `server` is to keep a copy of each checkpoint.
@@ -40,6 +42,7 @@ class CheckpointPlanner {
   const Membership& membership_;
   const Roster& roster_;
   const Duration interval_;
+  std::vector<std::vector<NodeId>> writers_;  // By partition.
   // For each partition, the server after which the search for partners starts.
   std::vector<NodeId> partner_search_starts_;
   std::optional<wire::Checkpoint> target_;

@@ -9,10 +9,14 @@ namespace {
 
 // An idle cluster commits empty steps, which prove that its version is still the newest.
 constexpr Duration kIdleCommitInterval = 100ms;
-constexpr Duration kSupervisionInterval = 25ms;
+// Supervision reads every server's status, so a large cluster's slower reports also slow it.
+constexpr Duration kMinSupervisionInterval = 25ms;
+constexpr int kSupervisionsPerStatusInterval = 8;
 // The first record waits this long for all servers, once it has one for each partition.
 constexpr Duration kStartupTimeout = 5s;
 constexpr int kMaxTimeoutScale = 16;
+// Further passes keep the servers computing while one is in an exchange.
+constexpr uint32_t kPassesInFlightPerOwner = 16;
 
 wire::Roster GetInitialRoster(const wire::Record* head, const StepPacer& pacer) {
   if (head != nullptr) return head->roster();
@@ -39,6 +43,8 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
       checkpoints_(environment, membership_, roster_planner_.roster(), checkpoint_interval),
       recovery_(environment, log, membership_),
+      directives_(environment.topology(), epoch_, membership_, roster_planner_, checkpoints_,
+                  recovery_),
       reporter_(environment, membership_, checkpoints_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       timing_(environment.topology()),
@@ -72,35 +78,12 @@ void Coordinator::HandleLinkFailure(NodeId peer) {
   if (attempt_) attempt_->HandleLinkFailure(peer);
 }
 
-// Serving a copy delays passes, so scorers are spared while two trainers can do it.
-std::vector<NodeId> Coordinator::ChooseSources(NodeId server) const {
-  const Topology& topology = environment_.topology();
-  std::vector<NodeId> members =
-      membership_.view().ListGroupMembers(topology, topology.GetPartition(server));
-  std::erase(members, server);
-  std::vector<NodeId> trainers = members;
-  std::erase_if(trainers,
-                [this](NodeId member) { return !roster_planner_.roster().IsTrainer(member); });
-  return trainers.size() < 2 || recovery_.is_active() ? members : trainers;
-}
-
 void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
-  const Topology& topology = environment_.topology();
-  if (topology.GetRole(server) != Role::kServer) return;
-  wire::Envelope message;
-  wire::Directive& directive = *message.mutable_directive();
-  *directive.mutable_stamp() = status.stamp();
+  if (environment_.topology().GetRole(server) != Role::kServer) return;
+  const wire::Stamp stamp = status.stamp();
   roster_planner_.ObserveDelays(status);
-  for (const NodeId peer : roster_planner_.ListPeers(server)) directive.add_peers(peer.value());
   membership_.HandleStatus(server, std::move(status));
-  directive.set_epoch(epoch_.value());
-  *directive.mutable_state() = membership_.state();
-  directive.set_is_in_view(membership_.view().Contains(server));
-  for (const NodeId source : ChooseSources(server)) directive.add_sources(source.value());
-  if (head_) directive.set_oldest_needed_version(head_->previous_checkpoint().state().version());
-  recovery_.FillDirective(server, directive);
-  if (!recovery_.is_active()) checkpoints_.FillDirective(server, directive);
-  environment_.Send(server, message);
+  environment_.Send(server, directives_.BuildDirective(server, stamp, head_ ? &*head_ : nullptr));
 }
 
 void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
@@ -141,12 +124,15 @@ TimePoint Coordinator::Advance() {
 void Coordinator::Supervise() {
   const TimePoint now = environment_.GetTime();
   const Topology& topology = environment_.topology();
-  next_supervision_time_ = now + kSupervisionInterval;
+  next_supervision_time_ =
+      now + std::max(kMinSupervisionInterval,
+                     GetStatusInterval(topology) / kSupervisionsPerStatusInterval);
   membership_.ExcludeSilentServers();
   if (!attempt_) membership_.AdmitServers();
   history_status_ =
       membership_.CheckHistory(head_ ? head_->version() : settings_.initial_version.value());
   roster_planner_.Advance(membership_.view(), pacer_.trainer_count());
+  checkpoints_.UpdateWriters();
   if (!history_status_.ok()) return;
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
@@ -157,16 +143,8 @@ void Coordinator::Supervise() {
   }
   // If most servers are silent, the fault may be this controller's connection to them. With a live
   // server in each partition a recovery will follow, which a new coordinator would only postpone.
-  uint32_t live_count = 0;
-  std::vector<bool> has_live_server(topology.partition_count);
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    if (membership_.FindStatus(server) == nullptr) continue;
-    ++live_count;
-    has_live_server[topology.GetPartition(server).value()] = true;
-  }
-  if (2 * live_count < topology.server_count() && std::ranges::count(has_live_server, false) != 0 &&
-      topology.controller_count > 1 && !recovery_.is_active() &&
-      now - last_covered_time_ > GetStatusTimeout(topology)) {
+  if (membership_.AreMostServersAndAWholeGroupSilent() && topology.controller_count > 1 &&
+      !recovery_.is_active() && now - last_covered_time_ > GetStatusTimeout(topology)) {
     election_.Resign();
   }
 }
@@ -287,7 +265,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::S
                    .participants = membership_.BeginAttempt(std::move(owners)),
                    .roster = roster_planner_.roster(),
                    .speeds = std::move(speeds),
-                   .passes_in_flight = StepPacer::GetPassesInFlight() * owners_per_group,
+                   .passes_in_flight = kPassesInFlightPerOwner * owners_per_group,
                    .last_commit_time = last_commit_time_};
   plan.id.set_epoch(epoch_.value());
   plan.id.set_number(++attempt_count_);
@@ -359,6 +337,8 @@ TimePoint Coordinator::AdvanceStep() {
 }
 
 void Coordinator::ProposeStep() {
+  pacer_.set_owner_count(
+      roster_planner_.ChooseOwners(membership_.view()).CountSmallestGroup(environment_.topology()));
   std::vector<wire::Batch> batches = queue_.TakeBatches(pacer_.GetNextStepRows());
   if (batches.empty()) return;
   step_start_time_ = environment_.GetTime();

@@ -7,6 +7,7 @@
 #include "protocol/controller/attempt_driver.h"
 #include "protocol/controller/batch_queue.h"
 #include "protocol/controller/checkpoint_planner.h"
+#include "protocol/controller/directive_builder.h"
 #include "protocol/controller/election.h"
 #include "protocol/controller/failure_classifier.h"
 #include "protocol/controller/membership.h"
@@ -40,7 +41,6 @@ class Coordinator {
   TimePoint Advance();
 
  private:
-  std::vector<NodeId> ChooseSources(NodeId server) const;
   void HandleStatus(NodeId server, wire::ServerStatus status);
   void SendReport(NodeId gateway, uint64_t request_id);
   void Supervise();
@@ -75,6 +75,7 @@ class Coordinator {
   RosterPlanner roster_planner_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
+  DirectiveBuilder directives_;
   Reporter reporter_;
 
   std::optional<wire::Record> head_;        // The last committed record.

@@ -43,6 +43,15 @@ const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
   return age < GetStatusTimeout(environment_.topology()) ? &entry.status : nullptr;
 }
 
+bool Membership::AreMostServersAndAWholeGroupSilent() const {
+  ServerSet reporting_servers;
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    if (FindStatus(server) != nullptr) reporting_servers.Insert(server);
+  }
+  return 2 * reporting_servers.ListServers().size() < servers_.size() &&
+         reporting_servers.CountSmallestGroup(environment_.topology()) == 0;
+}
+
 bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
                                  const wire::StateId& state) const {
   const wire::ServerStatus* status = FindStatus(server);

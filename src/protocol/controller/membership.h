@@ -33,6 +33,7 @@ class Membership {
 
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
+  bool AreMostServersAndAWholeGroupSilent() const;
   bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
   // How many failure domains must hold each partition of a checkpoint: two, or the only one.
   size_t required_domain_count() const { return required_domain_count_; }

@@ -41,8 +41,8 @@ void StallDetector::StartRound(std::vector<NodeId> servers, ProbeScope scope) {
   round_interval_ = std::clamp(std::ssize(servers) * kRoundIntervalPerServer, kMinRoundInterval,
                                kMaxRoundInterval);
   // Probes between servers cost much more, so they wait until the attempt has stopped advancing.
-  const bool checks_peers = scope == ProbeScope::kComplete &&
-history_.last_event_count && deadline_ - history_.last_event_time >= 2 * kMinRoundInterval;
+  const bool checks_peers = scope == ProbeScope::kComplete && history_.last_event_count &&
+                            deadline_ - history_.last_event_time >= 2 * kMinRoundInterval;
   round_.emplace(Round{{environment_, participants_, timeout_scale_, checks_peers}, scope});
   round_->probes.ProbeServers(std::move(servers));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "model/arithmetic.h"
 #include "model/rows.h"
@@ -19,7 +20,9 @@ static_assert(kSharedStepDuration <= kMaxTargetDuration);
 constexpr Duration kMinExtrapolatedDuration = 100ms;
 // Without dedicated trainers to add, only larger steps clear the backlog after a pause.
 constexpr Duration kMinSharedTargetDuration = 400ms;
-constexpr uint32_t kPassesInFlight = 16;
+// The first step after a failure is smaller by this factor, so that it ends the gap soon.
+constexpr uint64_t kRetryRowDivisor = 8;
+constexpr size_t kRateSampleCount = 5;
 constexpr Duration kMaxRetryDuration = 150ms;
 constexpr Duration kMaxStepInterval = 120ms;
 constexpr Duration kMinStepInterval = 2ms;
@@ -30,10 +33,23 @@ constexpr Duration kIntervalPerRow = 30us;
 
 }  // namespace
 
-StepPacer::StepPacer(const Topology& topology) : topology_(topology), trainers_(topology) {}
+StepPacer::StepPacer(const Topology& topology)
+    : topology_(topology), trainers_(topology), owner_count_(trainers_.count()) {}
 
 uint64_t StepPacer::GetNextStepRows() const {
-  return std::min({max_step_rows_, next_step_rows_, retry_rows_ != 0 ? retry_rows_ : UINT64_MAX});
+  return std::min({max_step_rows_, next_step_rows_, GetRowLimitForOwners(),
+                   retry_rows_ != 0 ? retry_rows_ : UINT64_MAX});
+}
+
+// max_step_rows_ comes from the fastest attempt. The backlog after a failure would fill such a step
+// just when a group has one owner less. The median ignores single stalls and small retries.
+uint64_t StepPacer::GetRowLimitForOwners() const {
+  if (owner_rates_.empty()) return UINT64_MAX;
+  std::vector<double> rates(owner_rates_.begin(), owner_rates_.end());
+  std::ranges::sort(rates);
+  const double row_count = rates[rates.size() / 2] * owner_count_ * ToSeconds(GetTargetDuration());
+  // The rates of small steps are mostly fixed cost, and understate the capacity.
+  return std::max(static_cast<uint64_t>(row_count), (max_step_rows_ + 1) / 2);
 }
 
 uint64_t StepPacer::GetMaxWaitingRows() const {
@@ -63,11 +79,9 @@ size_t StepPacer::ChooseSegmentCount(uint64_t row_count) const {
   return (row_count + rows_per_round - 1) / rows_per_round * trainer_count();
 }
 
-// Further passes keep the servers computing while one is in an exchange.
-uint32_t StepPacer::GetPassesInFlight() { return kPassesInFlight; }
-
 void StepPacer::ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count) {
   max_step_rows_ = std::max<uint64_t>(1, max_step_rows);
+  retry_rows_ = std::max<uint64_t>(1, max_step_rows / kRetryRowDivisor);
   trainers_.ResumeFrom(trainer_count);
 }
 
@@ -90,6 +104,8 @@ void StepPacer::ObserveAttempt(uint64_t row_count, Duration duration) {
   // A step may pass its row limit by one batch.
   max_step_rows_ = std::clamp<uint64_t>(max_step_rows_, 1, kMaxRowsPerStep - kMaxRowsPerRequest);
   if (has_dedicated_trainers()) {
+    if (owner_rates_.size() == kRateSampleCount) owner_rates_.pop_front();
+    owner_rates_.push_back(static_cast<double>(fitting_rows) / ToSeconds(target) / owner_count_);
     trainers_.ObserveAttempt(
         static_cast<double>(row_count) / ToSeconds(std::max(duration, GetStepInterval())),
         ToSeconds(typical_duration_) / ToSeconds(target));
@@ -121,7 +137,7 @@ bool StepPacer::ObserveFailure(uint64_t row_count) {
       typical_duration_ <= std::max(kMaxRetryDuration, fixed_duration_ * 3 / 2)) {
     return false;
   }
-  retry_rows_ = std::max<uint64_t>(1, row_count / 4);
+  retry_rows_ = std::max<uint64_t>(1, row_count / kRetryRowDivisor);
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 
 #include "base/time.h"
 #include "protocol/controller/trainer_count_policy.h"
@@ -23,14 +24,14 @@ class StepPacer {
   // An attempt that takes longer endangers freshness, and is retried with fewer batches.
   Duration GetAttemptTimeout() const;
   size_t ChooseSegmentCount(uint64_t row_count) const;
-  // For each trainer of a group.
-  static uint32_t GetPassesInFlight();
   // The time over which a step's segments are sent to the other controllers. A burst would delay
   // the passes, which leave over the same network interface.
   Duration GetLogWriteDuration() const { return typical_duration_ / 3; }
 
   // Takes over what an earlier coordinator had learned.
   void ResumeFrom(uint64_t max_step_rows, uint32_t trainer_count);
+  // The least number of owners that a group has in the next attempt.
+  void set_owner_count(uint32_t count) { owner_count_ = count; }
   void ObserveAttempt(uint64_t row_count, Duration duration);
   void ObserveTimeout(uint64_t row_count);
   // Returns whether the step should be replaced by a smaller one.
@@ -39,6 +40,7 @@ class StepPacer {
  private:
   bool has_dedicated_trainers() const { return trainers_.has_dedicated_trainers(); }
   Duration GetTargetDuration() const;
+  uint64_t GetRowLimitForOwners() const;
   void LimitNextStep(uint64_t row_count, Duration duration);
 
   const Topology& topology_;
@@ -47,6 +49,8 @@ class StepPacer {
   uint64_t retry_rows_ = 0;               // If not 0, the limit until an attempt succeeds.
   uint64_t next_step_rows_ = UINT64_MAX;  // A limit from the last attempt alone.
   bool has_timed_out_ = false;            // Since the last successful attempt.
+  uint32_t owner_count_;
+  std::deque<double> owner_rates_;  // Rows a second for each owner, in the last few attempts.
   uint64_t last_row_count_ = 0;
   Duration typical_duration_{};
   // A slowly rising minimum: the cost of an attempt whatever its size.

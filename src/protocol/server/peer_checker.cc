@@ -38,7 +38,8 @@ void PeerChecker::HandleIndirectProbe(NodeId sender, const wire::Envelope& messa
 void PeerChecker::HandleReply(NodeId peer, const wire::Envelope& message) {
   first_probe_times_.erase(peer);
   const wire::ProbeReply& reply = message.probe_reply();
-  if (reply.has_route() && environment_.topology().GetRole(NodeId(reply.route().origin())) == Role::kController) {
+  if (reply.has_route() &&
+      environment_.topology().GetRole(NodeId(reply.route().origin())) == Role::kController) {
     environment_.Send(NodeId(reply.route().origin()), message);
   }
 }

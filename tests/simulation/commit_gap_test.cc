@@ -1,0 +1,158 @@
+// Pauses and link stalls in a cluster with dedicated trainers and steps of 200 to
+// 400 ms. All bounds are in simulated time.
+#include "protocol/roster.h"
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t>> {
+ protected:
+  ~CommitGapTest() override {
+    if (gaps_.empty()) return;
+    std::ranges::sort(gaps_);
+    fmt::print("longest commit gap of a seed: median {:.0f} ms, maximum {:.0f} ms\n",
+               ToMilliseconds(gaps_[gaps_.size() / 2]), ToMilliseconds(gaps_.back()));
+  }
+
+  static void RunWithLongSteps(absl::FunctionRef<void(Simulation&)> scenario) {
+    const auto [partition_count, replica_count] = GetParam();
+    const ClusterOptions options{.partition_count = partition_count,
+                                 .replica_count = replica_count,
+                                 .controller_count = 5,
+                                 .checkpoint_interval = 10s,
+                                 .slice_duration = 22ms,
+                                 .links = {.min_delay = 500us, .max_delay = 3ms}};
+    RunScenario(
+        options,
+        [&](Simulation& run) {
+          for (uint32_t index = 0; index < 20 * replica_count; ++index) {
+            run.clients.AddProducer({.interval = 3s,
+                                     .max_row_count = 1000,
+                                     .concurrent_resend_probability = 0,
+                                     .conflict_probability = 0,
+                                     .duplicate_probability = 0});
+          }
+          run.scheduler.RunFor(run.scheduler.DrawDuration(6s, 7s));
+          run.history.TakeMaxCommitGap();
+          scenario(run);
+        },
+        1, /*has_work_limit=*/false);
+  }
+
+  void ExpectCommitsEverySecond(Simulation& run) {
+    run.scheduler.RunFor(4s);
+    gaps_.push_back(run.history.TakeMaxCommitGap());
+    EXPECT_LT(ToSeconds(gaps_.back()), 1);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  }
+
+ private:
+  std::vector<Duration> gaps_;
+};
+
+NodeId DrawServer(Simulation& run, bool is_trainer) {
+  const Roster roster(run.cluster.topology(), run.cluster.decision().record().roster());
+  std::vector<NodeId> servers = ServerSet(run.cluster.decision().record().view()).ListServers();
+  std::erase_if(servers, [&](NodeId server) { return roster.IsTrainer(server) != is_trainer; });
+  return run.scheduler.DrawElement(servers);
+}
+
+// Counts the attempts that reached Prepare and did not commit.
+class DiscardedAttemptCounter final : public Observer {
+ public:
+  uint64_t count() const { return count_; }
+
+  void OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
+              const wire::Envelope& message) override {
+    if (!message.has_prepare() || message.prepare().attempt() <= last_prepare_.attempt()) return;
+    if (message.prepare().base() == last_prepare_.base()) ++count_;
+    last_prepare_ = message.prepare();
+  }
+
+ private:
+  wire::Prepare last_prepare_;
+  uint64_t count_ = 0;
+};
+
+TEST_P(CommitGapTest, NoFault) {
+  RunWithLongSteps([this](Simulation& run) { ExpectCommitsEverySecond(run); });
+}
+
+TEST_P(CommitGapTest, AttemptCommitsWithoutAPausedScorer) {
+  RunWithLongSteps([this](Simulation& run) {
+    const NodeId scorer = DrawServer(run, /*is_trainer=*/false);
+    const auto is_in_view = [&] {
+      return ServerSet(run.cluster.decision().record().view()).Contains(scorer);
+    };
+    DiscardedAttemptCounter discarded_attempts;
+    run.cluster.AddObserver(discarded_attempts);
+    run.cluster.Pause(scorer, 2s);
+    run.scheduler.RunFor(1500ms);
+    EXPECT_FALSE(is_in_view());
+    ExpectCommitsEverySecond(run);
+    EXPECT_TRUE(is_in_view());
+    EXPECT_EQ(discarded_attempts.count(), 0);
+    run.cluster.RemoveObserver(discarded_attempts);
+  });
+}
+
+TEST_P(CommitGapTest, TrainerPaused) {
+  RunWithLongSteps([this](Simulation& run) {
+    run.cluster.Pause(DrawServer(run, /*is_trainer=*/true), 2s);
+    ExpectCommitsEverySecond(run);
+  });
+}
+
+TEST_P(CommitGapTest, CoordinatorPaused) {
+  RunWithLongSteps([this](Simulation& run) {
+    run.cluster.Pause(run.cluster.GetCoordinator(), 2s);
+    ExpectCommitsEverySecond(run);
+  });
+}
+
+// Stalls links for a TCP retransmission timeout, just as a message of an attempt enters them.
+class LinkStaller final : public Observer {
+ public:
+  explicit LinkStaller(Simulation& run) : run_(run) {}
+
+  void OnSend(NodeId sender, std::span<const NodeId> receivers,
+              const wire::Envelope& message) override {
+    Scheduler& scheduler = run_.scheduler;
+    const bool is_of_attempt = message.has_prepare() || message.has_prepared() ||
+                               message.has_shard_gradients() || message.has_shard_delta() ||
+                               message.pass_start().has_attempt();
+    if (!is_of_attempt || receivers.empty() || scheduler.now() < next_stall_time_ ||
+        !scheduler.random().DrawBool(1.0 / run_.cluster.topology().server_count())) {
+      return;
+    }
+    next_stall_time_ = scheduler.now() + scheduler.DrawDuration(600ms, 1s);
+    run_.cluster.network().AddCut({sender}, {receivers.back()}, CutKind::kDelay,
+                                  scheduler.DrawDuration(200ms, 300ms));
+  }
+
+ private:
+  Simulation& run_;
+  TimePoint next_stall_time_;
+};
+
+TEST_P(CommitGapTest, LinkStallsRemoveNoServer) {
+  RunWithLongSteps([this](Simulation& run) {
+    LinkStaller staller(run);
+    run.cluster.AddObserver(staller);
+    run.scheduler.RunFor(8s);
+    ExpectCommitsEverySecond(run);
+    run.cluster.RemoveObserver(staller);
+    EXPECT_EQ(run.coverage.GetCount(Branch::kSilentServerRemoved), 0);
+    EXPECT_EQ(run.coverage.GetCount(Branch::kBrokenLinkFound), 0);
+    EXPECT_EQ(run.coverage.GetCount(Branch::kStragglerRemoved), 0);
+    EXPECT_EQ(run.coverage.GetCount(Branch::kLostMessageFound), 0);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, CommitGapTest, testing::Values(std::pair{4U, 6U}));
+// 400 servers take too long for CI. Run them with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, CommitGapTest, testing::Values(std::pair{40U, 10U}));
+
+}  // namespace
+}  // namespace neurocut::simulation
