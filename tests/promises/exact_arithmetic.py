@@ -1,0 +1,94 @@
+"""The operations of docs/arithmetic.md. A Python float is a float64.
+
+Rounding a float64 sum, product, quotient or square root of float32 operands to float32 gives
+the result of the float32 operation, because 53 >= 2 * 24 + 2.
+"""
+
+import ctypes
+import functools
+import math
+import struct
+
+FIXED_SCALE = 2.0**32
+UINT64_MASK = 2**64 - 1
+MAX_PARAMETER = 128.0
+LN2_HIGH = float.fromhex("0x1.62e42feep-1")
+LN2_LOW = float.fromhex("0x1.a39ef35793c76p-33")
+FLOAT32 = struct.Struct("<f")
+
+
+def round_to_float32(value):
+    return FLOAT32.unpack(FLOAT32.pack(value))[0]
+
+
+def get_float32_bits(value):
+    return int.from_bytes(FLOAT32.pack(value), "little")
+
+
+def convert_to_fixed(value):
+    return round(value * FIXED_SCALE)
+
+
+def convert_to_float32(fixed):
+    assert abs(fixed) < 2**53, f"fixed={fixed} would be rounded twice"
+    return round_to_float32(fixed / FIXED_SCALE)
+
+
+def clamp_magnitude(value, limit):
+    return -limit if value < -limit else min(value, limit)
+
+
+def compute_sigmoid(logit):
+    argument = clamp_magnitude(-logit, 700.0)
+    exponent = round(argument * (1 / (LN2_HIGH + LN2_LOW)))
+    remainder = (argument - exponent * LN2_HIGH) - exponent * LN2_LOW
+    series = 1.0
+    for degree in range(13, 0, -1):
+        series = 1 + series * (remainder * (1 / degree))
+    return round_to_float32(1 / (1 + math.ldexp(series, exponent)))
+
+
+def apply_clipped_sgd(value, fixed_gradient, rate, clip):
+    if fixed_gradient == 0:
+        return value
+    change = clamp_magnitude(round_to_float32(rate * convert_to_float32(fixed_gradient)), clip)
+    return clamp_magnitude(round_to_float32(value - change), MAX_PARAMETER)
+
+
+def apply_adagrad(value, square_sum, fixed_gradient, rate):
+    """Returns the new value and the new square sum."""
+    if fixed_gradient == 0:
+        return value, square_sum
+    gradient = convert_to_float32(fixed_gradient)
+    square_sum = round_to_float32(min(square_sum + round_to_float32(gradient * gradient), 1e30))
+    divisor = round_to_float32(math.sqrt(round_to_float32(square_sum + 1)))
+    change = round_to_float32(round_to_float32(rate * gradient) / divisor)
+    return clamp_magnitude(round_to_float32(value - change), MAX_PARAMETER), square_sum
+
+
+def regulate_threshold(threshold, active_count, row_count, target_active):
+    excess = clamp_magnitude(active_count / row_count / target_active - 1, 1.0)
+    threshold += 0.1 * min(1.0, row_count / 2000) * excess
+    return round_to_float32(min(max(threshold, 0.0), MAX_PARAMETER))
+
+
+def mix_bits(value):
+    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & UINT64_MASK
+    value = (value ^ value >> 27) * 0x94D049BB133111EB & UINT64_MASK
+    return value ^ value >> 31
+
+
+def hash_parameter(key, value):
+    return mix_bits(mix_bits(key[0] << 32 | key[1]) + get_float32_bits(value) & UINT64_MASK)
+
+
+@functools.cache
+def load_xxh3():
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    function.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    function.restype = ctypes.c_uint64
+    return function
+
+
+def hash_bytes(data, seed=0):
+    return load_xxh3()(data, len(data), seed)
