@@ -80,6 +80,7 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
   if (log_.ledger().version() < Version(query.min_version())) return;
   wire::Envelope message;
   message.mutable_query_reply()->set_request_id(query.request_id());
+  message.mutable_query_reply()->set_ledger_version(log_.ledger().version().value());
   *message.mutable_query_reply()->mutable_producer() =
       log_.ledger().GetProducer(query.producer_id());
   environment_.Send(gateway, message);

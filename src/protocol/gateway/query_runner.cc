@@ -39,11 +39,11 @@ void QueryRunner::GetProducer(std::string producer_id, ReplyHandler<ProducerRepl
   query.deadline = environment_.GetTime() + kProducerTimeout;
   query.on_done = [on_reply = std::move(on_reply)](std::optional<VersionSnapshot> version,
                                                    std::optional<wire::QueryReply> answer) mutable {
-    if (!answer) {
+    if (!answer || !version) {
       return on_reply(absl::UnavailableError("no majority of controllers answered in time"));
     }
     const auto& ranges = answer->producer().ranges();
-    on_reply(ProducerReply{version->current.version, {ranges.begin(), ranges.end()}});
+    on_reply(ProducerReply{Version(answer->ledger_version()), {ranges.begin(), ranges.end()}});
   };
 }
 
@@ -58,6 +58,12 @@ TimePoint QueryRunner::Advance() {
   for (auto entry = queries_.begin(); entry != queries_.end();) {
     Query& query = entry->second;
     if (!query.version && versions_.IsComplete(query.ticket)) query.version = versions_.snapshot();
+    if (query.version && query.reply &&
+        query.version->record->version() < query.reply->ledger_version()) {
+      // A client may see a version only once a majority of controllers holds it.
+      query.version.reset();
+      query.ticket = versions_.StartRead();
+    }
     if ((query.version && query.reply) || now >= query.deadline) {
       query.on_done(std::move(query.version), std::move(query.reply));
       entry = queries_.erase(entry);
