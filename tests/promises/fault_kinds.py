@@ -85,7 +85,8 @@ class FaultInjector:
         self.partition_hosts(targets, stack, self._generator.choice([3, 10, 30]))
 
     def _get_other_hosts(self, targets):
-        return [host for host in self._hosts if host not in targets]
+        """Returns all hosts if all are targets, so that a partition isolates each one."""
+        return [host for host in self._hosts if host not in targets] or self._hosts
 
     def _signal_hosts(self, targets, signal_number, program=""):
         for host in targets:
@@ -93,8 +94,8 @@ class FaultInjector:
 
     def _drop_packets(self, sources, destinations, stack, percent):
         table_name = f"fault{next(self._table_numbers)}"
-        for host in destinations if sources else []:
-            host.add_drop_rule(table_name, sources, percent)
+        for host in destinations:
+            host.add_drop_rule(table_name, [peer for peer in sources if peer != host], percent)
             stack.callback(host.delete_drop_rule, table_name)
 
 

@@ -127,7 +127,8 @@ class VirtualHost:
 
     def wipe_disk(self):
         self.stop_node()
-        shutil.rmtree(self._data_directory)
+        if self._data_directory.exists():
+            shutil.rmtree(self._data_directory)
 
     def restore_disk_snapshot(self):
         self.wipe_disk()

@@ -1,0 +1,30 @@
+"""Checks every rule on a cluster that goes through each kind of fault once."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+from check_history import check_history
+from history_file import read_histories
+from run_local import SOURCE_DIRECTORY, UNSHARE_COMMAND
+
+BINARY = os.environ.get("NEUROCUT_BINARY", "build/bin/neurocut")
+ROUND_COUNT = 5  # These rounds start 14 faults, one of each kind.
+
+
+def test_promises_hold_under_every_kind_of_fault(tmp_path):
+    if subprocess.call([*UNSHARE_COMMAND, "--time", "/usr/sbin/nft", "add table ip probe"]) != 0:
+        pytest.skip("needs nftables and network, mount, PID and time namespaces")
+    directory = tmp_path / "run"
+    command = [sys.executable, SOURCE_DIRECTORY / "run_local.py", f"--binary={BINARY}", "--seed=1"]
+    command += [f"--rounds={ROUND_COUNT}", "--max-fault-seconds=4"]
+    exit_code = subprocess.call([*command, f"--output-directory={directory}"])
+    shutil.rmtree(directory / "disks", ignore_errors=True)
+    assert exit_code == 0, f"the nodes' logs are in {directory}"
+
+    report = check_history(read_histories([directory / "history.jsonl.gz"]), directory / "network")
+    print(report)
+    assert not report.violations
+    assert not report.get_unused_rules()
