@@ -43,7 +43,7 @@ void SplitCells(std::string_view line, std::vector<std::string_view>& cells) {
 
 template <typename Number>
 std::optional<Number> ParseCell(std::string_view cell) {
-  if (cell.starts_with('+')) cell.remove_prefix(1);
+  if (cell.starts_with('+') && !cell.starts_with("+-")) cell.remove_prefix(1);
   Number number{};
   const auto [end, error] = std::from_chars(cell.begin(), cell.end(), number);
   return error == std::errc() && end == cell.end() ? std::optional(number) : std::nullopt;
@@ -83,6 +83,9 @@ class TableParser {
   const std::optional<MatrixShape>& shape() const { return shape_; }
 
   Status ParseLine(std::string_view line, bool is_terminated) {
+    if (line.substr(0, line.find_last_not_of(" \t\r") + 1).contains('\r')) {
+      return MakeError(kInvalid, "a line ends in CR alone; save the file with LF or CRLF");
+    }
     SplitCells(line, cells_);
     if (std::ranges::all_of(cells_, &std::string_view::empty)) return OkStatus();
     if (IsComment(cells_[0])) return ParseComment(line);
@@ -99,6 +102,11 @@ class TableParser {
         return OkStatus();
       }
     }
+    // Otherwise the digits after a decimal comma could fill an ignored, empty last column.
+    if (line.contains(';') && line.contains(',')) {
+      return MakeError(kInvalid,
+                       "the row has semicolons and commas; use a point as the decimal mark");
+    }
     return ParseRow();
   }
 
@@ -113,7 +121,10 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    if (ToLower(cells_[0]) == "%%matrixmarket") return ParseBanner();
+    // If a misspelled banner were a comment, the size line would be read as a connection.
+    if (ToLower(cells_[0]).contains(is_matrix_ ? "%%matrixmarket" : "%matrixmarket")) {
+      return ParseBanner();
+    }
     if (!is_at_first_row_ || is_matrix_) return OkStatus();
     const auto header = ParseTableHeader(line.substr(line.find_first_of("#%") + 1), columns_);
     if (header.ok() && header->cell_count == columns_.size() && header->named_column_count >= 2 &&
@@ -180,8 +191,9 @@ class TableParser {
     if (row_count_ > entry_count_) {
       return MakeError(kInvalid, "the file has more than its {} entries", entry_count_);
     }
-    if (row.ids[0] - 1 < shape_->row_count && row.ids[1] - 1 < shape_->column_count)
+    if (row.ids[0] - 1 < shape_->row_count && row.ids[1] - 1 < shape_->column_count) {
       return OkStatus();
+    }
     return MakeError(kInvalid,
                      "entry ({}, {}) is outside the {} by {} matrix, whose indices start at 1",
                      row.ids[0], row.ids[1], shape_->row_count, shape_->column_count);

@@ -68,6 +68,7 @@ TEST_F(ImporterTest, ReadsEverySpellingOfOneNetwork) {
            "To Neuron\tFrom Neuron\tw\n3\t1\t.5\n3\t2\t-2\n",
            "# dst_id src_id weight\n3 1 0.5\n3 2 -2\n", "# source -> target\n1 3 0.5\n2 3 -2\n",
            ",source,target,weight,kind\n0,1,3,0.5,a\n1,2,3,-2,b\n,,,,\n",
+           std::string(kBanner).substr(1) + "3 3 2\n2 3 -2\n1 3 0.5\n",
            std::string(kBanner) + "% comment\n3 3 2\n2 3 -2\n1 3 0.5\n"}) {
     ASSERT_EQ(ImportFiles({text}), "") << text;
     EXPECT_EQ(ListEdges(*network), (EdgeList{{1, 3, 0.5}, {2, 3, -2}})) << text;
@@ -134,6 +135,9 @@ TEST_F(ImporterTest, NamesTheLineOrTheNeuronsOfAnError) {
            {"1,2,129\n", "from -128 to 128"},
            {"1,2,1\n1,3\n", "line 2: the row has 2 values"},
            {"1,2,0,5\n", "line 1: the row has 4 values"},
+           {"source;target;weight;note\n1;2;0,5;\n", "line 2: the row has semicolons and commas"},
+           {"# comment\r1,2,1\n1,3,1\n", "line 1: a line ends in CR alone"},
+           {"1,2,+-1\n", "line 1: weight"},
            {"1,,2\n", "line 1: target"},
            {"1,2,1\n#N/A,2,1\n", "line 2: source"},
            {"src,source,weight\n1,2,1\n", "line 1: the header has 2 columns named source"},
