@@ -1,7 +1,6 @@
 #include "inspect/model_draft.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
@@ -9,6 +8,7 @@
 #include <array>
 
 #include "http/json_text.h"
+#include "model/toml_string.h"
 
 namespace neurocut {
 namespace {
@@ -79,14 +79,8 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   return "";
 }
 
-// TOML's basic strings are JSON's, except that DEL must be escaped too.
-std::string QuoteTomlString(std::string_view text) {
-  std::string quoted;
-  AppendJsonString(text, quoted);
-  return absl::StrReplaceAll(quoted, {{"\x7f", "\\u007f"}});
-}
-
 Status CheckProfile(const TableProfile& profile) {
+  if (profile.row_count == 0) return absl::InvalidArgumentError("the file has no rows");
   if (profile.positive_count == 0 || profile.positive_count == profile.row_count) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} of the {} rows are positive, and both labels must occur; check --label "

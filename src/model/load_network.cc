@@ -1,11 +1,10 @@
 #include "model/load_network.h"
 
 #include <algorithm>
-#include <cerrno>
-#include <fstream>
 #include <limits>
 #include <numeric>
 
+#include "base/files.h"
 #include "model/directory/stored_network.h"
 #include "model/generated_network.h"
 #include "model/settings_checks.h"
@@ -77,22 +76,6 @@ Status ValidateSparseLayers(std::span<const LayerSettings> layers) {
   return OkStatus();
 }
 
-StatusOr<std::string> ReadModelFile(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxModelFileBytes + 1, '\0');
-  if (file) file.read(text.data(), static_cast<std::streamsize>(text.size()));
-  if (!file.is_open() || file.bad()) {
-    return MakeError(StatusCode::kNotFound, "cannot read the model file: {}",
-                     std::generic_category().message(errno));
-  }
-  text.resize(file.gcount());
-  if (text.size() > kMaxModelFileBytes) {
-    return MakeError(StatusCode::kInvalidArgument, "the model file is larger than {} bytes",
-                     kMaxModelFileBytes);
-  }
-  return text;
-}
-
 }  // namespace
 
 StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path,
@@ -100,9 +83,12 @@ StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path
   if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
     return LoadNetworkDirectory(path, access);
   }
-  const StatusOr<std::string> text = ReadModelFile(path);
-  if (!text.ok()) return AddContext(text.status(), path.native());
-  StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(*text);
+  ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(path));
+  if (text.size() > kMaxModelFileBytes) {
+    return MakeError(StatusCode::kInvalidArgument, "{}: the model file is larger than {} bytes",
+                     path.native(), kMaxModelFileBytes);
+  }
+  StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(text);
   if (!network.ok()) return AddContext(network.status(), path.native());
   return network;
 }

@@ -24,8 +24,8 @@ Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count)
     return MakeError(StatusCode::kOutOfRange, "the row has {} inputs; the limit is {}",
                      inputs.size(), kMaxInputsPerRow);
   }
-  if (!inputs.empty() && static_cast<double>(inputs.size()) <= kMaxInputMass &&
-      inputs.back().neuron < input_neuron_count && IsSortedUnitRow(inputs)) {
+  static_assert(kMaxInputsPerRow <= kMaxInputMass);
+  if (!inputs.empty() && inputs.back().neuron < input_neuron_count && IsSortedUnitRow(inputs)) {
     inputs_.insert(inputs_.end(), inputs.begin(), inputs.end());
     offsets_.push_back(inputs_.size());
     return OkStatus();

@@ -32,8 +32,8 @@ struct DrawRanges {
 
 // One element for each draw. The vectors only grow.
 struct DrawBuffers {
-  std::vector<uint64_t>
-      keys;  // (source << 32 | index), and after the draw (source << 32 | target).
+  // (source << 32 | index), and after the draw (source << 32 | target).
+  std::vector<uint64_t> keys;
   std::vector<uint64_t> streams;
   std::vector<double> stratum_sizes;
 };

@@ -11,8 +11,7 @@ namespace neurocut {
 
 // Writes `network` durably into the empty `directory`, with partition p's neurons and their
 // incoming connections in part p. A server then needs only model.toml, its own part and that
-// part's destination file. Streams the
-// network twice.
+// part's destination file. Streams the network twice.
 Status WritePartitionedDirectory(const Network& network, const Assignment& assignment,
                                  const std::filesystem::path& directory, ThreadPool& threads);
 

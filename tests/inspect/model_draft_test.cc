@@ -108,6 +108,7 @@ TEST(ModelDraftTest, WarnsAboutTextAmongNumbersAndRepeatedNames) {
 
 TEST(ModelDraftTest, ErrorsNameTheCause) {
   EXPECT_THAT(GetDraftError("a,b\n1,0\n"), HasSubstr("no header with the label column \"y\""));
+  EXPECT_THAT(GetDraftError("a,y\n"), HasSubstr("has no rows"));
   EXPECT_THAT(GetDraftError("a,y\n1,0\n2,0\n"), HasSubstr("0 of the 2 rows are positive"));
   EXPECT_THAT(GetDraftError("a,y\n1,0\n1,1\n"), HasSubstr("no usable column"));
 }

@@ -1,7 +1,6 @@
 #include "model/directory/model_file.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <charconv>
@@ -9,12 +8,12 @@
 #include <limits>
 #include <numeric>
 #include <span>
-#include <sstream>
 
 #include "base/files.h"
 #include "model/global_parameters.h"
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
+#include "model/toml_string.h"
 
 namespace neurocut {
 namespace {
@@ -111,12 +110,6 @@ std::string FormatArray(const Range& values, Function format_value) {
   return FormatArray(elements);
 }
 
-std::string FormatString(const std::string& text) {
-  std::ostringstream stream;
-  stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return stream.str();
-}
-
 std::string FormatDigest(Digest digest) { return fmt::format("\"{:016x}\"", digest); }
 
 std::string FormatTraining(const ModelSettings& settings) {
@@ -198,8 +191,8 @@ std::string FormatModelFile(const ModelFile& model) {
   std::string text;
   if (settings.features) {
     text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\n\n",
-                        FormatArray(settings.features->categorical, FormatString),
-                        FormatArray(settings.features->numeric, FormatString));
+                        FormatArray(settings.features->categorical, QuoteTomlString),
+                        FormatArray(settings.features->numeric, QuoteTomlString));
   }
   text += fmt::format(
       "[network]\nlayer_sizes = {}\nthresholds = {}\nactivation_cap = {}\noutput_bias = {}\n"

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string>
+
+namespace neurocut {
+
+// Returns the UTF-8 `text` as a TOML basic string on one line.
+std::string QuoteTomlString(const std::string& text);
+
+}  // namespace neurocut
