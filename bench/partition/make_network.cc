@@ -11,6 +11,7 @@
 #include "model/directory/network_writer.h"
 #include "model/directory/sorted_parts.h"
 #include "model/load_network.h"
+#include "tests/support/explicit_network.h"
 
 namespace neurocut {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/files.h"
-#include "model/explicit_network.h"
+#include "model/edge.h"
 
 namespace neurocut {
 

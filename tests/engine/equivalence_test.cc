@@ -6,10 +6,10 @@
 
 #include <bit>
 
-#include "model/explicit_network.h"
 #include "model/load_network.h"
 #include "reference/reference.h"
 #include "tests/engine/local_cluster.h"
+#include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {

@@ -9,8 +9,8 @@
 #include <numeric>
 
 #include "base/bytes.h"
-#include "model/explicit_network.h"
 #include "tests/engine/local_cluster.h"
+#include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {

@@ -6,9 +6,9 @@
 #include "base/bytes.h"
 #include "engine/activation_codec.h"
 #include "engine/pass_codec.h"
-#include "model/explicit_network.h"
 #include "model/slices.h"
 #include "tests/engine/local_cluster.h"
+#include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {

@@ -1,4 +1,4 @@
-#include "model/explicit_network.h"
+#include "tests/support/explicit_network.h"
 
 #include <functional>
 

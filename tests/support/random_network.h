@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/random.h"
-#include "model/explicit_network.h"
 #include "model/rows.h"
+#include "tests/support/explicit_network.h"
 
 namespace neurocut {
 

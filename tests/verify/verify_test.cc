@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "model/explicit_network.h"
+#include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 #include "tests/verify/recorded_run.h"
 

@@ -11,7 +11,8 @@
 #include <vector>
 
 #include "base/files.h"
-#include "model/explicit_network.h"
+#include "model/edge.h"
+#include "model/network.h"
 
 namespace neurocut {
 

@@ -4,6 +4,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 
+#include "model/parameter_checks.h"
 #include "model/settings_checks.h"
 
 namespace neurocut {
@@ -77,7 +78,7 @@ Status PartChecker::AddEdges(std::span<const Edge> edges) {
 }
 
 Status PartChecker::DescribeInvalidEdge(const Edge& edge) const {
-  Status error = ValidateEdge(edge, nullptr, settings_);
+  Status error = ValidateEdge(edge, settings_);
   if (error.ok() && GetEdgeKey(edge) == previous_edge_key_) return MakeDuplicateError(edge);
   error.Update(MakeError(kInvalid, "it is out of order"));
   return AddContext(error, fmt::format("connection {} -> {}", edge.source, edge.target));

@@ -8,6 +8,7 @@
 #include "model/directory/destination_file.h"
 #include "model/directory/network_writer.h"
 #include "model/directory/sorted_parts.h"
+#include "model/parameter_checks.h"
 #include "model/settings_checks.h"
 
 namespace neurocut {
@@ -171,7 +172,7 @@ Status CopyPart(const fs::path& path, const ModelSettings& settings, NetworkWrit
       },
       [&](std::span<const Edge> edges) {
         for (const Edge& edge : edges) {
-          const Status status = ValidateEdge(edge, nullptr, settings);
+          const Status status = ValidateEdge(edge, settings);
           if (status.ok()) continue;
           return AddContext(status, fmt::format("connection {} -> {}", edge.source, edge.target));
         }

@@ -6,15 +6,10 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/edge.h"
 #include "model/network.h"
 
 namespace neurocut {
-
-struct Edge {
-  NeuronId source = 0;
-  NeuronId target = 0;
-  float weight = 0;
-};
 
 struct ExplicitNetworkData {
   // The layers' has_outgoing_connections are ignored, and derived from `edges`.
@@ -27,11 +22,6 @@ struct ExplicitNetworkData {
   // into partition_count consecutive ranges.
   std::vector<uint32_t> assignment;
 };
-
-// Both fail with kInvalidArgument for what CreateExplicitNetwork refuses. `previous` may be
-// nullptr.
-Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer);
-Status ValidateEdge(const Edge& edge, const Edge* previous, const ModelSettings& settings);
 
 // Fails with kInvalidArgument for invalid settings, a parameter outside its range, a bias on an
 // input, a positive bias in a regulated layer, a repeated edge, or an edge whose target is not in a

@@ -1,10 +1,11 @@
-#include "model/explicit_network.h"
+#include "tests/support/explicit_network.h"
 
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
 #include "base/bytes.h"
+#include "model/parameter_checks.h"
 #include "model/settings_checks.h"
 #include "model/slices.h"
 
@@ -115,28 +116,6 @@ class ExplicitNetwork final : public Network {
 
 }  // namespace
 
-Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer) {
-  const bool is_input = layer.begin == 0;
-  RETURN_IF_ERROR(CheckRange("bias", neuron.bias, is_input ? 0 : -kMaxParameter,
-                             is_input || layer.is_regulated() ? 0 : kMaxParameter));
-  RETURN_IF_ERROR(
-      CheckRange("output weight", neuron.output_weight.value, -kMaxParameter, kMaxParameter));
-  return CheckRange("output square sum", neuron.output_weight.square_sum, 0, kMaxSquareSum);
-}
-
-Status ValidateEdge(const Edge& edge, const Edge* previous, const ModelSettings& settings) {
-  RETURN_IF_ERROR(
-      CheckRange("neuron id", std::max(edge.source, edge.target), 0, settings.neuron_count() - 1));
-  if (FindLayerIndex(settings, edge.target) <= FindLayerIndex(settings, edge.source)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the target is not in a later layer than the source");
-  }
-  if (previous != nullptr && previous->source == edge.source && previous->target == edge.target) {
-    return MakeError(StatusCode::kInvalidArgument, "it is listed twice");
-  }
-  return CheckRange("weight", edge.weight, -kMaxParameter, kMaxParameter);
-}
-
 StatusOr<std::unique_ptr<Network>> CreateExplicitNetwork(ExplicitNetworkData data) {
   RETURN_IF_ERROR(ValidateSettings(data.settings));
   RETURN_IF_ERROR(ValidateNeurons(data));
@@ -144,7 +123,11 @@ StatusOr<std::unique_ptr<Network>> CreateExplicitNetwork(ExplicitNetworkData dat
                     [](const Edge& edge) { return std::pair(edge.source, edge.target); });
   const Edge* previous = nullptr;
   for (const Edge& edge : data.edges) {
-    if (const Status status = ValidateEdge(edge, previous, data.settings); !status.ok()) {
+    Status status = ValidateEdge(edge, data.settings);
+    if (previous != nullptr && previous->source == edge.source && previous->target == edge.target) {
+      status.Update(absl::InvalidArgumentError("it is listed twice"));
+    }
+    if (!status.ok()) {
       return AddContext(status, fmt::format("connection {} -> {}", edge.source, edge.target));
     }
     previous = &edge;

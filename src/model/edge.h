@@ -1,0 +1,14 @@
+#pragma once
+
+#include "model/arithmetic.h"
+
+namespace neurocut {
+
+// A connection together with its source.
+struct Edge {
+  NeuronId source = 0;
+  NeuronId target = 0;
+  float weight = 0;
+};
+
+}  // namespace neurocut
