@@ -1,13 +1,13 @@
 #include "cluster/files.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
 
+#include "base/replace_file.h"
 #include "transport/posix_directory.h"
 
 namespace neurocut {
@@ -25,20 +25,8 @@ StatusOr<fs::path> CreateParent(const fs::path& path) {
 }  // namespace
 
 Status WriteFileAtomically(const fs::path& path, std::string_view content, FileAccess access) {
-  ASSIGN_OR_RETURN(const fs::path parent, CreateParent(path));
-  const std::string temporary_path = path.string() + ".partial";
-  unlink(temporary_path.c_str());
-  const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
-                                 static_cast<mode_t>(access)));
-  if (!file.is_open()) return MakeSystemError("create", temporary_path);
-  while (!content.empty()) {
-    const ssize_t size = write(file.get(), content.data(), content.size());
-    if (size < 0) return MakeSystemError("write", temporary_path);
-    content.remove_prefix(size);
-  }
-  if (fsync(file.get()) != 0) return MakeSystemError("sync", temporary_path);
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);
-  return SyncPath(parent);
+  RETURN_IF_ERROR(CreateParent(path).status());
+  return ReplaceFile(path, content, static_cast<mode_t>(access));
 }
 
 Status CreateDirectoryAtomically(const fs::path& path,

@@ -8,6 +8,8 @@
 #include <system_error>
 
 #include "base/bytes.h"
+#include "base/integer_column.h"
+#include "base/replace_file.h"
 #include "history/history.h"
 
 namespace neurocut {
@@ -25,9 +27,8 @@ class DeltaCoder {
 
   // Sets `base` to the absolute value. Differences are zigzag-coded, so small ones stay short.
   uint64_t Convert(uint64_t value, uint64_t& base) const {
-    if (!is_encoding_) return base += (value >> 1) ^ -(value & 1);
-    const uint64_t difference = value - std::exchange(base, value);
-    return (difference << 1) ^ -(difference >> 63);
+    if (!is_encoding_) return base += DecodeZigzag(value);
+    return EncodeZigzag(value - std::exchange(base, value));
   }
 
  private:
@@ -135,15 +136,7 @@ Status WriteHistory(const std::filesystem::path& path, history::History history)
   }
   std::string header(kMagic);
   AppendValue(header, kFormatVersion);
-  const std::string temporary_path = path.string() + ".tmp";
-  std::ofstream file(temporary_path, std::ios::binary);
-  file << header << CompressFrame(history.SerializeAsString());
-  file.close();
-  std::error_code error(file ? 0 : errno, std::generic_category());
-  if (file) std::filesystem::rename(temporary_path, path, error);
-  if (file && !error) return OkStatus();
-  std::remove(temporary_path.c_str());
-  return MakeError(StatusCode::kInternal, "cannot write {}: {}", path.string(), error.message());
+  return ReplaceFile(path, header + CompressFrame(history.SerializeAsString()));
 }
 
 StatusOr<history::History> ReadHistory(const std::filesystem::path& path) {

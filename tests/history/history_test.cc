@@ -84,7 +84,7 @@ TEST_F(HistoryFileTest, ErrorsNameTheCause) {
   EXPECT_THAT(ReadHistory(path_).status().ToString(), testing::HasSubstr(path_));
   EXPECT_THAT(ReadFromBytes(std::string("NCUTHIST\7\0\0\0", 12)).status().ToString(),
               testing::HasSubstr("format version is 7"));
-  EXPECT_THAT(WriteHistory(path_ + "/child", {}).ToString(), testing::HasSubstr("cannot write"));
+  EXPECT_THAT(WriteHistory(path_ + "/child", {}).ToString(), testing::HasSubstr("cannot create"));
   history::History history = MakeHistory(1);
   history.clear_streams();
   EXPECT_THAT(WriteHistory(path_, history).ToString(), testing::HasSubstr("out of range"));
