@@ -37,7 +37,7 @@ Status CheckFingerprints(std::span<const NamedHistory> histories, const Network&
                          std::string_view cause) {
   const std::string fingerprint = fmt::format("{:016x}", network.GetFingerprint());
   for (const auto& [name, content] : histories) {
-    if (content.model_fingerprint().empty() || content.model_fingerprint() == fingerprint) continue;
+    if (content.model_fingerprint() == fingerprint) continue;
     return MakeError(
         StatusCode::kInvalidArgument,
         "{} was recorded on a network with fingerprint {}, but the verifier's has {}: {}", name,
