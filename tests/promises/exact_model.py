@@ -234,7 +234,7 @@ class ExactModel:
 
     def _hash_field(self, name, value):
         if name in self._numeric_fields:
-            (bits,) = struct.unpack("<Q", struct.pack("<d", value))
+            (bits,) = struct.unpack("<Q", struct.pack("<d", value + 0.0))  # Maps -0 to 0.
             key = struct.pack("<Q", bits >> 50)
         else:
             key = str(value).encode()

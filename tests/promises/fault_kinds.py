@@ -46,7 +46,7 @@ class FaultInjector:
 
     def pause_one_program(self, targets, stack):
         """Pauses either the nodes or their etcd members."""
-        self.pause_hosts(targets, stack, self._generator.choice(["neurocut", "etcd"]))
+        self.pause_hosts(targets, stack, self._generator.choice(["node", "etcd"]))
 
     def kill_etcd_members(self, targets, stack):
         self._signal_hosts(targets, signal.SIGKILL, "etcd")

@@ -72,7 +72,7 @@ class VirtualHost:
     def stop_node(self, signal_number=signal.SIGKILL):
         if not self._process:
             return
-        self.send_signal(signal_number, "neurocut")
+        self.send_signal(signal_number, "node")
         self.send_signal(signal.SIGCONT)
         if signal_number != signal.SIGKILL:
             with contextlib.suppress(subprocess.TimeoutExpired):
@@ -83,10 +83,11 @@ class VirtualHost:
         self._process = None
 
     def send_signal(self, signal_number, program=""):
-        """Signals those of this host's processes whose name starts with `program`."""
+        """`program` is "node", "etcd", or "" for all of this host's processes."""
+        name_prefix = self._binary.name[:15] if program == "node" else program
         for process_id in self._list_process_ids():
             with contextlib.suppress(ProcessLookupError, FileNotFoundError):
-                if Path(f"/proc/{process_id}/comm").read_text().startswith(program):
+                if Path(f"/proc/{process_id}/comm").read_text().startswith(name_prefix):
                     os.kill(process_id, signal_number)
 
     def has_exited(self):
