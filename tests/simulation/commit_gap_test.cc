@@ -37,7 +37,8 @@ class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t
           run.history.TakeMaxCommitGap();
           scenario(run);
         },
-        1, /*has_work_limit=*/false);
+        // A step's duration follows the model's depth, so every seed uses the same model.
+        1, [](uint64_t) { return MakeModel(1, /*has_work_limit=*/false); });
   }
 
   void ExpectCommitsEverySecond(Simulation& run) {

@@ -9,11 +9,13 @@
 
 namespace neurocut::simulation {
 
+inline std::unique_ptr<Network> MakeScenarioModel(uint64_t seed) { return MakeModel(seed, true); }
+
 // Runs `scenario` on a healthy cluster under load, once for each of a few seeds, and then expects
 // progress. SCENARIO_SEED_COUNT sets the number of seeds, and SCENARIO_TRACE_SEED traces one.
 inline void RunScenario(const ClusterOptions& options,
                         absl::FunctionRef<void(Simulation&)> scenario,
-                        uint64_t default_seed_count = 2, bool has_work_limit = true) {
+                        uint64_t default_seed_count = 2, absl::FunctionRef<std::unique_ptr<Network>(uint64_t)> make_model = MakeScenarioModel) {
   // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
   const char* seed_count = std::getenv("SCENARIO_SEED_COUNT");
   const char* trace_seed = std::getenv("SCENARIO_TRACE_SEED");
@@ -21,7 +23,7 @@ inline void RunScenario(const ClusterOptions& options,
   uint64_t last_seed = seed_count != nullptr ? std::stoull(seed_count) : default_seed_count;
   if (trace_seed != nullptr) last_seed = std::stoull(trace_seed);
   for (uint64_t seed = trace_seed != nullptr ? last_seed : 1; seed <= last_seed; ++seed) {
-    Simulation simulation(seed, MakeModel(seed, has_work_limit), options,
+    Simulation simulation(seed, make_model(seed), options,
                           trace_seed != nullptr ? stdout : nullptr);
     const int scale = 1 + static_cast<int>(options.partition_count) / 8;
     simulation.clients.AddScorer(scale * 20ms);
