@@ -44,6 +44,20 @@ TEST(StepPacerTest, ASlowAttemptLimitsOnlyTheNextStep) {
   EXPECT_GE(pacer.GetNextStepRows(), 2000);
 }
 
+TEST(StepPacerTest, StepsAfterAFailureFitTheRemainingOwners) {
+  const Topology topology{40, 10, 5, 1};
+  StepPacer pacer(topology);
+  for (const Duration duration : {280ms, 280ms, 400ms, 400ms, 400ms, 400ms}) {
+    pacer.ObserveAttempt(20'000, duration);
+  }
+  ASSERT_TRUE(pacer.ObserveFailure(20'000));
+  pacer.set_owner_count(4);
+  EXPECT_EQ(pacer.GetNextStepRows(), 2'500);
+  pacer.ObserveAttempt(2'500, 130ms);
+  // Four owners at 10,000 rows a second each, for the target of 700 ms.
+  EXPECT_NEAR(pacer.GetNextStepRows(), 28'000, 10);
+}
+
 TEST(StepPacerTest, TheRetryAfterATimeoutDoesNotEnlargeTheNextStep) {
   const Topology topology;
   StepPacer pacer(topology);

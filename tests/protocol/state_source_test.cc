@@ -1,0 +1,50 @@
+#include "protocol/server/state_source.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/protocol/fake_environment.h"
+#include "tests/simulation/models.h"
+
+namespace neurocut {
+namespace {
+
+// A reader copies a snapshot, a step commits, and the reader requests that step's deltas after 3 s
+// plus `digest_time_per_connection` for each connection. Returns whether it gets them.
+bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
+  const NodeId reader(1);
+  const std::unique_ptr<Network> network = simulation::MakeDenseModel(2, 100);
+  FakeEnvironment environment(Topology{1, 2, 1, 1}, NodeId(0));
+  ThreadPool threads(1);
+  Replica replica(environment);
+  replica.Open(Partition::Load(*network, PartitionId(0), 1, threads).value(),
+               {MakeInitialState(network->settings())});
+  StateSource source(environment, replica);
+
+  source.HandleSnapshotRequest(reader, {});
+  const wire::SnapshotReply snapshot = environment.TakeMessages().at(0).message.snapshot_reply();
+  EXPECT_TRUE(snapshot.is_last());
+  wire::StateId next_state;
+  next_state.set_version(snapshot.state().version() + 1);
+  replica.Append({next_state}, {});
+
+  const auto connection_count = static_cast<int64_t>(replica.partition().connection_count());
+  environment.AdvanceTime(3s + connection_count * digest_time_per_connection);
+  source.Advance();
+  replica.TrimHistory();
+  wire::DeltaRequest request;
+  *request.mutable_after() = snapshot.state();
+  source.HandleDeltaRequest(reader, request);
+  source.Advance();
+  return environment.TakeMessages().at(0).message.delta_reply().state() == next_state;
+}
+
+TEST(StateSourceTest, KeepsTheSnapshotsVersionWhileASlowReaderComputesItsDigest) {
+  EXPECT_TRUE(ReceivesDeltasAfterDigest(90ns));
+}
+
+TEST(StateSourceTest, ReleasesTheVersionOfAReaderThatStaysSilent) {
+  EXPECT_FALSE(ReceivesDeltasAfterDigest(1us));
+}
+
+}  // namespace
+}  // namespace neurocut
