@@ -133,10 +133,7 @@ void StepPacer::ObserveTimeout(uint64_t row_count) {
 }
 
 bool StepPacer::ObserveFailure(uint64_t row_count) {
-  if (retry_rows_ != 0 ||
-      typical_duration_ <= std::max(kMaxRetryDuration, fixed_duration_ * 3 / 2)) {
-    return false;
-  }
+  if (retry_rows_ != 0 || typical_duration_ <= kMaxRetryDuration) return false;
   retry_rows_ = std::max<uint64_t>(1, row_count / kRetryRowDivisor);
   return true;
 }
