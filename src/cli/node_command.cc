@@ -30,8 +30,8 @@ void AddNodeCommand(CLI::App& app) {
 
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {
   command.add_flag("--accept-bare-majority", accept_bare_majority,
-                   "Start although only a bare majority of controllers is left. Loses acknowledged "
-                   "training if one of their disks is old");
+                   "Start once although only a bare majority of controllers is left, or most of "
+                   "their disks are empty. May lose acknowledged training");
 }
 
 }  // namespace neurocut

@@ -52,6 +52,7 @@ void RegisterClient::SetMembers(const gate::Generation& generation,
     }
   }
   if (!clients_.contains(selected_id_)) SelectNextMember();
+  has_seen_all_members_ |= !members.empty() && std::ssize(members) == generation.peer_urls_size();
 }
 
 TimePoint RegisterClient::Advance(TimePoint now) {
@@ -88,7 +89,8 @@ void RegisterClient::StartAttempt(uint64_t operation_id, Operation& operation, T
   operation.error = absl::UnavailableError("the transaction timed out");
 
   const int64_t seed_revision = generation_.seed().revision();
-  const bool can_match = operation.expected_revision >= seed_revision;
+  const bool can_match = operation.expected_revision >= seed_revision &&
+                         (operation.expected_revision > 0 || has_seen_all_members_);
   const auto request = EtcdRequest::EncodeSwap(
       GetRegisterKey(generation_.number()),
       can_match ? operation.expected_revision - seed_revision : kImpossibleRevision,
@@ -109,6 +111,10 @@ void RegisterClient::HandleReply(uint64_t operation_id, uint64_t member_id,
   if (entry == operations_.end()) return;
   Operation& operation = entry->second;
   const gate::Value& seed = generation_.seed();
+  if (reply.ok() && !reply->is_swapped &&
+      seed.revision() + reply->version == operation.expected_revision) {
+    reply = absl::UnavailableError("the first write waits until every controller's member votes");
+  }
   if (!reply.ok()) {
     if (member_id != operation.member_id) return;
     operation.error = reply.status();

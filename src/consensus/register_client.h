@@ -65,6 +65,10 @@ class RegisterClient : public ConsensusRegister {
   uint64_t leader_id_ = 0;
   uint64_t leader_term_ = 0;
 
+  // Until then a write at revision 0 is sent as a read. Every disk thus has a copy before the first
+  // write, and the start gate can tell a lost disk from one that was never used.
+  bool has_seen_all_members_ = false;
+
   std::map<uint64_t, Operation> operations_;
   uint64_t next_operation_id_ = 0;
   // Of the latest successful attempts, including those that had timed out.

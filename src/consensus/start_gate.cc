@@ -88,6 +88,7 @@ void StartGate::HandleMemberStatus(const MemberStatus& status) {
   if (report_.member_id() == 0) return;
   if (status.is_voter) report_.set_phase(gate::VOTER);
   report_.set_is_serving(status.is_serving);
+  if (status.is_serving) options_.accept_bare_majority = false;
   report_.set_leader_term(status.leader_term);
   report_.set_requests_cold_start(status.requests_cold_start);
   report_.clear_admission();
@@ -157,6 +158,11 @@ uint32_t StartGate::GetColdStartQuorum() const {
   return std::min(majority() + 1, options_.controller_count);
 }
 
+// A lost disk may have held any write, so only a majority of copies is sure to include the newest.
+uint32_t StartGate::GetRequiredCopyCount() const {
+  return options_.accept_bare_majority ? 1 : majority();
+}
+
 bool StartGate::CanColdStart(TimePoint now) const {
   return std::ranges::count_if(ListReports(now), IsPresent) >= GetColdStartQuorum();
 }
@@ -224,6 +230,7 @@ void StartGate::CreateGenerationIfPromised(const ReportList& reports, TimePoint 
   const gate::Copy* freshest = nullptr;
   uint32_t intact_count = 0;
   uint32_t damaged_count = 0;
+  uint32_t copy_count = 0;
   for (const gate::Report* report : reports) {
     const bool has_promised = report && report->phase() == gate::STOPPED &&
                               report->disk().promised_ballot() == proposed_ballot_;
@@ -232,15 +239,18 @@ void StartGate::CreateGenerationIfPromised(const ReportList& reports, TimePoint 
     if (!has_promised) continue;
     const gate::DiskState& disk = report->disk();
     ++(disk.is_damaged() ? damaged_count : intact_count);
-    if (disk.has_copy() && (!freshest || GetPosition(disk.copy()) > GetPosition(*freshest))) {
-      freshest = &disk.copy();
-    }
+    if (!disk.has_copy()) continue;
+    ++copy_count;
+    if (!freshest || GetPosition(disk.copy()) > GetPosition(*freshest)) freshest = &disk.copy();
   }
-  // One damaged disk is the bad disk that the quorum allows for. A first start needs all disks.
-  if (freshest ? intact_count + std::min(damaged_count, 1U) < GetColdStartQuorum()
-               : intact_count < options_.controller_count) {
-    return;
-  }
+  // One damaged disk is the bad disk that the quorum allows for.
+  const uint32_t promise_count = intact_count + (freshest ? std::min(damaged_count, 1U) : 0);
+  const bool can_cold_start =
+      promise_count >= GetColdStartQuorum() && copy_count >= GetRequiredCopyCount();
+  // An interrupted first start leaves some copies, but no write.
+  const bool is_first_start = promise_count == options_.controller_count &&
+                              (!freshest || freshest->value().revision() == 0);
+  if (!can_cold_start && !is_first_start) return;
   generation.set_number(proposed_ballot_);
   if (freshest) *generation.mutable_seed() = freshest->value();
   for (std::string& url : host_.ListPeerUrls()) generation.add_peer_urls(std::move(url));
@@ -284,13 +294,17 @@ std::string StartGate::DescribeState(TimePoint now) const {
   if (count_reports([&](auto& each) { return IsCurrentVoter(&each); }) >= majority()) {
     return fmt::format("waiting for admission to generation {}", generation_.number());
   }
-  const bool has_data =
-      count_reports([](auto& each) { return each.member_id() != 0 || each.disk().has_copy(); }) > 0;
-  return fmt::format(
+  const auto copy_count =
+      count_reports([](auto& each) { return each.member_id() != 0 || each.disk().has_copy(); });
+  const bool has_data = copy_count > 0;
+  std::string state = fmt::format(
       "waiting for a {} start, which needs {} of {} controllers ({} reachable, {} damaged)",
       has_data ? "cold" : "first", has_data ? GetColdStartQuorum() : options_.controller_count,
       options_.controller_count, std::ranges::count_if(reports, IsPresent),
       count_reports([](auto& each) { return each.disk().is_damaged(); }));
+  if (!has_data) return state;
+  return fmt::format("{}; {} must have a copy, and {} do", state, GetRequiredCopyCount(),
+                     copy_count);
 }
 
 }  // namespace neurocut

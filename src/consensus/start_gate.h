@@ -34,8 +34,8 @@ class GateHost {
 struct GateOptions {
   uint32_t self_index = 0;
   uint32_t controller_count = 1;
-  bool accept_bare_majority = false;
-  uint64_t random_seed = 0;  // Must differ between restarts.
+  bool accept_bare_majority = false;  // The gate clears it once its member serves.
+  uint64_t random_seed = 0;           // Must differ between restarts.
 };
 
 // What the running member's own etcd has said.
@@ -91,6 +91,7 @@ class StartGate {
   uint64_t promised_ballot() const { return report_.disk().promised_ballot(); }
   uint32_t majority() const { return options_.controller_count / 2 + 1; }
   uint32_t GetColdStartQuorum() const;
+  uint32_t GetRequiredCopyCount() const;
   bool IsFounder(const gate::Report* report) const;
 
   void StopMember(uint64_t ballot);
@@ -100,7 +101,7 @@ class StartGate {
   void SendReports(TimePoint now);
 
   GateHost& host_;
-  const GateOptions options_;
+  GateOptions options_;
   Random random_;
   std::vector<Peer> peers_;
   gate::Report report_;

@@ -66,6 +66,23 @@ TEST(EtcdConsensusTest, FirstStartWaitsForAllControllers) {
   EXPECT_EQ(cluster.WriteSequence(3, 5), 5);
 }
 
+TEST(EtcdConsensusTest, FirstWriteWaitsForAllMembers) {
+  TestCluster cluster(3);
+  for (const uint32_t index : {0, 1}) cluster.Start(index);
+  const fs::path script = cluster.root() / "etcd";
+  std::ofstream(script) << "#!/bin/sh\necho 'etcd Version: 3.4.23'\n";
+  fs::permissions(script, fs::perms::owner_all);
+  cluster.options().etcd_binary = script;
+  cluster.Start(2);
+  EXPECT_THAT(cluster.Read(0), FieldsAre(0, ""));
+  EXPECT_FALSE(cluster.CompareAndSwap(0, 0, "x").ok());
+
+  cluster.Kill(2);
+  cluster.options().etcd_binary.clear();
+  cluster.Start(2);
+  EXPECT_EQ(cluster.WriteSequence(0, 1), 1);
+}
+
 TEST(EtcdConsensusTest, RejoinsWithCurrentOldAndEmptyDisks) {
   TestCluster cluster(3);
   cluster.StartAll();
@@ -187,6 +204,51 @@ TEST(EtcdConsensusTest, OperatorCanAcceptABareMajority) {
   cluster.options().accept_bare_majority = true;
   for (const uint32_t index : {1, 2}) cluster.Start(index);
   EXPECT_THAT(cluster.Read(1), IsSequenceValue(10));
+}
+
+TEST(EtcdConsensusTest, BareMajorityAppliesToOneColdStartOnly) {
+  TestCluster cluster(3);
+  cluster.options().accept_bare_majority = true;
+  cluster.StartAll();
+  ASSERT_TRUE(cluster.WaitForVoters());
+  cluster.WriteSequence(0, 10);
+  cluster.Kill(0);
+  cluster.SignalMember(1, SIGKILL);
+  ASSERT_TRUE(cluster.WaitForState(1, "cold start"));
+  EXPECT_THAT(cluster.DescribeState(1), testing::HasSubstr("needs 3 of 3"));
+}
+
+// The last 10 writes are on controllers 0, 1 and 2. The first two lose their disks in a power
+// failure, and the third is the last to start.
+TEST(EtcdConsensusTest, ColdStartWithTwoEmptyDisksWaitsForAMajorityOfCopies) {
+  TestCluster cluster(5);
+  cluster.StartAll();
+  ASSERT_TRUE(cluster.WaitForVoters());
+  cluster.WriteSequence(0, 10);
+  for (const uint32_t index : {3, 4}) cluster.Kill(index);
+  ASSERT_EQ(cluster.WriteSequence(0, 10), 20);
+  cluster.KillAll();
+  for (const uint32_t index : {0, 1}) cluster.WipeDisk(index);
+
+  for (const uint32_t index : {0, 1, 3, 4}) cluster.Start(index);
+  EXPECT_FALSE(WaitUntil([&] { return cluster.IsVoting(0); }, 5s));
+  EXPECT_THAT(cluster.DescribeState(0), testing::HasSubstr("3 must have a copy, and 2 do"));
+  cluster.Start(2);
+  EXPECT_THAT(cluster.Read(0), IsSequenceValue(20));
+}
+
+TEST(EtcdConsensusTest, OperatorCanAcceptASingleCopy) {
+  TestCluster cluster(3);
+  cluster.StartAll();
+  ASSERT_TRUE(cluster.WaitForVoters());
+  cluster.WriteSequence(0, 5);
+  cluster.Kill(1);
+  cluster.WriteSequence(0, 5);
+  cluster.KillAll();
+  for (const uint32_t index : {0, 1}) cluster.WipeDisk(index);
+  cluster.options().accept_bare_majority = true;
+  cluster.StartAll();
+  EXPECT_THAT(cluster.Read(0), IsSequenceValue(10));
 }
 
 TEST(EtcdConsensusTest, RepairsOneDamagedDiskAndRefusesTwo) {

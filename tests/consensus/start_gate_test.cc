@@ -54,7 +54,11 @@ class Simulation {
     return false;
   }
 
+  // From now on a disk fault empties any disk, and rolls back none.
+  void EnableLossOfSeveralDisks() { empties_several_disks_ = true; }
+
   bool has_lost_write() const { return has_lost_write_; }
+  bool has_lost_all_disks() const { return has_lost_all_disks_; }
   size_t generation_count() const { return clusters_.size(); }
   int promotion_count() const { return promotion_count_; }
 
@@ -140,6 +144,10 @@ class Simulation {
         return;
       case 3:
       case 4:
+        if (empties_several_disks_) {
+          machine.disk.Clear();
+          return Restart(machine);
+        }
         bad_machine.disk = random_.DrawBool(0.5) ? bad_machine.old_disk : gate::DiskState();
         return Restart(bad_machine);
       case 5:
@@ -154,6 +162,12 @@ class Simulation {
 
   void RunTick() {
     now_ += 20ms;
+    // Nothing tells this state from that before a first start.
+    if (empties_several_disks_ && std::ranges::all_of(machines_, [](const Machine& machine) {
+          return machine.disk.copy().value().revision() == 0;
+        })) {
+      has_lost_all_disks_ = true;
+    }
     for (Machine& machine : machines_) {
       if (!machine.gate || now_ < machine.pause_end_time) continue;
       while (!machine.events.empty() && machine.events.begin()->first <= now_) {
@@ -196,12 +210,16 @@ class Simulation {
 
   bool HasQuorum(const Machine& machine) { return !DrawQuorum(GetCluster(machine)).empty(); }
 
-  // Commits an entry that increments the register.
+  // Commits an entry that increments the register. As in RegisterClient, the entries are reads
+  // until all members have served at once.
   bool Commit(ModelCluster& cluster) {
     const std::vector<Machine*> quorum = DrawQuorum(cluster);
     if (quorum.empty()) return false;
     has_lost_write_ |= cluster.head.value().revision() != acknowledged_revision_;
-    acknowledged_revision_ = cluster.head.value().revision() + 1;
+    has_seen_all_members_ |= std::ranges::all_of(machines_, [](const Machine& machine) {
+      return machine.gate && machine.gate->report().is_serving();
+    });
+    acknowledged_revision_ = cluster.head.value().revision() + (has_seen_all_members_ ? 1 : 0);
     cluster.head.mutable_value()->set_revision(acknowledged_revision_);
     cluster.head.set_index(cluster.head.index() + 1);
     for (Machine* machine : quorum) *machine->disk.mutable_copy() = cluster.head;
@@ -262,6 +280,9 @@ class Simulation {
   std::vector<Machine> machines_;
   std::map<uint64_t, ModelCluster> clusters_;
   int64_t acknowledged_revision_ = 0;
+  bool has_seen_all_members_ = false;
+  bool empties_several_disks_ = false;
+  bool has_lost_all_disks_ = false;
   bool has_lost_write_ = false;
   int promotion_count_ = 0;
 };
@@ -283,6 +304,23 @@ TEST(StartGateTest, LosesNoWriteAndRecoversUnaided) {
     }
     EXPECT_GT(generation_count, 2 * kSeedCount);
     EXPECT_GT(promotion_count, kSeedCount);
+  }
+}
+
+TEST(StartGateTest, ForksNoHistoryUnlessAllDisksAreEmpty) {
+  constexpr int kSeedCount = 150;
+  for (const uint32_t controller_count : {3, 5}) {
+    int recovery_count = 0;
+    for (int seed = 0; seed < kSeedCount; ++seed) {
+      SCOPED_TRACE(fmt::format("controller_count {}, seed {}", controller_count, seed));
+      Simulation simulation(controller_count, seed, /*accept_bare_majority=*/false);
+      ASSERT_TRUE(simulation.RunRound());
+      simulation.EnableLossOfSeveralDisks();
+      recovery_count += simulation.RunRound() ? 1 : 0;
+      ASSERT_TRUE(!simulation.has_lost_write() || simulation.has_lost_all_disks());
+    }
+    EXPECT_GT(recovery_count, 0);
+    EXPECT_LT(recovery_count, kSeedCount);
   }
 }
 

@@ -3,6 +3,7 @@
 import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness.processes import get_error_output, wait_until
@@ -88,3 +89,8 @@ def test_bare_majority_of_controllers_starts_only_on_request(start_cluster):
     assert "not ready" in get_error_output("up", **options)
     cluster.start(accept_bare_majority=True)
     assert cluster.get_gateway().get_model_state() == state
+
+    cluster.kill_node("controller-0")
+    command_line = Path(f"/proc/{cluster.get_pid('controller-0')}/cmdline")
+    wait_until(lambda: "controller-0" in command_line.read_text(), "the new process has called exec")
+    assert "--accept-bare-majority" not in command_line.read_text()

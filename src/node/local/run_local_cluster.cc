@@ -157,6 +157,7 @@ Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
                   config.CountNodes(Role::kController), config.CountNodes(Role::kGateway)));
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  supervisor.ClearNodeArguments();  // --accept-bare-majority applies to this start only.
   PrintEndpoints(cluster);
   if (ready_pipe.is_open()) {
     RETURN_IF_ERROR(RedirectOutput(cluster.paths));

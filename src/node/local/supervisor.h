@@ -26,6 +26,8 @@ class Supervisor {
 
   // Does the work that is due, and waits up to 100 ms. Returns false once a signal asks to stop.
   bool RunOnce();
+  // Nodes that start from now on get no `node_arguments`.
+  void ClearNodeArguments() { node_arguments_.clear(); }
 
   // Whether the node has ended by itself soon after each of its last few starts.
   bool IsFailing(NodeId node) const;
