@@ -65,7 +65,8 @@ class StepBenchmark {
                  {.partition_count = options.partition_count, .thread_count = options.thread_count},
                  options.load_thread_count),
         version_(cluster_.version()),
-        parameters_(cluster_.parameters()) {}
+        parameters_(cluster_.parameters()),
+        table_sizes_(options.partition_count) {}
 
   // Runs some steps and one checkpoint increment.
   void RunRound() {
@@ -108,7 +109,7 @@ class StepBenchmark {
     std::vector<Accumulators> trainers(options_.trainer_count);
     for (Accumulators& accumulators : trainers) {
       for (uint32_t index = 0; index < options_.partition_count; ++index) {
-        accumulators.emplace_back(cluster_.GetPartition(0, index));
+        accumulators.emplace_back(cluster_.GetPartition(0, index), table_sizes_[index]);
       }
     }
     StepTotals totals;
@@ -178,7 +179,9 @@ class StepBenchmark {
     for (Accumulators& accumulators : trainers) {
       std::vector<std::string> shards(trainers.size());
       PhaseCost& cost = GetCost("encode gradients");
-      TimeSlices(cost, [&] { return accumulators[index].EncodeShards(shards); });
+      TimeSlices(cost,
+                 [&] { return accumulators[index].EncodeShards(shards, cluster_.threads()); });
+      table_sizes_[index] = accumulators[index].GetTableSize();
       for (size_t shard = 0; shard < shards.size(); ++shard) {
         cost.byte_count += shards[shard].size();
         updaters[shard].AddGradients(std::move(shards[shard]));
@@ -188,12 +191,12 @@ class StepBenchmark {
     std::vector<std::string> deltas;
     PhaseCost& updating = GetCost("update");
     for (ShardUpdater& updater : updaters) {
-      TimeSlices(updating, [&] { return updater.ComputeSlice().value(); });
+      TimeSlices(updating, [&] { return updater.ComputeSlice(cluster_.threads()).value(); });
       updating.byte_count += deltas.emplace_back(updater.TakeDelta()).size();
     }
     PhaseCost& staging = GetCost("stage");
     TimeCall(staging, [&] { partition.StageDeltas(version_, std::move(deltas)); });
-    TimeSlices(staging, [&] { return partition.ComputeStagingSlice().value(); });
+    TimeSlices(staging, [&] { return partition.ComputeStagingSlice(cluster_.threads()).value(); });
     NEUROCUT_CHECK(partition.PromoteStagedVersion().ok());
     const size_t change_count = partition.GetLastChangeCount();
     updating.item_count += change_count;
@@ -223,6 +226,7 @@ class StepBenchmark {
   Version previous_version_;
   Version version_;
   GlobalParameters parameters_;
+  std::vector<size_t> table_sizes_;  // Of the last gradients of each partition.
   uint64_t next_row_ = 0;
   std::deque<PhaseCost> costs_;
 };

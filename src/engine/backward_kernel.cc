@@ -5,8 +5,10 @@ namespace {
 
 // Estimated costs; see kSliceWork.
 constexpr int64_t kRowWork = 20;
-constexpr int64_t kGradientWork = 25;
+constexpr int64_t kGradientWork = 18;
 
+// Few enough to stay in the first-level cache.
+constexpr int64_t kGradientsPerFlush = 400;
 constexpr size_t kErrorsPerBlock = 128;
 
 // The sum of one source's error terms.
@@ -34,6 +36,12 @@ class BackwardKernel {
     if (layer_index > 1 && !connections.empty()) AppendSourceErrors(row, connections);
   }
 
+  int64_t gradient_count() const { return std::ssize(gradients_); }
+  void FlushGradients(GradientTable& table) {
+    table.AddGradients(gradients_);
+    gradients_.clear();
+  }
+
  private:
   // Also sets neuron_errors_.
   void AppendNeuronGradients(std::span<const ActiveNeuron> neurons, float output_error,
@@ -42,7 +50,7 @@ class BackwardKernel {
     const float cap = pass_.settings.activation_cap;
     neuron_errors_.resize(neurons.size());
     float* error = neuron_errors_.data();
-    Appender gradients(range_.gradients, 2 * neurons.size());
+    Appender gradients(gradients_, 2 * neurons.size());
     for (const ActiveNeuron& neuron : neurons) {
       const ParameterIndex cell = first_cell + neuron.index * kNeuronFieldCount;
       gradients.Append(cell + kOutputWeightField, NeuronId{0},
@@ -57,7 +65,7 @@ class BackwardKernel {
 
   void AppendConnectionGradients(std::span<const TracedConnection> connections) {
     const float* const errors = neuron_errors_.data();
-    Appender gradients(range_.gradients, connections.size());
+    Appender gradients(gradients_, connections.size());
     for (const auto& [index, weight, target_position, source] : connections) {
       gradients.Append(index, source.neuron,
                        ComputeGradientTerm(errors[target_position], source.activation));
@@ -89,6 +97,7 @@ class BackwardKernel {
 
   const PassState& pass_;
   RowRange& range_;
+  ScratchArray<Gradient> gradients_;
   ScratchArray<float> neuron_errors_;  // Meaningful only for hidden neurons in the linear range.
   ScratchArray<SourceError> source_errors_;
 };
@@ -146,19 +155,18 @@ Status AddErrorBlock(PassState& pass, std::span<const ErrorRecord> records) {
 
 }  // namespace
 
-void ComputeBackwardSlice(const PassState& pass, RowRange& range) {
-  // One thread adds the gradients of all ranges to the accumulator.
-  const int64_t gradient_work = kGradientWork * std::ssize(pass.ranges);
+void ComputeBackwardSlice(const PassState& pass, RowRange& range, GradientTable& table) {
   BackwardKernel kernel(pass, range);
-  for (int64_t row_count = 0;
-       row_count * kRowWork + std::ssize(range.gradients) * gradient_work < kSliceWork &&
-       !pass.IsStageComplete(range);
-       ++row_count) {
+  for (int64_t work = 0; work < kSliceWork && !pass.IsStageComplete(range); work += kRowWork) {
     if (pass.is_stopped[range.next_row] == 0) {
       kernel.ComputeRow(pass.layer_begin + range.finished_layer_count, range.next_row);
     }
     if (++range.next_row == range.row_end) range.FinishLayer();
+    if (kernel.gradient_count() < kGradientsPerFlush) continue;
+    work += kernel.gradient_count() * kGradientWork;
+    kernel.FlushGradients(table);
   }
+  kernel.FlushGradients(table);
 }
 
 std::vector<std::string> TakeErrors(PassState& pass) {

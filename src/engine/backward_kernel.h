@@ -6,8 +6,8 @@
 namespace neurocut::engine {
 
 // Does about kSliceWork of the present backward stage for `range`, and at least one row of a
-// layer. Appends to the range's gradients and errors, and adds to its active counts.
-void ComputeBackwardSlice(const PassState& pass, RowRange& range);
+// layer. Appends to the range's errors, and adds to its active counts and to `table`.
+void ComputeBackwardSlice(const PassState& pass, RowRange& range, GradientTable& table);
 
 // Removes the errors of all ranges, and returns them as one payload for each partition.
 std::vector<std::string> TakeErrors(PassState& pass);

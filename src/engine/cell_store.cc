@@ -160,18 +160,13 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
 }
 
 Status CellStore::ValidateChanges(std::span<const Change> changes) const {
-  // A table lookup, since the kind of cell is unpredictable.
-  constexpr std::pair<float, float> kRanges[] = {{-kMaxParameter, kMaxParameter},
-                                                 {0, kMaxSquareSum}};
   for (const auto& [index, value] : changes) {
     if (index >= cells.size()) {
       return MakeError(StatusCode::kDataLoss,
                        "parameter index {} is out of range; the partition has {} parameters", index,
                        cells.size());
     }
-    const auto [low, high] =
-        kRanges[GetField(std::max(index, connection_count)) == kSquareSumField ? 1 : 0];
-    if (!(value >= low && value <= high)) {
+    if (!IsValidValue(index, value)) {
       return MakeError(StatusCode::kDataLoss, "value {} is out of range for parameter index {}",
                        value, index);
     }

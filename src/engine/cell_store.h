@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -70,10 +71,29 @@ struct CellStore {
   NeuronField GetField(ParameterIndex index) const {
     return static_cast<NeuronField>((index - connection_count) % kNeuronFieldCount);
   }
+  // A binary search whose comparisons are not branches.
   uint32_t FindLayer(LocalIndex neuron) const {
-    return std::ranges::upper_bound(layer_offsets, neuron) - layer_offsets.begin() - 1;
+    size_t layer = 0;
+    for (size_t count = layer_offsets.size() - 1; count > 1; count -= count / 2) {
+      layer += count / 2 & -size_t{layer_offsets[layer + count / 2] <= neuron};
+    }
+    return layer;
+  }
+  // The number of connections among `records`, which ascend by their member `index`.
+  template <typename Record>
+  size_t CountConnections(std::span<Record> records) const {
+    return std::ranges::lower_bound(records, connection_count, {}, &Record::index) -
+           records.begin();
   }
 
+  // Whether `value` is within the range of the cell `index`.
+  bool IsValidValue(ParameterIndex index, float value) const {
+    if (IsConnection(index)) return std::abs(value) <= kMaxParameter;
+    // A table lookup, since the field is unpredictable.
+    static constexpr float kMinValues[] = {-kMaxParameter, -kMaxParameter, 0};
+    static constexpr float kMaxValues[] = {kMaxParameter, kMaxParameter, kMaxSquareSum};
+    return value >= kMinValues[GetField(index)] && value <= kMaxValues[GetField(index)];
+  }
   // Fails with kDataLoss unless each change names a cell and its value is within that cell's range.
   Status ValidateChanges(std::span<const Change> changes) const;
   Digest ComputeDigest(ThreadPool& threads) const;

@@ -5,42 +5,60 @@
 #include <ranges>
 #include <utility>
 
-#include "engine/delta.h"
-
 namespace neurocut {
-
-ChangeSet::ChangeSet(Version previous_version, Version version, std::vector<std::string> deltas,
-                     uint32_t cell_count)
-    : previous_version_(previous_version), version_(version), deltas_(std::move(deltas)) {
-  const size_t change_count = ListMerger<CellDifference>(deltas_).record_count();
-  // One bucket for every one to two changes.
-  bucket_shift_ = std::bit_width(cell_count / (change_count + 1));
-  old_values_.reserve(change_count);
-  bucket_offsets_.reserve(GetBucket(cell_count) + 2);
-}
 
 uint64_t ChangeSet::GetMemoryBytes() const {
   uint64_t byte_count =
-      old_values_.capacity() * sizeof(Change) + bucket_offsets_.capacity() * sizeof(uint32_t);
+      old_values_.size() * sizeof(Change) + bucket_offsets_.size() * sizeof(uint32_t);
   for (const std::string& delta : deltas_) byte_count += delta.capacity();
   return byte_count;
 }
 
-void ChangeSet::WriteCells(std::span<const Change> changes, CellStore& store) {
-  if (changes.empty()) return;
+void ChangeSet::Reserve(size_t change_count, size_t cell_count) {
+  // One bucket for every four to eight changes.
+  bucket_shift_ = std::bit_width(4 * cell_count / (change_count + 1));
+  old_values_.reserve(change_count);
+  bucket_offsets_.reserve(GetBucket(cell_count) + 2);
+}
+
+void ChangeSet::AppendChanges(size_t count, ParameterIndex last_index) {
+  old_values_.resize(old_values_.size() + count);
+  bucket_offsets_.resize(GetBucket(last_index) + 2);
+  bucket_offsets_.end()[-1] = old_values_.size();
+}
+
+bool ChangeSet::WriteCells(std::span<const CellDifference> differences, size_t position,
+                           ParameterIndex previous_index, CellStore& store, Change* new_values) {
   Cell* const cells = store.cells.data();
-  const size_t first_position = old_values_.size();
-  old_values_.insert(old_values_.end(), changes.begin(), changes.end());
-  // The last element ends the last bucket so far, which may gain more changes.
-  const size_t last_offset = bucket_offsets_.size() - 1;
-  bucket_offsets_.resize(GetBucket(changes.back().index) + 2);
-  for (size_t position = first_position; position < old_values_.size(); ++position) {
-    auto& [index, value] = old_values_[position];
-    std::swap(value, cells[index].value);
-    ++bucket_offsets_[GetBucket(index) + 1];
+  bool is_valid = true;
+  for (Change* old_value = &old_values_[position]; const CellDifference difference : differences) {
+    const ParameterIndex index = difference.index;
+    const float new_value = difference.ComputeNewValue(cells[index].value);
+    *old_value++ = {index, std::exchange(cells[index].value, new_value)};
+    *new_values++ = {index, new_value};
+    if (!store.IsValidValue(index, new_value)) [[unlikely]]
+      is_valid = false;
   }
-  const std::span new_offsets = std::span(bucket_offsets_).subspan(last_offset);
-  std::partial_sum(new_offsets.begin(), new_offsets.end(), new_offsets.begin());
+  SetBucketOffsets(position == 0 ? 0 : GetBucket(previous_index) + 1, position,
+                   position + differences.size());
+  return is_valid;
+}
+
+void ChangeSet::SetBucketOffsets(size_t first_bucket, size_t begin, size_t end) {
+  uint32_t* const offsets = bucket_offsets_.data();
+  const Change* const old_values = old_values_.data();
+  const size_t end_bucket = GetBucket(old_values[end - 1].index) + 1;
+  std::fill(offsets + first_bucket, offsets + end_bucket, end);
+  for (size_t position = end; position-- > begin;) {
+    const size_t bucket = GetBucket(old_values[position].index);
+    if (bucket < first_bucket) break;
+    offsets[bucket] = position;
+  }
+  // An empty bucket starts where the next one does.
+  auto next_offset = static_cast<uint32_t>(end);
+  for (size_t bucket = end_bucket; bucket-- > first_bucket;) {
+    offsets[bucket] = next_offset = std::min(next_offset, offsets[bucket]);
+  }
 }
 
 void ChangeSet::RestoreCells(CellStore& store) const {

@@ -10,6 +10,8 @@
 
 #include "base/ids.h"
 #include "engine/cell_store.h"
+#include "engine/delta.h"
+#include "engine/scratch_array.h"
 
 namespace neurocut {
 
@@ -17,19 +19,28 @@ namespace neurocut {
 // methods are thread-safe.
 class ChangeSet {
  public:
-  // Reserves memory for the changes of `deltas` to a store of `cell_count` cells.
-  ChangeSet(Version previous_version, Version version, std::vector<std::string> deltas,
-            uint32_t cell_count);
+  ChangeSet(Version previous_version, Version version, std::vector<std::string> deltas)
+      : previous_version_(previous_version), version_(version), deltas_(std::move(deltas)) {
+    bucket_offsets_[0] = 0;
+  }
 
   Version previous_version() const { return previous_version_; }
   Version version() const { return version_; }
   const std::vector<std::string>& deltas() const { return deltas_; }
-  // By ascending index. WriteCells does not move them.
+  // By ascending index. AppendChanges does not move them.
   std::span<const Change> old_values() const { return old_values_; }
   uint64_t GetMemoryBytes() const;
 
-  // Writes valid `changes`, and keeps the old values. Indices must ascend over all calls.
-  void WriteCells(std::span<const Change> changes, CellStore& store);
+  // Allocates for `change_count` changes to a store of `cell_count` cells. Call it once.
+  void Reserve(size_t change_count, size_t cell_count);
+  // Appends `count` old values, of which the last has `last_index`. WriteCells must set all of them
+  // before any other method is called. Indices must ascend over all calls.
+  void AppendChanges(size_t count, ParameterIndex last_index);
+  // Adds the non-empty `differences` to their cells, keeps the old values from `position` on, and
+  // sets `new_values`. `previous_index` is that of the change before `position`, if there is one.
+  // Returns whether all new values are valid. Calls for different positions may run concurrently.
+  bool WriteCells(std::span<const CellDifference> differences, size_t position,
+                  ParameterIndex previous_index, CellStore& store, Change* new_values);
   // Undoes every call of WriteCells. No later step may have been written.
   void RestoreCells(CellStore& store) const;
 
@@ -56,6 +67,8 @@ class ChangeSet {
 
  private:
   size_t GetBucket(ParameterIndex index) const { return uint64_t{index} >> bucket_shift_; }
+  // Sets the offsets of the buckets, from `first_bucket` on, that start in old_values_[begin, end).
+  void SetBucketOffsets(size_t first_bucket, size_t begin, size_t end);
   // The position in old_values_ where `bucket` starts.
   const uint32_t& GetOffset(size_t bucket) const {
     return bucket_offsets_[std::min(bucket, bucket_offsets_.size() - 1)];
@@ -64,9 +77,9 @@ class ChangeSet {
   Version previous_version_;
   Version version_;
   std::vector<std::string> deltas_;
-  uint32_t bucket_shift_ = 0;
-  std::vector<Change> old_values_;
-  std::vector<uint32_t> bucket_offsets_ = {0};  // Up to the end of the last non-empty bucket.
+  size_t bucket_shift_ = 0;
+  ScratchArray<Change> old_values_;
+  ScratchArray<uint32_t> bucket_offsets_{1};  // Up to the end of the last non-empty bucket.
 };
 
 // Reads the cells at one version. It is valid until the partition changes, and is thread-safe.

@@ -1,7 +1,6 @@
 #include "engine/gradient_table.h"
 
 #include <algorithm>
-#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -52,11 +51,26 @@ bool Gradient::ReadFields(ByteReader& reader, std::span<Gradient> block) {
   return true;
 }
 
+std::span<Gradient> SumByIndex(std::span<Gradient> gradients) {
+  if (gradients.empty()) return gradients;
+  size_t last = 0;
+  Gradient total = gradients.front();
+  for (const Gradient gradient : gradients.subspan(1)) {
+    const bool is_same = gradient.index == total.index;
+    last += is_same ? 0 : 1;
+    total = {gradient.index, gradient.source, AddFixed(gradient.sum, total.sum & -Fixed{is_same})};
+    gradients[last] = total;
+  }
+  return gradients.first(last + 1);
+}
+
 void GradientTable::AddGradients(std::span<const Gradient> gradients) {
   NEUROCUT_CHECK(pass_ == 0 && read_count_ == 0);
   for (size_t first = 0; first < gradients.size(); first += kBlockSize) {
     const size_t count = std::min(kBlockSize, gradients.size() - first);
-    Reserve(std::max(expected_count_, gradient_count_ + count));
+    if (const size_t max_size = gradient_count_ + count; 3 * max_size > 2 * slots_.size()) {
+      Rehash(std::max(expected_count_ * 9 / 4, 4 * max_size));
+    }
     InsertBlock(gradients.subspan(first, count));
   }
 }
@@ -69,12 +83,11 @@ void GradientTable::InsertBlock(std::span<const Gradient> gradients) {
     size_t position;
   };
   Gradient* const slots = slots_.data();
-  const size_t mask = slots_.size() - 1;
-  const int hash_shift = std::countl_zero(mask);
+  const size_t slot_count = slots_.size();
   Probe probes[kBlockSize];
   size_t probe_count = 0;
   for (const Gradient& gradient : gradients) {
-    const size_t position = gradient.index * kGoldenRatio64 >> hash_shift;
+    const size_t position = ScaleToRange(gradient.index * kGoldenRatio64, slot_count);
     PrefetchLine(slots + position);
     probes[probe_count++] = {&gradient, position};
   }
@@ -90,18 +103,20 @@ void GradientTable::InsertBlock(std::span<const Gradient> gradients) {
       *destinations[is_collision] = {gradient->index, gradient->source,
                                      AddFixed(slot.sum, gradient->sum)};
       new_count += is_empty;
-      probes[probe_count] = {gradient, (position + 1) & mask};
+      probes[probe_count] = {gradient, position};
       probe_count += is_collision;
     }
-    for (const Probe& probe : std::span(probes, probe_count)) PrefetchLine(slots + probe.position);
+    for (Probe& probe : std::span(probes, probe_count)) {
+      if (++probe.position == slot_count) probe.position = 0;
+      PrefetchLine(slots + probe.position);
+    }
   }
   gradient_count_ += new_count;
 }
 
-void GradientTable::Reserve(size_t gradient_count) {
-  if (2 * gradient_count <= slots_.size()) return;
-  std::vector<Gradient> old_slots = std::exchange(
-      slots_, std::vector(std::bit_ceil(2 * gradient_count), Gradient{kNoParameterIndex, 0, 0}));
+void GradientTable::Rehash(size_t slot_count) {
+  ScratchArray<Gradient> old_slots = std::exchange(slots_, ScratchArray<Gradient>(slot_count));
+  std::ranges::fill(slots_, Gradient{kNoParameterIndex, 0, 0});
   gradient_count_ = 0;
   // Home slots come from the high bits of the hash, so this writes nearly sequentially.
   const std::span<const Gradient> gradients = MoveUsedSlots(old_slots, old_slots.data());
@@ -110,13 +125,12 @@ void GradientTable::Reserve(size_t gradient_count) {
   }
 }
 
-bool GradientTable::ComputeSortingSlice() {
-  if (pass_ > kDigitCount) return true;
+void GradientTable::ComputeSortingSlice() {
+  if (is_sorted()) return;
   // A small table takes all its passes in one slice.
   do {
     pass_ == 0 ? CompactSlots() : SortByDigit();
-  } while (pass_ <= kDigitCount && slots_.size() < kSlotsPerSlice);
-  return pass_ > kDigitCount;
+  } while (!is_sorted() && read_count_ == 0 && gradient_count_ < kSlotsPerSlice / 4);
 }
 
 void GradientTable::CompactSlots() {
@@ -142,16 +156,17 @@ void GradientTable::SortByDigit() {
   if (read_count_ == 0) {
     const auto sizes = std::span(bucket_offsets_).subspan(GetBucket(0, digit), 1U << kDigitBits);
     std::exclusive_scan(sizes.begin(), sizes.end(), sizes.begin(), 0U);
+    pass_output_.resize(gradient_count_);
   }
   const size_t count = std::min(kSlotsPerSlice, gradient_count_ - read_count_);
-  Gradient* const output = slots_.data() + GetPassOffset(pass_);
+  Gradient* const output = pass_output_.data();
   uint32_t* const offsets = bucket_offsets_.data();
-  for (const Gradient& gradient :
-       std::span(slots_).subspan(GetPassOffset(pass_ - 1) + read_count_, count)) {
+  for (const Gradient& gradient : std::span(slots_).subspan(read_count_, count)) {
     output[offsets[GetBucket(gradient.index, digit)]++] = gradient;
   }
   read_count_ += count;
   if (read_count_ < gradient_count_) return;
+  std::swap(slots_, pass_output_);
   read_count_ = 0;
   ++pass_;
 }

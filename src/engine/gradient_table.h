@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/scratch_array.h"
 #include "engine/sorted_list.h"
 
 namespace neurocut {
@@ -19,21 +20,24 @@ struct Gradient {
   Fixed sum;
 };
 
+// Adds up adjacent elements of `gradients` that have equal indices, in place, and returns the sums.
+std::span<Gradient> SumByIndex(std::span<Gradient> gradients);
+
 // Sums gradients by parameter, and then sorts the sums by index. Not thread-safe.
-class GradientTable {
+class alignas(kCacheLineBytes) GradientTable {
  public:
   // The first call of AddGradients allocates for `expected_count` parameters.
   explicit GradientTable(size_t expected_count) : expected_count_(expected_count) {}
 
   // Must not be called after ComputeSortingSlice.
   void AddGradients(std::span<const Gradient> gradients);
-  // Does about 0.2 ms of the sorting, and returns true once it is complete.
-  bool ComputeSortingSlice();
+  // Does about 0.2 ms of the sorting, if any remains.
+  void ComputeSortingSlice();
 
-  // One for each parameter. Requires that the sorting is complete.
-  std::span<const Gradient> sorted_gradients() const {
-    return std::span(slots_).subspan(GetPassOffset(kDigitCount), gradient_count_);
-  }
+  size_t size() const { return gradient_count_; }
+  bool is_sorted() const { return pass_ > kDigitCount; }
+  // One for each parameter. Requires is_sorted().
+  std::span<Gradient> sorted_gradients() { return {slots_.data(), gradient_count_}; }
 
  private:
   static constexpr uint32_t kDigitCount = 3;
@@ -42,25 +46,23 @@ class GradientTable {
   static size_t GetBucket(ParameterIndex index, uint32_t digit) {
     return digit << kDigitBits | (index >> digit * kDigitBits) % (1U << kDigitBits);
   }
-  // Where in slots_ the gradients are after `pass`. At most half of the slots are used, so the
-  // radix sort needs no other memory.
-  size_t GetPassOffset(uint32_t pass) const { return pass % 2 * gradient_count_; }
 
-  void Reserve(size_t gradient_count);
+  void Rehash(size_t slot_count);
   // Requires at most kBlockSize gradients, and enough empty slots.
   void InsertBlock(std::span<const Gradient> gradients);
   void CompactSlots();
   void SortByDigit();
 
   size_t expected_count_;
-  // Linear probing over a power of 2. From the heap, which reuses the pages of earlier steps.
-  std::vector<Gradient> slots_;
+  // Linear probing. From the heap, which reuses the pages of earlier steps.
+  ScratchArray<Gradient> slots_;
   size_t gradient_count_ = 0;
 
   // Pass 0 moves the used slots to the front, and pass n sorts them by digit n - 1.
   uint32_t pass_ = 0;
   size_t read_count_ = 0;  // In this pass.
   size_t compacted_count_ = 0;
+  ScratchArray<Gradient> pass_output_;    // Exchanged with slots_ after each digit.
   std::vector<uint32_t> bucket_offsets_;  // These are sizes until their digit's pass.
 };
 

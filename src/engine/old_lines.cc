@@ -24,24 +24,33 @@ bool OldLines::ComputeClearingSlice() {
   return stale_count_ == 0;
 }
 
-void OldLines::SaveLines(std::span<const Change> changes, const CellStore& store) {
-  const size_t first_position = indices_.size();
-  {
-    LineIndex previous_index =
-        first_position == 0 ? std::numeric_limits<LineIndex>::max() : indices_.end()[-1];
-    Appender indices(indices_, changes.size());
-    for (const Change& change : changes) {
-      const LineIndex index = change.index / kCellsPerLine;
-      indices.AppendIf(index != std::exchange(previous_index, index), index);
+void OldLines::AppendLines(std::span<const CellDifference> differences) {
+  LineIndex previous_index =
+      line_count() == 0 ? std::numeric_limits<LineIndex>::max() : indices_.end()[-1];
+  Appender indices(indices_, differences.size());
+#pragma GCC unroll 4
+  for (const CellDifference& difference : differences) {
+    const LineIndex index = difference.index / kCellsPerLine;
+    indices.AppendIf(index != std::exchange(previous_index, index), index);
+  }
+  if (lines_.size() < indices.size()) lines_.Grow(indices.size() - lines_.size());
+}
+
+void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
+  constexpr size_t kPrefetchDistance = 32;
+  const CellLine* const originals = store.lines();
+  const LineIndex* const indices = indices_.data();
+  CellLine* const copies = lines_.data();
+  for (size_t next = begin; next < end + kPrefetchDistance; ++next) {
+    if (next < end) {
+      PrefetchLine(originals + indices[next]);
+      is_saved_.Prefetch(indices[next]);
     }
-  }
-  if (lines_.size() < indices_.size()) lines_.Grow(indices_.size() - lines_.size());
-  for (size_t position = first_position; position < indices_.size(); ++position) {
-    is_saved_.Prefetch(indices_[position]);
-  }
-  for (size_t position = first_position; position < indices_.size(); ++position) {
-    lines_[position] = store.lines()[indices_[position]];
-    is_saved_.Append(indices_[position]);
+    if (next < begin + kPrefetchDistance) continue;
+    const size_t position = next - kPrefetchDistance;
+    const LineIndex index = indices[position];
+    copies[position] = originals[index];
+    is_saved_.Insert(index, position);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "engine/cell_store.h"
+#include "engine/delta.h"
 #include "engine/huge_page_array.h"
 #include "engine/rank_bitmap.h"
 #include "engine/scratch_array.h"
@@ -21,14 +22,19 @@ class OldLines {
 
   explicit OldLines(size_t cell_count) : is_saved_(cell_count / kCellsPerLine + 1) {}
 
+  size_t line_count() const { return indices_.size(); }
   uint64_t GetMemoryBytes() const;
 
   // Keeps the memory, for another step.
   void Clear();
-  // Does about 0.2 ms of the work that Clear leaves. SaveLines requires that it has returned true.
+  // Does about 0.2 ms of the work that Clear leaves. AppendLines requires that it returned true.
   bool ComputeClearingSlice();
-  // Call before `changes` are written to `store`. Indices must ascend over all calls since Clear.
-  void SaveLines(std::span<const Change> changes, const CellStore& store);
+  // Lists the lines that `differences` change, without copying them. Indices must ascend over all
+  // calls since Clear.
+  void AppendLines(std::span<const CellDifference> differences);
+  // Copies the listed lines at the positions [begin, end), before they change. Calls may run
+  // concurrently unless they share an aligned group of RankBitmap::kIdsPerWord lines.
+  void CopyLines(size_t begin, size_t end, const CellStore& store);
 
   // Replaces addresses[i] with the copy of line indices[i], if there is one.
   void FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const;

@@ -52,60 +52,32 @@ Status Partition::ApplyDeltas(Version version, std::vector<std::string> deltas) 
 void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
   NEUROCUT_CHECK(!is_restoring_ && version > newest_version_);
   DiscardStagedVersion();
-  steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas),
-                                               store_.cells.size()));
+  steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas)));
   if (old_lines_.size() < OldLines::kMaxStepCount) {
     old_lines_.emplace_back(store_.cells.size());
   } else {
     std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
     old_lines_.back().Clear();
   }
-  unwritten_changes_.emplace(steps_.back()->deltas());
+  step_writer_.emplace(*steps_.back(), store_, old_lines_.back(), dirty_cells_, bias_bounds_);
 }
 
-StatusOr<bool> Partition::ComputeStagingSlice() {
-  constexpr size_t kChangesPerSlice = 4'000;
+StatusOr<bool> Partition::ComputeStagingSlice(ThreadPool& threads) {
   NEUROCUT_CHECK(HasStagedVersion());
-  if (!old_lines_.back().ComputeClearingSlice()) return false;
-  for (size_t count = 0; unwritten_changes_ && count < kChangesPerSlice;) {
-    const StatusOr<std::span<CellDifference>> differences = unwritten_changes_->MergeNext();
-    if (Status status = differences.ok() ? WriteDifferences(*differences) : differences.status();
-        !status.ok()) {
-      DiscardStagedVersion();
-      return status;
-    }
-    count += differences->size();
-    if (differences->empty()) unwritten_changes_.reset();
+  if (!step_writer_) return true;
+  StatusOr<bool> is_complete = step_writer_->ComputeSlice(threads);
+  if (!is_complete.ok()) {
+    DiscardStagedVersion();
+  } else if (*is_complete) {
+    step_writer_.reset();
   }
-  return !unwritten_changes_;
-}
-
-Status Partition::WriteDifferences(std::span<const CellDifference> differences) {
-  if (differences.empty()) return OkStatus();
-  // The last index is the highest.
-  RETURN_IF_ERROR(store_.ValidateChanges(std::array{Change{differences.back().index, 0}}));
-  const Cell* const cells = store_.cells.data();
-  for (const CellDifference& difference : differences) PrefetchLine(cells + difference.index);
-  change_buffer_.resize(differences.size());
-  Change* change = change_buffer_.data();
-  ParameterIndex previous_index = kNoParameterIndex;
-  for (const CellDifference difference : differences) {
-    if (std::exchange(previous_index, difference.index) == difference.index) {
-      return MakeError(StatusCode::kDataLoss, "two deltas change parameter index {}",
-                       change[-1].index);
-    }
-    *change++ = {difference.index, difference.ComputeNewValue(cells[difference.index].value)};
-  }
-  RETURN_IF_ERROR(store_.ValidateChanges(change_buffer_));
-  old_lines_.back().SaveLines(change_buffer_, store_);
-  steps_.back()->WriteCells(change_buffer_, store_);
-  RecordChanges(change_buffer_);
-  return OkStatus();
+  return is_complete;
 }
 
 Status Partition::PromoteStagedVersion() {
   NEUROCUT_CHECK(HasStagedVersion());
-  while (unwritten_changes_) RETURN_IF_ERROR(ComputeStagingSlice().status());
+  ThreadPool calling_thread(1);
+  while (step_writer_) RETURN_IF_ERROR(ComputeStagingSlice(calling_thread).status());
   newest_version_ = steps_.back()->version();
   return OkStatus();
 }
@@ -115,7 +87,7 @@ void Partition::DiscardStagedVersion() {
   FinishCut();
   // The dirty cells and the bias bounds may stay wider than they need to be.
   steps_.back()->RestoreCells(store_);
-  unwritten_changes_.reset();
+  step_writer_.reset();
   steps_.pop_back();
   old_lines_.pop_back();
 }
@@ -168,7 +140,8 @@ Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
   RETURN_IF_ERROR(store_.ValidateChanges(changes));
   DiscardStagedVersion();
   for (const Change& change : changes) store_.cells[change.index].value = change.value;
-  RecordChanges(changes);
+  dirty_cells_.MarkCells(changes);
+  bias_bounds_.RecordChanges(changes, store_);
   is_restoring_ = true;
   FinishCut();
   steps_.clear();
@@ -197,11 +170,6 @@ LineReader Partition::OpenLines(Version version) const {
 std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version version) const {
   NEUROCUT_CHECK(IsReadable(version));
   return {std::ranges::upper_bound(steps_, version, {}, &ChangeSet::version), steps_.end()};
-}
-
-void Partition::RecordChanges(std::span<const Change> changes) {
-  dirty_cells_.MarkCells(changes);
-  bias_bounds_.RecordChanges(changes, store_);
 }
 
 }  // namespace neurocut

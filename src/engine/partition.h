@@ -15,10 +15,10 @@
 #include "engine/bias_bounds.h"
 #include "engine/cell_store.h"
 #include "engine/change_set.h"
-#include "engine/delta.h"
 #include "engine/line_reader.h"
 #include "engine/old_lines.h"
 #include "engine/snapshot.h"
+#include "engine/step_writer.h"
 #include "model/network.h"
 
 namespace neurocut {
@@ -51,9 +51,9 @@ class Partition {
 
   // ApplyDeltas in slices. The staged version is not readable, and every other version stays so.
   void StageDeltas(Version version, std::vector<std::string> deltas);
-  // Does about 0.3 ms of the work, and returns true once it is complete. Requires a staged version,
-  // and discards it on a failure.
-  StatusOr<bool> ComputeStagingSlice();
+  // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Requires a
+  // staged version, and discards it on a failure.
+  StatusOr<bool> ComputeStagingSlice(ThreadPool& threads);
   // Does any remaining slices, and makes the staged version the newest.
   Status PromoteStagedVersion();
   // Does nothing if no version is staged.
@@ -106,11 +106,7 @@ class Partition {
   bool HasStagedVersion() const {
     return !steps_.empty() && steps_.back()->version() > newest_version_;
   }
-  // Writes the next part of the staged version. Fails, writing nothing, if it is invalid.
-  Status WriteDifferences(std::span<const CellDifference> differences);
   void FinishCut();
-  // Updates dirty_cells_ and bias_bounds_.
-  void RecordChanges(std::span<const Change> changes);
 
   const ModelSettings& settings_;
   PartitionId id_;
@@ -125,8 +121,7 @@ class Partition {
   std::vector<OldLines> old_lines_;
   Version newest_version_;
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
-  std::optional<ListMerger<CellDifference>> unwritten_changes_;  // Of the staged version.
-  ScratchArray<Change> change_buffer_;
+  std::optional<StepWriter> step_writer_;  // Set until the staged version is completely written.
   bool is_restoring_ = false;
 };
 

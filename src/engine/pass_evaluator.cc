@@ -224,13 +224,10 @@ bool PassEvaluator::ComputeSlice(Workspace& workspace) {
   PassState& pass = *state_;
   if (!pass.is_stage_started) engine::StartStage(pass, workspace.threads_.thread_count());
   if (pass.is_backward) {
+    const std::span<GradientTable> tables = pass.gradients->AcquireTables(pass.ranges.size());
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t) {
-      ComputeBackwardSlice(pass, pass.ranges[index]);
+      ComputeBackwardSlice(pass, pass.ranges[index], tables[index]);
     });
-    for (RowRange& range : pass.ranges) {
-      pass.gradients->AddGradients(range.gradients);
-      range.gradients.clear();
-    }
   } else {
     const LineReader reader = pass.partition.OpenLines(pass.version);
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {

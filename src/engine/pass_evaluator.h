@@ -11,7 +11,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
-#include "engine/gradients.h"
+#include "engine/gradient_accumulator.h"
 #include "engine/partition.h"
 #include "model/global_parameters.h"
 #include "model/rows.h"

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "engine/gradients.h"
+#include "engine/gradient_accumulator.h"
 #include "engine/partition.h"
 #include "engine/pass_codec.h"
 #include "engine/pass_evaluator.h"
@@ -107,7 +107,6 @@ struct alignas(64) RowRange {
   std::vector<LayerTrace> traces;
 
   // Results of the backward pass.
-  ScratchArray<Gradient> gradients;
   std::vector<ScratchArray<ErrorRecord>> errors;  // By the partition that owns the neuron.
   std::vector<uint64_t> active_counts;
 };

@@ -27,11 +27,13 @@ class RankBitmap {
   size_t size_bytes() const { return words_.size_bytes(); }
 
   // `id` must exceed every member.
-  void Append(NeuronId id) {
+  void Append(NeuronId id) { Insert(id, member_count_++); }
+  // An alternative to Append for a caller that counts the members. `id` must exceed every member in
+  // its word. Calls for different words may run concurrently.
+  void Insert(NeuronId id, uint32_t rank) {
     Word& word = words_[id / kIdsPerWord];
-    word.rank = member_count_ - std::popcount(word.bits);
+    word.rank = rank - std::popcount(word.bits);
     word.bits |= GetMask(id);
-    ++member_count_;
   }
 
   // Empties the set, all of whose members must be in `members`.

@@ -45,6 +45,9 @@ class ScratchArray {
   const T& operator[](size_t index) const { return data()[index]; }
 
   void clear() { size_ = 0; }
+  void reserve(size_t capacity) {
+    if (capacity > capacity_) Reallocate(capacity);
+  }
   void resize(size_t size) {
     if (size > capacity_) [[unlikely]]
       Reallocate(std::max(size, 2 * capacity_));

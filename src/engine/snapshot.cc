@@ -12,9 +12,6 @@
 namespace neurocut {
 namespace {
 
-constexpr size_t kWordsPerBlock = DirtyCells::kWordsPerBlock;
-constexpr size_t kCellsPerBlock = kWordsPerBlock * DirtyCells::kCellsPerWord;
-
 // A chunk is read in runs of words, of which each looks up the later steps' old values once.
 constexpr size_t kWordsPerRun = 1024;
 

@@ -39,12 +39,14 @@ class DirtyCells {
  public:
   static constexpr uint32_t kCellsPerWord = 64;
   static constexpr size_t kWordsPerBlock = 64;
+  static constexpr size_t kCellsPerBlock = kWordsPerBlock * kCellsPerWord;
 
   explicit DirtyCells(size_t cell_count);
 
   size_t word_count() const { return since_cut_.size(); }
   uint64_t GetMemoryBytes() const { return 3 * since_cut_.size_bytes(); }
 
+  // Calls may run concurrently unless they share an aligned block of kCellsPerBlock cells.
   void MarkCells(std::span<const Change> changes);
   // The cells marked since the previous cut become the scope kSinceLastCut. It takes constant time:
   // each block of words catches up when it is next marked.

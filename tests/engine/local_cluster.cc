@@ -150,7 +150,8 @@ LocalStepResult LocalCluster::ApplyStep(std::span<const LabelledRows> batches,
                                         size_t batches_per_pass) {
   std::vector<std::vector<GradientAccumulator>> gradients(replicas_.size());
   for (size_t replica = 0; replica < replicas_.size(); ++replica) {
-    for (const auto& partition : replicas_[replica]) gradients[replica].emplace_back(*partition);
+    for (const auto& partition : replicas_[replica])
+      gradients[replica].emplace_back(*partition, gradient_table_size_);
   }
   LocalStepResult step;
   step.totals.active_counts.resize(settings_.layers.size());
@@ -162,9 +163,12 @@ LocalStepResult LocalCluster::ApplyStep(std::span<const LabelledRows> batches,
   version_ = version_.GetNext();
   for (uint32_t partition = 0; partition < options_.partition_count; ++partition) {
     const std::vector<std::string> deltas = ComputeDeltas(partition, gradients);
-    step.change_count += ListMerger<CellDifference>(deltas).record_count();
+    step.change_count += ParsedLists::Parse(deltas)->record_count;
     for (auto& replica : replicas_) {
-      NEUROCUT_CHECK(replica[partition]->ApplyDeltas(version_, deltas).ok());
+      replica[partition]->StageDeltas(version_, deltas);
+      while (!replica[partition]->ComputeStagingSlice(threads_).value()) {
+      }
+      NEUROCUT_CHECK(replica[partition]->PromoteStagedVersion().ok());
     }
   }
   parameters_ = UpdateGlobalParameters(settings_, parameters_, step.totals);
@@ -222,15 +226,16 @@ std::vector<std::string> LocalCluster::ComputeDeltas(
   for (const auto& replica : replicas_) updaters.emplace_back(*replica[partition]);
   for (auto& replica_gradients : gradients) {
     std::vector<std::string> shards(updaters.size());
-    while (!replica_gradients[partition].EncodeShards(shards)) {
+    while (!replica_gradients[partition].EncodeShards(shards, threads_)) {
     }
+    gradient_table_size_ = replica_gradients[partition].GetTableSize();
     for (size_t shard = 0; shard < shards.size(); ++shard) {
       updaters[shard].AddGradients(std::move(shards[shard]));
     }
   }
   std::vector<std::string> deltas;
   for (ShardUpdater& updater : updaters) {
-    while (!updater.ComputeSlice().value()) {
+    while (!updater.ComputeSlice(threads_).value()) {
     }
     deltas.push_back(updater.TakeDelta());
     digest_change_ += updater.digest_change();

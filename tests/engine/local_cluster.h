@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "engine/pass_evaluator.h"
 #include "engine/pass_result.h"
+#include "engine/shard_updater.h"
 
 namespace neurocut {
 
@@ -75,6 +76,7 @@ class LocalCluster {
 
   Version version() const { return version_; }
   const GlobalParameters& parameters() const { return parameters_; }
+  ThreadPool& threads() { return threads_; }
   Workspace& workspace() { return workspace_; }
   Partition& GetPartition(uint32_t replica, uint32_t partition) {
     return *replicas_[replica][partition];
@@ -111,6 +113,7 @@ class LocalCluster {
   GlobalParameters parameters_;
   Digest digest_change_ = 0;
   uint64_t pass_count_ = 0;
+  size_t gradient_table_size_ = 0;
 };
 
 }  // namespace neurocut

@@ -130,7 +130,7 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
     changes = MakeRandomChanges(200'000);
     partition_->StageDeltas(Version(2), EncodeDeltas(*partition_, changes));
     for (size_t slice = 0; slice < slice_count; ++slice) {
-      is_complete = partition_->ComputeStagingSlice().value();
+      is_complete = partition_->ComputeStagingSlice(threads_).value();
     }
     EXPECT_FALSE(partition_->IsReadable(Version(2)));
     ASSERT_EQ(read_values(Version(1)), expected);
@@ -151,7 +151,8 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
 TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyStagedAtThePreviousCut) {
   const std::unique_ptr<Partition> restored = LoadPartition();
   partition_->StageDeltas(Version(1), EncodeDeltas(*partition_, MakeRandomChanges(20'000)));
-  for (int slice = 0; slice < 2; ++slice) ASSERT_FALSE(partition_->ComputeStagingSlice().value());
+  for (int slice = 0; slice < 2; ++slice)
+    ASSERT_FALSE(partition_->ComputeStagingSlice(threads_).value());
   partition_->CutIncrement(Version(0));
   ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
   digests_[Version(1)] = partition_->ComputeDigest(threads_);
@@ -188,14 +189,45 @@ TEST_F(PartitionTest, RefusesOutOfRangeChangesWithoutApplyingAny) {
   EXPECT_TRUE(ApplyChanges(*partition_, Version(1), {&square_sum, 1}).ok());
 }
 
-TEST_F(PartitionTest, RollsBackADeltaWhoseLastBlockIsTruncated) {
+TEST_F(PartitionTest, RefusesADeltaWhoseLastBlockIsTruncated) {
   const Digest digest = partition_->ComputeDigest(threads_);
   std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(30'000));
   deltas.back().pop_back();
-  partition_->StageDeltas(Version(1), deltas);
-  ASSERT_FALSE(partition_->ComputeStagingSlice().value());
-  EXPECT_EQ(partition_->PromoteStagedVersion().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(partition_->ApplyDeltas(Version(1), deltas).code(), StatusCode::kDataLoss);
   EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
+}
+
+TEST_F(PartitionTest, RollsBackADeltaWhoseLastValueIsOutOfRange) {
+  const Digest digest = partition_->ComputeDigest(threads_);
+  std::vector<Change> changes = MakeRandomChanges(30'000);
+  std::ranges::max_element(changes, {}, &Change::index)->value = std::nanf("");
+  EXPECT_EQ(ApplyChanges(*partition_, Version(1), changes).code(), StatusCode::kDataLoss);
+  EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
+}
+
+TEST_F(PartitionTest, StagingOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
+  ThreadPool threads(3);
+  std::vector<float> expected = ReadValuesByLine(Version(0));
+  for (const size_t count : {5'000, 400'000, 9'000, 30'000, 60'000}) {
+    const Version version = partition_->newest_version();
+    const std::vector<Change> changes = MakeRandomChanges(count);
+    partition_->StageDeltas(version.GetNext(), EncodeDeltas(*partition_, changes));
+    for (bool is_complete = false; !is_complete;) {
+      is_complete = partition_->ComputeStagingSlice(threads).value();
+      ASSERT_EQ(ReadValuesByLine(version), expected);
+      const ParameterReader reader = partition_->OpenVersion(version);
+      for (size_t index = 0; index < expected.size(); ++index) {
+        ASSERT_EQ(reader.ReadValue(index), expected[index]);
+      }
+    }
+    ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+    for (const Change& change : changes) expected[change.index] = change.value;
+    ASSERT_EQ(ReadValuesByLine(version.GetNext()), expected);
+  }
+  const Version version = partition_->newest_version();
+  digests_[version] = partition_->ComputeDigest(threads);
+  ExpectRestores(*LoadPartition(), ReadSnapshot(*partition_, version, SnapshotScope::kSinceLoad),
+                 version);
 }
 
 TEST_F(PartitionTest, DamagedDeltaIsRefusedOrCanBeDiscarded) {
@@ -206,7 +238,7 @@ TEST_F(PartitionTest, DamagedDeltaIsRefusedOrCanBeDiscarded) {
     std::vector<std::string> damaged = deltas;
     damaged[0][bit / 8] = static_cast<char>(damaged[0][bit / 8] ^ 1 << bit % 8);
     partition_->StageDeltas(Version(1), damaged);
-    refused_count += partition_->ComputeStagingSlice().ok() ? 0 : 1;
+    refused_count += partition_->ComputeStagingSlice(threads_).ok() ? 0 : 1;
     partition_->DiscardStagedVersion();
   }
   EXPECT_GE(refused_count, 8 * sizeof(ListBlockHeader));

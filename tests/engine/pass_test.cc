@@ -146,7 +146,7 @@ TEST_F(ChainPassTest, RefusesMalformedGradients) {
     AppendRecords<Gradient>(shard, std::array{Gradient{index, 0, -1000}});
     ShardUpdater updater(partition_);
     updater.AddGradients(shard.substr(0, max_size));
-    return updater.ComputeSlice().status();
+    return updater.ComputeSlice(cluster_.threads()).status();
   };
   const CellStore& store = partition_.store();
   EXPECT_TRUE(update(store.GetNeuronCell(2, kBiasField)).ok());

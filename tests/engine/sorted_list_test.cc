@@ -5,11 +5,12 @@
 #include <map>
 
 #include "engine/gradient_table.h"
+#include "engine/list_merger.h"
 
 namespace neurocut {
 namespace {
 
-TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTables) {
+TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
   Random random(1);
   for (int trial = 0; trial < 30; ++trial) {
     std::map<ParameterIndex, Fixed> expected_sums;
@@ -24,25 +25,29 @@ TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTables) {
       }
       GradientTable table(random.DrawBelow(1000));
       table.AddGradients(gradients);
-      while (!table.ComputeSortingSlice()) {
-      }
-      AppendRecords(list, table.sorted_gradients());
+      while (!table.is_sorted()) table.ComputeSortingSlice();
+      AppendRecords<Gradient>(list, table.sorted_gradients());
     }
 
     std::map<ParameterIndex, Fixed> sums;
-    ListMerger<Gradient> merger(lists);
-    for (size_t count = 0; count < merger.record_count();) {
-      const std::span<const Gradient> gradients = merger.MergeNext().value();
-      ASSERT_FALSE(gradients.empty());
-      ASSERT_TRUE(std::ranges::is_sorted(gradients, {}, &Gradient::index));
-      ASSERT_TRUE(sums.empty() || sums.rbegin()->first < gradients.front().index);
-      for (const auto& [index, source, sum] : gradients) {
-        ASSERT_EQ(source, index % 1000);
-        sums[index] = AddFixed(sums[index], sum);
+    const ParsedLists parsed = ParsedLists::Parse(lists).value();
+    const std::vector bounds = parsed.SplitIndices(1 + random.DrawBelow(9));
+    size_t count = 0;
+    for (size_t range = 0; range + 1 < bounds.size(); ++range) {
+      for (ListMerger<Gradient> merger(parsed, bounds[range], bounds[range + 1]);
+           !merger.is_complete();) {
+        const std::span<const Gradient> gradients = merger.MergeNext().value();
+        if (gradients.empty()) continue;
+        ASSERT_TRUE(std::ranges::is_sorted(gradients, {}, &Gradient::index));
+        ASSERT_TRUE(sums.empty() || sums.rbegin()->first < gradients.front().index);
+        for (const auto& [index, source, sum] : gradients) {
+          ASSERT_EQ(source, index % 1000);
+          sums[index] = AddFixed(sums[index], sum);
+        }
+        count += gradients.size();
       }
-      count += gradients.size();
     }
-    EXPECT_TRUE(merger.MergeNext()->empty());
+    EXPECT_EQ(count, parsed.record_count);
     ASSERT_EQ(sums, expected_sums);
   }
 }
@@ -51,7 +56,9 @@ TEST(SortedListTest, RefusesIndicesThatDoNotAscend) {
   const auto merge = [](const std::vector<std::vector<Gradient>>& blocks) {
     std::string list;
     for (const std::vector<Gradient>& block : blocks) AppendRecords<Gradient>(list, block);
-    ListMerger<Gradient> merger({&list, 1});
+    const StatusOr<ParsedLists> parsed = ParsedLists::Parse({&list, 1});
+    if (!parsed.ok()) return false;
+    ListMerger<Gradient> merger(*parsed, 0, kNoParameterIndex);
     return merger.MergeNext().ok() && merger.MergeNext().ok();
   };
   EXPECT_TRUE(merge({{Gradient{4}, Gradient{5}}, {Gradient{6}}}));

@@ -56,7 +56,7 @@ TEST(UndoTableTest, ChunksStayEqualWhileStepsAreStagedMergedAndDropped) {
           partition->newest_version().GetNext(),
           EncodeDeltas(*partition, DrawChanges(change_count, cell_count, random)));
       for (uint64_t slice_count = random.DrawBelow(5); slice_count > 0; --slice_count) {
-        ASSERT_TRUE(partition->ComputeStagingSlice().ok());
+        ASSERT_TRUE(partition->ComputeStagingSlice(threads).ok());
       }
       if (random.DrawBool(0.7)) {
         ASSERT_TRUE(partition->PromoteStagedVersion().ok());

@@ -1,6 +1,7 @@
 #include "tests/simulation/ownership_checker.h"
 
 #include "engine/delta.h"
+#include "engine/list_merger.h"
 
 namespace neurocut::simulation {
 
@@ -47,10 +48,9 @@ void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) 
                     "{} sent a delta without owning a shard, or twice", topology_.GetName(sender));
   attempt.delta_senders.Insert(sender);
   const PartitionId partition = topology_.GetPartition(sender);
-  ListMerger<CellDifference> merger({&delta.changes(), 1});
-  for (size_t count = 0; count < merger.record_count();) {
+  const ParsedLists lists = ParsedLists::Parse({&delta.changes(), 1}).value();
+  for (ListMerger<CellDifference> merger(lists, 0, kNoParameterIndex); !merger.is_complete();) {
     const std::span<const CellDifference> changes = merger.MergeNext().value();
-    count += changes.size();
     for (const CellDifference& change : changes) {
       scheduler_.Expect(attempt.written_parameters.emplace(partition, change.index).second,
                         "two owners computed parameter {} of partition {}", change.index,

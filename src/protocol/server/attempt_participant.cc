@@ -31,7 +31,7 @@ bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
   if (!state || state != replica_.newest()) return false;
   if (!attempt_->base) {
     attempt_->base = std::move(state);
-    attempt_->work = std::make_shared<AttemptWork>(replica_.partition());
+    attempt_->work = std::make_shared<AttemptWork>(replica_.partition(), gradient_table_size_);
   }
   return true;
 }
@@ -140,7 +140,8 @@ bool AttemptParticipant::ComputeSlice() {
 }
 
 void AttemptParticipant::SendGradients() {
-  if (!attempt_->work->gradients.EncodeShards(attempt_->outgoing_gradients)) return;
+  if (!attempt_->work->gradients.EncodeShards(attempt_->outgoing_gradients, threads_)) return;
+  gradient_table_size_ = attempt_->work->gradients.GetTableSize();
   for (size_t shard = 0; shard < attempt_->owners.size(); ++shard) {
     wire::Envelope message;
     wire::ShardGradients& gradients = *message.mutable_shard_gradients();
@@ -158,7 +159,7 @@ void AttemptParticipant::UpdateShard() {
       attempt_->updater->AddGradients(std::move(gradients));
     }
   }
-  if (!CheckSliceResult(attempt_->updater->ComputeSlice())) return;
+  if (!CheckSliceResult(attempt_->updater->ComputeSlice(threads_))) return;
   wire::Envelope message;
   wire::ShardDelta& delta = *message.mutable_shard_delta();
   *delta.mutable_attempt() = newest_id_;
@@ -174,7 +175,7 @@ void AttemptParticipant::StageDeltas() {
     replica_.Stage({attempt_->prepare.result(), digest}, std::move(attempt_->deltas));
     attempt_->phase = Phase::kStaging;
   }
-  if (!CheckSliceResult(replica_.ComputeStagingSlice())) return;
+  if (!CheckSliceResult(replica_.ComputeStagingSlice(threads_))) return;
   wire::Prepared::Entry& entry = *attempt_->report.mutable_prepared()->add_entries();
   entry.set_server(environment_.self().value());
   entry.set_base_digest(attempt_->base->digest);

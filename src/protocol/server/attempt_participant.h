@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/gradients.h"
+#include "engine/shard_updater.h"
 #include "protocol/server/replica.h"
 #include "protocol/server/running_pass.h"
 
@@ -20,8 +20,8 @@ namespace neurocut {
 class AttemptParticipant {
  public:
   // The arguments must outlive this object.
-  AttemptParticipant(Environment& environment, Replica& replica)
-      : environment_(environment), replica_(replica) {}
+  AttemptParticipant(Environment& environment, Replica& replica, ThreadPool& threads)
+      : environment_(environment), replica_(replica), threads_(threads) {}
 
   uint64_t event_count() const { return event_count_; }
   bool IsObsolete(const wire::AttemptId& id) const { return id < newest_id_; }
@@ -87,6 +87,8 @@ class AttemptParticipant {
 
   Environment& environment_;
   Replica& replica_;
+  ThreadPool& threads_;
+  size_t gradient_table_size_ = 0;  // Of the last attempt that sent gradients.
   wire::AttemptId newest_id_;
   std::optional<Attempt> attempt_;  // Belongs to newest_id_.
   uint64_t event_count_ = 0;

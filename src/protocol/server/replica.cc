@@ -43,8 +43,8 @@ void Replica::Stage(ReplicaState state, std::vector<std::string> deltas) {
   staged_ = std::move(state);
 }
 
-StatusOr<bool> Replica::ComputeStagingSlice() {
-  StatusOr<bool> is_complete = partition_->ComputeStagingSlice();
+StatusOr<bool> Replica::ComputeStagingSlice(ThreadPool& threads) {
+  StatusOr<bool> is_complete = partition_->ComputeStagingSlice(threads);
   if (!is_complete.ok()) staged_.reset();
   return is_complete;
 }

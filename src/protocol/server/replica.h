@@ -50,7 +50,7 @@ class Replica {
   void Stage(ReplicaState state, std::vector<std::string> deltas);
   // Writes a part of the staged changes, so that promoting them takes no time, and returns true
   // once all are written. Requires a staged state, and discards it if its changes are malformed.
-  StatusOr<bool> ComputeStagingSlice();
+  StatusOr<bool> ComputeStagingSlice(ThreadPool& threads);
   // Makes a committed successor of the newest state readable. Halts the node on malformed changes.
   void Append(ReplicaState state, std::vector<std::string> deltas);
 

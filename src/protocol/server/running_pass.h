@@ -18,7 +18,8 @@ namespace neurocut {
 
 // What the training passes of one attempt share on one server.
 struct AttemptWork {
-  explicit AttemptWork(const Partition& partition) : gradients(partition) {}
+  AttemptWork(const Partition& partition, size_t expected_table_size)
+      : gradients(partition, expected_table_size) {}
 
   GradientAccumulator gradients;
   uint32_t completed_pass_count = 0;

@@ -21,7 +21,7 @@ ServerNode::ServerNode(Environment& environment, const Network& network, Directo
       clock_(environment),
       threads_(thread_count),
       replica_(environment),
-      attempts_(environment, replica_),
+      attempts_(environment, replica_, threads_),
       passes_(environment, network.settings(), replica_, threads_),
       state_source_(environment, replica_),
       export_source_(environment, replica_),

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/bias_bounds.h"
+#include "engine/change_set.h"
+#include "engine/delta_merger.h"
+#include "engine/old_lines.h"
+#include "engine/snapshot.h"
+
+namespace neurocut {
+
+// Writes the deltas of a step into the cells by ascending index, in slices. After every slice, a
+// failed one included, `step` and `old_lines` hold all that was overwritten. Not thread-safe.
+class StepWriter {
+ public:
+  // The arguments must outlive this object.
+  StepWriter(ChangeSet& step, CellStore& store, OldLines& old_lines, DirtyCells& dirty_cells,
+             BiasBounds& bias_bounds)
+      : step_(step),
+        store_(store),
+        old_lines_(old_lines),
+        dirty_cells_(dirty_cells),
+        bias_bounds_(bias_bounds) {}
+
+  // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Fails with
+  // kDataLoss on invalid deltas; the caller must then restore the cells.
+  StatusOr<bool> ComputeSlice(ThreadPool& threads);
+
+ private:
+  // The work of one task. No two chunks of a slice share a block of DirtyCells.
+  struct Chunk {
+    std::span<const CellDifference> differences;
+    size_t position;                // In the step's old values.
+    ParameterIndex previous_index;  // Of the change before `position`.
+    size_t line_begin;              // Positions in old_lines_.
+    size_t line_end;
+    Change* new_values;
+    bool is_valid = false;
+  };
+
+  std::vector<Chunk> PlanChunks(std::span<const CellDifference> differences);
+  Status WriteDifferences(std::span<const CellDifference> differences, ThreadPool& threads);
+
+  ChangeSet& step_;
+  CellStore& store_;
+  OldLines& old_lines_;
+  DirtyCells& dirty_cells_;
+  BiasBounds& bias_bounds_;
+  std::optional<DeltaMerger> merger_;
+  bool is_merged_ = false;
+  ParameterIndex last_index_ = 0;    // Of the last planned chunk.
+  ScratchArray<Change> new_values_;  // Of one slice.
+};
+
+}  // namespace neurocut
