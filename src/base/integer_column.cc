@@ -1,25 +1,33 @@
 #include "base/integer_column.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
-#include <memory>
-#include <utility>
 
-namespace neurocut {
-namespace {
+#include "base/bit_string.h"
+
+// Highway compiles this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "base/integer_column.cc"
+#include <hwy/foreach_target.h>
+// This must follow foreach_target.h.
+#include <hwy/highway.h>
+
+#include "base/store_selected-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neurocut::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using bit_string::BitWriter;
 
 constexpr uint32_t kMaxOrder = 48;
-// This many bits fit in one 64-bit word at any bit offset within a byte.
-constexpr uint32_t kMaxWordWidth = 56;
-
-// Element n has the lowest n bits set.
-constexpr std::array<uint64_t, 64> kMasks = [] {
-  std::array<uint64_t, 64> masks{};
-  for (size_t width = 0; width < masks.size(); ++width) masks[width] = (uint64_t{1} << width) - 1;
-  return masks;
-}();
+// A group of values is coded in one vector if they are narrow enough, and otherwise one by one.
+constexpr size_t kGroupSize = 8;
+using GroupTag = hn::CappedTag<uint32_t, kGroupSize>;
+using SignedTag = hn::RebindToSigned<GroupTag>;
 
 // The order that is best for a sample of `values`.
 uint32_t ChooseOrder(std::span<const uint64_t> values) {
@@ -40,148 +48,230 @@ uint32_t ChooseOrder(std::span<const uint64_t> values) {
   return order;
 }
 
-// Overwrites up to 8 bytes after the last bit.
-class BitWriter {
- public:
-  explicit BitWriter(char* output) : output_(output) {}
-
-  char* GetEnd() const { return output_ + (pending_width_ + 7) / 8; }
-
-  // `bits` must be below 2^width, and `width` at most 32 + kMaxWordWidth.
-  [[gnu::always_inline]] void WriteBits(uint64_t bits, uint32_t width) {
-    if (width > kMaxWordWidth) [[unlikely]] {
-      WriteWord(bits & kMasks[32], 32);
-      bits >>= 32;
-      width -= 32;
+struct ColumnWriter {
+  HWY_INLINE void WriteValue(uint64_t value) {
+    const uint64_t order_bit = uint64_t{1} << order;
+    const uint32_t width = std::bit_width(value | order_bit) - 1;
+    uint32_t zero_count = width - order + (value < order_bit ? 0 : 1);
+    if (zero_count == 64) [[unlikely]] {
+      prefixes.WriteBits(0, 1);
+      --zero_count;
     }
-    WriteWord(bits, width);
+    prefixes.WriteBits(uint64_t{1} << zero_count, zero_count + 1);
+    suffixes.WriteBits(bit_string::KeepLowBits(value, width), width);
   }
 
- private:
-  [[gnu::always_inline]] void WriteWord(uint64_t bits, uint32_t width) {
-    pending_bits_ |= bits << pending_width_;
-    pending_width_ += width;
-    std::memcpy(output_, &pending_bits_, sizeof(pending_bits_));
-    output_ += pending_width_ / 8;
-    pending_bits_ >>= pending_width_ & ~7U;
-    pending_width_ %= 8;
-  }
-
-  char* output_;
-  uint64_t pending_bits_ = 0;
-  uint32_t pending_width_ = 0;
+  uint32_t order;
+  BitWriter prefixes;
+  BitWriter suffixes;
 };
 
-// The bytes past the end of `bytes` are zeros.
-uint64_t LoadWord(std::string_view bytes, size_t offset) {
-  uint64_t word = 0;
-  if (offset + sizeof(word) <= bytes.size()) {
-    std::memcpy(&word, bytes.data() + offset, sizeof(word));
-  } else {
-    for (size_t index = bytes.size(); index > offset; --index) {
-      word = word << 8 | static_cast<uint8_t>(bytes[index - 1]);
-    }
+struct SuffixReader {
+  // Returns false if the value has over 64 bits.
+  HWY_INLINE bool ReadValue(uint32_t prefix_length, uint64_t& value) {
+    const uint64_t high_bit = prefix_length > 1 ? 1 : 0;
+    const uint64_t width = uint64_t{order} + prefix_length - 1 - high_bit;
+    if (width >= 64) return false;
+    value = bit_string::LoadBits(bytes, bit_offset, width) | high_bit << width;
+    bit_offset += width;
+    return true;
   }
-  return word;
-}
 
-[[gnu::cold, gnu::noinline]] uint64_t LoadBits(std::string_view bytes, size_t bit_offset) {
-  const __uint128_t high_word = LoadWord(bytes, bit_offset / 8 + 8);
-  return static_cast<uint64_t>((high_word << 64 | LoadWord(bytes, bit_offset / 8)) >>
-                               bit_offset % 8);
-}
-
-// What a prefix says about its value, by the prefix's length in bits.
-struct PrefixTable {
-  static constexpr size_t kSize = 66;
-
-  std::array<uint64_t, kSize> suffix_widths;
-  std::array<uint64_t, kSize> suffix_masks;
-  std::array<uint64_t, kSize> high_bits;
+  uint32_t order;
+  std::string_view bytes;
+  size_t bit_offset = 0;
 };
 
-// By order.
-constexpr std::array<PrefixTable, kMaxOrder + 1> kPrefixTables = [] {
-  std::array<PrefixTable, kMaxOrder + 1> tables{};
-  for (size_t order = 0; order <= kMaxOrder; ++order) {
-    for (size_t length = 1; order + length < PrefixTable::kSize; ++length) {
-      const size_t width = length == 1 ? order : order + length - 2;
-      tables[order].suffix_widths[length] = width;
-      tables[order].suffix_masks[length] = kMasks[width];
-      tables[order].high_bits[length] = length == 1 ? 0 : kMasks[width] + 1;
-    }
-  }
-  return tables;
-}();
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+HWY_INLINE hn::Vec<GroupTag> ComputeRunningSums(hn::Vec<GroupTag> terms) {
+  const GroupTag tag;
+  terms = hn::Add(terms, hn::ShiftLeftLanes<1>(tag, terms));
+  terms = hn::Add(terms, hn::ShiftLeftLanes<2>(tag, terms));
+  return hn::Add(terms, hn::ConcatLowerLower(tag, hn::Broadcast<3>(terms), hn::Zero(tag)));
+}
 
-}  // namespace
+HWY_INLINE uint32_t GetLastLane(hn::Vec<GroupTag> lanes) {
+  return hn::GetLane(hn::Broadcast<3>(hn::UpperHalf(hn::Half<GroupTag>(), lanes)));
+}
+
+// Returns false, and writes nothing, if the group is too wide.
+HWY_INLINE bool WriteGroup(const uint64_t* group, ColumnWriter& writer) {
+  const GroupTag tag;
+  const hn::Repartition<uint64_t, GroupTag> pair_tag;
+  const auto first = hn::LoadU(pair_tag, group);
+  const auto second = hn::LoadU(pair_tag, group + kGroupSize / 2);
+  if (!hn::AllTrue(pair_tag,
+                   hn::Eq(hn::ShiftRight<31>(hn::Or(first, second)), hn::Zero(pair_tag)))) {
+    return false;
+  }
+  const auto values = hn::ConcatEven(tag, hn::BitCast(tag, second), hn::BitCast(tag, first));
+  const auto one = hn::Set(tag, 1);
+  const auto marked = hn::Or(values, hn::Set(tag, 1U << writer.order));
+  // The exponent is the position of the highest bit. With the next bit clear, it is not rounded up.
+  const auto reals =
+      hn::ConvertTo(hn::RebindToFloat<GroupTag>(),
+                    hn::BitCast(SignedTag(), hn::AndNot(hn::ShiftRight<1>(marked), marked)));
+  const auto widths = hn::Sub(hn::ShiftRight<23>(hn::BitCast(tag, reals)), hn::Set(tag, 127));
+  const auto high_bits = hn::Min(hn::Shr(values, hn::Set(tag, writer.order)), one);
+  const auto prefix_ends =
+      ComputeRunningSums(hn::Add(hn::Add(widths, hn::Set(tag, 1 - writer.order)), high_bits));
+  const uint32_t prefix_width = GetLastLane(prefix_ends);
+  if (prefix_width > bit_string::kMaxWordWidth) return false;
+
+  const auto get_even = [&](hn::Vec<GroupTag> lanes) HWY_ATTR {
+    return hn::And(hn::BitCast(pair_tag, lanes), hn::Set(pair_tag, UINT32_MAX));
+  };
+  const auto get_odd = [&](hn::Vec<GroupTag> lanes)
+                           HWY_ATTR { return hn::ShiftRight<32>(hn::BitCast(pair_tag, lanes)); };
+  const auto end_bits = hn::Or(hn::Shl(hn::Set(pair_tag, 1), get_even(prefix_ends)),
+                               hn::Shl(hn::Set(pair_tag, 1), get_odd(prefix_ends)));
+  writer.prefixes.WriteBits(hn::GetLane(hn::SumOfLanes(pair_tag, end_bits)) >> 1, prefix_width);
+
+  const auto suffixes = hn::And(values, hn::Sub(hn::Shl(one, widths), one));
+  uint64_t pairs[kGroupSize / 2];
+  uint64_t pair_widths[kGroupSize / 2];
+  hn::StoreU(hn::Or(get_even(suffixes), hn::Shl(get_odd(suffixes), get_even(widths))), pair_tag,
+             pairs);
+  hn::StoreU(hn::Add(get_even(widths), get_odd(widths)), pair_tag, pair_widths);
+#pragma GCC unroll 4
+  for (size_t pair = 0; pair < kGroupSize / 2; ++pair) {
+    writer.suffixes.WriteBits(pairs[pair], pair_widths[pair]);
+  }
+  return true;
+}
+
+// Value i has the prefix [prefix_ends[i], prefix_ends[i + 1]). Returns false, and reads nothing, if
+// the group is too wide or too near the end of the bytes.
+HWY_INLINE bool ReadGroup(const int32_t* prefix_ends, SuffixReader& reader, uint64_t* group) {
+  const GroupTag tag;
+  const SignedTag signed_tag;
+  if (reader.bit_offset / 8 + kGroupSize * sizeof(uint32_t) > reader.bytes.size()) return false;
+  const auto one = hn::Set(tag, 1);
+  const auto lengths =
+      hn::Sub(hn::LoadU(signed_tag, prefix_ends + 1), hn::LoadU(signed_tag, prefix_ends));
+  const auto zero_counts = hn::Sub(hn::BitCast(tag, lengths), one);
+  const auto high_bits = hn::Min(zero_counts, one);
+  const auto widths = hn::Add(hn::Sub(zero_counts, high_bits), hn::Set(tag, reader.order));
+  if (!hn::AllFalse(signed_tag, hn::Gt(hn::BitCast(signed_tag, widths), hn::Set(signed_tag, 31)))) {
+    return false;
+  }
+  const auto ends = ComputeRunningSums(widths);
+  const auto offsets = hn::Add(hn::Sub(ends, widths), hn::Set(tag, reader.bit_offset % 8));
+  const auto words = hn::BitCast(
+      tag,
+      hn::LoadU(hn::Repartition<uint8_t, GroupTag>(),
+                reinterpret_cast<const uint8_t*>(reader.bytes.data()) + reader.bit_offset / 8));
+  // An offset is at most 7 + 7 * 31. The last lane has no successor, and then none is needed.
+  const auto lanes = hn::ShiftRight<5>(offsets);
+  const auto next_lanes = hn::Min(hn::Add(lanes, one), hn::Set(tag, kGroupSize - 1));
+  const auto low = hn::TableLookupLanes(words, hn::IndicesFromVec(tag, lanes));
+  const auto high = hn::TableLookupLanes(words, hn::IndicesFromVec(tag, next_lanes));
+  const auto bits = hn::Or(hn::Shr(low, hn::And(offsets, hn::Set(tag, 31))),
+                           hn::Shl(hn::Add(high, high), hn::AndNot(offsets, hn::Set(tag, 31))));
+  const auto values =
+      hn::OrAnd(hn::Shl(high_bits, widths), bits, hn::Sub(hn::Shl(one, widths), one));
+  const hn::Repartition<uint64_t, GroupTag> wide_tag;
+  hn::StoreU(hn::PromoteTo(wide_tag, hn::LowerHalf(values)), wide_tag, group);
+  hn::StoreU(hn::PromoteTo(wide_tag, hn::UpperHalf(hn::Half<GroupTag>(), values)), wide_tag,
+             group + kGroupSize / 2);
+  reader.bit_offset += GetLastLane(ends);
+  return true;
+}
+#else
+// A vector of these targets does not hold a group.
+HWY_INLINE bool WriteGroup(const uint64_t* /*group*/, ColumnWriter& /*writer*/) { return false; }
+HWY_INLINE bool ReadGroup(const int32_t* /*prefix_ends*/, SuffixReader& /*reader*/,
+                          uint64_t* /*group*/) {
+  return false;
+}
+#endif
 
 void AppendColumn(std::string& output, std::span<const uint64_t> values) {
-  if (values.empty()) return;
-  const uint32_t order = ChooseOrder(values);
   // A prefix has at most 65 bits and a suffix 63, and both are written in whole words.
-  const size_t max_word_count = values.size() + values.size() / 64 + 2;
-  const auto buffer = std::make_unique_for_overwrite<uint64_t[]>(2 * max_word_count);
-  char* const suffix_begin = reinterpret_cast<char*>(&buffer[max_word_count]);
-  BitWriter suffixes(suffix_begin);
-  uint64_t* prefix_output = buffer.get();
-  uint64_t prefix_word = 0;
-  int64_t position = -1;  // Of the last bit of the last prefix, in prefix_word.
-  const uint64_t order_bit = uint64_t{1} << order;
-  for (const uint64_t value : values) {
-    const uint32_t width = 63 ^ __builtin_clzll(value | order_bit);
-    position += width - order + (value < order_bit ? 1 : 2);
-    for (; position >= 64; position -= 64) *prefix_output++ = std::exchange(prefix_word, 0);
-    prefix_word |= uint64_t{1} << position;
-    suffixes.WriteBits(value & kMasks[width], width);
+  const size_t max_size = sizeof(uint64_t) * (values.size() + values.size() / 64 + 2);
+  constexpr size_t kMaxStackBytes = 17'000;
+  absl::FixedArray<char, kMaxStackBytes> buffer(2 * max_size);
+  char* const prefixes = buffer.data();
+  char* const suffixes = prefixes + max_size;
+  ColumnWriter writer = {ChooseOrder(values), BitWriter(prefixes), BitWriter(suffixes)};
+  for (; values.size() >= kGroupSize && writer.order < 31; values = values.subspan(kGroupSize)) {
+    if (WriteGroup(values.data(), writer)) [[likely]]
+      continue;
+    for (const uint64_t value : values.first(kGroupSize)) writer.WriteValue(value);
   }
-  *prefix_output = prefix_word;
+  for (const uint64_t value : values) writer.WriteValue(value);
 
-  const size_t prefix_size = (prefix_output - buffer.get()) * sizeof(uint64_t) + position / 8 + 1;
-  AppendValue(output, static_cast<uint8_t>(order));
+  const size_t prefix_size = writer.prefixes.GetEnd() - prefixes;
+  AppendValue(output, static_cast<uint8_t>(writer.order));
   AppendVarint(output, prefix_size);
-  output.append(reinterpret_cast<const char*>(buffer.get()), prefix_size);
-  output.append(suffix_begin, suffixes.GetEnd() - suffix_begin);
+  output.append(prefixes, prefix_size);
+  output.append(suffixes, writer.suffixes.GetEnd() - suffixes);
+}
+
+// Stores the position of each set bit of `bytes`, and returns their number. `positions` must have
+// room for every bit.
+HWY_INLINE size_t ListSetBits(std::string_view bytes, int32_t* positions) {
+  const SignedTag tag;
+  size_t count = 0;
+  auto offset = hn::Zero(tag);
+  for (const char character : bytes) {
+    const auto byte = static_cast<uint8_t>(character);
+    const int32_t* const bits = simd::HWY_NAMESPACE::kSelectedLanes[byte].data();
+    for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
+      hn::StoreU(hn::Add(hn::LoadU(tag, bits + lane), offset), tag, positions + count + lane);
+    }
+    count += hwy::PopCount(byte);
+    offset = hn::Add(offset, hn::Set(tag, 8));
+  }
+  return count;
 }
 
 bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
-  if (values.empty()) return reader.ok();
-  const uint64_t order = reader.ReadValue<uint8_t>();
-  const uint64_t prefix_size = reader.ReadVarint();
-  const std::string_view prefixes = reader.remaining();
-  reader.ReadBytes(prefix_size);
+  const uint32_t order = reader.ReadValue<uint8_t>();
+  const std::string_view prefixes = reader.ReadBytes(reader.ReadVarint());
   if (!reader.ok() || order > kMaxOrder) return false;
 
-  const PrefixTable& table = kPrefixTables[order];
-  const std::string_view suffixes = reader.remaining();
-  const size_t word_load_end = suffixes.size() < 8 ? 0 : (suffixes.size() - 7) * 8;
-  const size_t max_word_prefix_length = kMaxWordWidth + 2 - order;
-  uint64_t* value = values.data();
-  const uint64_t* const values_end = value + values.size();
-  size_t suffix_offset = 0;
-  // Of the last bit of the previous prefix, relative to `word`.
-  int64_t previous_position = -1;
-  for (size_t offset = 0; offset < prefix_size; offset += 8, previous_position -= 64) {
-    uint64_t word = LoadWord(prefixes, offset);
-    if (prefix_size - offset < 8) word &= kMasks[(prefix_size - offset) * 8];
-    for (; word != 0; word &= word - 1) {
-      const int64_t position = std::countr_zero(word);
-      const size_t length = position - std::exchange(previous_position, position);
-      if (value == values_end) return false;
-      uint64_t bits = 0;
-      if (length <= max_word_prefix_length && suffix_offset < word_load_end) [[likely]] {
-        std::memcpy(&bits, suffixes.data() + suffix_offset / 8, sizeof(bits));
-        bits >>= suffix_offset % 8;
-      } else {
-        if (order + length >= PrefixTable::kSize) return false;
-        bits = LoadBits(suffixes, suffix_offset);
+  SuffixReader suffixes = {order, reader.remaining()};
+  constexpr int32_t kChunkBytes = 256;
+  // The last bit of the previous prefix, and then of each one that ends in the chunk.
+  int32_t prefix_ends[1 + 8 * kChunkBytes];
+  prefix_ends[0] = -1;
+  for (size_t offset = 0; offset < prefixes.size(); offset += kChunkBytes) {
+    const size_t count = ListSetBits(prefixes.substr(offset, kChunkBytes), prefix_ends + 1);
+    if (count == 0 || count > values.size()) return false;
+    for (size_t first = 0; first < count; first += kGroupSize) {
+      if (first + kGroupSize <= count && ReadGroup(prefix_ends + first, suffixes, &values[first]))
+          [[likely]] {
+        continue;
       }
-      *value++ = (bits & table.suffix_masks[length]) | table.high_bits[length];
-      suffix_offset += table.suffix_widths[length];
+      for (size_t index = first; index < std::min(first + kGroupSize, count); ++index) {
+        if (!suffixes.ReadValue(prefix_ends[index + 1] - prefix_ends[index], values[index]))
+          return false;
+      }
     }
+    values = values.subspan(count);
+    prefix_ends[0] = prefix_ends[count] - 8 * kChunkBytes;
   }
-  reader.ReadBytes((suffix_offset + 7) / 8);
-  return reader.ok() && value == values_end;
+  reader.ReadBytes((suffixes.bit_offset + 7) / 8);
+  return reader.ok() && values.empty();
+}
+
+}  // namespace neurocut::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neurocut {
+
+HWY_EXPORT(AppendColumn);
+HWY_EXPORT(ReadColumn);
+
+void AppendColumn(std::string& output, std::span<const uint64_t> values) {
+  if (!values.empty()) HWY_DYNAMIC_DISPATCH(AppendColumn)(output, values);
+}
+
+bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
+  return values.empty() ? reader.ok() : HWY_DYNAMIC_DISPATCH(ReadColumn)(reader, values);
 }
 
 }  // namespace neurocut
+#endif

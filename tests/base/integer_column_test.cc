@@ -1,6 +1,7 @@
 #include "base/integer_column.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include "base/random.h"
 
@@ -36,6 +37,31 @@ TEST(IntegerColumnTest, RoundTripsAnyWidthsAndRefusesTruncation) {
     ByteReader truncated_reader(truncated);
     ASSERT_FALSE(ReadColumn(truncated_reader, decoded));
   }
+}
+
+TEST(IntegerColumnTest, EveryInstructionSetWritesAndReadsTheSameBytes) {
+  Random random(2);
+  const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  for (int trial = 0; trial < 400; ++trial) {
+    std::vector<uint64_t> values(1 + random.DrawBelow(3000));
+    const uint64_t min_shift = 28 + random.DrawBelow(36);
+    for (uint64_t& value : values) {
+      const uint64_t bits = random.DrawBool(0.1) ? UINT64_MAX : random.DrawBits();
+      value = bits >> min_shift >> random.DrawBelow(1 + trial % 20);
+    }
+    std::string expected;
+    for (const int64_t target : targets) {
+      hwy::SetSupportedTargetsForTest(target);
+      std::string bytes;
+      AppendColumn(bytes, values);
+      if (expected.empty()) expected = bytes;
+      std::vector<uint64_t> decoded(values.size());
+      ByteReader reader(bytes);
+      EXPECT_TRUE(bytes == expected && ReadColumn(reader, decoded) && decoded == values)
+          << hwy::TargetName(target) << ", trial " << trial;
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(IntegerColumnTest, RefusesAWrongCountAndValuesOver64Bits) {
