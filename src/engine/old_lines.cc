@@ -10,6 +10,11 @@ uint64_t OldLines::GetMemoryBytes() const {
   return is_saved_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
 }
 
+void OldLines::TouchMemory(size_t line_count) {
+  lines_.Grow(line_count);
+  std::fill_n(lines_.data(), line_count, CellLine{});
+}
+
 void OldLines::Clear() {
   stale_count_ += indices_.size();
   indices_.clear();

@@ -25,6 +25,8 @@ class OldLines {
   size_t line_count() const { return indices_.size(); }
   uint64_t GetMemoryBytes() const;
 
+  // Faults in the pages for `line_count` copies. Call it before any other method.
+  void TouchMemory(size_t line_count);
   // Keeps the memory, for another step.
   void Clear();
   // Does about 0.2 ms of the work that Clear leaves. AppendLines requires that it returned true.

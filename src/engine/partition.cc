@@ -44,6 +44,19 @@ Digest Partition::ComputeDigest(ThreadPool& threads) const {
   return store_.ComputeDigest(threads);
 }
 
+void Partition::ReserveStagingMemory() {
+  // A step of 80,000 rows changes 200,000 cells in one of the stand-in's 40 partitions. Their
+  // lines fit into this count.
+  constexpr size_t kMaxLineCount = (10 << 20) / sizeof(CellLine);
+  constexpr size_t kCellsPerReservedLine = 256;
+  NEUROCUT_CHECK(steps_.empty());
+  has_reserved_staging_memory_ = true;
+  while (old_lines_.size() < OldLines::kMaxStepCount) {
+    old_lines_.emplace_back(store_.cells.size())
+        .TouchMemory(std::min(kMaxLineCount, store_.cells.size() / kCellsPerReservedLine));
+  }
+}
+
 Status Partition::ApplyDeltas(Version version, std::vector<std::string> deltas) {
   StageDeltas(version, std::move(deltas));
   return PromoteStagedVersion();
@@ -54,11 +67,12 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
   DiscardStagedVersion();
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas)));
   if (old_lines_.size() < OldLines::kMaxStepCount) {
-    old_lines_.emplace_back(store_.cells.size());
+    old_lines_.push_back(discarded_lines_ ? *std::exchange(discarded_lines_, std::nullopt)
+                                          : OldLines(store_.cells.size()));
   } else {
     std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
-    old_lines_.back().Clear();
   }
+  old_lines_.back().Clear();
   step_writer_.emplace(*steps_.back(), store_, old_lines_.back(), dirty_cells_, bias_bounds_);
 }
 
@@ -89,6 +103,7 @@ void Partition::DiscardStagedVersion() {
   steps_.back()->RestoreCells(store_);
   step_writer_.reset();
   steps_.pop_back();
+  discarded_lines_ = std::move(old_lines_.back());
   old_lines_.pop_back();
 }
 
@@ -102,7 +117,9 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 void Partition::DropVersionsBefore(Version version) {
   if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
-  if (steps_.empty()) old_lines_.clear();
+  if (!steps_.empty() || has_reserved_staging_memory_) return;
+  old_lines_.clear();
+  discarded_lines_.reset();
 }
 
 void Partition::CutIncrement(Version version) {

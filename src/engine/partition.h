@@ -43,6 +43,11 @@ class Partition {
   // version may be staged.
   Digest ComputeDigest(ThreadPool& threads) const;
 
+  // Maps the buffers of later steps now and keeps them: a byte for each cell, and at most 40 MiB.
+  // In a virtual machine, a staging slice that faults in a huge page takes about 8 ms. Requires
+  // that only the newest version is readable, and that none is staged.
+  void ReserveStagingMemory();
+
   // Makes `version`, which exceeds newest_version(), the newest. The previous one stays readable.
   // `deltas` must have been computed from the newest version. Discards a staged version. Fails,
   // changing no readable version, if a delta is malformed, if two name the same parameter, or if an
@@ -119,6 +124,8 @@ class Partition {
   std::vector<std::span<const Change>> unmarked_changes_;
   // From the end backward, these belong to steps_, as far as both have elements.
   std::vector<OldLines> old_lines_;
+  std::optional<OldLines> discarded_lines_;  // Of a discarded step. The next one reuses the memory.
+  bool has_reserved_staging_memory_ = false;
   Version newest_version_;
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
   std::optional<StepWriter> step_writer_;  // Set until the staged version is completely written.

@@ -101,6 +101,7 @@ void Synchronizer::LoadInitialNetwork() {
         ThreadPool threads(thread_count);
         ASSIGN_OR_RETURN(auto partition,
                          Partition::Load(network, partition_id, partition_count, threads));
+        partition->ReserveStagingMemory();
         const Digest digest = partition->ComputeDigest(threads);
         return LoadedPartition{std::move(partition), digest};
       },
