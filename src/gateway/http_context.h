@@ -66,6 +66,7 @@ struct ThreadContext {
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
   absl::flat_hash_map<uint64_t, Recipient> recipients;
   uint64_t last_ticket = 0;
+  uint64_t score_count = 0;
   // Scratch buffers.
   std::string body;
   std::string output;

@@ -5,10 +5,19 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
+#include <array>
+
 #include "gateway/cluster_metrics.h"
 #include "http/error_codes.h"
 
 namespace neurocut {
+namespace {
+
+constexpr std::array kScoreStageNames = {"parse",        "queue", "batching",
+                                         "version_read", "pass",  "reply"};
+
+}  // namespace
 
 struct GatewayMetrics::State {
   // Cached, because a lookup by labels takes a lock and allocates.
@@ -29,6 +38,7 @@ struct GatewayMetrics::State {
       AddCounters("neurocut_http_rescores_total", "Requests scored again at a newer version.")
           .Add({});
   std::vector<RouteMetrics> routes;  // Indexed by Operation.
+  std::vector<prometheus::Histogram*> score_stages;  // Parallel to kScoreStageNames.
 };
 
 GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
@@ -51,6 +61,16 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
       state_->responses.Add({{"route", name}, {"code", std::string(error.name)}});
     }
   }
+  auto& stages = prometheus::BuildHistogram()
+                     .Name("neurocut_score_stage_seconds")
+                     .Help("Time in each stage, for a sample of the successful scores.")
+                     .Register(state_->registry);
+  prometheus::Histogram::BucketBoundaries stage_boundaries = {5e-6, 1e-5, 2e-5, 5e-5,
+                                                              1e-4, 2e-4, 5e-4};
+  stage_boundaries.insert(stage_boundaries.end(), boundaries.begin(), boundaries.end());
+  for (const char* name : kScoreStageNames) {
+    state_->score_stages.push_back(&stages.Add({{"stage", name}}, stage_boundaries));
+  }
 }
 
 GatewayMetrics::~GatewayMetrics() = default;
@@ -71,6 +91,20 @@ void GatewayMetrics::RecordResponse(Operation operation, StatusCode code, size_t
 }
 
 void GatewayMetrics::RecordRescore() { state_->rescores.Increment(); }
+
+void GatewayMetrics::RecordScoreStages(TimePoint receive_time, TimePoint parse_end_time,
+                                       const ScoreStageTimes& times, TimePoint write_time) {
+  const std::array<Duration, kScoreStageNames.size()> durations = {
+      parse_end_time - receive_time,
+      times.arrival_time - parse_end_time,
+      times.cut_time - times.arrival_time,
+      times.read_end_time - times.cut_time,
+      times.pass_end_time - times.cut_time,
+      write_time - std::max(times.read_end_time, times.pass_end_time)};
+  for (size_t index = 0; index < durations.size(); ++index) {
+    state_->score_stages[index]->Observe(ToSeconds(durations[index]));
+  }
+}
 
 std::vector<LatencyBucket> GatewayMetrics::GetScoreLatencies() const {
   std::vector<LatencyBucket> buckets;

@@ -33,6 +33,9 @@ class GatewayMetrics {
 
   void RecordResponse(Operation operation, StatusCode code, size_t row_count, Duration latency);
   void RecordRescore();
+  // Records the duration of each stage of one successful score.
+  void RecordScoreStages(TimePoint receive_time, TimePoint parse_end_time,
+                         const ScoreStageTimes& times, TimePoint write_time);
 
   // Of the successful score and inference requests since the start.
   std::vector<LatencyBucket> GetScoreLatencies() const;

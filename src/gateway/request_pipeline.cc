@@ -8,6 +8,8 @@ namespace {
 // What a request and each of its rows hold besides their encoding.
 constexpr size_t kRequestOverheadBytes = 1024;
 constexpr size_t kRowOverheadBytes = 8;
+// Recording a score's stages takes a lock for each stage, so only one score in this many is timed.
+constexpr uint64_t kScoresPerStageSample = 16;
 
 bool IsProbe(Operation operation) {
   return operation == Operation::kReady || operation == Operation::kModelReady;
@@ -116,6 +118,9 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
     SetSize(request, score->row_count,
             2 * score->rows.size() + kRowOverheadBytes * score->row_count);
     request.score = std::move(*score);
+    if (thread_.score_count++ % kScoresPerStageSample == 0) {
+      request.parse_end_time = BootClock::now();
+    }
     SubmitScore(request_index, Version(), now);
   } else if (auto* train = std::get_if<TrainRequest>(&body.content)) {
     const size_t row_count = train->labels.size();
@@ -194,6 +199,11 @@ void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
     const bool has_rows = IsScore(request.operation) || request.operation == Operation::kTrain;
     server_.metrics.RecordResponse(request.operation, request.GetStatus().code(),
                                    has_rows ? request.row_count : 0, now - request.received_at);
+  }
+  if (const auto* score = std::get_if<ScoreReply>(&request.reply);
+      score != nullptr && request.parse_end_time) {
+    server_.metrics.RecordScoreStages(request.received_at, *request.parse_end_time,
+                                      score->stage_times, now);
   }
   row_count_ -= request.row_count;
   byte_count_ -= request.byte_count + kRequestOverheadBytes;

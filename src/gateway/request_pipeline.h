@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,7 @@ struct PendingRequest {
   bool is_head = false;
   bool has_inference_path = false;  // Under /v2, whether or not the path is known.
   TimePoint received_at;
+  std::optional<TimePoint> parse_end_time;  // Set only for a score whose stages are recorded.
   size_t row_count = 0;
   size_t byte_count = 0;
   // Not 0 while parsing or a service call is outstanding; `reply` is valid otherwise.

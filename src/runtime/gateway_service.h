@@ -38,9 +38,18 @@ struct ScoreRequest {
   Duration timeout = kDefaultScoreTimeout;
 };
 
+// When a request reached each stage. The version read and the pass both start at `cut_time`.
+struct ScoreStageTimes {
+  TimePoint arrival_time;
+  TimePoint cut_time;
+  TimePoint read_end_time;
+  TimePoint pass_end_time;
+};
+
 struct ScoreReply {
   CurrentVersion current;
   std::vector<float> logits;
+  ScoreStageTimes stage_times;
 };
 
 struct TrainRequest {

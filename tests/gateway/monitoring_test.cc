@@ -78,6 +78,29 @@ TEST_F(MonitoringTest, StatusCountsScoreLatencies) {
   EXPECT_EQ(status.at("score_latency_buckets").back().dump(), "[null,1]");
 }
 
+TEST_F(MonitoringTest, OneScoreInSixteenHasItsStagesRecorded) {
+  SocketClient client(GetEndpoint());
+  for (int index = 0; index < 32; ++index) client.Exchange(FormatScore(1));
+  EXPECT_THAT(client.Exchange(FormatGet("/metrics")).body,
+              HasSubstr("neurocut_score_stage_seconds_count{stage=\"pass\"} 2\n"));
+}
+
+TEST(GatewayMetricsTest, TheReplyStageStartsAfterBothTheVersionReadAndThePass) {
+  GatewayMetrics metrics;
+  metrics.RecordScoreStages(TimePoint(1s), TimePoint(2s),
+                            {.arrival_time = TimePoint(4s),
+                             .cut_time = TimePoint(7s),
+                             .read_end_time = TimePoint(12s),
+                             .pass_end_time = TimePoint(11s)},
+                            TimePoint(18s));
+  const std::string text = metrics.Serialize({}, {}, TimePoint(18s), {});
+  int expected_seconds = 0;
+  for (const char* stage : {"parse", "queue", "batching", "pass", "version_read", "reply"}) {
+    EXPECT_THAT(text, HasSubstr(fmt::format("neurocut_score_stage_seconds_sum{{stage=\"{}\"}} {}\n",
+                                            stage, ++expected_seconds)));
+  }
+}
+
 TEST_F(MonitoringTest, PageNeedsNoTokenAndExemptsNoOtherPath) {
   options.tokens = {{"secret", {.can_score = true}}};
   SocketClient client(GetEndpoint());

@@ -80,6 +80,7 @@ void ScoreBatcher::CutMicroBatches() {
     MicroBatch*& batch = open_batches[is_small ? 0 : 1];
     if (batch == nullptr || batch->row_count + row_count > kMaxMicroBatchRows) {
       batch = &batches_.emplace_back(MicroBatch{.has_small_requests = is_small, .ticket = ticket});
+      batch->stage_times.cut_time = cut_time_;
     }
     batch->row_count += row_count;
     batch->next_deadline = std::min(batch->next_deadline, request.GetDeadline());
@@ -105,8 +106,12 @@ bool ScoreBatcher::AdvanceMicroBatch(MicroBatch& batch) {
   if (!batch.read_result && versions_.IsComplete(batch.ticket)) {
     const VersionSnapshot& snapshot = versions_.snapshot();
     batch.read_result = snapshot.current;
+    batch.stage_times.read_end_time = environment_.GetTime();
     if ((!batch.work || batch.work_state != snapshot.record->state()) && SubmitWork(batch))
       return true;
+  }
+  if (batch.work && batch.work->results && batch.stage_times.pass_end_time == TimePoint()) {
+    batch.stage_times.pass_end_time = environment_.GetTime();
   }
   if (batch.read_result && batch.work->results) {
     AnswerRequests(batch);
@@ -148,6 +153,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
   if (batch.requests.empty()) return true;
   if (batch.has_small_requests) work->max_repeat_delay = GetBatchInterval() * 3 / 2;
   batch.work = std::move(work);
+  batch.stage_times.pass_end_time = {};
   batch.work_state = versions_.snapshot().record->state();
   dispatcher_.Submit(batch.work);
   return false;
@@ -208,7 +214,8 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
       Answer(request, limit_status);
       continue;
     }
-    ScoreReply reply{current, std::vector<float>(row_count)};
+    ScoreReply reply{current, std::vector<float>(row_count), batch.stage_times};
+    reply.stage_times.arrival_time = request.arrival_time;
     std::ranges::transform(rows, reply.logits.begin(), &RowResult::logit);
     Answer(request, std::move(reply));
   }

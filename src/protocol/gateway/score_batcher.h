@@ -41,6 +41,7 @@ class ScoreBatcher {
     std::optional<CurrentVersion> read_result;
     std::shared_ptr<ScoringWork> work;
     wire::StateId work_state;  // The work's passes read this state or a later one.
+    ScoreStageTimes stage_times;
   };
 
   Duration GetBatchInterval() const;
