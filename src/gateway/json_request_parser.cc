@@ -139,7 +139,7 @@ class OnDemandParser final : public JsonRequestParser {
       }
       return builder_.SetField(field, text);
     }));
-    return builder_.FinishTransaction();
+    return builder_.FinishRow();
   }
 
   Status ReadInputs(JsonValue& row) {

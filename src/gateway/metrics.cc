@@ -37,7 +37,7 @@ struct GatewayMetrics::State {
   prometheus::Counter& rescores =
       AddCounters("neurocut_http_rescores_total", "Requests scored again at a newer version.")
           .Add({});
-  std::vector<RouteMetrics> routes;  // Indexed by Operation.
+  std::vector<RouteMetrics> routes;                  // Indexed by Operation.
   std::vector<prometheus::Histogram*> score_stages;  // Parallel to kScoreStageNames.
 };
 

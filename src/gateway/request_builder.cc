@@ -1,43 +1,8 @@
 #include "gateway/request_builder.h"
 
-#include <array>
-#include <cstring>
-
 #include "http/json_text.h"
 
 namespace neurocut {
-namespace {
-
-// Sorts a short row whose values are all 1, by counting the smaller neurons for each input. Hashed
-// neurons make a comparison sort mispredict every other branch, and this has none that depend on
-// them. RowBatch then sorts a sorted row, which is quick (journal/http-server.md).
-void PresortShortRow(std::span<Input> inputs) {
-  using Lanes = int32_t __attribute__((vector_size(16)));
-  constexpr size_t kLaneCount = 4;
-  constexpr size_t kMaxInputCount = 128;
-  if (inputs.size() > kMaxInputCount) return;
-  std::array<int32_t, kMaxInputCount> neurons{};
-  for (size_t index = 0; index < inputs.size(); ++index) neurons[index] = inputs[index].neuron;
-  std::array<int32_t, kMaxInputCount> ranks;
-  for (size_t begin = 0; begin < inputs.size(); begin += 4 * kLaneCount) {
-    Lanes block[4];
-    Lanes block_ranks[4] = {};
-    std::memcpy(block, &neurons[begin], sizeof(block));
-    for (const int32_t other : std::span(neurons).first(inputs.size())) {
-      // A true comparison is -1 in its lane.
-#pragma GCC unroll 4
-      for (size_t part = 0; part < 4; ++part) block_ranks[part] -= other < block[part];
-    }
-    std::memcpy(&ranks[begin], block_ranks, sizeof(block_ranks));
-  }
-  // Equal neurons have equal ranks, and take consecutive positions.
-  std::array<uint8_t, kMaxInputCount> tie_counts{};
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    inputs[ranks[index] + tie_counts[ranks[index]]++].neuron = neurons[index];
-  }
-}
-
-}  // namespace
 
 RequestBuilder::RequestBuilder(const ModelSettings& settings)
     : has_features_(settings.features.has_value()),
@@ -77,11 +42,6 @@ Status RequestBuilder::SetNumericField(const Field& field, std::string_view text
   }
   inputs_.push_back({encoder_.EncodeNumeric(field, *value), 1});
   return OkStatus();
-}
-
-Status RequestBuilder::FinishTransaction() {
-  PresortShortRow(inputs_);
-  return FinishRow();
 }
 
 Status RequestBuilder::AppendInputs(std::span<const uint64_t> indices,

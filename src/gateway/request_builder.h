@@ -55,7 +55,7 @@ class RequestBuilder {
     inputs_.push_back({encoder_.EncodeCategorical(field, text), 1});
     return OkStatus();
   }
-  Status FinishTransaction();
+  Status FinishRow();
 
   Status AppendInputs(std::span<const uint64_t> indices, std::span<const float> values);
 
@@ -65,7 +65,6 @@ class RequestBuilder {
  private:
   static Status MakeRepeatedFieldError(const Field& field);
   Status SetNumericField(const Field& field, std::string_view text);
-  Status FinishRow();
   Status CheckHasRows() const;
 
   const bool has_features_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "tests/support/random_network.h"
 
 namespace neurocut {
@@ -12,6 +14,26 @@ TEST(RowBatchTest, SortsMergesAndDropsZeros) {
   RowBatch rows;
   ASSERT_TRUE(rows.AppendRow(inputs, 8).ok());
   EXPECT_THAT(rows.GetRow(0), testing::ElementsAre(Input{2, 0.5F}, Input{7, 2}));
+}
+
+TEST(RowBatchTest, SortsAndMergesUnitRowsOfAnySize) {
+  Random random(1);
+  for (const uint32_t neuron_count : {uint64_t{20}, uint64_t{1} << 20, kMaxNeuronCount}) {
+    for (size_t input_count = 0; input_count < 300; ++input_count) {
+      std::vector<Input> inputs(input_count, {0, 1});
+      std::map<NeuronId, float> sums;
+      for (Input& input : inputs) {
+        input.neuron = random.DrawBelow(neuron_count);
+        ++sums[input.neuron];
+      }
+      std::vector<Input> expected;
+      expected.reserve(sums.size());
+      for (const auto& [neuron, sum] : sums) expected.push_back({neuron, sum});
+      RowBatch rows;
+      ASSERT_TRUE(rows.AppendRow(inputs, neuron_count).ok());
+      EXPECT_THAT(rows.GetRow(0), testing::ElementsAreArray(expected));
+    }
+  }
 }
 
 TEST(RowBatchTest, RefusedRowLeavesTheBatchUnchanged) {

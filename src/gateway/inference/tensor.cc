@@ -118,7 +118,7 @@ Status ConvertFieldTensors(std::span<const Tensor> tensors, RequestBuilder& buil
     Status status;
     for (auto& [field, reader] : columns)
       status.Update(builder.SetField(*field, reader.ReadText()));
-    if (status.ok()) status = builder.FinishTransaction();
+    if (status.ok()) status = builder.FinishRow();
     if (!status.ok()) return AddContext(status, fmt::format("row {}", row_index));
   }
   return OkStatus();
