@@ -382,6 +382,7 @@ void Coordinator::Commit(wire::Record record) {
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyStamps(record);
   queue_.AssignAnswers(Version(record.version()));
+  reporter_.ObserveCommitStart(attempt_ ? &*attempt_ : nullptr);
   election_.Commit(record);
   committing_ = std::move(record);
 }
@@ -389,6 +390,7 @@ void Coordinator::Commit(wire::Record record) {
 void Coordinator::FinishCommit() {
   head_ = std::exchange(committing_, std::nullopt);
   last_commit_time_ = environment_.GetTime();
+  reporter_.ObserveCommitEnd(Version(head_->version()));
   if (!step_) return;
   step_->AnswerBatches(settings_, attempt_->result(), queue_);
   membership_.FinishAttempt(head_->state());

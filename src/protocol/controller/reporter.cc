@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kWindow = 3s;
 // A controller's disk normally trails the newest version by a step or two.
 constexpr uint64_t kMaxHealthyVersionLag = 20;
+constexpr Duration kMinLoggedCommitGap = 1s;
 
 }  // namespace
 
@@ -13,6 +14,27 @@ void Reporter::ObserveStep(StepSummary summary, Duration duration) {
   const TimePoint now = environment_.GetTime();
   samples_.push_back({now, duration, std::move(summary)});
   while (samples_.front().time < now - kWindow) samples_.pop_front();
+}
+
+void Reporter::ObserveCommitStart(const AttemptDriver* attempt) {
+  attempt_start_time_ = attempt_end_time_ = commit_start_time_ = environment_.GetTime();
+  if (attempt == nullptr) return;
+  attempt_start_time_ = attempt->start_time();
+  attempt_end_time_ = attempt_start_time_ + attempt->duration();
+}
+
+void Reporter::ObserveCommitEnd(Version version) {
+  const TimePoint now = environment_.GetTime();
+  const TimePoint previous_time = std::exchange(commit_end_time_, now);
+  if (now - previous_time < kMinLoggedCommitGap) return;
+  environment_.Log(Severity::kWarning,
+                   fmt::format("version {} took {} ms: {} before its last attempt, {} in that "
+                               "attempt, {} waiting for the log, {} in etcd",
+                               version.value(), (now - previous_time) / 1ms,
+                               (attempt_start_time_ - previous_time) / 1ms,
+                               (attempt_end_time_ - attempt_start_time_) / 1ms,
+                               (commit_start_time_ - attempt_end_time_) / 1ms,
+                               (now - commit_start_time_) / 1ms));
 }
 
 wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {

@@ -23,6 +23,10 @@ class Reporter {
         start_time_(environment.GetTime()) {}
 
   void ObserveStep(StepSummary summary, Duration duration);
+  // Call these around each commit. `attempt` is null for an empty step. A gap between commits that
+  // endangers freshness is logged with its phases.
+  void ObserveCommitStart(const AttemptDriver* attempt);
+  void ObserveCommitEnd(Version version);
   // `head` is null before the first commit.
   wire::ClusterReport MakeReport(const wire::Record* head) const;
 
@@ -42,6 +46,11 @@ class Reporter {
   const CheckpointPlanner& checkpoints_;
   const PeerTracker& peers_;
   const TimePoint start_time_;
+  // The boundaries of the phases since the last commit, in their order.
+  TimePoint commit_end_time_ = start_time_;
+  TimePoint attempt_start_time_;
+  TimePoint attempt_end_time_;
+  TimePoint commit_start_time_;
   std::deque<StepSample> samples_;  // Those of the last few seconds before the newest.
 };
 

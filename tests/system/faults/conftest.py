@@ -25,6 +25,7 @@ class Scenario:
 
     def start_load(self, **options):
         load = Load(self.cluster, **options)
+        self.resources.callback(load.print_output)
         self.resources.callback(load.kill)
         self.loads.append(load)
         load.wait_for_progress()

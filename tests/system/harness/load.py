@@ -1,5 +1,6 @@
 """`neurocut bench` in the background."""
 
+import datetime
 import json
 import signal
 import subprocess
@@ -28,6 +29,7 @@ class Load:
             json=self.report_file,
             **DEFAULT_OPTIONS | cluster.get_client_options() | options,
         )
+        self.start_time = datetime.datetime.now().astimezone()
         with self.output_file.open("w") as output:
             self.process = subprocess.Popen(command, stdout=output, stderr=output)
 
@@ -52,3 +54,6 @@ class Load:
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+    def print_output(self):
+        print(f"--- {self.output_file}, from {self.start_time}\n{self.output_file.read_text()}")
