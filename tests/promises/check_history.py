@@ -12,7 +12,7 @@ from pathlib import Path
 from check_batches import check_batches, is_first_acknowledgement
 from check_replay import check_replay
 from check_report import Report, Rule
-from check_versions import check_versions, create_timelines, group_operations
+from check_versions import VersionTimeline, check_versions, create_timelines, group_operations
 from exact_model import ExactModel
 from history_file import NO_RESPONSE, read_histories
 from request_rows import generate_content
@@ -86,6 +86,14 @@ def format_outages(operations):
     return " ".join(outages) or "none"
 
 
+def compute_highest_arrival_age_ms(scores, timeline):
+    ages_ms = (
+        timeline.get_minimum_age_ms(score) + (score.receive_time - score.send_time) * 1000
+        for score in scores
+    )
+    return max(ages_ms, default=0)
+
+
 def print_summary(operations):
     for client_index, group in group_by_client(operations).items():
         print(f"Client {client_index} (status {NO_RESPONSE} is no response)")
@@ -93,7 +101,9 @@ def print_summary(operations):
         for route, requests in sorted(routes.items()):
             counts = Counter(request.status for request in requests)
             print(f"  {route} statuses: {dict(sorted(counts.items()))}")
-        scores = (operation for operation in routes["score"] if operation.status == 200)
+        scores = [operation for operation in routes["score"] if operation.status == 200]
+        age_ms = compute_highest_arrival_age_ms(scores, VersionTimeline(group))
+        print(f"  oldest score on arrival, time in transit included: at least {age_ms:.0f} ms")
         print(f"  scoring outages (start+seconds): {format_outages(scores)}")
         acknowledgements = filter(is_first_acknowledgement, routes["train"])
         print(f"  training outages (start+seconds): {format_outages(acknowledgements)}", flush=True)

@@ -17,7 +17,8 @@ from virtual_cluster import VirtualCluster
 from virtual_host import run_command
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+UNSHARE_COMMAND = ["setpriv", "--pdeathsig=KILL"]
+UNSHARE_COMMAND += ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 if os.geteuid() != 0:
     UNSHARE_COMMAND.append("--map-root-user")
 

@@ -134,6 +134,8 @@ class VirtualHost:
     def restore_disk_snapshot(self):
         self.wipe_disk()
         run_command("cp", "-a", self._snapshot_directory, self._data_directory)
+        if self._disk_image:
+            run_command("sync", "--file-system", self._data_directory)
 
     def add_drop_rule(self, table_name, sources, percent):
         """Silently drops `percent` of the packets that arrive from the hosts `sources`."""
