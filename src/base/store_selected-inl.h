@@ -26,23 +26,39 @@ alignas(32) inline constexpr auto kSelectedLanes = [] {
   return table;
 }();
 
-// Stores a whole vector of 32-bit lanes at `output` that starts with the lanes in `mask`.
+// Returns a vector of 32-bit lanes that starts with the lanes in `mask`.
 template <typename Tag>
-HWY_INLINE void StoreSelected(Tag tag, hwy::HWY_NAMESPACE::Vec<Tag> lanes,
-                              hwy::HWY_NAMESPACE::Mask<Tag> mask,
-                              hwy::HWY_NAMESPACE::TFromD<Tag>* output) {
+HWY_INLINE hwy::HWY_NAMESPACE::Vec<Tag> CompressLanes([[maybe_unused]] Tag tag,
+                                                      hwy::HWY_NAMESPACE::Vec<Tag> lanes,
+                                                      hwy::HWY_NAMESPACE::Mask<Tag> mask) {
   namespace hn = hwy::HWY_NAMESPACE;
-  static_assert(sizeof(*output) == sizeof(int32_t));
+  static_assert(sizeof(hn::TFromD<Tag>) == sizeof(int32_t));
 #if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4 || HWY_TARGET == HWY_SSSE3 || \
     HWY_TARGET == HWY_NEON
   // On these targets the Compress of Highway 1.0 has a local table, which g++ copies in each call.
   std::array<uint8_t, 8> bits{};
   hn::StoreMaskBits(tag, mask, bits.data());
   const auto indices = hn::SetTableIndices(tag, kSelectedLanes[bits[0]].data());
-  hn::StoreU(hn::TableLookupLanes(lanes, indices), tag, output);
+  return hn::TableLookupLanes(lanes, indices);
+#elif HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  if constexpr (sizeof(lanes) == sizeof(__m512i)) {
+    // Highway's form zeroes the other lanes. On AMD CPUs that waits for the destination register's
+    // previous value, which limits a loop to one vector in five cycles.
+    return {_mm512_mask_compress_epi32(lanes.raw, mask.raw, lanes.raw)};
+  } else {
+    return hn::Compress(lanes, mask);
+  }
 #else
-  hn::StoreU(hn::Compress(lanes, mask), tag, output);
+  return hn::Compress(lanes, mask);
 #endif
+}
+
+// Stores the whole result of CompressLanes at `output`.
+template <typename Tag>
+HWY_INLINE void StoreSelected(Tag tag, hwy::HWY_NAMESPACE::Vec<Tag> lanes,
+                              hwy::HWY_NAMESPACE::Mask<Tag> mask,
+                              hwy::HWY_NAMESPACE::TFromD<Tag>* output) {
+  hwy::HWY_NAMESPACE::StoreU(CompressLanes(tag, lanes, mask), tag, output);
 }
 
 }  // namespace neurocut::simd::HWY_NAMESPACE

@@ -49,12 +49,13 @@ class LayerKernel {
       SelectGroup();
       if (layer_index_ == 0) {
         FindOwnedInputs();
+        ActivateCandidates<true>();
       } else {
         FindRanges();
         ListLines();
         SumTiles();
+        ActivateCandidates<false>();
       }
-      ActivateCandidates();
       if (pass_.is_training()) TraceConnections();
       range_.next_row = group_end_;
     }
@@ -64,8 +65,7 @@ class LayerKernel {
  private:
   void StartLayer() {
     trace_.neurons.Clear();
-    range_.skip_ranges.Clear();
-    range_.skip_ranges.AppendRows(std::exchange(range_.later_skip_ranges[layer_index_], {}),
+    range_.skip_ranges.AssignRows(std::exchange(range_.later_skip_ranges[layer_index_], {}),
                                   range_.row_begin, range_.row_end);
   }
 
@@ -121,8 +121,8 @@ class LayerKernel {
     const size_t count = new_count + skip_ranges.size();
     CellRanges& ranges = scratch_.ranges;
     scratch_.sources.resize(count);
-    ranges.begins.resize(count + kCellsPerLine);
-    ranges.sizes.resize(count + kCellsPerLine);
+    ranges.begins.resize(count + kMaxLaneCount);
+    ranges.sizes.resize(count + kMaxLaneCount);
     ranges.size_sums.resize(count + 1);
     Source* const sources = scratch_.sources.data();
     if (layer_index_ == 1) {
@@ -218,7 +218,8 @@ class LayerKernel {
   // Finds the group's candidates.
   void SumTiles() {
     const LineList& lines = scratch_.lines;
-    reader_.FetchLines(lines.indices, scratch_.fetched_lines);
+
+    reader_.OpenRuns(lines.indices, scratch_.fetched_lines);
     const Fixed sum_bound =
         ToFixed(threshold_) - ToFixed(pass_.partition.bias_bounds().GetMaxBias(layer_index_));
     for (const auto [row_begin, row_end, line_begin, line_end] : scratch_.tiles) {
@@ -241,26 +242,35 @@ class LayerKernel {
   }
 
   // Passes the rest of each unfinished line on to the layer of its next target.
-  [[gnu::noinline]] void DeferSkipRanges(const Tile& tile, const VisitFilter& filter) {
+  [[gnu::noinline]] void DeferSkipRanges(const Tile tile, const VisitFilter& filter) {
+    if (filter.unfinished_lines.size() == 0) return;
+    const LocalIndex next_target_end = store_.layer_offsets[layer_index_ + 2];
+    const bool has_farther_targets = next_target_end < store_.layer_offsets.back();
+    const uint8_t* const visit_masks = filter.visit_masks.data();
+    Appender next_ranges(range_.later_skip_ranges[layer_index_ + 1],
+                         filter.unfinished_lines.size());
     for (const uint32_t line : filter.unfinished_lines) {
-      const uint32_t cell_mask = tile.cell_masks[line] - filter.visit_masks[line];
-      const uint32_t visit = line * kCellsPerLine + std::countr_zero(cell_mask);
-      const LocalIndex target = tile.GetCell(visit).key;
-      const uint32_t layer_index = target < store_.layer_offsets[layer_index_ + 2]
-                                       ? layer_index_ + 1
-                                       : store_.FindLayer(target);
-      Appender(range_.later_skip_ranges[layer_index], 1)
-          .Append(tile.GetIndex(visit), static_cast<uint32_t>(std::popcount(cell_mask)),
-                  tile.GetSource(visit));
+      const uint32_t cell_mask = tile.cell_masks[line] - visit_masks[line];
+      const uint32_t offset = __builtin_ctz(cell_mask);
+      const ParameterIndex begin = tile.line_indices[line] * kCellsPerLine + offset;
+      const uint32_t size = std::popcount(cell_mask);
+      const LocalIndex& target = (*tile.lines[line])[offset].key;
+      if (has_farther_targets && target >= next_target_end) [[unlikely]] {
+        Appender(range_.later_skip_ranges[store_.FindLayer(target)], 1)
+            .Append(begin, size, tile.GetLineSource(line));
+      } else {
+        next_ranges.Append(begin, size, tile.GetLineSource(line));
+      }
     }
   }
 
   // Fetches two lines for each candidate: that of its bias and that of its output weight.
   const CellLine* const* FetchNeuronLines() {
     scratch_.buffer.resize(2 * scratch_.candidates.size());
+    const ParameterIndex first_cell = store_.GetNeuronCell(0);
     for (LineIndex* index = scratch_.buffer.data();
          const Candidate& candidate : scratch_.candidates) {
-      const ParameterIndex bias_cell = store_.GetNeuronCell(candidate.neuron);
+      const ParameterIndex bias_cell = first_cell + candidate.neuron * kNeuronFieldCount;
       *index++ = bias_cell / kCellsPerLine;
       *index++ = (bias_cell + kOutputWeightField) / kCellsPerLine;
     }
@@ -268,32 +278,40 @@ class LayerKernel {
     return scratch_.fetched_lines.addresses.data();
   }
 
-  // Appends the group's active neurons to trace_ and adds them to their rows' totals. Sets
-  // scratch_.active_positions for those in the linear range.
+  // Appends the group's active neurons to trace_ and adds them to their rows' totals. In training,
+  // sets scratch_.active_positions for those in the linear range.
+  template <bool kIsInputLayer>
   [[gnu::noinline]] void ActivateCandidates() {
     const std::span<const Candidate> candidates = scratch_.candidates;
     const CellLine* const* line = FetchNeuronLines();
+    // These copies cannot be aliased by the loop's stores.
     const float cap = pass_.settings.activation_cap;
+    const float threshold = threshold_;
+    const ParameterIndex first_cell = store_.GetNeuronCell(0);
+    const bool is_training = pass_.is_training();
+    const size_t first_row = group_begin_;
+    RowTotals* const totals = pass_.totals.data();
     std::vector<size_t>& offsets = trace_.neurons.offsets;
     offsets.resize(offsets.size() + group_end_ - group_begin_);
     size_t* const active_counts = &offsets[group_begin_ - range_.row_begin + 1];
     scratch_.active_positions.resize(candidates.size());
     uint32_t* active_position = scratch_.active_positions.data();
     Appender neurons(trace_.neurons.items, candidates.size());
-    for (const Candidate& candidate : candidates) {
-      const ParameterIndex bias_cell = store_.GetNeuronCell(candidate.neuron);
-      const auto [id, bias] = (**line++)[bias_cell % kCellsPerLine];
+    for (const auto& [row, neuron, sum, input_value] : candidates) {
+      const ParameterIndex bias_cell = first_cell + neuron * kNeuronFieldCount;
+      const auto& [id, bias] = (**line++)[bias_cell % kCellsPerLine];
       const float output_weight =
           (**line++)[(bias_cell + kOutputWeightField) % kCellsPerLine].value;
-      const float activation = layer_index_ == 0
-                                   ? candidate.input_value
-                                   : ComputeActivation(candidate.sum, bias, threshold_, cap);
-      Fixed& logit_sum = pass_.totals[candidate.row].logit_sum;
-      logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, activation));
-      size_t& active_count = active_counts[candidate.row - group_begin_];
-      *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
-      active_count += activation != 0 ? 1 : 0;
-      neurons.AppendIf(activation != 0, id, candidate.neuron, activation, output_weight);
+      const float activation =
+          kIsInputLayer ? input_value : ComputeActivation(sum, bias, threshold, cap);
+      totals[row].logit_sum =
+          AddFixed(totals[row].logit_sum, ComputeTerm(output_weight, activation));
+      size_t& active_count = active_counts[row - first_row];
+      if (is_training)
+        *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
+      const bool is_active = std::islessgreater(activation, 0.0F);
+      active_count += is_active ? 1 : 0;
+      neurons.AppendIf(is_active, id, neuron, activation, output_weight);
     }
     for (uint32_t row = group_begin_; row < group_end_; ++row) {
       size_t* const offset = active_counts + (row - group_begin_);

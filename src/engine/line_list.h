@@ -31,12 +31,12 @@ struct LineList {
   }
 
   ScratchArray<LineIndex> indices;
-  ScratchArray<uint32_t> cell_masks;  // Bit i is set if cell i of the line belongs to the source.
+  ScratchArray<uint8_t> cell_masks;  // Bit i is set if cell i of the line belongs to the source.
   ScratchArray<uint32_t> source_positions;  // In the CellRanges.
 };
 
 // Appends the lines of the ranges at the positions [begin, end), in no particular order. The arrays
-// of `ranges` must have kCellsPerLine readable elements after `end`.
+// of `ranges` must have kMaxLaneCount readable elements after `end`.
 void AppendLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
                  ScratchArray<uint32_t>& buffer);
 

@@ -9,9 +9,12 @@
 
 namespace neurocut {
 
+inline constexpr size_t kPrefetchDistance = 64;
+
 struct FetchedLines {
   ScratchArray<const CellLine*> addresses;
   ScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
+  ScratchArray<LineIndex> page_lines;
 };
 
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
@@ -28,8 +31,13 @@ class LineReader {
 
   // Replaces `lines` with one address for each of `indices`, and prefetches them.
   void FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  // The same for a caller that prefetches kPrefetchDistance lines ahead while it reads; that many
+  // more addresses follow the last. Where pages hold long runs of the lines, it prefetches only one
+  // in each. That fills the TLB, without which the caller's prefetches would stall its loop.
+  void OpenRuns(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
  private:
+  void FindAddresses(std::span<const LineIndex> indices, FetchedLines& lines) const;
   void ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
   ParameterReader values_;

@@ -33,119 +33,159 @@ using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 inline constexpr uint32_t kScaledBound = 127;
 inline constexpr float kScaleMargin = 1 + 0x1p-8F;
 inline constexpr Fixed kMinSumBound = Fixed{64} * kScaledBound;
-// A positive term is stored as bucket << kTermBits | term.
+// A cell's rounded term is stored as bucket << kTermBits | term.
 inline constexpr int kTermBits = 8;
 inline constexpr uint32_t kTermMask = (1U << kTermBits) - 1;
-static_assert(2 * kScaledBound + 1 == kTermMask, "a bucket must exceed the bound before it wraps");
-// Marks the elements of cell_buckets that are visits.
-inline constexpr uint32_t kVisitFlag = 1U << 31;
+static_assert(kScaledBound < kTermMask, "a single term must be able to exceed the bound");
 
-// Requires a vector of at most kCellsPerLine lanes.
+// Up to this many bits, every bucket and that of the empty term fit in a uint16_t.
+inline constexpr int kMaxShortBucketBits = 15;
+
+// kLongBuckets is the general case, and the two before it are faster.
+enum class ScanMode : uint8_t { kVisitsOnly, kOneRow, kManyRows, kLongBuckets };
+
+// Requires a vector of at most 32 lanes.
 template <typename Tag>
 HWY_INLINE uint32_t GetMaskBits(Tag tag, hn::Mask<Tag> mask) {
-  std::array<uint8_t, 8> bits{};
-  hn::StoreMaskBits(tag, mask, bits.data());
-  return bits[0];
+  uint64_t bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<uint8_t*>(&bits));
+  return bits;
 }
 
-// Loads the cells from `offset` of `line` on, and returns the lanes that belong to the source.
-HWY_INLINE hn::Mask<LineTag> LoadCells(LineTag tag, const Tile& tile, size_t line, uint32_t offset,
-                                       hn::Vec<LineTag>& targets, hn::Vec<LineTag>& weights) {
-  hn::LoadInterleaved2(tag, &(*tile.lines[line])[offset].key, targets, weights);
-  static constexpr std::array<uint32_t, kCellsPerLine> kCellBits = {1, 2, 4, 8, 16, 32, 64, 128};
-  return hn::TestBit(hn::Set(tag, tile.cell_masks[line]), hn::LoadU(tag, &kCellBits[offset]));
-}
-
-// Sets each lane to get_value of its line.
-template <typename Tag, typename Function>
-HWY_INLINE hn::Vec<Tag> BroadcastByLine(Tag tag, size_t line, Function get_value) {
-#if HWY_TARGET != HWY_SCALAR
-  if constexpr (hn::MaxLanes(Tag()) > kCellsPerLine) {
-    return hn::ConcatUpperLower(tag, hn::Set(tag, get_value(line + 1)),
-                                hn::Set(tag, get_value(line)));
-  }
-#endif
-  return hn::Set(tag, get_value(line));
-}
-
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-// A vector holds two lines.
-using ScanTag = WideTag;
-
-HWY_INLINE hn::Mask<ScanTag> LoadCells(ScanTag tag, const Tile& tile, size_t line,
-                                       uint32_t /*offset*/, hn::Vec<ScanTag>& targets,
-                                       hn::Vec<ScanTag>& weights) {
-  const auto first = hn::LoadU(tag, &tile.lines[line]->front().key);
-  const auto second = hn::LoadU(tag, &tile.lines[line + 1]->front().key);
-  targets = hn::ConcatEven(tag, second, first);
-  weights = hn::ConcatOdd(tag, second, first);
-  const uint64_t bits = tile.cell_masks[line] | tile.cell_masks[line + 1] << kCellsPerLine;
-  return hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
-}
-#else
-using ScanTag = LineTag;
-#endif
-
-// The loop over a tile's cells. It sets filter.visit_masks and, if kListsTerms, filter.cell_buckets
-// and filter.positive_terms. Its fields are copies, so that stores cannot alias them.
-template <bool kListsTerms>
+// Each step of the loop over a tile's lines. Its fields are copies, so that stores cannot alias
+// them.
+template <ScanMode kMode>
 struct LineScanner {
-  // Scans `line`, and the next one too if `tag` has the lanes for it.
-  template <typename Tag>
-  HWY_INLINE void ScanLine(Tag tag, size_t line) {
-    const hn::RebindToSigned<Tag> signed_tag;
+  static constexpr bool kAddsTerms = kMode != ScanMode::kVisitsOnly;
+
+  // Sets the line's element of visit_masks and, if kAddsTerms, its cell_terms.
+  HWY_INLINE void ScanLine(size_t line) {
+    static constexpr std::array<uint32_t, kCellsPerLine> kCellBits = {1, 2, 4, 8, 16, 32, 64, 128};
+    const LineTag tag;
+    const hn::RebindToSigned<LineTag> signed_tag;
     uint32_t visit_mask = 0;
     for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
-      hn::Vec<Tag> targets;
-      hn::Vec<Tag> weights;
-      const auto is_of_source = LoadCells(tag, tile, line, offset, targets, weights);
+      hn::Vec<LineTag> targets;
+      hn::Vec<LineTag> weights;
+      hn::LoadInterleaved2(tag, &(*tile.lines[line])[offset].key, targets, weights);
       // Local indices are below 2^31, so a signed comparison is correct.
       const auto is_in_layer =
           hn::Lt(hn::BitCast(signed_tag, targets), hn::Set(signed_tag, tile.target_end));
-      const auto is_visit = hn::And(is_of_source, hn::RebindMask(tag, is_in_layer));
-      if constexpr (hn::MaxLanes(Tag()) > kCellsPerLine) {
-        hn::StoreMaskBits(tag, is_visit, visit_masks + line);
-      } else {
-        visit_mask |= GetMaskBits(tag, is_visit) << offset;
-        visit_masks[line] = visit_mask;
+      const auto is_visit = hn::And(
+          hn::TestBit(hn::Set(tag, tile.cell_masks[line]), hn::LoadU(tag, &kCellBits[offset])),
+          hn::RebindMask(tag, is_in_layer));
+      visit_mask |= GetMaskBits(tag, is_visit) << offset;
+      if constexpr (kAddsTerms) {
+        EnqueueTerms(tag, RoundTerms(tag, targets, weights, line, is_visit),
+                     line * kCellsPerLine + offset);
       }
-      if constexpr (kListsTerms) ListTerms(tag, line, offset, targets, weights, is_visit);
     }
+    visit_masks[line] = visit_mask;
   }
 
+  // ScanLine for `line` and the next one. Prefetches two later lines.
+  HWY_INLINE void ScanPair(size_t line) {
+    const CellLine* const* const lines = tile.lines + line;
+    PrefetchLine(lines[kPrefetchDistance]);
+    PrefetchLine(lines[kPrefetchDistance + 1]);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    const WideTag tag;
+    const auto first = hn::LoadU(tag, &lines[0]->front().key);
+    const auto second = hn::LoadU(tag, &lines[1]->front().key);
+    const auto targets = hn::ConcatEven(tag, second, first);
+    const hn::Mask<WideTag> is_visit = {
+        _mm512_mask_cmplt_epu32_mask(hn::LoadMaskBits(tag, tile.cell_masks + line).raw, targets.raw,
+                                     hn::Set(tag, tile.target_end).raw)};
+    hn::StoreMaskBits(tag, is_visit, visit_masks + line);
+    if constexpr (kAddsTerms) {
+      EnqueueTerms(tag, RoundTerms(tag, targets, hn::ConcatOdd(tag, second, first), line, is_visit),
+                   line * kCellsPerLine);
+    }
+#else
+    ScanLine(line);
+    ScanLine(line + 1);
+#endif
+  }
+
+  // Sets each lane to that field of its line's source.
+  template <typename Tag, typename T>
+  HWY_INLINE hn::Vec<Tag> LoadSourceField(Tag tag, size_t line, T Source::* field) const {
+    const auto first = hn::Set(tag, tile.GetLineSource(line).*field);
+    if constexpr (hn::MaxLanes(Tag()) <= kCellsPerLine) return first;
+    return hn::IfThenElse(hn::FirstN(tag, kCellsPerLine), first,
+                          hn::Set(tag, tile.GetLineSource(line + 1).*field));
+  }
+
+  // A cell that is no visit has a term of 0, in a bucket of its own.
+  HWY_INLINE uint32_t GetEmptyTerm() const { return 1U << (bucket_bits + kTermBits); }
+
   template <typename Tag>
-  HWY_INLINE void ListTerms(Tag tag, size_t line, uint32_t offset, hn::Vec<Tag> targets,
-                            hn::Vec<Tag> weights, hn::Mask<Tag> is_visit) {
+  HWY_INLINE hn::Vec<Tag> RoundTerms(Tag tag, hn::Vec<Tag> targets, hn::Vec<Tag> weights,
+                                     size_t line, hn::Mask<Tag> is_visit) const {
     const hn::RebindToFloat<Tag> float_tag;
-    const auto rows =
-        BroadcastByLine(tag, line, [&](size_t index) { return tile.GetLineSource(index).row; });
-    const auto activations = BroadcastByLine(
-        float_tag, line, [&](size_t index) { return tile.GetLineSource(index).activation; });
-    const auto hashes =
-        hn::Mul(hn::Add(targets, hn::ShiftLeft<16>(rows)), hn::Set(tag, kGoldenRatio64 >> 32));
-    const auto buckets = hn::ShiftRightSame(hashes, 32 - bucket_bits);
-    hn::StoreU(hn::Or(buckets, hn::IfThenElseZero(is_visit, hn::Set(tag, kVisitFlag))), tag,
-               cell_buckets + line * kCellsPerLine + offset);
+    if constexpr (kMode != ScanMode::kOneRow) {
+      targets = hn::Add(targets, hn::ShiftLeft<16>(LoadSourceField(tag, line, &Source::row)));
+    }
+    const auto hashes = hn::Mul(targets, hn::Set(tag, kGoldenRatio64 >> 32));
+    const auto products = hn::Mul(hn::BitCast(float_tag, weights),
+                                  LoadSourceField(float_tag, line, &Source::activation));
+    const auto buckets = hn::Shr(hashes, hn::Set(tag, 32 - kTermBits - bucket_bits));
     // Adding kIntegerBias rounds to an integer, and moves that to the low bits.
-    constexpr float kIntegerBias = 0x1.8p23F;
-    const auto biased_terms =
-        hn::MulAdd(hn::Mul(hn::BitCast(float_tag, weights), activations), hn::Set(float_tag, scale),
-                   hn::Set(float_tag, kIntegerBias + 1));
-    const auto is_positive = hn::And(
-        is_visit, hn::RebindMask(tag, hn::Gt(biased_terms, hn::Set(float_tag, kIntegerBias))));
-    const auto terms = hn::BitCast(
-        tag, hn::Min(biased_terms, hn::Set(float_tag, kIntegerBias + kScaledBound + 1)));
-    StoreSelected(tag, hn::OrAnd(hn::ShiftLeft<kTermBits>(buckets), terms, hn::Set(tag, kTermMask)),
-                  is_positive, positive_term);
-    positive_term += hn::CountTrue(tag, is_positive);
+    constexpr float kIntegerBias = 0x1p23F;
+    const auto terms = hn::Clamp(
+        hn::MulAdd(products, hn::Set(float_tag, scale), hn::Set(float_tag, kIntegerBias + 1)),
+        hn::Set(float_tag, kIntegerBias), hn::Set(float_tag, kIntegerBias + kScaledBound + 1));
+    const auto term_mask = hn::Set(tag, kTermMask);
+    return hn::IfThenElse(is_visit,
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+                          hn::IfVecThenElse(term_mask, hn::BitCast(tag, terms), buckets),
+#else
+                          hn::OrAnd(hn::AndNot(term_mask, buckets), term_mask,
+                                    hn::BitCast(tag, terms)),
+#endif
+                          hn::Set(tag, GetEmptyTerm()));
+  }
+
+  // Stores `words` in cell_terms, and appends those with a positive term to the queue.
+  template <typename Tag>
+  HWY_INLINE void EnqueueTerms(Tag tag, hn::Vec<Tag> words, size_t first_cell) {
+    hn::Store(words, tag, cell_terms + first_cell);
+    const auto terms = hn::And(words, hn::Set(tag, kTermMask));
+    if constexpr (std::is_same_v<Tag, WideTag>) {
+      term_sums = hn::Add(term_sums, terms);
+    } else {
+      term_sums = hn::Add(term_sums, ZeroExtendVector(WideTag(), terms));
+    }
+    const hn::RebindToSigned<Tag> signed_tag;
+    const auto is_positive =
+        hn::RebindMask(tag, hn::Gt(hn::BitCast(signed_tag, terms), hn::Zero(signed_tag)));
+    StoreSelected(tag, words, is_positive, queue_end);
+    queue_end += hn::CountTrue(tag, is_positive);
+  }
+
+  // Moves the queue's first terms into their buckets.
+  template <int kCount>
+  HWY_INLINE void AddTerms() {
+#pragma GCC unroll 16
+    for (int index = 0; index < kCount; ++index) {
+      const auto* const bytes = reinterpret_cast<const uint8_t*>(queue_begin + index);
+      uint16_t short_bucket = 0;
+      std::memcpy(&short_bucket, bytes + 1, sizeof(short_bucket));
+      bounds[kMode == ScanMode::kLongBuckets ? queue_begin[index] >> kTermBits : short_bucket] +=
+          bytes[0];
+    }
+    queue_begin += kCount;
   }
 
   Tile tile;
   int bucket_bits;
   float scale;
   uint8_t* visit_masks;
-  uint32_t* cell_buckets;
-  uint32_t* positive_term;
+  uint32_t* cell_terms;
+  uint32_t* queue_begin;
+  uint32_t* queue_end;
+  uint16_t* bounds;
+  hn::Vec<WideTag> term_sums;
 };
 
 // Sets filter.unfinished_lines and filter.visit_count from filter.visit_masks.
@@ -160,7 +200,7 @@ inline void ListUnfinishedLines(const Tile tile, VisitFilter& filter) {
     const auto is_unfinished =
         hn::And(hn::Lt(lines, hn::Set(tag, tile.line_count)),
                 hn::Ne(hn::PromoteTo(tag, hn::LoadU(byte_tag, visit_masks + line)),
-                       hn::LoadU(tag, tile.cell_masks + line)));
+                       hn::PromoteTo(tag, hn::LoadU(byte_tag, tile.cell_masks + line))));
     StoreSelected(tag, lines, is_unfinished, end);
     end += hn::CountTrue(tag, is_unfinished);
     lines = hn::Add(lines, hn::Set(tag, hn::Lanes(tag)));
@@ -176,38 +216,50 @@ inline void ListUnfinishedLines(const Tile tile, VisitFilter& filter) {
   filter.visit_count = visit_count;
 }
 
-template <bool kListsTerms>
-HWY_NOINLINE void ScanLines(const Tile& tile, int bucket_bits, VisitFilter& filter) {
+// Sets the results of FindVisits. If kAddsTerms, it also sets filter.cell_terms, adds the positive
+// ones into filter.bounds, and returns their sum.
+template <ScanMode kMode>
+HWY_NOINLINE uint32_t ScanLines(const Tile& tile, int bucket_bits, VisitFilter& filter) {
+  constexpr bool kAddsTerms = LineScanner<kMode>::kAddsTerms;
   const size_t line_count = tile.line_count;
   filter.visit_masks.resize(line_count + kMaxLaneCount);
-  float scale = 0;
-  if constexpr (kListsTerms) {
-    filter.cell_buckets.resize(line_count * kCellsPerLine + kMaxLaneCount);
-    filter.positive_terms.resize(line_count * kCellsPerLine + kMaxLaneCount);
-    scale = kScaledBound * kScaleMargin / ToFloat(tile.sum_bound);
+  if constexpr (kAddsTerms) {
+    filter.cell_terms.resize(line_count * kCellsPerLine + 2 * kMaxLaneCount);
+    filter.positive_terms.resize(filter.cell_terms.size());
+    filter.bounds.resize((size_t{1} << bucket_bits) + 2);
+    std::memset(filter.bounds.data(), 0, filter.bounds.size() * sizeof(uint16_t));
   }
-  LineScanner<kListsTerms> scanner = {tile,
-                                      bucket_bits,
-                                      scale,
-                                      filter.visit_masks.data(),
-                                      filter.cell_buckets.data(),
-                                      filter.positive_terms.data()};
-  constexpr size_t kLinesPerVector = hn::MaxLanes(ScanTag()) > kCellsPerLine ? 2 : 1;
-  // A group's lines were prefetched, but most have since left the first-level cache.
-  constexpr size_t kPrefetchDistance = 48;
+  LineScanner<kMode> scanner = {
+      tile,
+      bucket_bits,
+      kAddsTerms ? kScaledBound * kScaleMargin / ToFloat(tile.sum_bound) : 0,
+      filter.visit_masks.data(),
+      filter.cell_terms.data(),
+      filter.positive_terms.data(),
+      filter.positive_terms.data(),
+      filter.bounds.data(),
+      hn::Zero(WideTag())};
   size_t line = 0;
-  for (; line + kLinesPerVector <= line_count; line += kLinesPerVector) {
-    if (line + kPrefetchDistance + kLinesPerVector <= line_count) {
-      for (size_t index = 0; index < kLinesPerVector; ++index) {
-        PrefetchLine(scanner.tile.lines[line + kPrefetchDistance + index]);
-      }
+  for (; line + 4 <= line_count; line += 4) {
+    scanner.ScanPair(line);
+    scanner.ScanPair(line + 2);
+    // Adding terms here spreads the prefetches over more time. Four lines of a long row have about
+    // 13, so the branch is predictable. The newest stay queued, or their loads would stall.
+    if (kMode == ScanMode::kOneRow && scanner.queue_end - scanner.queue_begin > 4 * kMaxLaneCount)
+        [[likely]] {
+      scanner.template AddTerms<12>();
     }
-    scanner.ScanLine(ScanTag(), line);
   }
-  if (line < line_count) scanner.ScanLine(LineTag(), line);
-  filter.positive_terms.resize(scanner.positive_term - filter.positive_terms.data());
+  for (; line < line_count; ++line) scanner.ScanLine(line);
+  if constexpr (kAddsTerms) {
+    std::fill_n(scanner.cell_terms + line_count * kCellsPerLine, 2 * kMaxLaneCount,
+                scanner.GetEmptyTerm());
+    while (scanner.queue_end - scanner.queue_begin >= 8) scanner.template AddTerms<8>();
+    while (scanner.queue_end != scanner.queue_begin) scanner.template AddTerms<1>();
+  }
   ListUnfinishedLines(tile, filter);
   filter.visit_masks.resize(line_count);
+  return hn::GetLane(hn::SumOfLanes(WideTag(), scanner.term_sums));
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE

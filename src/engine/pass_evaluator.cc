@@ -78,6 +78,7 @@ void StartStage(PassState& pass, size_t thread_count) {
 
 std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destinations) {
   const CellStore& store = pass.partition.store();
+  if (pass.partition.partition_count() == 1) return {};  // See CopyOwnActivations.
   const uint32_t layer_index = pass.layer_end - 1;
   ScratchArray<ActivationRecord> records;
   for (const RowRange& range : pass.ranges) {
@@ -114,6 +115,24 @@ std::string EncodeResult(const PassState& pass) {
   return EncodeTrainingResult(visit_count, active_counts, pass.summed_totals);
 }
 
+// The only partition of a network has all activations already, so its broadcasts are empty.
+void CopyOwnActivations(PassState& pass) {
+  pass.sources.Clear();
+  for (const RowRange& range : pass.ranges) {
+    const LayerTrace& trace = range.traces[pass.GetTraceIndex(pass.layer_end - 1)];
+    for (uint32_t row = range.row_begin; row < range.row_end; ++row) {
+      if (pass.is_stopped[row] == 0) {
+        const std::span<const ActiveNeuron> neurons = trace.neurons.GetRow(row - range.row_begin);
+        Appender sources(pass.sources.items, neurons.size());
+        for (const ActiveNeuron& neuron : neurons) {
+          sources.Append(neuron.id, neuron.activation, PartitionId(0), row);
+        }
+      }
+      pass.sources.FinishRow();
+    }
+  }
+}
+
 Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs) {
   for (const StageInput& input : inputs) {
     if (input.origin.value() >= pass.partition.partition_count()) {
@@ -124,6 +143,7 @@ Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs) {
   RETURN_IF_ERROR(DecodeActivations(inputs, pass.settings.layers[pass.layer_end - 1],
                                     pass.settings.activation_cap, pass.rows.row_count(),
                                     pass.sources));
+  if (pass.partition.partition_count() == 1) CopyOwnActivations(pass);
   SelectNextForwardStage(pass);
   return OkStatus();
 }

@@ -1,6 +1,7 @@
 // The state of a pass, shared by PassEvaluator and its kernels.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -38,6 +39,20 @@ struct RowLists {
     for (size_t end = items.size(); size_t& size : ends) end += std::exchange(size, end);
     items.resize(items.size() + new_items.size());
     for (const T& item : new_items) items[ends[item.source.row - row_begin]++] = item;
+  }
+  // Clear and AppendRows, with no copy if `new_items` ascend by row.
+  void AssignRows(ScratchArray<T> new_items, uint32_t row_begin, uint32_t row_end) {
+    const auto get_row = [](const T& item) { return item.source.row; };
+    Clear();
+    if (!std::ranges::is_sorted(new_items, {}, get_row)) {
+      return AppendRows(new_items, row_begin, row_end);
+    }
+    items = std::move(new_items);
+    for (uint32_t row = row_begin; row < row_end; ++row) {
+      const T* const end = std::find_if(items.begin() + offsets.back(), items.end(),
+                                        [&](const T& item) { return get_row(item) != row; });
+      offsets.push_back(end - items.begin());
+    }
   }
   // The items appended since the previous call become the next row.
   void FinishRow() { offsets.push_back(items.size()); }

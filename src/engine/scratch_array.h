@@ -20,7 +20,7 @@ template <typename T>
 }
 
 // A vector whose new elements are uninitialized. Thread safety is that of std::vector.
-template <typename T>
+template <typename T, size_t kAlignment = alignof(std::max_align_t)>
   requires std::is_trivially_copyable_v<T>
 class ScratchArray {
  public:
@@ -63,7 +63,14 @@ class ScratchArray {
     // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer.
     const size_t byte_count = capacity * sizeof(T);
     if (size_ == 0) items_.reset();  // Otherwise realloc would copy the old capacity.
-    items_.reset(static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), byte_count)));
+    if constexpr (kAlignment <= alignof(std::max_align_t)) {
+      items_.reset(static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), byte_count)));
+    } else {
+      auto* const items =
+          static_cast<T*>(std::aligned_alloc(kAlignment, byte_count + -byte_count % kAlignment));
+      if (items != nullptr) std::copy_n(data(), size_, items);
+      items_.reset(items);
+    }
     const bool is_memory_available = items_ != nullptr;
     NEUROCUT_CHECK(is_memory_available);
     capacity_ = capacity;
@@ -73,6 +80,10 @@ class ScratchArray {
   size_t size_ = 0;
   size_t capacity_ = 0;
 };
+
+// No vector that starts at a multiple of its length crosses a cache line.
+template <typename T>
+using AlignedScratchArray = ScratchArray<T, 64>;
 
 // Appends at most `max_count` elements with no capacity check and no branch for each. Nothing else
 // may use the array until the destructor has set its size.

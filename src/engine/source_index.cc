@@ -33,6 +33,14 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets)
       for (const uint32_t offset : block_offsets) wide_offsets_.Append(offset);
     }
   }
+  if (const size_t offset_count = key_count + 2;
+      offset_count * sizeof(uint32_t) <= blocks_.size_bytes() + wide_offsets_.size_bytes()) {
+    HugePageArray<uint32_t> all_offsets(offset_count);
+    for (size_t key = 0; key < offset_count; ++key)
+      all_offsets[key] = GetOffset(std::min(key, key_count));
+    wide_offsets_ = std::move(all_offsets);
+    blocks_ = {};
+  }
   if (!is_keyed_by_id) ranks_ = std::move(sources);
 }
 
@@ -44,6 +52,16 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
       const auto [is_member, rank] = ranks_.Find(id);
       id = SelectValue(is_member, rank, empty_key);
     }
+  }
+  const uint32_t* const wide_offsets = wide_offsets_.data();
+  if (is_flat()) {
+    for (const uint32_t key : ids) PrefetchLine(wide_offsets + key);
+    for (uint32_t& key : ids) {
+      const uint32_t* const offset = wide_offsets + key;
+      *sizes++ = offset[1] - offset[0];
+      key = offset[0];
+    }
+    return;
   }
   const Block* const blocks = blocks_.data();
   for (const uint32_t key : ids) PrefetchLine(blocks + key / kKeysPerBlock);
@@ -61,7 +79,6 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
       wide_positions.AppendIf(is_wide, static_cast<uint32_t>(position));
     }
   }
-  const uint32_t* const wide_offsets = wide_offsets_.data();
   for (const uint32_t position : buffer) PrefetchLine(wide_offsets + ids[position]);
   for (const uint32_t position : buffer) {
     const uint32_t* const offset = wide_offsets + ids[position];

@@ -59,7 +59,10 @@ class SourceIndex {
   };
 
   bool is_keyed_by_rank() const { return ranks_.word_count() != 0; }
+  // If that takes less memory, there are no blocks, and wide_offsets_ is indexed by key.
+  bool is_flat() const { return blocks_.size() == 0; }
   uint32_t GetOffset(uint32_t key) const {
+    if (is_flat()) return wide_offsets_[key];
     const Block& block = blocks_[key / kKeysPerBlock];
     const uint32_t sum = block.base + block.offsets[key % kKeysPerBlock];
     return block.is_wide() ? wide_offsets_[sum] : sum;

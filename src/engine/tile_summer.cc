@@ -41,8 +41,8 @@ template <typename Visitor>
 void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                          ScratchArray<Candidate>& candidates,
                          ScratchArray<TracedConnection>* connections) {
+  const size_t first_position = candidates.size();
   if (CountKeys(tile) <= 2 * tile.line_count * kCellsPerLine) {
-    const size_t first_position = candidates.size();
     FindVisits(tile, filter_);
     SumAllVisits(tile);
     AppendDenseCandidates(tile, candidates);
@@ -50,8 +50,26 @@ void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_acti
   } else {
     FilterVisits(tile, filter_);
     SumSelectedVisits(tile, bias_activated);
-    AppendSparseCandidates(tile, candidates);
-    if (connections != nullptr) TraceSelectedVisits(tile, *connections);
+    AppendSparseCandidates(tile, connections != nullptr || tile.row_end - tile.row_begin > 1,
+                           candidates);
+#ifdef STAT
+    {
+      static std::map<int, std::array<double, 7>> m;
+      auto& a = m[tile.target_begin];
+      a[0]++;
+      a[1] += tile.line_count;
+      a[2] += filter_.visit_count;
+      a[3] += filter_.selected_visits.size();
+      a[4] += sums_.sum_positions().size();
+      a[5] += candidate_terms_.size();
+      a[6] += filter_.unfinished_lines.size();
+      if (a[0] == 2000) {
+        for (auto x : a) fprintf(stderr, "%.1f ", x / 2000);
+        fprintf(stderr, "T %f\n", ToFloat(tile.sum_bound));
+      }
+    }
+#endif
+    if (connections != nullptr) TraceSelectedVisits(tile, first_position, *connections);
   }
 }
 
@@ -85,11 +103,11 @@ void TileSummer::AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>
 
 void TileSummer::TraceAllVisits(const Tile tile, uint32_t first_position,
                                 ScratchArray<TracedConnection>& connections) {
-  dense_positions_.resize(dense_sums_.size());
-  std::ranges::fill(dense_positions_, kNoPosition);
-  for (const uint32_t key : candidate_keys_) dense_positions_[key] = first_position++;
+  candidate_positions_.resize(dense_sums_.size());
+  std::ranges::fill(candidate_positions_, kNoPosition);
+  for (const uint32_t key : candidate_keys_) candidate_positions_[key] = first_position++;
   Appender appender(connections, filter_.visit_count);
-  const uint32_t* const positions = dense_positions_.data();
+  const uint32_t* const positions = candidate_positions_.data();
   for (size_t line = 0; const uint32_t visit_mask : filter_.visit_masks) {
     const Source source = tile.sources[tile.source_positions[line]];
     const ParameterIndex first_cell = tile.line_indices[line] * kCellsPerLine;
@@ -105,49 +123,57 @@ void TileSummer::TraceAllVisits(const Tile tile, uint32_t first_position,
 
 void TileSummer::SumSelectedVisits(const Tile tile, std::span<const LocalIndex> bias_activated) {
   const std::span<const uint32_t> visits = filter_.selected_visits;
-  const auto get_term = [=](size_t position) -> SumTable::Term {
-    if (position >= visits.size()) [[unlikely]] {
-      position -= visits.size();
-      return {GetKey(tile, tile.row_begin + position / bias_activated.size(),
-                     bias_activated[position % bias_activated.size()]),
-              0};
-    }
+  const SumTable::Writer terms =
+      sums_.ResetTerms(visits.size() + bias_activated.size() * (tile.row_end - tile.row_begin));
+  size_t position = 0;
+  for (; position < visits.size(); ++position) {
     const Source& source = tile.GetSource(visits[position]);
-    const auto [target, weight] = tile.GetCell(visits[position]);
-    return {GetKey(tile, source.row, target), ComputeTerm(weight, source.activation)};
-  };
-  sums_.SumTerms(visits.size() + bias_activated.size() * (tile.row_end - tile.row_begin),
-                 CountKeys(tile), get_term);
-}
-
-// Tags the slot of each candidate with its position.
-void TileSummer::AppendSparseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates) {
-  candidate_slots_.clear();
-  candidate_keys_.clear();
-  {
-    Appender slots(candidate_slots_, sums_.used_slots().size());
-    Appender keys(candidate_keys_, sums_.used_slots().size());
-    const Fixed sum_bound = tile.sum_bound;
-    for (const uint32_t slot_index : sums_.used_slots()) {
-      const SumTable::Slot slot = sums_.GetSlot(slot_index);
-      slots.AppendIf(slot.sum > sum_bound, slot_index);
-      keys.AppendIf(slot.sum > sum_bound, slot.key);
+    const Cell& cell = tile.GetCell(visits[position]);
+    terms.SetTerm(position, GetKey(tile, source.row, cell.key),
+                  ComputeTerm(cell.value, source.activation));
+  }
+  for (const LocalIndex neuron : bias_activated) {
+    for (uint32_t row = tile.row_begin; row < tile.row_end; ++row) {
+      terms.SetTerm(position++, GetKey(tile, row, neuron), 0);
     }
   }
-  SortKeys(candidate_keys_, candidate_order_);
-  Appender appender(candidates, candidate_order_.size());
-  for (const uint32_t position : candidate_order_) {
-    SumTable::Slot& slot = sums_.GetSlot(candidate_slots_[position]);
-    slot.tag = appender.size();
-    AppendCandidate(tile, slot.key, slot.sum, appender);
-  }
+  sums_.SumTerms();
 }
 
-void TileSummer::TraceSelectedVisits(const Tile tile,
-                                     ScratchArray<TracedConnection>& connections) const {
+// Sets candidate_terms_ to the representative term of each candidate.
+void TileSummer::AppendSparseCandidates(const Tile tile, bool is_sorted,
+                                        ScratchArray<Candidate>& candidates) {
+  const std::span<const uint32_t> keys = sums_.keys();
+  const std::span<const Fixed> sums = sums_.sums();
+  candidate_terms_.clear();
+  {
+    Appender terms(candidate_terms_, sums_.sum_positions().size());
+    for (const uint32_t term : sums_.sum_positions())
+      terms.AppendIf(sums[term] > tile.sum_bound, term);
+  }
+  if (is_sorted) {
+    candidate_keys_.resize(candidate_terms_.size());
+    std::ranges::transform(candidate_terms_, candidate_keys_.begin(),
+                           [keys](uint32_t term) { return keys[term]; });
+    SortKeys(candidate_keys_, candidate_order_);
+    for (uint32_t& position : candidate_order_) position = candidate_terms_[position];
+    std::swap(candidate_terms_, candidate_order_);
+  }
+  Appender appender(candidates, candidate_terms_.size());
+  for (const uint32_t term : candidate_terms_)
+    AppendCandidate(tile, keys[term], sums[term], appender);
+}
+
+void TileSummer::TraceSelectedVisits(const Tile tile, uint32_t first_position,
+                                     ScratchArray<TracedConnection>& connections) {
+  candidate_positions_.resize(sums_.keys().size());
+  std::ranges::fill(candidate_positions_, kNoPosition);
+  uint32_t* const positions = candidate_positions_.data();
+  for (const uint32_t term : candidate_terms_) positions[term] = first_position++;
   Appender appender(connections, filter_.selected_visits.size());
-  for (size_t term = 0; const uint32_t visit : filter_.selected_visits) {
-    const uint32_t position = sums_.GetSlotOfTerm(term++).tag;
+  for (const uint32_t* representative = sums_.representatives().data();
+       const uint32_t visit : filter_.selected_visits) {
+    const uint32_t position = positions[*representative++];
     appender.AppendIf(position != kNoPosition, tile.GetIndex(visit), tile.GetCell(visit).value,
                       position, tile.GetSource(visit));
   }

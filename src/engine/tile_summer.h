@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
 
 #include "engine/pass_state.h"
@@ -9,6 +10,8 @@
 #include "engine/visit_filter.h"
 
 namespace neurocut::engine {
+
+inline constexpr uint32_t kNoPosition = std::numeric_limits<uint32_t>::max();
 
 // A neuron of this partition that is active in `row`, unless its bias is too low.
 struct Candidate {
@@ -24,10 +27,10 @@ class TileSummer {
   // A tile's rows times its targets may be at most this.
   static constexpr uint32_t kMaxKeyCount = 1U << 31;
 
-  // Appends to `candidates`, by row and then by neuron, the targets whose sum exceeds
-  // tile.sum_bound and that have a visit or are in `bias_activated`. It may append other targets
-  // too. Unless `connections` is null, appends the visits to those targets there, with the position
-  // in `candidates` as target_position.
+  // Appends to `candidates`, by row, the targets whose sum exceeds tile.sum_bound and that have a
+  // visit or are in `bias_activated`. It may append other targets too. Unless `connections` is
+  // null, a row's candidates ascend by neuron, and the visits to them are appended to
+  // `connections`, with the position in `candidates` as target_position.
   void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                ScratchArray<Candidate>& candidates, ScratchArray<TracedConnection>* connections);
 
@@ -43,14 +46,15 @@ class TileSummer {
                       ScratchArray<TracedConnection>& connections);
 
   void SumSelectedVisits(Tile tile, std::span<const LocalIndex> bias_activated);
-  void AppendSparseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates);
-  void TraceSelectedVisits(Tile tile, ScratchArray<TracedConnection>& connections) const;
+  void AppendSparseCandidates(Tile tile, bool is_sorted, ScratchArray<Candidate>& candidates);
+  void TraceSelectedVisits(Tile tile, uint32_t first_position,
+                           ScratchArray<TracedConnection>& connections);
 
   VisitFilter filter_;
   ScratchArray<Fixed> dense_sums_;
-  ScratchArray<uint32_t> dense_positions_;
+  ScratchArray<uint32_t> candidate_positions_;  // By key, or by representative term.
   SumTable sums_;
-  ScratchArray<uint32_t> candidate_slots_;
+  ScratchArray<uint32_t> candidate_terms_;
   ScratchArray<uint32_t> candidate_keys_;
   ScratchArray<uint32_t> candidate_order_;
 };

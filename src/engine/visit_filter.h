@@ -7,6 +7,7 @@
 
 #include "engine/cell_store.h"
 #include "engine/line_list.h"
+#include "engine/line_reader.h"
 #include "engine/pass_state.h"
 #include "engine/scratch_array.h"
 
@@ -15,7 +16,7 @@ namespace neurocut::engine {
 // The visits of a few adjacent rows in one layer: the cells of the lines that are in their line's
 // mask and have a target below `target_end`. A visit is numbered line * kCellsPerLine + offset.
 struct Tile {
-  Cell GetCell(uint32_t visit) const {
+  const Cell& GetCell(uint32_t visit) const {
     return (*lines[visit / kCellsPerLine])[visit % kCellsPerLine];
   }
   ParameterIndex GetIndex(uint32_t visit) const {
@@ -30,10 +31,10 @@ struct Tile {
   LocalIndex target_end;
   Fixed sum_bound;  // A neuron whose sum does not exceed this is inactive.
   const Source* sources;
-  size_t line_count;  // The length of the arrays below.
-  const CellLine* const* lines;
+  size_t line_count;             // The length of the arrays below.
+  const CellLine* const* lines;  // With kPrefetchDistance readable elements after the last.
   const LineIndex* line_indices;
-  const uint32_t* cell_masks;  // With kMaxLaneCount readable elements after the last.
+  const uint8_t* cell_masks;  // With kMaxLaneCount readable elements after the last.
   const uint32_t* source_positions;
 };
 
@@ -44,10 +45,11 @@ struct VisitFilter {
   ScratchArray<uint8_t> visit_masks;       // For each line, the bits of its mask that are visits.
   ScratchArray<uint32_t> selected_visits;  // In ascending order.
 
-  ScratchArray<uint32_t> cell_buckets;    // For each cell of each line, a hash of row and target.
-  ScratchArray<uint32_t> positive_terms;  // A bucket and a rounded term in each.
-  ScratchArray<uint8_t> bounds;           // For each bucket, the sum of its positive terms.
-  ScratchArray<uint8_t> running_bounds;   // One for each positive term.
+  // For each cell of each line, its rounded term and its bucket, a hash of row and target.
+  AlignedScratchArray<uint32_t> cell_terms;
+  ScratchArray<uint32_t> positive_terms;  // The elements of cell_terms whose term is not 0.
+  AlignedScratchArray<uint16_t> bounds;   // For each bucket, the sum of its positive terms.
+  ScratchArray<uint32_t> bucket_bitmap;   // The buckets whose bound exceeds kScaledBound.
 };
 
 // Sets unfinished_lines, visit_count and visit_masks.

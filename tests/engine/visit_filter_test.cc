@@ -13,18 +13,17 @@
 namespace neurocut::engine {
 namespace {
 
-constexpr uint32_t kRowCount = 3;
 constexpr LocalIndex kTargetEnd = 1'000'000;
 
 // Random lines in which many targets have a sum within rounding error of `threshold`, or far above.
 class RandomTile {
  public:
-  RandomTile(uint32_t line_count, float threshold)
+  RandomTile(uint32_t row_count, uint32_t line_count, float threshold)
       : lines_(line_count), cell_masks_(line_count + kMaxLaneCount, kFullLineMask) {
     std::mt19937 random(line_count);
-    std::vector<std::vector<uint32_t>> row_visits(kRowCount);
+    std::vector<std::vector<uint32_t>> row_visits(row_count);
     for (uint32_t line = 0; line < line_count; ++line) {
-      const uint32_t row = random() % kRowCount;
+      const uint32_t row = random() % row_count;
       sources_.push_back({.activation = random() % 2 == 0 ? 0.3F : -1.7F, .row = row});
       source_positions_.push_back(line);
       addresses_.push_back(&lines_[line]);
@@ -49,7 +48,8 @@ class RandomTile {
         }
       }
     }
-    tile_ = {.row_end = kRowCount,
+    addresses_.resize(line_count + kPrefetchDistance);
+    tile_ = {.row_end = row_count,
              .target_end = kTargetEnd,
              .sum_bound = ToFixed(threshold),
              .sources = sources_.data(),
@@ -57,6 +57,17 @@ class RandomTile {
              .lines = addresses_.data(),
              .cell_masks = cell_masks_.data(),
              .source_positions = source_positions_.data()};
+  }
+
+  // Makes the first `term_count` cells visits to one target with the same large term, and masks
+  // out all others.
+  void ConcentrateTerms(uint32_t term_count) {
+    std::ranges::fill(cell_masks_, 0);
+    for (uint32_t visit = 0; visit < term_count; ++visit) {
+      const uint32_t line = visit / kCellsPerLine;
+      cell_masks_[line] |= 1U << visit % kCellsPerLine;
+      lines_[line][visit % kCellsPerLine] = {7, 30 / sources_[line].activation};
+    }
   }
 
   const Tile& tile() const { return tile_; }
@@ -67,7 +78,7 @@ class RandomTile {
  private:
   std::vector<CellLine> lines_;
   std::vector<const CellLine*> addresses_;
-  std::vector<uint32_t> cell_masks_;
+  std::vector<uint8_t> cell_masks_;
   std::vector<Source> sources_;
   std::vector<uint32_t> source_positions_;
   Tile tile_{};
@@ -118,12 +129,20 @@ TEST(VisitFilterTest, SelectsEveryVisitToATargetOverTheBoundOnEveryInstructionSe
   VisitFilter filter;
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    for (const uint32_t line_count : {3001, 0, 1, 2, 17, 64, 401}) {
+    for (const uint32_t line_count : {3001, 4003, 0, 1, 2, 17, 64, 401}) {
       for (const float threshold : {-0.5F, 0x1p-30F, 0x1p-19F, 0.7F, 100.0F}) {
         SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", line_count " << line_count
                                         << ", threshold " << threshold);
-        CheckFilter(RandomTile(line_count, threshold), filter);
+        CheckFilter(RandomTile(1, line_count, threshold), filter);
+        CheckFilter(RandomTile(3, line_count, threshold), filter);
       }
+    }
+    // 512 such terms wrap a 16-bit bound around to 0.
+    for (const uint32_t term_count : {511, 512, 513, 1024}) {
+      SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", term_count " << term_count);
+      RandomTile input(1, 128, 0.7F);
+      input.ConcentrateTerms(term_count);
+      CheckFilter(input, filter);
     }
   }
 }
