@@ -16,7 +16,10 @@ constexpr Duration kRetryDelay = 10ms;
 }  // namespace
 
 void RegisterClient::CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) {
-  const uint64_t operation_id = next_operation_id_++;
+  const bool is_retry = failed_write_ && failed_write_->expected_revision == expected_revision &&
+                        failed_write_->bytes == bytes;
+  const uint64_t operation_id = is_retry ? failed_write_->operation_id : next_operation_id_++;
+  failed_write_.reset();
   Operation& operation = operations_[operation_id] = {.expected_revision = expected_revision,
                                                       .bytes = std::move(bytes),
                                                       .on_done = std::move(on_done)};
@@ -67,6 +70,9 @@ TimePoint RegisterClient::Advance(TimePoint now) {
     if (operation.attempt_count < kMaxAttemptCount) {
       StartAttempt(operation_id, operation, now);
     } else {
+      if (operation.expected_revision != kImpossibleRevision) {
+        failed_write_ = {operation_id, operation.expected_revision, std::move(operation.bytes)};
+      }
       Complete(operation_id, AddContext(operation.error, "etcd"));
     }
   }

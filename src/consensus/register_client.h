@@ -50,6 +50,11 @@ class RegisterClient : public ConsensusRegister {
     TimePoint attempt_deadline;
     Status error;  // Of the latest attempt.
   };
+  struct FailedWrite {
+    uint64_t operation_id = 0;
+    int64_t expected_revision = 0;
+    std::string bytes;
+  };
 
   void StartAttempt(uint64_t operation_id, Operation& operation, TimePoint now);
   void HandleReply(uint64_t operation_id, uint64_t member_id, StatusOr<EtcdReply> reply);
@@ -71,6 +76,9 @@ class RegisterClient : public ConsensusRegister {
 
   std::map<uint64_t, Operation> operations_;
   uint64_t next_operation_id_ = 0;
+  // If the next call repeats it, that call inherits its id and so its open attempts. Otherwise no
+  // write would succeed while replies take longer than an operation's timeout.
+  std::optional<FailedWrite> failed_write_;
   // Of the latest successful attempts, including those that had timed out.
   std::array<Duration, 4> latencies_{};
   size_t latency_count_ = 0;
