@@ -1,5 +1,6 @@
 #include "bench/gateway_pool.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "http/error_codes.h"
@@ -65,6 +66,11 @@ size_t GatewayPool::SelectConnection(TimePoint now) {
   if (!choice) return 0;
   selected_index_ = *choice;
   return options_.max_outstanding_count - links_[selected_index_].requests.size();
+}
+
+bool GatewayPool::IsConnecting() const {
+  return std::ranges::all_of(links_,
+                             [](const Link& link) { return link.state == LinkState::kProbing; });
 }
 
 void GatewayPool::Post(std::string_view path, std::string_view json_body, PoolRequest request) {

@@ -65,6 +65,9 @@ class GatewayPool {
   // Writes the requests of the selected connection.
   void Flush();
 
+  // Whether every connection is in its handshake, as at the start of a run.
+  bool IsConnecting() const;
+
   // Fails all outstanding requests with "timeout".
   void AbandonRequests();
 

@@ -35,6 +35,7 @@ void ScoreDriver::Tick(TimePoint now) {
   pool_.CheckConnections(now);
   const size_t capacity = std::min(pool_.SelectConnection(now), kMaxRequestsPerTick);
   if (capacity == 0) {
+    if (pool_.IsConnecting()) return;  // Bounded by response_timeout. The wait counts as latency.
     while (const auto scheduled_time = context_.schedule.TakeDueTime(now - kConnectionWaitLimit)) {
       RecordFailure(*scheduled_time, "no_connection");
     }

@@ -95,6 +95,7 @@ TEST_F(ScoreDriverTest, LatencyCountsFromTheScheduledTime) {
   RunDriver({gateway.GetEndpoint()}, BootClock::now() - 1100ms, /*awaits_replies=*/true);
   EXPECT_NEAR(statistics_.GetRequestCount(), 1000, 100);
   EXPECT_EQ(statistics_.GetMissFraction(), 1);
+  EXPECT_EQ(statistics_.GetFailureCount(), 0) << "requests must wait for the first handshake";
 }
 
 TEST_F(ScoreDriverTest, AvoidsAStalledGateway) {
