@@ -8,6 +8,7 @@ import base64
 import contextlib
 import functools
 import json
+import os
 import re
 import struct
 import subprocess
@@ -25,6 +26,9 @@ FRAME_HEADER = struct.Struct("<II")
 DECISION_CHECKSUM_BYTES = 8
 # A host's proxy address has this much added to its last number.
 PROXY_HOST_OFFSET = 100
+# The proxy's one thread is the whole network. At the default priority, a busy host delays every
+# link by up to seconds. Like the etcd members' -10, this applies only with CAP_SYS_NICE.
+PROXY_NICE_VALUE = -15
 
 
 @functools.cache
@@ -123,6 +127,8 @@ class Proxy:
         return is_dropped
 
     async def serve_all(self, listeners):
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), PROXY_NICE_VALUE)
         async with contextlib.AsyncExitStack() as servers:
             for host, port, create_pumps in listeners:
                 handler = functools.partial(self.serve_connection, host, port, create_pumps)
