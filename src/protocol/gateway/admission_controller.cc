@@ -10,10 +10,11 @@ constexpr Duration kClientMargin = 4ms;  // For the part of the latency that the
 constexpr Duration kMinLateThreshold = 50ms - kClientMargin;
 // Under 1%, because a late reply also delays those behind it on a pipelined connection.
 constexpr double kTargetLateShare = 0.003;
-// After a rise of the load, either pair starts the limit. Each means that over 1% of a 10-second
-// window has already missed.
 constexpr double kSlowToLateRatio = 1.75;
-constexpr uint32_t kSlowIntervalCount = 4;
+constexpr Duration kSaturatedLatency = 500ms;
+// New maxima of the backlog that show an overload. A stall causes only one.
+constexpr uint32_t kPeakCount = 4;
+// This pair means that over 1% of a 10-second window has already missed.
 constexpr double kDegradedMissShare = 0.1;
 constexpr uint32_t kDegradedIntervalCount = 30;
 // A queue that takes this long to drain starts the limit sooner, before its scores become stale.
@@ -22,11 +23,9 @@ constexpr Duration kLongQueueDuration = 1s;
 constexpr double kMinLoadRiseRatio = 1.5;
 // The carried rate is a mean over this many intervals. As many degraded ones in a row disprove it.
 constexpr uint32_t kCarriedIntervalCount = 100;
+constexpr uint32_t kMinCarriedIntervalCount = 10;
 // The burst after a stall is averaged with the stall. A longer interval is an idle period.
 constexpr Duration kMaxStallDuration = 2s;
-// At any load, this pair starts the limit. A stall causes one peak of the backlog.
-constexpr Duration kSaturatedLatency = 500ms;
-constexpr uint32_t kSaturatedPeakCount = 4;
 constexpr uint32_t kMaxTrialBackoff = 256;
 constexpr Duration kTrialDuration = 10s;
 constexpr uint32_t kCalmIntervalCount = 10;
@@ -105,36 +104,38 @@ void AdmissionController::WatchForOverload(const Summary& summary) {
     carried_interval_count_ = std::min(carried_interval_count_ + 1, kCarriedIntervalCount);
     carried_rate_ += (summary.throughput - carried_rate_) / carried_interval_count_;
   }
-  const bool is_backlog_growing = UpdateSlowPeriod(summary);
+  UpdateSlowPeriod(summary);
   const bool is_trial = interval_.start_time < limit_end_time_ + kTrialDuration;
   const bool has_long_queue =
       static_cast<double>(row_count_) > summary.throughput * ToSeconds(kLongQueueDuration);
   const bool is_slow =
-      is_backlog_growing &&
-      slow_period_.interval_count >=
-          (is_trial || has_long_queue ? kSlowIntervalCount / 2 : kSlowIntervalCount);
-  const bool is_late = is_trial || HasLoadRisen()
-                           ? is_slow || degraded_interval_count_ >= kDegradedIntervalCount
-                           : degraded_interval_count_ >= kCarriedIntervalCount;
-  const bool is_saturated = slow_period_.saturated_peak_count >= kSaturatedPeakCount;
-  if (!is_saturated && !(is_late && CanLimitRestoreLatency())) return;
+      (is_trial || HasLoadRisen()) &&
+      slow_period_.peak_count >= (is_trial || has_long_queue ? kPeakCount / 2 : kPeakCount);
+  const bool is_load_suspected = is_trial || (IsCarriedRateKnown() && HasLoadRisen());
+  const bool is_degraded = degraded_interval_count_ >=
+                           (is_load_suspected ? kDegradedIntervalCount : kCarriedIntervalCount);
+  const bool is_saturated = slow_period_.saturated_peak_count >= kPeakCount;
+  if (!is_saturated && !((is_slow || is_degraded) && CanLimitRestoreLatency())) return;
   trial_backoff_ = is_trial ? std::min(4 * trial_backoff_, kMaxTrialBackoff) : 1;
   StartLimit(std::max(carried_rate_, summary.throughput));
 }
 
-bool AdmissionController::UpdateSlowPeriod(const Summary& summary) {
+void AdmissionController::UpdateSlowPeriod(const Summary& summary) {
   const bool has_saturated_latency = summary.mean_latency > kSaturatedLatency;
   if (!has_saturated_latency && summary.mean_latency <= kSlowToLateRatio * GetLateThreshold()) {
     slow_period_ = {};
-    return false;
+    return;
   }
-  ++slow_period_.interval_count;
   if (!has_saturated_latency) slow_period_.saturated_peak_count = 0;
   if (interval_.backlog_row_count <= std::max(slow_period_.peak_row_count, kMinRequestCount))
-    return false;
+    return;
   slow_period_.peak_row_count = interval_.backlog_row_count;
   if (has_saturated_latency) ++slow_period_.saturated_peak_count;
-  return true;
+  ++slow_period_.peak_count;
+}
+
+bool AdmissionController::IsCarriedRateKnown() const {
+  return carried_interval_count_ >= kMinCarriedIntervalCount;
 }
 
 bool AdmissionController::HasLoadRisen() const {
@@ -161,8 +162,8 @@ void AdmissionController::StartLimit(double capacity) {
 
 bool AdmissionController::HasOverloadEnded(const Summary& summary) {
   // After a slow start, carried_rate_ is unknown. So the first trial needs less evidence.
-  const bool is_slow_start = trial_backoff_ == 1 && (carried_interval_count_ < kCalmIntervalCount ||
-                                                     carried_rate_ < summary.offered_rate / 5);
+  const bool is_slow_start =
+      trial_backoff_ == 1 && (!IsCarriedRateKnown() || carried_rate_ < summary.offered_rate / 5);
   const bool is_moderate =
       summary.offered_rate < (is_slow_start ? 2 * summary.throughput : 1.25 * carried_rate_);
   moderate_interval_count_ = is_moderate ? moderate_interval_count_ + 1 : 0;

@@ -10,8 +10,8 @@ namespace neurocut {
 // Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
 //
 // Latency alone does not start the limit, because stalls and failovers raise it too. It starts:
-// - after a rise of the load, if the mean is over 80 ms for 0.4 s (0.2 s behind a queue of a
-//   second) and the backlog is growing, or if a tenth miss 50 ms for 3 s;
+// - after a rise of the load, if the mean is over 80 ms and the backlog grows for 0.4 s (0.2 s
+//   behind a queue of a second), or if a tenth miss 50 ms for 3 s;
 // - at a load that was carried before, if a tenth miss 50 ms for 10 s;
 // - if the mean is over 500 ms and the backlog keeps growing although answers arrive.
 // Under 700 requests a second, only the last rule applies.
@@ -55,16 +55,16 @@ class AdmissionController {
   };
   // Consecutive intervals with a very high mean latency.
   struct SlowPeriod {
-    uint32_t interval_count = 0;
     uint64_t peak_row_count = 0;        // The maximum of their backlogs.
-    uint32_t saturated_peak_count = 0;  // New maxima since the mean has exceeded 500 ms.
+    uint32_t peak_count = 0;            // The intervals that have raised it.
+    uint32_t saturated_peak_count = 0;  // Those since the mean has exceeded 500 ms.
   };
 
   Duration GetLateThreshold() const;
   void EndInterval(Duration duration);
   void WatchForOverload(const Summary& summary);
-  // Returns whether the backlog has reached a new maximum.
-  bool UpdateSlowPeriod(const Summary& summary);
+  void UpdateSlowPeriod(const Summary& summary);
+  bool IsCarriedRateKnown() const;
   bool HasLoadRisen() const;
   bool CanLimitRestoreLatency() const;
   void StartLimit(double capacity);
