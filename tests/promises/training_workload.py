@@ -10,6 +10,7 @@ from recording_client import DEFAULT_TIMEOUT_SECONDS
 # Abandoned batches leave gaps, and a producer may have at most 4,096 ranges.
 SEQUENCES_PER_PRODUCER = 200
 CONCURRENT_PRODUCER_COUNT = 16
+MAX_OPEN_REQUESTS_PER_GATEWAY = 50
 FINAL_STATUSES = (200, 400, 409, 413)
 
 
@@ -28,6 +29,7 @@ class TrainingWorkload:
         self._batch_numbers = itertools.count()
         self._batches_by_producer = {}  # producer_id -> sequence -> Batch.
         self._acknowledged_batches = []
+        self._open_request_counts = [0] * len(client.urls)
 
     def create_duplicate(self):
         """Returns a resend of a recent or of any acknowledged batch, or None if there is none."""
@@ -58,7 +60,7 @@ class TrainingWorkload:
         list was read and all its batches were already acknowledged.
         """
         operation = Operation("producers", {"producer_id": producer_id})
-        await self._client.send_requests(self._choose_gateway(), [operation], timeout=3)
+        await self._send_request(operation, timeout=3)
         if operation.status != 200:
             return False
         ranges = operation.response["ranges"]
@@ -72,8 +74,17 @@ class TrainingWorkload:
         await asyncio.gather(*resends)
         return not resends
 
-    def _choose_gateway(self):
-        return self._generator.randrange(len(self._client.urls))
+    async def _send_request(self, operation, timeout=DEFAULT_TIMEOUT_SECONDS):
+        """Uses a random gateway, but lets no unresponsive one hold all training tasks."""
+        counts = self._open_request_counts
+        limit = max(min(counts), MAX_OPEN_REQUESTS_PER_GATEWAY)
+        candidates = [index for index, count in enumerate(counts) if count <= limit]
+        gateway_index = self._generator.choice(candidates)
+        counts[gateway_index] += 1
+        try:
+            await self._client.send_requests(gateway_index, [operation], timeout)
+        finally:
+            counts[gateway_index] -= 1
 
     def _choose_timeout(self):
         """A short timeout closes the connection while the batch is being committed."""
@@ -96,7 +107,7 @@ class TrainingWorkload:
 
     async def _send_batch(self, batch, content_seed, timeout=DEFAULT_TIMEOUT_SECONDS):
         operation = Operation("train", batch.options, content_seed)
-        await self._client.send_requests(self._choose_gateway(), [operation], timeout)
+        await self._send_request(operation, timeout)
         if operation.status == 200 and batch.applied_seed is None:
             batch.applied_seed = content_seed
             self._acknowledged_batches.append(batch)
@@ -136,4 +147,4 @@ class TrainingWorkload:
         if operation := self.create_duplicate():
             if self._generator.random() < 0.3:
                 operation.content_seed = self._generator.getrandbits(40)
-            await self._client.send_requests(self._choose_gateway(), [operation])
+            await self._send_request(operation)
