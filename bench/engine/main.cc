@@ -111,7 +111,7 @@ class Benchmark {
         for (const std::string& payload : recording.broadcasts[stage]) {
           inputs.push_back({PartitionId(inputs.size()), payload});
         }
-        NEUROCUT_CHECK(pass.AcceptInputs(inputs).ok());
+        NEUROCUT_CHECK(pass.AcceptInputs(inputs, cluster_.workspace()).ok());
       }
     }
     PrintTime("score, 1 server", recordings.size() * options_.rows_per_scoring_pass);

@@ -89,7 +89,7 @@ void WritePayload(CodeFormat format, size_t count, Function get_record, std::str
   payload.resize(size);
 }
 
-// A payload whose sizes have been checked. A word can be loaded from any of its bytes.
+// A payload whose sizes and row bits have been checked. A word can be loaded from any of its bytes.
 struct Payload {
   uint64_t LoadCode(size_t index) const {
     const uint64_t first_bit = index * format.width();
@@ -101,10 +101,21 @@ struct Payload {
   }
 
   uint64_t count;
+  uint64_t last_row;
   CodeFormat format;
-  std::string_view row_bits;
+  const char* row_bits;
   const char* codes;
 };
+
+bool HasValidRowBits(std::string_view bits, uint64_t record_count, uint64_t last_row) {
+  uint64_t count = 0;
+  for (size_t offset = 0; offset < bits.size(); offset += sizeof(uint64_t)) {
+    const size_t size = std::min(sizeof(uint64_t), bits.size() - offset);
+    count += std::popcount(LoadWord(&bits[offset]) << (64 - 8 * size));
+  }
+  return count == record_count && count > 0 &&
+         static_cast<uint8_t>(bits.back()) >> (record_count + last_row - 1) % 8 == 1;
+}
 
 // Copies the bit arrays to `buffer`, which has room for `bytes` and one more word.
 std::optional<Payload> ParsePayload(std::string_view bytes, uint32_t row_count, char* buffer) {
@@ -121,46 +132,72 @@ std::optional<Payload> ParsePayload(std::string_view bytes, uint32_t row_count, 
     return std::nullopt;
   }
   std::memset(buffer + reader.remaining().copy(buffer, bytes.size()), 0, sizeof(uint64_t));
-  return Payload{count, format, {buffer, rows_size}, buffer + rows_size};
+  if (!HasValidRowBits({buffer, rows_size}, count, last_row)) return std::nullopt;
+  return Payload{count, last_row, format, buffer, buffer + rows_size};
 }
 
-// Calls visit(row) for each record, and at most payload.count times. Returns false if the bits do
-// not match that count or name a row that is not below `row_count`.
-template <typename Visitor>
-bool VisitRows(const Payload payload, uint32_t row_count, Visitor visit) {
-  uint64_t count = 0;
-  for (size_t offset = 0; offset < payload.row_bits.size(); offset += sizeof(uint64_t)) {
-    const size_t size = std::min(sizeof(uint64_t), payload.row_bits.size() - offset);
-    uint64_t word = LoadWord(&payload.row_bits[offset]) & ~uint64_t{0} >> (64 - 8 * size);
-    if (word == 0) continue;
-    const uint64_t end_count = count + std::popcount(word);
-    if (end_count > payload.count || offset * 8 + std::bit_width(word) - end_count >= row_count) {
-      return false;
+// The records [begin, end) of a payload. Record `begin` is the first from row `row_begin` on.
+struct RecordRun {
+  // Moves on to the records of the rows [previous_row_end, row_end). The run must end at
+  // `previous_row_end`.
+  void Advance(uint32_t previous_row_end, uint32_t row_end) {
+    row_begin = previous_row_end;
+    begin = end;
+    end = payload.count;
+    if (row_end > payload.last_row) return;
+    // Each row ends with a clear bit.
+    uint64_t bit = begin + row_begin;
+    for (uint32_t row_count = row_end - row_begin; row_count > 0;) {
+      uint64_t clear_bits = ~LoadBits(payload.row_bits, bit, kMaxWordWidth) << (64 - kMaxWordWidth);
+      if (const uint32_t count = std::popcount(clear_bits); count < row_count) {
+        row_count -= count;
+        bit += kMaxWordWidth;
+      } else {
+        while (--row_count > 0) clear_bits &= clear_bits - 1;
+        bit += std::countr_zero(clear_bits) - (64 - kMaxWordWidth) + 1;
+      }
     }
-    for (; count < end_count; ++count, word &= word - 1) {
-      visit(static_cast<uint32_t>(offset * 8 + __builtin_ctzll(word) - count));
+    end = bit - row_end;
+  }
+
+  Payload payload;
+  uint32_t row_begin = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  PartitionId origin;
+};
+
+// Calls visit(row) for each record.
+template <typename Visitor>
+void VisitRows(const RecordRun run, Visitor visit) {
+  for (uint64_t index = run.begin, bit = index + run.row_begin; index < run.end;
+       bit += kMaxWordWidth) {
+    uint64_t word = LoadBits(run.payload.row_bits, bit, kMaxWordWidth);
+    for (const uint64_t end = std::min(run.end, index + std::popcount(word)); index < end;
+         ++index, word &= word - 1) {
+      visit(static_cast<uint32_t>(bit + __builtin_ctzll(word) - index));
     }
   }
-  return count == payload.count;
 }
 
 // Stores each record at sources[row_ends[its row]++]. Returns false if one is malformed.
-[[gnu::noinline]] bool ScatterRecords(const Payload payload, PartitionId origin,
-                                      const uint32_t* rows, const LayerSettings& layer, float cap,
-                                      size_t* row_ends, Source* sources) {
+[[gnu::noinline]] bool ScatterRecords(const RecordRun run, const uint32_t* rows,
+                                      const LayerSettings& layer, float cap, size_t* row_ends,
+                                      Source* sources) {
   const auto cap_bits = std::bit_cast<uint32_t>(cap);
   uint64_t max_neuron_code = 0;
   uint64_t max_value_code = 0;
-  for (size_t index = 0; index < payload.count; ++index) {
+  const Payload& payload = run.payload;
+  for (size_t index = run.begin; index < run.end; ++index) {
     const uint64_t code = payload.LoadCode(index);
     const uint64_t neuron_code = code & ((uint64_t{1} << payload.format.neuron_width) - 1);
     const uint64_t value_code = code >> payload.format.neuron_width;
     max_neuron_code = std::max(max_neuron_code, neuron_code);
     max_value_code = std::max(max_value_code, value_code);
-    const uint32_t row = rows[index];
+    const uint32_t row = *rows++;
     new (sources + row_ends[row]++)
         Source{static_cast<NeuronId>(payload.format.base + neuron_code),
-               std::bit_cast<float>(static_cast<uint32_t>(cap_bits - value_code)), origin, row};
+               std::bit_cast<float>(static_cast<uint32_t>(cap_bits - value_code)), run.origin, row};
   }
   // Positive floats have the order of their bits.
   return payload.format.base >= layer.begin && payload.format.base + max_neuron_code < layer.end &&
@@ -170,6 +207,44 @@ bool VisitRows(const Payload payload, uint32_t row_count, Visitor visit) {
 Status MakeMalformedError(PartitionId origin) {
   return MakeError(StatusCode::kDataLoss, "the activations from partition {} are malformed",
                    origin.value());
+}
+
+// Decodes the rows [row_begin, row_end) into their part of `sources`. `runs` are empty, and start
+// at row 0. It is a counting sort by row, in blocks whose output stays in the first-level cache.
+Status DecodeRows(std::vector<RecordRun> runs, uint32_t row_begin, uint32_t row_end,
+                  const LayerSettings& layer, float activation_cap, RowLists<Source>& sources) {
+  constexpr size_t kRecordsPerRun = 200;
+  const size_t rows_per_block =
+      1 + kRecordsPerRun * runs.size() * sources.offsets.size() / (sources.items.size() + 1);
+  size_t end = 0;
+  for (RecordRun& run : runs) {
+    run.Advance(0, row_begin);
+    end += run.end;
+  }
+  size_t* const row_ends = sources.offsets.data() + 1;
+  ScratchArray<uint32_t> rows;
+  for (uint32_t block_end = row_begin; block_end < row_end;) {
+    const uint32_t block_begin =
+        std::exchange(block_end, std::min<size_t>(row_end, block_end + rows_per_block));
+    rows.clear();
+    for (RecordRun& run : runs) {
+      run.Advance(block_begin, block_end);
+      Appender appender(rows, run.end - run.begin);
+      VisitRows(run, [&](uint32_t row) {
+        appender.Append(row);
+        ++row_ends[row];
+      });
+    }
+    for (uint32_t row = block_begin; row < block_end; ++row)
+      end += std::exchange(row_ends[row], end);
+    for (const uint32_t* next_row = rows.data(); const RecordRun& run : runs) {
+      if (!ScatterRecords(run, next_row, layer, activation_cap, row_ends, sources.items.data())) {
+        return MakeMalformedError(run.origin);
+      }
+      next_row += run.end - run.begin;
+    }
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -215,7 +290,7 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
     output[index].code = input.LoadCode(index);
     ++index;
   };
-  if (!VisitRows(*parsed, row_count, append_record)) return false;
+  VisitRows({*parsed, 0, 0, parsed->count}, append_record);
   ScratchArray<const CodedRecord*> selection(records.size());
   const CodedRecord** const selected = selection.data();
   for (size_t output_index = 0; const uint64_t filter : filters) {
@@ -234,43 +309,33 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
 }
 
 Status DecodeActivations(std::span<const StageInput> inputs, const LayerSettings& layer,
-                         float activation_cap, uint32_t row_count, RowLists<Source>& sources) {
+                         float activation_cap, uint32_t row_count, RowLists<Source>& sources,
+                         ThreadPool& threads) {
   size_t byte_count = sizeof(uint64_t);
   for (const StageInput& input : inputs) byte_count += input.payload.size();
   ScratchArray<char> buffer(byte_count);
-  std::vector<std::pair<PartitionId, Payload>> payloads;
-  payloads.reserve(inputs.size());
+  std::vector<RecordRun> runs;
+  runs.reserve(inputs.size());
   size_t record_count = 0;
   for (char* next_byte = buffer.data(); const StageInput& input : inputs) {
     if (input.payload.empty()) continue;
     const std::optional<Payload> payload = ParsePayload(input.payload, row_count, next_byte);
     if (!payload) return MakeMalformedError(input.origin);
-    payloads.emplace_back(input.origin, *payload);
+    runs.push_back({.payload = *payload, .origin = input.origin});
     next_byte += input.payload.size();
     record_count += payload->count;
   }
 
-  // A counting sort by row.
-  ScratchArray<uint32_t> rows(record_count);
-  for (uint32_t* next_row = rows.data(); const auto& [origin, payload] : payloads) {
-    if (!VisitRows(payload, row_count, [&](uint32_t row) { *next_row++ = row; })) {
-      return MakeMalformedError(origin);
-    }
-  }
   sources.offsets.assign(row_count + 1, 0);
-  const std::span<size_t> row_ends = std::span(sources.offsets).subspan(1);
-  for (const uint32_t row : rows) ++row_ends[row];
-  for (size_t end = 0; size_t& size : row_ends) end += std::exchange(size, end);
   sources.items.clear();
   sources.items.resize(record_count);
-  for (const uint32_t* next_row = rows.data(); const auto& [origin, payload] : payloads) {
-    if (!ScatterRecords(payload, origin, next_row, layer, activation_cap, row_ends.data(),
-                        sources.items.data())) {
-      return MakeMalformedError(origin);
-    }
-    next_row += payload.count;
-  }
-  return OkStatus();
+  constexpr size_t kMinRecordsPerTask = 2'000;
+  const size_t task_count =
+      std::clamp<size_t>(record_count / kMinRecordsPerTask, 1, threads.thread_count());
+  return RunFallibleTasks(threads, task_count, [&](size_t task, size_t) {
+    return DecodeRows(runs, row_count * task / task_count, row_count * (task + 1) / task_count,
+                      layer, activation_cap, sources);
+  });
 }
 
 }  // namespace neurocut::engine

@@ -40,6 +40,7 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
 // Replaces `sources` with the records of all `inputs`, by row. Fails with kDataLoss on a malformed
 // payload.
 Status DecodeActivations(std::span<const StageInput> inputs, const LayerSettings& layer,
-                         float activation_cap, uint32_t row_count, RowLists<Source>& sources);
+                         float activation_cap, uint32_t row_count, RowLists<Source>& sources,
+                         ThreadPool& threads);
 
 }  // namespace neurocut::engine

@@ -124,13 +124,11 @@ Status MakeInactiveNeuronError(const PassState& pass, const ErrorRecord& record)
 }
 
 // The searches for the records' neurons advance together, so that their cache misses overlap.
-Status AddErrorBlock(PassState& pass, std::span<const ErrorRecord> records) {
+Status AddErrorBlock(const PassState& pass, RowRange& range, std::span<const ErrorRecord> records) {
   std::array<std::span<ActiveNeuron>, kErrorsPerBlock> searches;
   size_t max_size = 0;
   for (size_t index = 0; index < records.size(); ++index) {
     const auto [row, neuron, sum] = records[index];
-    RowRange& range =
-        pass.ranges[FindLastAtMost(std::span(pass.ranges), row, &RowRange::row_begin)];
     const size_t layer_index =
         FindLastAtMost(std::span(pass.settings.layers), neuron, &LayerSettings::begin);
     const auto neurons = range.traces[layer_index].neurons.GetRow(row - range.row_begin);
@@ -173,6 +171,7 @@ std::vector<std::string> TakeErrors(PassState& pass) {
   std::vector<std::string> payloads(pass.partition.partition_count());
   for (RowRange& range : pass.ranges) {
     for (size_t owner = 0; owner < range.errors.size(); ++owner) {
+      if (owner == pass.partition.id().value()) continue;
       AppendErrors(payloads[owner], range.errors[owner]);
       range.errors[owner].clear();
     }
@@ -180,17 +179,33 @@ std::vector<std::string> TakeErrors(PassState& pass) {
   return payloads;
 }
 
-Status AddErrors(PassState& pass, std::span<const StageInput> inputs) {
+Status AddErrors(PassState& pass, std::span<const StageInput> inputs, ThreadPool& threads) {
   ScratchArray<ErrorRecord> records;
   for (const StageInput& input : inputs) {
     RETURN_IF_ERROR(DecodeErrors(input.payload, pass.rows.row_count(), pass.settings.input_count(),
                                  pass.settings.layers[pass.layer_begin].begin, records));
   }
-  for (size_t first = 0; first < records.size(); first += kErrorsPerBlock) {
-    RETURN_IF_ERROR(AddErrorBlock(
-        pass, {records.data() + first, std::min(kErrorsPerBlock, records.size() - first)}));
+  const uint32_t self = pass.partition.id().value();
+  for (const ErrorRecord* first = records.begin(); first != records.end();) {
+    RowRange& range =
+        pass.ranges[FindLastAtMost(std::span(pass.ranges), first->row, &RowRange::row_begin)];
+    const auto* const last =
+        std::ranges::find_if(first, records.end(), [&](const ErrorRecord& record) {
+          return record.row < range.row_begin || record.row >= range.row_end;
+        });
+    for (Appender errors(range.errors[self], last - first); first != last; ++first)
+      errors.Append(*first);
   }
-  return OkStatus();
+  return RunFallibleTasks(threads, pass.ranges.size(), [&](size_t index, size_t) {
+    const ScratchArray<ErrorRecord>& errors = pass.ranges[index].errors[self];
+    for (size_t first = 0; first < errors.size(); first += kErrorsPerBlock) {
+      RETURN_IF_ERROR(
+          AddErrorBlock(pass, pass.ranges[index],
+                        {errors.data() + first, std::min(kErrorsPerBlock, errors.size() - first)}));
+    }
+    pass.ranges[index].errors[self].clear();
+    return OkStatus();
+  });
 }
 
 }  // namespace neurocut::engine

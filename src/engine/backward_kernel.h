@@ -9,9 +9,10 @@ namespace neurocut::engine {
 // layer. Appends to the range's errors, and adds to its active counts and to `table`.
 void ComputeBackwardSlice(const PassState& pass, RowRange& range, GradientTable& table);
 
-// Removes the errors of all ranges, and returns them as one payload for each partition.
+// Removes the ranges' errors for other partitions, and returns one payload for each partition.
 std::vector<std::string> TakeErrors(PassState& pass);
-// Adds the errors in `inputs` to their neurons. Fails with kDataLoss on a malformed payload.
-Status AddErrors(PassState& pass, std::span<const StageInput> inputs);
+// Adds this partition's own errors and those in `inputs` to their neurons. Fails with kDataLoss on
+// a malformed payload.
+Status AddErrors(PassState& pass, std::span<const StageInput> inputs, ThreadPool& threads);
 
 }  // namespace neurocut::engine

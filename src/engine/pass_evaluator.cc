@@ -133,7 +133,7 @@ void CopyOwnActivations(PassState& pass) {
   }
 }
 
-Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs) {
+Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs, ThreadPool& threads) {
   for (const StageInput& input : inputs) {
     if (input.origin.value() >= pass.partition.partition_count()) {
       return MakeError(StatusCode::kDataLoss, "activations came from partition {} of {}",
@@ -142,7 +142,7 @@ Status AcceptActivations(PassState& pass, std::span<const StageInput> inputs) {
   }
   RETURN_IF_ERROR(DecodeActivations(inputs, pass.settings.layers[pass.layer_end - 1],
                                     pass.settings.activation_cap, pass.rows.row_count(),
-                                    pass.sources));
+                                    pass.sources, threads));
   if (pass.partition.partition_count() == 1) CopyOwnActivations(pass);
   SelectNextForwardStage(pass);
   return OkStatus();
@@ -177,8 +177,8 @@ Status AcceptTotals(PassState& pass, std::span<const StageInput> inputs) {
   return OkStatus();
 }
 
-Status AcceptErrors(PassState& pass, std::span<const StageInput> inputs) {
-  RETURN_IF_ERROR(AddErrors(pass, inputs));
+Status AcceptErrors(PassState& pass, std::span<const StageInput> inputs, ThreadPool& threads) {
+  RETURN_IF_ERROR(AddErrors(pass, inputs, threads));
   SelectNextBackwardStage(pass);
   return OkStatus();
 }
@@ -278,14 +278,15 @@ bool PassEvaluator::SplitBroadcast(std::string_view payload, std::span<const uin
                                   outputs);
 }
 
-Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs) {
+Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs, Workspace& workspace) {
   PassState& pass = *state_;
   const StageOutputKind kind = engine::GetOutputKind(pass);
   NEUROCUT_CHECK(engine::IsStageComplete(pass) && kind != StageOutputKind::kResult);
   pass.is_stage_started = false;
-  if (kind == StageOutputKind::kBroadcast) return engine::AcceptActivations(pass, inputs);
+  if (kind == StageOutputKind::kBroadcast)
+    return engine::AcceptActivations(pass, inputs, workspace.threads_);
   return kind == StageOutputKind::kSum ? engine::AcceptTotals(pass, inputs)
-                                       : engine::AcceptErrors(pass, inputs);
+                                       : engine::AcceptErrors(pass, inputs, workspace.threads_);
 }
 
 }  // namespace neurocut

@@ -96,7 +96,7 @@ class PassEvaluator {
   // Starts the next stage with the result of the exchange: one element for kSum, and otherwise the
   // non-empty payloads for this partition, its own included, in any order. The payloads need not
   // outlive the call. Fails on a malformed payload; the pass must then be discarded.
-  Status AcceptInputs(std::span<const StageInput> inputs);
+  Status AcceptInputs(std::span<const StageInput> inputs, Workspace& workspace);
 
  private:
   std::unique_ptr<engine::PassState> state_;

@@ -18,8 +18,10 @@ using Records = std::vector<std::tuple<uint32_t, NeuronId, float>>;
 
 Records DecodeRecords(std::string_view payload) {
   RowLists<Source> sources;
+  ThreadPool threads(3);
   EXPECT_TRUE(DecodeActivations(std::array{StageInput{.payload = payload}},
-                                {.begin = 0, .end = kMaxNeuronCount}, kCap, kRowCount, sources)
+                                {.begin = 0, .end = kMaxNeuronCount}, kCap, kRowCount, sources,
+                                threads)
                   .ok());
   Records records;
   for (const Source& source : sources.items) {
@@ -68,6 +70,38 @@ TEST(ActivationCodecTest, SplitsIntoTheRecordsThatMatchEachFilter) {
   }
 }
 
+TEST(ActivationCodecTest, GroupsManyPayloadsByRowOnSeveralThreads) {
+  ThreadPool threads(3);
+  Random random(2);
+  for (int round = 0; round < 50; ++round) {
+    std::vector<std::string> payloads(random.DrawBelow(100));
+    std::vector<StageInput> inputs;
+    std::vector<Records> expected(kRowCount);
+    for (std::string& payload : payloads) {
+      std::vector<ActivationRecord> records = DrawRecords(random);
+      const uint64_t divisor = 1 + random.DrawBelow(4);
+      for (auto& [row, neuron, activation] : records) {
+        row /= divisor;
+        expected[row].emplace_back(inputs.size(), neuron, activation);
+      }
+      payload = EncodeActivations(records, kCap);
+      inputs.push_back({PartitionId(inputs.size()), payload});
+    }
+    RowLists<Source> sources;
+    ASSERT_TRUE(DecodeActivations(inputs, {.begin = 0, .end = kMaxNeuronCount}, kCap, kRowCount,
+                                  sources, threads)
+                    .ok());
+    std::vector<Records> decoded(kRowCount);
+    for (uint32_t row = 0; row < kRowCount; ++row) {
+      for (const Source& source : sources.GetRow(row)) {
+        ASSERT_EQ(source.row, row);
+        decoded[row].emplace_back(source.owner.value(), source.neuron, source.activation);
+      }
+    }
+    ASSERT_EQ(decoded, expected) << "round " << round;
+  }
+}
+
 TEST(ActivationCodecTest, DecodesDamagedActivationsOnlyToValidRecords) {
   const LayerSettings layer = {.begin = 10, .end = 4'000'000'000};
   const std::vector<ActivationRecord> records = {
@@ -75,7 +109,9 @@ TEST(ActivationCodecTest, DecodesDamagedActivationsOnlyToValidRecords) {
   const std::string payload = EncodeActivations(records, 1);
   RowLists<Source> sources;
   const auto decode = [&](std::string_view bytes) {
-    return DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100, sources);
+    ThreadPool threads(1);
+    return DecodeActivations(std::array{StageInput{.payload = bytes}}, layer, 1, 100, sources,
+                             threads);
   };
   ASSERT_TRUE(decode(payload).ok());
   for (const ActivationRecord& record : records) {

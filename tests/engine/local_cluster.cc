@@ -67,7 +67,7 @@ bool LocalPass::Advance(Workspace& workspace) {
       broadcasts_.back().push_back(output.payloads[0]);
     }
   }
-  DeliverOutputs(outputs);
+  DeliverOutputs(outputs, workspace);
   return false;
 }
 
@@ -86,7 +86,7 @@ void LocalPass::SplitBroadcast(StageOutput& output) const {
   output.payloads = std::move(payloads);
 }
 
-void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs) {
+void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs, Workspace& workspace) {
   const StageOutputKind kind = outputs.front().kind;
   const std::string sum = kind == StageOutputKind::kSum ? SumPayloads(outputs) : "";
   std::vector<StageInput> inputs;
@@ -100,7 +100,7 @@ void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs) {
       inputs.push_back({PartitionId(origin), payload});
       std::swap(inputs.back(), inputs[random_.DrawBelow(inputs.size())]);
     }
-    NEUROCUT_CHECK(evaluators_[destination].AcceptInputs(inputs).ok());
+    NEUROCUT_CHECK(evaluators_[destination].AcceptInputs(inputs, workspace).ok());
   }
 }
 

@@ -43,7 +43,7 @@ class LocalPass {
  private:
   // Replaces the payload with one for each partition, as the relays of a cluster do.
   void SplitBroadcast(StageOutput& output) const;
-  void DeliverOutputs(const std::vector<StageOutput>& outputs);
+  void DeliverOutputs(const std::vector<StageOutput>& outputs, Workspace& workspace);
 
   std::vector<PassEvaluator> evaluators_;
   std::vector<bool> is_stage_complete_;

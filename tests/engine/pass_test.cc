@@ -49,9 +49,9 @@ class ChainPassTest : public testing::Test {
       while (!pass.ComputeSlice(cluster_.workspace())) {
       }
       const StageOutput output = pass.TakeOutput();
-      if (index == exchange_index) return pass.AcceptInputs({&input, 1});
+      if (index == exchange_index) return pass.AcceptInputs({&input, 1}, cluster_.workspace());
       const StageInput own_input = {.payload = output.payloads.at(0)};
-      NEUROCUT_CHECK(pass.AcceptInputs({&own_input, 1}).ok());
+      NEUROCUT_CHECK(pass.AcceptInputs({&own_input, 1}, cluster_.workspace()).ok());
     }
   }
 

@@ -67,7 +67,7 @@ RunningPass::RunningPass(Environment& environment, const wire::PassStart& start,
       stage_start_time_(start_time_) {}
 
 Status RunningPass::ComputeSlice(Workspace& workspace) {
-  if (has_inputs_) RETURN_IF_ERROR(AcceptInputs());
+  if (has_inputs_) RETURN_IF_ERROR(AcceptInputs(workspace));
   if (!evaluator_->ComputeSlice(workspace)) return OkStatus();
   StageOutput output = evaluator_->TakeOutput();
   is_last_exchange_ = output.kind == StageOutputKind::kResult;
@@ -128,12 +128,12 @@ Status RunningPass::AdvanceExchange() {
   return OkStatus();
 }
 
-Status RunningPass::AcceptInputs() {
+Status RunningPass::AcceptInputs(Workspace& workspace) {
   ASSIGN_OR_RETURN(const std::vector<Parcel> parcels, exchange_->GetParcels());
   std::vector<StageInput> inputs;
   inputs.reserve(parcels.size());
   for (const Parcel& parcel : parcels) inputs.push_back({parcel.origin, parcel.payload});
-  RETURN_IF_ERROR(evaluator_->AcceptInputs(inputs));
+  RETURN_IF_ERROR(evaluator_->AcceptInputs(inputs, workspace));
   exchange_.reset();
   has_inputs_ = false;
   return OkStatus();

@@ -56,7 +56,7 @@ class RunningPass {
 
  private:
   Status AdvanceExchange();
-  Status AcceptInputs();
+  Status AcceptInputs(Workspace& workspace);
   void SendFrame(std::span<const PartitionId> receivers, uint32_t hop_index,
                  std::string_view content);
 
