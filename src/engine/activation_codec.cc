@@ -230,7 +230,10 @@ Status DecodeRows(std::vector<RecordRun> runs, uint32_t row_begin, uint32_t row_
     for (RecordRun& run : runs) {
       run.Advance(block_begin, block_end);
       Appender appender(rows, run.end - run.begin);
+      // The scatter below would wait for each line of its output in turn.
+      const Source* output = sources.items.data() + end + appender.size();
       VisitRows(run, [&](uint32_t row) {
+        PrefetchLine(output++);
         appender.Append(row);
         ++row_ends[row];
       });

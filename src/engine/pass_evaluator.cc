@@ -76,6 +76,24 @@ void StartStage(PassState& pass, size_t thread_count) {
   }
 }
 
+// Extrapolates the sizes of the present layer's arrays from its first rows, so that they are not
+// copied each time they double.
+void ReserveRestOfLayer(const PassState& pass, RowRange& range) {
+  constexpr size_t kMinSampleRowCount = 8;
+  const size_t row_count = range.next_row - range.row_begin;
+  if (row_count < kMinSampleRowCount) return;
+  const auto reserve = [&](auto& items) {
+    const size_t expected_size = items.size() * (range.row_end - range.row_begin) / row_count;
+    if (expected_size > items.capacity()) items.reserve(expected_size * 5 / 4);
+  };
+  const uint32_t layer_index = pass.layer_begin + range.finished_layer_count;
+  LayerTrace& trace = range.traces[pass.GetTraceIndex(layer_index)];
+  reserve(trace.neurons.items);
+  reserve(trace.connections.items);
+  if (layer_index + 1 < pass.settings.layers.size())
+    reserve(range.later_skip_ranges[layer_index + 1]);
+}
+
 std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destinations) {
   const CellStore& store = pass.partition.store();
   if (pass.partition.partition_count() == 1) return {};  // See CopyOwnActivations.
@@ -252,6 +270,7 @@ bool PassEvaluator::ComputeSlice(Workspace& workspace) {
     const LineReader reader = pass.partition.OpenLines(pass.version);
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
       ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
+      engine::ReserveRestOfLayer(pass, pass.ranges[index]);
     });
   }
   return engine::IsStageComplete(pass);

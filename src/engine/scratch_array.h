@@ -35,6 +35,7 @@ class ScratchArray {
   }
 
   size_t size() const { return size_; }
+  size_t capacity() const { return capacity_; }
   T* data() { return items_.get(); }
   const T* data() const { return items_.get(); }
   T* begin() { return data(); }
@@ -50,11 +51,13 @@ class ScratchArray {
   }
   void resize(size_t size) {
     if (size > capacity_) [[unlikely]]
-      Reallocate(std::max(size, 2 * capacity_));
+      Reallocate(std::max({size, 2 * capacity_, kMinCapacity}));
     size_ = size;
   }
 
  private:
+  static constexpr size_t kMinCapacity = 32;
+
   struct Deleter {
     void operator()(T* items) const { std::free(static_cast<void*>(items)); }
   };
