@@ -9,6 +9,8 @@ constexpr int64_t kGradientWork = 18;
 
 // Few enough to stay in the first-level cache.
 constexpr int64_t kGradientsPerFlush = 400;
+// Other passes have run since the traces were written, so those are no longer cached.
+constexpr size_t kTracePrefetchBytes = 2048;
 constexpr size_t kErrorsPerBlock = 128;
 
 // The sum of one source's error terms.
@@ -52,6 +54,7 @@ class BackwardKernel {
     float* error = neuron_errors_.data();
     Appender gradients(gradients_, 2 * neurons.size());
     for (const ActiveNeuron& neuron : neurons) {
+      PrefetchAhead(&neuron, kTracePrefetchBytes);
       const ParameterIndex cell = first_cell + neuron.index * kNeuronFieldCount;
       gradients.Append(cell + kOutputWeightField, NeuronId{0},
                        ComputeGradientTerm(output_error, neuron.activation));
@@ -67,6 +70,7 @@ class BackwardKernel {
     const float* const errors = neuron_errors_.data();
     Appender gradients(gradients_, connections.size());
     for (const auto& [index, weight, target_position, source] : connections) {
+      PrefetchAhead(&source, kTracePrefetchBytes);
       gradients.Append(index, source.neuron,
                        ComputeGradientTerm(errors[target_position], source.activation));
     }

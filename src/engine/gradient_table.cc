@@ -162,7 +162,10 @@ void GradientTable::SortByDigit() {
   Gradient* const output = pass_output_.data();
   uint32_t* const offsets = bucket_offsets_.data();
   for (const Gradient& gradient : std::span(slots_).subspan(read_count_, count)) {
-    output[offsets[GetBucket(gradient.index, digit)]++] = gradient;
+    Gradient* const slot = output + offsets[GetBucket(gradient.index, digit)]++;
+    *slot = gradient;
+    // The hardware cannot follow so many streams.
+    PrefetchAhead(slot, kCacheLineBytes);
   }
   read_count_ += count;
   if (read_count_ < gradient_count_) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -16,6 +17,12 @@ inline constexpr size_t kCacheLineBytes = 64;
   __builtin_prefetch(address);
   // Without a side effect, g++ deletes the calls of a function that only prefetches.
   asm volatile("");
+}
+
+// Prefetches the line `byte_count` bytes after `address`. It may be past the end of the array.
+[[gnu::always_inline]] inline void PrefetchAhead(const void* address, size_t byte_count) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): such a pointer may not be formed by addition.
+  PrefetchLine(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(address) + byte_count));
 }
 
 // Zero-initialized memory, in a multiple of kCacheLineBytes. Below one huge page it comes from the
