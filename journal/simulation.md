@@ -65,3 +65,11 @@ the only busy one started again in each phase of the attempt.
 
 The probe timeout stays at 120 ms, because the real machines stall for up to 100 ms. It now counts from when
 three quarters of the servers have answered, so that the coordinator's own delay is not part of it.
+
+## Threads that did not scale
+
+10,000 seeds on 32 threads stopped finishing in minutes, and we suspected a seed that hangs, or the new shapes with 4
+to 6 replicas. Neither was true: 5,000 seeds passed as single processes, most in under a second. The server had begun to
+call `malloc_trim` after each load. That locks every thread's arena and flushes every core's TLB, at each simulated
+restart. The call is now in the node process. 200 seeds on 5 shared cores went from 34 s, with 28 s in the kernel, to
+12 s, with 0.5 s.

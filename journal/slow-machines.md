@@ -99,7 +99,7 @@ This has not run on 400 machines.
 On 45 machines, a server that returned from a pause copied its deltas from a scorer, and 8% of scores
 missed for 3 s. It now copies from a trainer. With two trainers in a group, pausing one raised the
 acknowledgement p99 to 3.7 s, so three is now the least. Misses still rise to 4% to 29% for a second
-after a pause. The likely cause, not yet tested, is the staging of the large step that follows.
+after a pause. [commit-gap.md](commit-gap.md) examines the staging of the large step that follows.
 
 ## What stands between 1x and 4x
 

@@ -160,24 +160,14 @@ void Coordinator::CommitFirstRecordIfReady() {
       now - last_covered_time_ < kStartupTimeout) {
     return;
   }
-  const GlobalParameters parameters = GetInitialGlobalParameters(settings_);
-  Digest digest = ComputeDigest(parameters);
+  Digest digest = 0;
   for (uint32_t index = 0; index < topology.partition_count; ++index) {
     const wire::ServerStatus* status = membership_.FindStatus(
         membership_.view().ListGroupMembers(topology, PartitionId(index)).front());
     if (status == nullptr || !status->has_state()) return;
     digest += status->digest();
   }
-  wire::Record record;
-  record.set_version(settings_.initial_version.value());
-  record.set_applied_rows(settings_.initial_applied_rows);
-  *record.mutable_state() = membership_.state();
-  record.set_digest(digest);
-  SetGlobalParameters(record, parameters);
-  record.mutable_checkpoint()->set_version(record.version());
-  *record.mutable_checkpoint()->mutable_state() = record.state();
-  *record.mutable_previous_checkpoint() = record.checkpoint();
-  Commit(std::move(record));
+  Commit(MakeFirstRecord(settings_, digest));
 }
 
 // Ends an attempt that cannot succeed. The step stays, and gets a new attempt.

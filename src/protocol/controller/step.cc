@@ -28,6 +28,20 @@ double ComputeLogLoss(float logit, bool label) {
 
 }  // namespace
 
+wire::Record MakeFirstRecord(const ModelSettings& settings, Digest partition_digest_sum) {
+  const GlobalParameters parameters = GetInitialGlobalParameters(settings);
+  wire::Record record;
+  record.set_version(settings.initial_version.value());
+  record.set_applied_rows(settings.initial_applied_rows);
+  *record.mutable_state() = MakeInitialState(settings);
+  record.set_digest(partition_digest_sum + ComputeDigest(parameters));
+  SetGlobalParameters(record, parameters);
+  record.mutable_checkpoint()->set_version(record.version());
+  *record.mutable_checkpoint()->mutable_state() = record.state();
+  *record.mutable_previous_checkpoint() = record.checkpoint();
+  return record;
+}
+
 StatusOr<StepSummary> FillRecord(const ModelSettings& settings, const wire::Record& base,
                                  std::span<const wire::Segment> segments,
                                  const AttemptResult& result, wire::Record& record) {

@@ -17,6 +17,9 @@ struct StepSummary {
   double log_loss_sum = 0;
 };
 
+// The record of the initial network, which is also its own checkpoint.
+wire::Record MakeFirstRecord(const ModelSettings& settings, Digest partition_digest_sum);
+
 // Fills in the segments, parameters, digest and row count of `record`, which follows `base`.
 // Fails if the servers' digests do not add up to that of `base`.
 StatusOr<StepSummary> FillRecord(const ModelSettings& settings, const wire::Record& base,
