@@ -30,19 +30,6 @@ uint64_t LoadBits(const char* bytes, uint64_t first_bit, uint32_t width) {
   return LoadWord(bytes + first_bit / 8) >> first_bit % 8 & ((uint64_t{1} << width) - 1);
 }
 
-struct CodeFormat {
-  uint32_t width() const { return neuron_width + value_width; }
-
-  uint64_t base;
-  uint32_t neuron_width;
-  uint32_t value_width;
-};
-
-struct CodedRecord {
-  uint32_t row;
-  uint64_t code;
-};
-
 // Replaces `payload` with the records get_record(0) to get_record(count - 1).
 template <typename Function>
 void WritePayload(CodeFormat format, size_t count, Function get_record, std::string& payload) {
@@ -276,24 +263,26 @@ std::string EncodeActivations(std::span<const ActivationRecord> records, float a
   return payload;
 }
 
-bool SplitActivations(std::string_view payload, uint32_t row_count,
-                      std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
-                      std::span<std::string> outputs) {
-  if (payload.empty()) {
-    std::ranges::fill(outputs, std::string());
-    return destinations.empty();
-  }
+std::optional<CodeFormat> AppendCodedRecords(std::string_view payload, uint32_t row_count,
+                                             ScratchArray<CodedRecord>& records) {
   ScratchArray<char> buffer(payload.size() + sizeof(uint64_t));
   const std::optional<Payload> parsed = ParsePayload(payload, row_count, buffer.data());
-  if (!parsed || parsed->count != destinations.size()) return false;
-  ScratchArray<CodedRecord> records(destinations.size());
-  const auto append_record = [input = *parsed, output = records.data(),
+  if (!parsed) return std::nullopt;
+  const size_t first_index = records.size();
+  records.resize(first_index + parsed->count);
+  const auto append_record = [input = *parsed, output = records.data() + first_index,
                               index = size_t{0}](uint32_t row) mutable {
     output[index].row = row;
     output[index].code = input.LoadCode(index);
     ++index;
   };
   VisitRows({*parsed, 0, 0, parsed->count}, append_record);
+  return parsed->format;
+}
+
+void EncodeSelections(CodeFormat format, std::span<const CodedRecord> records,
+                      std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
+                      std::span<std::string> outputs) {
   ScratchArray<const CodedRecord*> selection(records.size());
   const CodedRecord** const selected = selection.data();
   for (size_t output_index = 0; const uint64_t filter : filters) {
@@ -305,9 +294,21 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
       count += (bits & filter) != 0 ? 1 : 0;
     }
     WritePayload(
-        parsed->format, count, [=](size_t index) { return *selected[index]; },
-        outputs[output_index++]);
+        format, count, [=](size_t index) { return *selected[index]; }, outputs[output_index++]);
   }
+}
+
+bool SplitActivations(std::string_view payload, uint32_t row_count,
+                      std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
+                      std::span<std::string> outputs) {
+  if (payload.empty()) {
+    std::ranges::fill(outputs, std::string());
+    return destinations.empty();
+  }
+  ScratchArray<CodedRecord> records;
+  const std::optional<CodeFormat> format = AppendCodedRecords(payload, row_count, records);
+  if (!format || records.size() != destinations.size()) return false;
+  EncodeSelections(*format, records, destinations, filters, outputs);
   return true;
 }
 

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,11 +29,34 @@ struct ActivationRecord {
   float activation;
 };
 
+struct CodeFormat {
+  uint32_t width() const { return neuron_width + value_width; }
+
+  uint64_t base;
+  uint32_t neuron_width;
+  uint32_t value_width;
+};
+
+struct CodedRecord {
+  uint32_t row;
+  uint64_t code;
+};
+
 // The rows of `records` must not decrease.
 std::string EncodeActivations(std::span<const ActivationRecord> records, float activation_cap);
 
+// Appends the records of a non-empty `payload`. Returns nullopt if its sizes or rows are malformed;
+// codes are copied unchecked.
+std::optional<CodeFormat> AppendCodedRecords(std::string_view payload, uint32_t row_count,
+                                             ScratchArray<CodedRecord>& records);
+
 // Replaces outputs[k] with a payload of the records i for which destinations[i] & filters[k] is not
-// 0. Returns false if the sizes or rows of `payload` are malformed; codes are copied unchecked.
+// 0.
+void EncodeSelections(CodeFormat format, std::span<const CodedRecord> records,
+                      std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
+                      std::span<std::string> outputs);
+
+// Both of the above in turn. Returns false if `payload` is malformed.
 bool SplitActivations(std::string_view payload, uint32_t row_count,
                       std::span<const uint64_t> destinations, std::span<const uint64_t> filters,
                       std::span<std::string> outputs);

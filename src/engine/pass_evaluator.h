@@ -86,7 +86,7 @@ class PassEvaluator {
   // Computes about 0.3 ms of the present stage (bounded by counting work, not by a clock), and
   // returns true once the stage is complete.
   bool ComputeSlice(Workspace& workspace);
-  // Call once after each complete stage.
+  // Call once after each complete stage. A scoring pass may skip it.
   StageOutput TakeOutput();
   // During a kBroadcast exchange, replaces outputs[k] with a payload of the records i of any
   // partition's `payload` for which destinations[i] & filters[k] is not 0. Returns false if it is

@@ -16,6 +16,12 @@ void SetGlobalParameters(wire::Record& record, const GlobalParameters& parameter
   record.set_output_bias_square_sum(parameters.output_bias.square_sum);
 }
 
+void SetPassVersion(wire::PassStart& start, const wire::Record& record) {
+  *start.mutable_state() = record.state();
+  *start.mutable_thresholds() = record.thresholds();
+  start.set_output_bias(record.output_bias());
+}
+
 PassCall::PassCall(Environment& environment, wire::Envelope message, const wire::Record& record,
                    Lineup lineup, uint32_t rotation)
     : id_(environment.DrawRandomBits()),
@@ -24,9 +30,7 @@ PassCall::PassCall(Environment& environment, wire::Envelope message, const wire:
   wire::PassStart& start = *message.mutable_pass_start();
   start.set_pass_id(id_);
   start.set_client(environment.self().value());
-  *start.mutable_state() = record.state();
-  *start.mutable_thresholds() = record.thresholds();
-  start.set_output_bias(record.output_bias());
+  SetPassVersion(start, record);
   for (const NodeId server : lineup_) start.add_lineup(server.value());
   *start.mutable_routing() = ChooseRouting(lineup_.size(), rotation);
   // All training rows leave one coordinator, so it sends them once. Gateways save the extra hop.

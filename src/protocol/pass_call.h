@@ -12,6 +12,8 @@ namespace neurocut {
 
 GlobalParameters GetGlobalParameters(const wire::Record& record);
 void SetGlobalParameters(wire::Record& record, const GlobalParameters& parameters);
+// Makes the pass read the version of `record`.
+void SetPassVersion(wire::PassStart& start, const wire::Record& record);
 
 // The client's side of one pass: it starts the pass and adds up the leaders' results.
 class PassCall {

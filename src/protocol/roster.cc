@@ -2,9 +2,17 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "protocol/routing.h"
 
 namespace neurocut {
+namespace {
+
+uint64_t HashLink(NodeId gateway, NodeId server) {
+  return MixBits(uint64_t{gateway.value()} << 32 | server.value());
+}
+
+}  // namespace
 
 Roster::Roster(const Topology& topology, wire::Roster message)
     : topology_(&topology), message_(std::move(message)) {
@@ -78,6 +86,28 @@ ServerSet Roster::ChooseScorers(const ServerSet& view, const ServerSet& usable) 
   return scorers;
 }
 
+std::vector<NodeId> Roster::RankScorers(NodeId gateway, PartitionId partition,
+                                        const ServerSet& servers) const {
+  std::vector<NodeId> members = ListMembers(partition, servers);
+  std::ranges::sort(members, {}, [&](NodeId member) {
+    return std::pair(IsTrainer(member), HashLink(gateway, member));
+  });
+  return members;
+}
+
+bool Roster::HasGatewayLink(NodeId server, uint32_t gateway_index) const {
+  const PartitionId partition = topology_->GetPartition(server);
+  if (!UsesStarForScoring(*topology_)) return LeadsForGateway(*topology_, partition, gateway_index);
+  const NodeId gateway = topology_->GetGateway(gateway_index);
+  const uint32_t scorer_count =
+      has_dedicated_trainers() ? first_trainer_position() : topology_->replica_count;
+  uint32_t rank = 0;
+  for (uint32_t position = 0; position < scorer_count; ++position) {
+    if (HashLink(gateway, GetServer(partition, position)) < HashLink(gateway, server)) ++rank;
+  }
+  return rank <= GetStarPipelineCount(*topology_);
+}
+
 void Roster::AppendPeers(NodeId server, std::vector<NodeId>& peers) const {
   const PartitionId own_partition = topology_->GetPartition(server);
   const uint32_t position = GetPosition(server);
@@ -90,15 +120,13 @@ void Roster::AppendPeers(NodeId server, std::vector<NodeId>& peers) const {
   for (const PartitionId peer : ListPeerPartitions(topology_->partition_count, own_partition)) {
     if (is_trainer) {
       append_positions(peer, first_trainer_position(), replica_count);
-    } else {
+    } else if (!UsesStarForScoring(*topology_)) {
       append_positions(peer, position, position + 1);
     }
   }
   if (is_trainer && has_dedicated_trainers()) return;
   for (uint32_t gateway = 0; gateway < topology_->gateway_count; ++gateway) {
-    if (LeadsForGateway(*topology_, own_partition, gateway)) {
-      peers.push_back(topology_->GetGateway(gateway));
-    }
+    if (HasGatewayLink(server, gateway)) peers.push_back(topology_->GetGateway(gateway));
   }
 }
 

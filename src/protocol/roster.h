@@ -35,6 +35,10 @@ class Roster {
   // The servers of `usable` that do not train, and all those of a group that would be left with
   // fewer than two: a late pass needs somewhere to be repeated.
   ServerSet ChooseScorers(const ServerSet& view, const ServerSet& usable) const;
+  // The members of a group that are in `servers`, in the order in which `gateway` prefers them for
+  // star routing. Trainers come last, and a change of one server leaves the order of the others.
+  std::vector<NodeId> RankScorers(NodeId gateway, PartitionId partition,
+                                  const ServerSet& servers) const;
   // Appends the servers and gateways that `server` exchanges messages with while no node is
   // missing.
   void AppendPeers(NodeId server, std::vector<NodeId>& peers) const;
@@ -46,6 +50,7 @@ class Roster {
 
  private:
   uint32_t GetPosition(NodeId server) const;
+  bool HasGatewayLink(NodeId server, uint32_t gateway_index) const;
 
   const Topology* topology_;
   wire::Roster message_;

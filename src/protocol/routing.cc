@@ -9,6 +9,9 @@ namespace {
 // journal/routing.md has the measurements behind these limits and the group count.
 constexpr uint32_t kMaxDirectPartitionCount = 5;
 constexpr uint32_t kMaxGridPartitionCount = 16;
+// And journal/star-routing.md has those behind these.
+constexpr uint32_t kMaxStarPartitionCount = 64;
+constexpr uint32_t kMinNarrowStarReplicaCount = 5;
 
 uint32_t GetGroupCount(uint32_t partition_count) {
   return partition_count <= kMaxDirectPartitionCount
@@ -21,6 +24,17 @@ uint32_t GetRotationCount(uint32_t partition_count) {
 }
 
 }  // namespace
+
+bool UsesStarForScoring(const Topology& topology) {
+  const uint32_t count = topology.partition_count;
+  return count <= kMaxStarPartitionCount &&
+         count > (topology.replica_count >= kMinNarrowStarReplicaCount ? kMaxDirectPartitionCount
+                                                                       : kMaxGridPartitionCount);
+}
+
+uint32_t GetStarPipelineCount(const Topology& topology) {
+  return 1 + (topology.replica_count - 1) / (2 * topology.gateway_count);
+}
 
 bool UsesRelays(uint32_t partition_count) { return partition_count > kMaxGridPartitionCount; }
 

@@ -10,6 +10,11 @@
 
 namespace neurocut {
 
+// Whether gateways, and not servers, carry the activations of scoring passes.
+bool UsesStarForScoring(const Topology& topology);
+// How many pipelines of one gateway share its small requests, so that every scorer has work.
+uint32_t GetStarPipelineCount(const Topology& topology);
+
 bool UsesRelays(uint32_t partition_count);
 wire::Routing ChooseRouting(uint32_t partition_count, uint32_t rotation);
 Route ChooseRoute(uint32_t partition_count, uint32_t rotation);

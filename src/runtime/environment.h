@@ -43,6 +43,9 @@ class Environment {
   virtual void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) = 0;
   void Send(NodeId peer, const wire::Envelope& message) { Multicast({&peer, 1}, message); }
 
+  // Messages otherwise leave when the call into the Node returns, so that they can share writes.
+  virtual void FlushMessages() {}
+
   // Opens links to `peers` before their first use, and reopens them whenever they close. It
   // replaces the peers of the last call. Other links open when a message needs them.
   virtual void KeepConnected(std::span<const NodeId> peers) = 0;

@@ -125,6 +125,10 @@ class AsioEventLoop final : public EventLoop {
     }
   }
 
+  void FlushMessages() override {
+    if (!is_halted_ && links_) links_->FlushLinks();
+  }
+
   void KeepConnected(std::span<const NodeId> peers) override {
     if (links_) links_->KeepConnected(peers);
   }

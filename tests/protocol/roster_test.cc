@@ -14,13 +14,13 @@ namespace {
 
 class RosterTest : public testing::Test {
  protected:
-  static Topology MakeTopology() {
-    Topology topology{.partition_count = 40, .replica_count = 10, .gateway_count = 3};
+  static Topology MakeTopology(uint32_t partition_count) {
+    Topology topology{.partition_count = partition_count, .replica_count = 10, .gateway_count = 3};
     topology.names.resize(topology.node_count());
     return topology;
   }
 
-  RosterTest() {
+  explicit RosterTest(uint32_t partition_count = 40) : topology_(MakeTopology(partition_count)) {
     roster_.SetTrainerCount(5);
     for (uint32_t server = 0; server < topology_.server_count(); ++server) {
       view_.Insert(NodeId(server));
@@ -33,7 +33,7 @@ class RosterTest : public testing::Test {
     return std::ranges::count(peers, peer) != 0;
   }
 
-  const Topology topology_ = MakeTopology();
+  const Topology topology_;
   Roster roster_{topology_, {}};
   ServerSet view_;
 };
@@ -61,16 +61,35 @@ TEST_F(RosterTest, GroupBorrowsScorersOnlyAfterLosingMostTrainers) {
   }
 }
 
-TEST_F(RosterTest, ScoringUsesOnlyKeptLinksAndEveryServerLeadsEqually) {
+TEST_F(RosterTest, GatewayHasLinksToOneMoreScorerThanItHasPipelines) {
+  for (uint32_t index = 0; index < topology_.partition_count * topology_.gateway_count; ++index) {
+    const NodeId gateway = topology_.GetGateway(index % topology_.gateway_count);
+    const std::vector<NodeId> servers =
+        roster_.RankScorers(gateway, PartitionId(index / topology_.gateway_count), view_);
+    ASSERT_EQ(servers.size(), 10);
+    for (size_t rank = 0; rank < servers.size(); ++rank) {
+      EXPECT_EQ(HasPeer(servers[rank], gateway), rank <= GetStarPipelineCount(topology_));
+      EXPECT_EQ(roster_.IsTrainer(servers[rank]), rank >= 5);
+    }
+  }
+}
+
+// Too many partitions for star routing.
+class RelayRosterTest : public RosterTest {
+ protected:
+  RelayRosterTest() : RosterTest(96) {}
+};
+
+TEST_F(RelayRosterTest, ScoringUsesOnlyKeptLinksAndEveryServerLeadsEqually) {
   const LineupSet lineups(topology_, roster_, roster_.ChooseScorers(view_, view_));
   const Lineup lineup = lineups.BuildLineup(4, 0);
   std::vector<uint32_t> lead_counts(topology_.partition_count);
-  for (uint32_t index = 0; index < 8 * topology_.gateway_count; ++index) {
-    const Route route = ChooseRoute(40, ChooseGatewayRotation(topology_, index / 8, index));
+  for (uint32_t index = 0; index < 12 * topology_.gateway_count; ++index) {
+    const Route route = ChooseRoute(96, ChooseGatewayRotation(topology_, index / 12, index));
     for (const PartitionId leader : route.ListLeaders()) {
       const NodeId server = lineup[leader.value()];
       ++lead_counts[leader.value()];
-      EXPECT_TRUE(HasPeer(server, topology_.GetGateway(index / 8)));
+      EXPECT_TRUE(HasPeer(server, topology_.GetGateway(index / 12)));
       for (const PartitionId peer : route.ListGroupPeers(leader)) {
         EXPECT_TRUE(HasPeer(server, lineup[peer.value()]));
       }
@@ -79,7 +98,7 @@ TEST_F(RosterTest, ScoringUsesOnlyKeptLinksAndEveryServerLeadsEqually) {
       }
     }
   }
-  EXPECT_EQ(lead_counts, std::vector<uint32_t>(40, topology_.gateway_count));
+  EXPECT_EQ(lead_counts, std::vector<uint32_t>(96, topology_.gateway_count));
 }
 
 TEST_F(RosterTest, EqualTrainersKeepEachPassOnOnePosition) {

@@ -25,6 +25,12 @@ class FrameCounter final : public Observer {
     if (message.has_pass_start()) {
       first_pass_ids_.emplace(message.pass_start().has_attempt(), message.pass_start().pass_id());
     }
+    for (const wire::StageRequest& stage : message.round_request().stages()) {
+      const uint64_t pass_id = message.round_request().pipeline_id() + stage.pass_id();
+      first_pass_ids_.emplace(false, pass_id);
+      ++traffic_[pass_id].frame_count;
+      for (const std::string& input : stage.inputs()) traffic_[pass_id].byte_count += input.size();
+    }
     if (!message.has_pass_frame()) return;
     const wire::PassFrame& frame = message.pass_frame();
     for (const NodeId receiver : receivers) {
@@ -77,6 +83,10 @@ TEST_P(FrameCountTest, GrowsByOneExchangeForEachLayerAndDirection) {
     for (const Hop& hop : route.PlanAllToAll(PartitionId(partition))) {
       pair_count += hop.receivers.size();
     }
+  }
+  if (!is_training &&
+      UsesStarForScoring({.partition_count = partition_count, .replica_count = 1})) {
+    pair_count = partition_count;
   }
   EXPECT_GT(pair_count, 0);
   EXPECT_LE(pair_count, partition_count * (partition_count - 1));

@@ -22,6 +22,11 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
       return;
     case wire::Envelope::kPassStart:
       return CheckCommitted(sender, message.pass_start().state());
+    case wire::Envelope::kRoundRequest:
+      for (const wire::StageRequest& stage : message.round_request().stages()) {
+        if (stage.has_start()) CheckCommitted(sender, stage.start().state());
+      }
+      return;
     case wire::Envelope::kServerStatus:
       return CheckCommitted(sender, message.server_status().state());
     case wire::Envelope::kDeltaReply:

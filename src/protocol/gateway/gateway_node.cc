@@ -2,13 +2,29 @@
 
 #include <algorithm>
 
+#include "protocol/gateway/pass_dispatcher.h"
+#include "protocol/gateway/star_dispatcher.h"
+#include "protocol/routing.h"
+
 namespace neurocut {
+namespace {
+
+std::unique_ptr<ScoreDispatcher> MakeDispatcher(Environment& environment,
+                                                const ModelSettings& settings,
+                                                const VersionReader& versions) {
+  if (UsesStarForScoring(environment.topology())) {
+    return std::make_unique<StarDispatcher>(environment, settings, versions);
+  }
+  return std::make_unique<PassDispatcher>(environment, settings, versions);
+}
+
+}  // namespace
 
 GatewayNode::GatewayNode(Environment& environment, const ModelSettings& settings)
     : locator_(environment.topology()),
       versions_(environment),
-      dispatcher_(environment, settings, versions_),
-      scores_(environment, settings, versions_, dispatcher_),
+      dispatcher_(MakeDispatcher(environment, settings, versions_)),
+      scores_(environment, settings, versions_, *dispatcher_),
       batches_(environment, locator_),
       queries_(environment, versions_),
       exports_(environment, settings, versions_) {}
@@ -16,9 +32,9 @@ GatewayNode::GatewayNode(Environment& environment, const ModelSettings& settings
 void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kPassResult:
-      return dispatcher_.HandleResult(sender, message.pass_result());
+    case wire::Envelope::kRoundReply:
     case wire::Envelope::kProbeReply:
-      return dispatcher_.HandleProbeReply(sender, message.probe_reply());
+      return dispatcher_->HandleMessage(sender, message);
     case wire::Envelope::kVersionReply:
       ObserveHint(message.version_reply().hint());
       return versions_.HandleReply(sender, *message.mutable_version_reply());
@@ -40,14 +56,14 @@ void GatewayNode::ObserveHint(const wire::CoordinatorHint& hint) {
 }
 
 void GatewayNode::HandleLinkFailure(NodeId peer) {
-  dispatcher_.HandleLinkFailure(peer);
+  dispatcher_->HandleLinkFailure(peer);
   if (peer == locator_.coordinator()) batches_.ResubmitAll();
 }
 
 TimePoint GatewayNode::Advance() {
   // In this order, what one part starts is sent by a later part in the same call.
-  return std::min({scores_.Advance(), queries_.Advance(), exports_.Advance(), dispatcher_.Advance(),
-                   versions_.Advance(), batches_.Advance()});
+  return std::min({scores_.Advance(), queries_.Advance(), exports_.Advance(), versions_.Advance(),
+                   dispatcher_->Advance(), batches_.Advance()});
 }
 
 }  // namespace neurocut

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "model/settings.h"
 #include "protocol/coordinator_locator.h"
 #include "protocol/gateway/batch_forwarder.h"
 #include "protocol/gateway/export_relay.h"
-#include "protocol/gateway/pass_dispatcher.h"
 #include "protocol/gateway/query_runner.h"
 #include "protocol/gateway/score_batcher.h"
 #include "protocol/gateway/version_reader.h"
@@ -47,7 +47,7 @@ class GatewayNode final : public Node, public GatewayService {
 
   CoordinatorLocator locator_;
   VersionReader versions_;
-  PassDispatcher dispatcher_;
+  std::unique_ptr<ScoreDispatcher> dispatcher_;
   ScoreBatcher scores_;
   BatchForwarder batches_;
   QueryRunner queries_;

@@ -1,6 +1,7 @@
 #include "protocol/gateway/pass_dispatcher.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "protocol/routing.h"
@@ -23,8 +24,11 @@ constexpr Duration kLostPassMargin = 250ms;
 // servers that the gateway otherwise never contacts.
 constexpr int kMinTimelyLineupsForDeferredProbes = 3;
 constexpr Duration kDeferredProbeDelay = 600ms;
-// If even the fastest pass takes this long, a hedge starts too late to help.
-constexpr Duration kMinLatencyForRedundancy = 8ms;
+// When passes take longer than this, micro-batches grow instead of piling up, so that a slow
+// cluster spends less on messages and not more.
+constexpr Duration kPipelineDuration = 40ms;
+// Applies only while a micro-batch is in flight, so a client that waits for each reply is spared.
+constexpr Duration kMinBusyLineupInterval = 10ms;
 constexpr Duration kPassLifetime = 2s;
 constexpr Duration kCheckInterval = 10ms;
 
@@ -43,9 +47,21 @@ void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgeCreditPerPass);
 }
 
-bool PassDispatcher::UsesRedundancy() const {
-  return UsesRelays(environment_.topology().partition_count) && monitor_.lineups().size() >= 2 &&
-         min_latency_ >= kMinLatencyForRedundancy;
+// The passes a second on each lineup are capped. Their cost grows with the width of the pass.
+TimePoint PassDispatcher::GetNextSubmitTime(TimePoint last_submit_time,
+                                            size_t pending_count) const {
+  const Topology& topology = environment_.topology();
+  auto lineup_interval = std::chrono::duration_cast<Duration>(
+      1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
+  if (pending_count != 0 || !jobs_.empty()) {
+    lineup_interval = std::max(lineup_interval, kMinBusyLineupInterval);
+  }
+  const uint32_t lineup_count = std::max(1U, monitor_.lineups().size());
+  const auto interval = std::min<Duration>(lineup_interval * topology.gateway_count / lineup_count,
+                                           std::max(lineup_interval, kMinBusyLineupInterval));
+  return std::cmp_greater(pending_count, kPipelineDuration / interval)
+             ? kDistantFuture
+             : last_submit_time + interval;
 }
 
 Duration PassDispatcher::GetHedgeDelay(uint32_t row_count) const {
@@ -64,13 +80,14 @@ std::vector<PassDispatcher::LineupLoad> PassDispatcher::MeasureLoads() const {
   return loads;
 }
 
-std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge, const Job* repeated_job) {
+std::optional<uint32_t> PassDispatcher::ChooseLineup(const Job& job) {
+  const bool is_hedge = job.live_pass_count != 0;
   const uint32_t lineup_count = monitor_.lineups().size();
   if (lineup_count == 0) return std::nullopt;
   // One late pass is enough to avoid a lineup. Among the rest, the one with fewest rows wins.
   std::vector<LineupLoad> loads = MeasureLoads();
-  if (repeated_job != nullptr && repeated_job->lineup_index < lineup_count) {
-    loads[repeated_job->lineup_index].row_count = std::numeric_limits<uint64_t>::max();
+  if (is_hedge && job.lineup_index < lineup_count) {
+    loads[job.lineup_index].row_count = std::numeric_limits<uint64_t>::max();
   }
   uint32_t best = pass_count_ % lineup_count;
   for (uint32_t offset = 1; offset < lineup_count; ++offset) {
@@ -81,19 +98,8 @@ std::optional<uint32_t> PassDispatcher::ChooseLineup(bool is_hedge, const Job* r
   return best;
 }
 
-std::shared_ptr<PassDispatcher::Job> PassDispatcher::FindJobToRepeat() const {
-  const auto found = std::ranges::find_if(
-      jobs_, [](const std::shared_ptr<Job>& job) { return job->repeat_time != kDistantFuture; });
-  return found == jobs_.end() ? nullptr : *found;
-}
-
 bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& work) {
-  const bool is_redundant = job->pass_count == 0 && UsesRedundancy() &&
-                            slow_pass_count_ < kMaxSlowPassCount && work.max_repeat_delay > 0ns;
-  const std::shared_ptr<Job> repeated_job = is_redundant ? FindJobToRepeat() : nullptr;
-  const bool is_hedge = job->live_pass_count != 0;
-  const std::optional<uint32_t> lineup_index =
-      ChooseLineup(is_hedge, is_hedge ? job.get() : repeated_job.get());
+  const std::optional<uint32_t> lineup_index = ChooseLineup(*job);
   if (!lineup_index) return false;
   ++pass_count_;
   const uint32_t pass_index = pass_indices_[*lineup_index]++;
@@ -104,26 +110,18 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
   wire::Envelope message;
   wire::PassStart& start = *message.mutable_pass_start();
   start.set_rows(work.rows);
-  uint32_t row_count = work.row_count;
-  if (repeated_job) {
-    const std::shared_ptr<ScoringWork> repeated_work = repeated_job->work.lock();
-    start.mutable_rows()->append(repeated_work->rows);
-    row_count += repeated_work->row_count;
-    repeated_job->repeat_time = kDistantFuture;
-  }
-  start.set_repeated_row_count(is_hedge ? row_count : row_count - work.row_count);
+  start.set_is_hedge(job->live_pass_count != 0);
   PassCall call(environment_, std::move(message), *version.record,
                 monitor_.lineups().BuildLineup(*lineup_index, pass_index), rotation);
   job->lineup_index = *lineup_index;
-  if (is_redundant) job->repeat_time = call.start_time() + work.max_repeat_delay;
   const Duration delay = GetHedgeDelay(work.row_count);
   job->hedge_time = call.start_time() + delay * (1 << std::min(job->pass_count, 8U));
   ++job->pass_count;
   ++job->live_pass_count;
   const uint64_t pass_id = call.id();
   const TimePoint late_time = call.start_time() + delay;
-  passes_.emplace(pass_id, Pass{std::move(call), job, repeated_job, version, *lineup_index,
-                                row_count, late_time});
+  passes_.emplace(pass_id,
+                  Pass{std::move(call), job, version, *lineup_index, work.row_count, late_time});
   return true;
 }
 
@@ -146,23 +144,20 @@ void PassDispatcher::ObserveQueueing(const Pass& completed) {
 
 void PassDispatcher::CompletePass(const Pass& pass) {
   const Duration latency = environment_.GetTime() - pass.call.start_time();
-  min_latency_ = std::min(min_latency_.value_or(latency), latency);
   if (pass.row_count <= kMaxOrdinaryRowCount) {
     // The bound keeps the passes that a paused server finally answers from inflating the delays.
     latencies_.Add(std::min(latency, 2 * (pass.late_time - pass.call.start_time())));
   }
-  for (const std::shared_ptr<Job>& job : {pass.job, pass.repeated_job}) {
-    const std::shared_ptr<ScoringWork> work = job ? std::exchange(job->work, {}).lock() : nullptr;
-    if (!work) continue;
-    StatusOr<std::vector<RowResult>> results = DecodeScoringResult(
-        settings_, pass.version.record->output_bias(), pass.row_count, pass.call.sum());
-    if (results.ok()) {
-      if (job != pass.job) results->erase(results->begin(), results->end() - work->row_count);
-      results->resize(work->row_count);
-    }
+  if (const std::shared_ptr<ScoringWork> work = std::exchange(pass.job->work, {}).lock()) {
     work->version = pass.version;
-    work->results = std::move(results);
+    work->results = DecodeScoringResult(settings_, pass.version.record->output_bias(),
+                                        pass.row_count, pass.call.sum());
   }
+}
+
+void PassDispatcher::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (message.has_probe_reply()) monitor_.HandleReply(sender, message.probe_reply());
+  if (message.has_pass_result()) HandleResult(sender, message.pass_result());
 }
 
 void PassDispatcher::HandleResult(NodeId sender, const wire::PassResult& result) {
@@ -224,14 +219,7 @@ TimePoint PassDispatcher::Advance() {
                slow_pass_count_ < kMaxSlowPassCount && StartPass(job, *job->work.lock())) {
       hedge_credit_ -= 1;
     }
-  }
-  for (const std::shared_ptr<Job>& job : jobs_) {
-    if (now >= job->repeat_time) {
-      job->repeat_time = kDistantFuture;
-      StartPass(job, *job->work.lock());
-    }
-    deadline = std::min({deadline, job->repeat_time,
-                         job->hedge_time > now ? job->hedge_time : now + kCheckInterval});
+    deadline = std::min(deadline, job->hedge_time > now ? job->hedge_time : now + kCheckInterval);
   }
   return deadline;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "engine/pass_result.h"
 #include "protocol/identifiers.h"
@@ -14,35 +13,18 @@ namespace {
 // A request with more rows never shares a pass with small ones, which it would delay.
 constexpr uint32_t kMaxSmallRequestRows = 64;
 constexpr uint32_t kMaxMicroBatchRows = 1000;
-// When passes take longer than this, micro-batches grow instead of piling up, so that a slow
-// cluster spends less on messages and not more.
-constexpr Duration kPipelineDuration = 40ms;
 constexpr Duration kMaxCutDelay = 500ms;
-// Applies only while a micro-batch is in flight, so a client that waits for each reply is spared.
-constexpr Duration kMinBusyLineupInterval = 10ms;
+// A request waits for its min_version only if this much of its timeout is left.
+constexpr Duration kMinRetryTime = 20ms;
 
 }  // namespace
 
 ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settings,
-                           VersionReader& versions, PassDispatcher& dispatcher)
+                           VersionReader& versions, ScoreDispatcher& dispatcher)
     : environment_(environment),
       settings_(settings),
       versions_(versions),
       dispatcher_(dispatcher) {}
-
-// A pass costs each server a number of messages however few rows it has, so the passes a second on
-// each lineup are capped. The cost grows with the width of the pass.
-Duration ScoreBatcher::GetBatchInterval() const {
-  const Topology& topology = environment_.topology();
-  auto lineup_interval = std::chrono::duration_cast<Duration>(
-      1.6ms * std::sqrt(static_cast<double>(topology.partition_count)));
-  if (!batches_.empty()) lineup_interval = std::max(lineup_interval, kMinBusyLineupInterval);
-  const uint32_t lineup_count = std::max(1U, dispatcher_.monitor().lineups().size());
-  // Redundancy is used where latency binds before CPU does.
-  if (dispatcher_.UsesRedundancy()) lineup_interval = lineup_interval * 3 / 4;
-  return std::min<Duration>(lineup_interval * topology.gateway_count / lineup_count,
-                            std::max(lineup_interval, kMinBusyLineupInterval));
-}
 
 void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
   if (!admission_.Admit(request.row_count)) {
@@ -61,13 +43,13 @@ TimePoint ScoreBatcher::Advance() {
     }
   }
   if (waiting_.empty()) return deadline;
-  if (std::ranges::count_if(batches_, &MicroBatch::has_small_requests) >
-          kPipelineDuration / GetBatchInterval() &&
-      environment_.GetTime() < waiting_.front().arrival_time + kMaxCutDelay) {
-    return std::min(deadline, waiting_.front().arrival_time + kMaxCutDelay);
-  }
-  if (environment_.GetTime() >= cut_time_ + GetBatchInterval()) CutMicroBatches();
-  return std::min(deadline, cut_time_ + GetBatchInterval());
+  const TimePoint next_cut_time =
+      std::min(dispatcher_.GetNextSubmitTime(
+                   cut_time_, std::ranges::count_if(batches_, &MicroBatch::has_small_requests)),
+               std::max(cut_time_, waiting_.front().arrival_time) + kMaxCutDelay);
+  if (environment_.GetTime() < next_cut_time) return std::min(deadline, next_cut_time);
+  CutMicroBatches();
+  return std::ranges::min_element(batches_, {}, &MicroBatch::next_deadline)->next_deadline;
 }
 
 void ScoreBatcher::CutMicroBatches() {
@@ -141,7 +123,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
       work->rows += request.content.rows;
       work->row_count += request.content.row_count;
       included.push_back(std::move(request));
-    } else if (environment_.GetTime() + 2 * GetBatchInterval() < request.GetDeadline()) {
+    } else if (environment_.GetTime() + kMinRetryTime < request.GetDeadline()) {
       waiting_.push_back(std::move(request));
     } else {
       Answer(request, MakeError(StatusCode::kFailedPrecondition,
@@ -151,7 +133,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
   }
   batch.requests = std::move(included);
   if (batch.requests.empty()) return true;
-  if (batch.has_small_requests) work->max_repeat_delay = GetBatchInterval() * 3 / 2;
+  work->has_small_requests = batch.has_small_requests;
   batch.work = std::move(work);
   batch.stage_times.pass_end_time = {};
   batch.work_state = versions_.snapshot().record->state();
@@ -164,7 +146,7 @@ bool ScoreBatcher::ExpireRequests(MicroBatch& batch) {
   const char* cause = "no pass completed within the timeout";
   if (!batch.read_result) {
     cause = "no majority of controllers reported a committed version within the timeout";
-  } else if (dispatcher_.monitor().lineups().size() == 0) {
+  } else if (!dispatcher_.CanReachEveryPartition()) {
     cause = "some partition has no reachable server that holds the newest version";
   }
   batch.next_deadline = kDistantFuture;

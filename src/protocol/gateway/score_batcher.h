@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/gateway/admission_controller.h"
-#include "protocol/gateway/pass_dispatcher.h"
+#include "protocol/gateway/score_dispatcher.h"
 #include "protocol/gateway/version_reader.h"
 #include "runtime/gateway_service.h"
 
@@ -19,7 +19,7 @@ class ScoreBatcher {
  public:
   // The arguments must outlive this object.
   ScoreBatcher(Environment& environment, const ModelSettings& settings, VersionReader& versions,
-               PassDispatcher& dispatcher);
+               ScoreDispatcher& dispatcher);
 
   void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply);
   TimePoint Advance();
@@ -44,7 +44,6 @@ class ScoreBatcher {
     ScoreStageTimes stage_times;
   };
 
-  Duration GetBatchInterval() const;
   void CutMicroBatches();
   bool CanStartBeforeRead(const MicroBatch& batch) const;
   // Each of these returns whether the micro-batch is finished.
@@ -58,7 +57,7 @@ class ScoreBatcher {
   Environment& environment_;
   const ModelSettings& settings_;
   VersionReader& versions_;
-  PassDispatcher& dispatcher_;
+  ScoreDispatcher& dispatcher_;
   AdmissionController admission_;
   std::vector<Request> waiting_;
   TimePoint cut_time_ = kDistantPast;

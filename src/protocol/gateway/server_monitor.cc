@@ -27,7 +27,13 @@ void ServerMonitor::SetView(const wire::Record& record) {
 void ServerMonitor::UpdateUsable() {
   usable_ = view_;
   for (const NodeId server : suspects_.ListServers()) usable_.Erase(server);
-  lineups_ = LineupSet(environment_.topology(), roster_, roster_.ChooseScorers(view_, usable_));
+  const ServerSet scorers = roster_.ChooseScorers(view_, usable_);
+  lineups_ = LineupSet(environment_.topology(), roster_, scorers);
+  ranked_scorers_.resize(environment_.topology().partition_count);
+  for (uint32_t partition = 0; partition < ranked_scorers_.size(); ++partition) {
+    ranked_scorers_[partition] =
+        roster_.RankScorers(environment_.self(), PartitionId(partition), scorers);
+  }
   next_check_time_ = std::min(next_check_time_, environment_.GetTime() + kCheckInterval);
 }
 

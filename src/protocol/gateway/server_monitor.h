@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/lineup.h"
@@ -20,6 +21,11 @@ class ServerMonitor {
 
   // The lineups to score on.
   const LineupSet& lineups() const { return lineups_; }
+  // The servers of a partition to score on, by Roster::RankScorers. Requires a lineup.
+  std::span<const NodeId> GetRankedScorers(PartitionId partition) const {
+    return ranked_scorers_[partition.value()];
+  }
+  bool IsUsable(NodeId server) const { return usable_.Contains(server); }
   bool IsUsable(const Lineup& lineup) const;
 
   void SetView(const wire::Record& record);
@@ -42,7 +48,8 @@ class ServerMonitor {
   ServerSet suspects_;
   ServerSet usable_;
   LineupSet lineups_;
-  std::map<NodeId, TimePoint> probe_deadlines_;  // Of the servers under investigation.
+  std::vector<std::vector<NodeId>> ranked_scorers_;  // By partition.
+  std::map<NodeId, TimePoint> probe_deadlines_;      // Of the servers under investigation.
   std::map<NodeId, TimePoint> last_probe_times_;
   TimePoint next_check_time_ = kDistantFuture;
 };

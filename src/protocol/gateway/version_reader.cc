@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kIdleReadInterval = 100ms;
 constexpr Duration kResendInterval = 25ms;
+// After a read that went to a bare majority, which one slow controller delays.
+constexpr Duration kMajorityResendInterval = 8ms;
 
 }  // namespace
 
@@ -23,14 +25,24 @@ ReadTicket VersionReader::StartRead() {
 TimePoint VersionReader::Advance() {
   const TimePoint now = environment_.GetTime();
   const TimePoint due_time =
-      send_time_ + (IsComplete(sent_ticket_) ? kIdleReadInterval : kResendInterval);
+      send_time_ + (IsComplete(sent_ticket_) ? kIdleReadInterval : resend_interval_);
   if (!is_read_requested_ && now < due_time) return due_time;
+  // Frequent reads go only to the majority that answered first, which spares a busy coordinator.
+  const Topology& topology = environment_.topology();
+  const bool asks_majority = IsComplete(sent_ticket_) &&
+                             first_responders_.size() == topology.majority() &&
+                             now < full_read_time_ + kIdleReadInterval;
   is_read_requested_ = false;
   send_time_ = now;
   sent_ticket_ = sent_ticket_.GetNext();
   written_back_version_ = Version();
-  SendRead(sent_ticket_, environment_.topology().ListControllers(), nullptr);
-  return now + kResendInterval;
+  resend_interval_ = asks_majority ? kMajorityResendInterval : kResendInterval;
+  if (!asks_majority) {
+    full_read_time_ = now;
+    first_responders_.clear();
+  }
+  SendRead(sent_ticket_, asks_majority ? first_responders_ : topology.ListControllers(), nullptr);
+  return now + resend_interval_;
 }
 
 void VersionReader::SendRead(ReadTicket ticket, const std::vector<NodeId>& receivers,
@@ -49,6 +61,11 @@ void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
   if (send_time == kDistantPast || topology.GetRole(controller) != Role::kController ||
       !reply.has_head()) {
     return;
+  }
+  if (ReadTicket(reply.sequence()) == sent_ticket_ &&
+      first_responders_.size() < topology.majority() &&
+      std::ranges::count(first_responders_, controller) == 0) {
+    first_responders_.push_back(controller);
   }
   Controller& entry = controllers_[topology.GetControllerIndex(controller)];
   entry.ticket = std::max(entry.ticket, ReadTicket(reply.sequence()));

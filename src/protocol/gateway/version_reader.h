@@ -58,6 +58,9 @@ class VersionReader {
   ReadTicket completed_ticket_;
   bool is_read_requested_ = false;
   TimePoint send_time_ = kDistantPast;
+  Duration resend_interval_{};
+  TimePoint full_read_time_ = kDistantPast;  // Of the last read that went to every controller.
+  std::vector<NodeId> first_responders_;     // To that read; a majority at most.
   Version written_back_version_;
   VersionSnapshot snapshot_;
 };

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
+#include "protocol/server/slice_scheduler.h"
+
 namespace neurocut {
 namespace {
 
-// A score that takes longer is too stale to be returned.
-constexpr Duration kScoringPassTimeout = 2s;
 constexpr Duration kEarlyFrameTimeout = 5s;
-// Scoring passes run in the order of start time plus this delay for each row, so that a large
-// request delays small ones by one slice at most and is not starved by them.
-constexpr Duration kDelayPerRow = 20us;
 
 }  // namespace
 
@@ -85,8 +82,7 @@ RunningPass* PassRunner::ChoosePass(PassKind kind) const {
     const bool is_training = pass->work() != nullptr;
     if (!pass->is_runnable() || is_training != (kind == PassKind::kTraining)) continue;
     if (is_training && pass->work()->is_abandoned) continue;
-    const TimePoint rank =
-        pass->start_time() + (is_training ? 0 : pass->row_count()) * kDelayPerRow;
+    const TimePoint rank = GetScoringRank(pass->start_time(), is_training ? 0 : pass->row_count());
     if (rank < best_rank) {
       best = pass.get();
       best_rank = rank;
@@ -97,12 +93,12 @@ RunningPass* PassRunner::ChoosePass(PassKind kind) const {
 
 Duration PassRunner::GetScoringDelay() const {
   const RunningPass* pass = ChoosePass(PassKind::kScoring);
-  return pass == nullptr ? Duration() : environment_.GetTime() - pass->start_time();
+  return pass == nullptr ? rounds_.GetDelay() : environment_.GetTime() - pass->start_time();
 }
 
 bool PassRunner::ComputeSlice(PassKind kind) {
   RunningPass* pass = ChoosePass(kind);
-  if (pass == nullptr) return false;
+  if (pass == nullptr) return kind == PassKind::kScoring && rounds_.ComputeSlice(workspace_);
   SettlePass(*pass, pass->ComputeSlice(workspace_));
   return true;
 }
@@ -128,7 +124,13 @@ void PassRunner::DeclinePass(NodeId client, uint64_t pass_id, const Status& erro
   environment_.Send(client, message);
 }
 
+void PassRunner::DiscardAllPasses() {
+  passes_.clear();
+  rounds_.DiscardAllPipelines();
+}
+
 void PassRunner::DiscardObsoletePasses() {
+  rounds_.DiscardIdlePipelines();
   const TimePoint now = environment_.GetTime();
   std::erase_if(passes_, [now](const auto& pass) {
     return pass->work() != nullptr ? pass->work()->is_abandoned

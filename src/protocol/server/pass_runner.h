@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/server/replica.h"
+#include "protocol/server/round_runner.h"
 #include "protocol/server/running_pass.h"
 
 namespace neurocut {
@@ -20,7 +21,7 @@ class PassRunner {
              ThreadPool& threads);
 
   uint64_t visit_count() const { return workspace_.visit_count(); }
-  uint64_t scored_row_count() const { return scored_row_count_; }
+  uint64_t scored_row_count() const { return scored_row_count_ + rounds_.scored_row_count(); }
   DelayRecorder& delays() { return delays_; }
   // Grows whenever a training pass advances.
   uint64_t training_event_count() const { return training_event_count_; }
@@ -29,6 +30,9 @@ class PassRunner {
   // readable. A training pass is declined too if `work` is null.
   void StartPass(NodeId sender, const wire::Envelope& message, std::shared_ptr<AttemptWork> work);
   void HandleFrame(NodeId sender, wire::PassFrame frame);
+  void HandleRoundRequest(NodeId gateway, wire::RoundRequest& request) {
+    rounds_.HandleRequest(gateway, request);
+  }
 
   bool HasRunnablePass(PassKind kind) const { return ChoosePass(kind) != nullptr; }
   // The age of the scoring pass that would run next, or 0 if there is none.
@@ -38,7 +42,7 @@ class PassRunner {
 
   // Discards the passes and frames that nobody waits for any more.
   void DiscardObsoletePasses();
-  void DiscardAllPasses() { passes_.clear(); }
+  void DiscardAllPasses();
 
  private:
   struct EarlyFrames {
@@ -59,6 +63,7 @@ class PassRunner {
   Replica& replica_;
   Workspace workspace_;
   DelayRecorder delays_;
+  RoundRunner rounds_{environment_, settings_, replica_};
   std::vector<std::unique_ptr<RunningPass>> passes_;  // Oldest first.
   std::map<uint64_t, EarlyFrames> early_frames_;      // For passes that have not started, by id.
   uint64_t scored_row_count_ = 0;

@@ -1,6 +1,6 @@
 #include "protocol/server/running_pass.h"
 
-#include <numeric>
+#include "protocol/server/pass_input.h"
 
 namespace neurocut {
 namespace {
@@ -24,24 +24,12 @@ ExchangeKind GetExchangeKind(StageOutputKind kind) {
 StatusOr<std::unique_ptr<RunningPass>> RunningPass::Create(
     Environment& environment, const ModelSettings& settings, const wire::PassStart& start,
     const Partition& partition, StateHandle state, std::shared_ptr<AttemptWork> work) {
-  RowBatch rows;
-  RETURN_IF_ERROR(rows.AppendEncoded(start.rows(), settings.input_count()));
-  GlobalParameters parameters{{start.thresholds().begin(), start.thresholds().end()},
-                              {start.output_bias()}};
-  TrainingInput training{{start.labels().begin(), start.labels().end()},
-                         {start.batch_row_counts().begin(), start.batch_row_counts().end()}};
-  const uint64_t batch_row_count =
-      std::reduce(training.batch_row_counts.begin(), training.batch_row_counts.end(), uint64_t{0});
-  const size_t label_count = work ? rows.row_count() : 0;
-  if (parameters.thresholds.size() != settings.layers.size() ||
-      training.labels.size() != label_count || batch_row_count != label_count) {
-    return absl::DataLossError("the sizes in a PassStart message do not agree");
-  }
-
+  ASSIGN_OR_RETURN(PassInput input, ParsePassInput(settings, start, work != nullptr));
+  auto& [parameters, rows, training] = input;
   const Version version = state->version();
   auto pass = std::make_unique<RunningPass>(environment, start, std::move(state), std::move(work));
   pass->row_count_ = rows.row_count();
-  pass->new_row_count_ = pass->row_count_ - std::min(pass->row_count_, start.repeated_row_count());
+  pass->new_row_count_ = start.is_hedge() ? 0 : pass->row_count_;
   if (pass->work_) {
     pass->evaluator_.emplace(partition, version, std::move(parameters), std::move(rows),
                              std::move(training), pass->work_->gradients);

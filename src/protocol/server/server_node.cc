@@ -42,6 +42,8 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return HandlePassStart(sender, message);
     case wire::Envelope::kPassFrame:
       return passes_.HandleFrame(sender, std::move(*message.mutable_pass_frame()));
+    case wire::Envelope::kRoundRequest:
+      return passes_.HandleRoundRequest(sender, *message.mutable_round_request());
     case wire::Envelope::kPrepare:
       ObserveCoordinator(Epoch(message.prepare().attempt().epoch()),
                          NodeId(message.prepare().coordinator()));

@@ -7,6 +7,15 @@
 
 namespace neurocut {
 
+// A score that takes longer is too stale to be returned.
+inline constexpr Duration kScoringPassTimeout = 2s;
+
+// Scoring work runs in the order of this time, so that a large request delays small ones by one
+// slice at most and is not starved by them.
+inline TimePoint GetScoringRank(TimePoint arrival_time, uint64_t row_count) {
+  return arrival_time + static_cast<int64_t>(row_count) * 20us;
+}
+
 // Divides a server's compute slices between scoring and training (journal/overload-freshness.md).
 //
 // While both have work, scoring gets four slices in five. Saturated scoring therefore makes a step

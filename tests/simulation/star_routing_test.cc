@@ -1,10 +1,11 @@
-// Wide clusters on a slow network evaluate each scored row twice.
+// Scoring in which the gateway carries the activations between the partitions.
+#include "tests/simulation/random_run.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
 namespace {
 
-TEST(RedundancyTest, PausedScorerDelaysNoScore) {
+TEST(StarRoutingTest, PausedScorerDelaysNoScore) {
   const ClusterOptions options{
       .partition_count = 18, .replica_count = 6, .links = {.min_delay = 1800us, .max_delay = 2ms}};
   RunScenario(options, [&](Simulation& simulation) {
@@ -15,9 +16,16 @@ TEST(RedundancyTest, PausedScorerDelaysNoScore) {
     const ClientCounters counters = simulation.clients.TakeCounters();
     EXPECT_EQ(counters.refused_score_count, 0);
     EXPECT_GT(counters.served_score_count, 20);
-    // A pass takes 20 ms, and a repeated version read 4 ms. A hedge would end after 47 ms.
+    // Each stage takes 4 ms, a hedge 7 ms, and a repeated version read 4 ms.
     EXPECT_LT(counters.max_score_latency, 40ms);
   });
+}
+
+TEST(StarRoutingTest, RandomFaultsKeepThePromises) {
+  for (uint64_t seed = 1;
+       const auto& shape : {std::pair(6, 5), {6, 6}, {17, 1}, {17, 2}, {18, 3}}) {
+    EXPECT_EQ(RunSeed(seed++, {.shape = shape}).failure, "");
+  }
 }
 
 }  // namespace

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/gateway/server_monitor.h"
+
+namespace neurocut {
+
+// Chooses the server that evaluates a partition in a round, by recent response times.
+class ServerSelector {
+ public:
+  // The arguments must outlive this object.
+  ServerSelector(Environment& environment, ServerMonitor& monitor)
+      : environment_(environment),
+        monitor_(monitor),
+        servers_(environment.topology().server_count()) {}
+
+  // Returns the faster of the monitor's scorers of ranks `offset` and `offset` + 1. The gateway has
+  // links to few scorers, so another is chosen only if both are in `excluded`. `holder` has the
+  // pipeline's earlier stages, and is kept unless it is clearly slower.
+  std::optional<NodeId> ChooseServer(PartitionId partition, uint32_t offset,
+                                     std::optional<NodeId> holder,
+                                     std::span<const NodeId> excluded) const;
+
+  void RecordRequest(NodeId server);
+  // Any reply counts, since a server answers only the latest round of a pipeline.
+  void RecordReply(NodeId server);
+  // Has the monitor probe the servers whose reply is overdue.
+  void InvestigateSilentServers();
+
+ private:
+  struct Server {
+    Duration mean_delay{};
+    TimePoint reply_time;
+    std::optional<TimePoint> request_time;  // Of the first request since reply_time.
+  };
+
+  double EstimateDelay(NodeId server, TimePoint now) const;
+
+  Environment& environment_;
+  ServerMonitor& monitor_;
+  std::vector<Server> servers_;
+  TimePoint next_check_time_ = kDistantPast;
+};
+
+}  // namespace neurocut

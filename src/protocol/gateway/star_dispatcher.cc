@@ -1,0 +1,68 @@
+#include "protocol/gateway/star_dispatcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "protocol/routing.h"
+
+namespace neurocut {
+namespace {
+
+// Bounds the version reads while no work is submitted, as when every score is refused as stale.
+constexpr Duration kMinSubmitInterval = 2ms;
+
+auto& FindNextPipeline(auto& pipelines, uint32_t shared_count) {
+  return *std::ranges::min_element(pipelines.begin(), std::next(pipelines.begin(), shared_count),
+                                   {}, &StarPipeline::GetNextRoundTime);
+}
+
+}  // namespace
+
+StarDispatcher::StarDispatcher(Environment& environment, const ModelSettings& settings,
+                               const VersionReader& versions)
+    : context_{environment, settings, versions},
+      shared_count_(GetStarPipelineCount(environment.topology())) {
+  for (uint32_t offset = 0; offset < shared_count_; ++offset) {
+    pipelines_.emplace_back(context_, offset);
+  }
+}
+
+void StarDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
+  if (work->has_small_requests) return FindNextPipeline(pipelines_, shared_count_).AddWork(work);
+  pipelines_.emplace_back(context_, next_server_offset_++ % shared_count_).AddWork(work);
+}
+
+TimePoint StarDispatcher::GetNextSubmitTime(TimePoint last_submit_time,
+                                            size_t /*pending_count*/) const {
+  return std::max(last_submit_time + kMinSubmitInterval,
+                  FindNextPipeline(pipelines_, shared_count_).GetNextRoundTime());
+}
+
+void StarDispatcher::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (context_.environment.topology().GetRole(sender) != Role::kServer) return;
+  context_.selector.RecordReply(sender);
+  if (message.has_probe_reply()) return context_.monitor.HandleReply(sender, message.probe_reply());
+  const wire::RoundReply& reply = message.round_reply();
+  const auto pipeline = std::ranges::find(pipelines_, reply.pipeline_id(), &StarPipeline::id);
+  if (pipeline != pipelines_.end()) pipeline->HandleReply(sender, reply);
+}
+
+void StarDispatcher::HandleLinkFailure(NodeId peer) {
+  if (context_.environment.topology().GetRole(peer) != Role::kServer) return;
+  context_.monitor.Suspect(peer);
+  for (StarPipeline& pipeline : pipelines_) pipeline.HandleFailure(peer);
+}
+
+TimePoint StarDispatcher::Advance() {
+  if (const auto& record = context_.versions.snapshot().record) context_.monitor.SetView(*record);
+  context_.selector.InvestigateSilentServers();
+  TimePoint deadline = context_.monitor.Advance();
+  for (StarPipeline& pipeline : pipelines_) deadline = std::min(deadline, pipeline.Advance());
+  for (auto pipeline = std::next(pipelines_.begin(), shared_count_);
+       pipeline != pipelines_.end();) {
+    pipeline = pipeline->is_empty() ? pipelines_.erase(pipeline) : std::next(pipeline);
+  }
+  return deadline;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,165 @@
+#include "protocol/gateway/star_pipeline.h"
+
+#include <algorithm>
+
+namespace neurocut {
+namespace {
+
+// journal/star-routing.md has the measurements behind these values.
+constexpr Duration kMinRoundInterval = 3ms;
+// The first hedge is due at this percentage of the time in which half of the partitions answered.
+constexpr int kHedgeDelayPercent = 140;
+constexpr Duration kHedgeMargin = 500us;
+constexpr double kHedgeCreditPerRequest = 0.1;
+constexpr double kMaxHedgeCreditPerPartition = 4;
+// A second hedge usually has to open a link.
+constexpr Duration kMinHedgeInterval = 30ms;
+// Larger rounds get more time, and do not count toward the usual duration.
+constexpr uint64_t kMaxOrdinaryRowCount = 1000;
+constexpr Duration kExtraDelayPerRow = 50us;
+// A round that is this late has probably lost a message.
+constexpr Duration kRoundTimeout = 250ms;
+constexpr uint32_t kMaxTimeoutFactor = 4;
+constexpr Duration kCheckInterval = 10ms;
+
+Duration GetExtraDelay(uint64_t row_count) {
+  return row_count > kMaxOrdinaryRowCount ? static_cast<int64_t>(row_count) * kExtraDelayPerRow
+                                          : 0ns;
+}
+
+}  // namespace
+
+StarPipeline::StarPipeline(StarContext& context, uint32_t server_offset)
+    : context_(context),
+      id_(context.environment.DrawRandomBits()),
+      server_offset_(server_offset),
+      calls_(context.environment.topology().partition_count) {}
+
+TimePoint StarPipeline::GetNextRoundTime() const {
+  return unanswered_count_ != 0 ? kDistantFuture : round_start_time_ + kMinRoundInterval;
+}
+
+void StarPipeline::StartRound() {
+  for (const std::weak_ptr<ScoringWork>& entry : std::exchange(new_work_, {})) {
+    passes_.emplace_back(++pass_count_, calls_.size(), entry.lock(), context_.versions.snapshot());
+  }
+  row_count_ = 0;
+  for (const StarPass& pass : passes_) row_count_ += pass.row_count();
+  ++round_index_;
+  unanswered_count_ = calls_.size();
+  round_start_time_ = context_.environment.GetTime();
+  hedge_time_ = round_start_time_ + kMinHedgeInterval + context_.round_durations.percentile_90() +
+                GetExtraDelay(row_count_);
+  for (uint32_t partition = 0; partition < calls_.size(); ++partition) {
+    PartitionCall& call = calls_[partition];
+    call.is_answered = false;
+    call.requested_servers.clear();
+    call.pending_servers.clear();
+    SendRequest(PartitionId(partition));
+  }
+}
+
+bool StarPipeline::SendRequest(PartitionId partition) {
+  PartitionCall& call = calls_[partition.value()];
+  const std::optional<NodeId> server = context_.selector.ChooseServer(
+      partition, server_offset_, call.holder, call.requested_servers);
+  if (!server) return false;
+  wire::Envelope message;
+  wire::RoundRequest& request = *message.mutable_round_request();
+  request.set_pipeline_id(id_);
+  request.set_round_index(round_index_);
+  for (const StarPass& pass : passes_) {
+    pass.FillRequest(partition, server == call.holder, *request.add_stages());
+  }
+  context_.environment.Send(*server, message);
+  context_.environment.FlushMessages();  // It travels while the next request is encoded.
+  context_.selector.RecordRequest(*server);
+  call.requested_servers.push_back(*server);
+  call.pending_servers.push_back(*server);
+  return true;
+}
+
+void StarPipeline::HandleReply(NodeId server, const wire::RoundReply& reply) {
+  PartitionCall& call = calls_[context_.environment.topology().GetPartition(server).value()];
+  if (reply.round_index() != round_index_ || call.is_answered) return;
+  if (reply.results_size() != std::ssize(passes_)) {
+    context_.monitor.Suspect(server);
+    return HandleFailure(server);
+  }
+  for (int index = 0; index < reply.results_size(); ++index) {
+    const Status status = passes_[index].AddResult(reply.results(index));
+    if (status.ok()) continue;
+    context_.environment.Log(Severity::kWarning, GetMessage(status));
+    context_.monitor.Suspect(server);
+    return AbortRound();
+  }
+  call.is_answered = true;
+  call.holder = server;
+  if (--unanswered_count_ == 0) return FinishRound();
+  if (unanswered_count_ != calls_.size() / 2) return;
+  const Duration median_delay = context_.environment.GetTime() - round_start_time_;
+  hedge_time_ = round_start_time_ + median_delay * kHedgeDelayPercent / 100 + kHedgeMargin;
+}
+
+void StarPipeline::HandleFailure(NodeId server) {
+  PartitionCall& call = calls_[context_.environment.topology().GetPartition(server).value()];
+  std::erase(call.pending_servers, server);
+}
+
+void StarPipeline::FinishRound() {
+  if (row_count_ <= kMaxOrdinaryRowCount) {
+    context_.round_durations.Add(context_.environment.GetTime() - round_start_time_);
+  }
+  const auto partition_count = static_cast<double>(calls_.size());
+  context_.hedge_credit = std::min(context_.hedge_credit + kHedgeCreditPerRequest * partition_count,
+                                   kMaxHedgeCreditPerPartition * partition_count);
+  for (StarPass& pass : passes_) pass.FinishStage(context_.settings);
+}
+
+void StarPipeline::AbortRound() {
+  for (const StarPass& pass : std::exchange(passes_, {})) new_work_.push_back(pass.work());
+  for (PartitionCall& call : calls_) call.is_answered = true;
+  unanswered_count_ = 0;
+  ++abort_count_;
+}
+
+TimePoint StarPipeline::CheckRound() {
+  const TimePoint now = context_.environment.GetTime();
+  const Duration duration = now - round_start_time_;
+  const bool is_hedge_due = now >= hedge_time_;
+  if (is_hedge_due) hedge_time_ = now + std::max(kMinHedgeInterval, duration);
+  bool can_finish = duration < (kRoundTimeout + 2 * context_.round_durations.percentile_90() +
+                                2 * GetExtraDelay(row_count_)) *
+                                   std::min(1 + abort_count_, kMaxTimeoutFactor);
+  for (PartitionId partition; can_finish && partition.value() < calls_.size();
+       partition = partition.GetNext()) {
+    const PartitionCall& call = calls_[partition.value()];
+    if (call.is_answered) continue;
+    if (std::ranges::none_of(call.pending_servers,
+                             [this](NodeId server) { return context_.monitor.IsUsable(server); })) {
+      // Without another server, a request to a suspect is still the best chance.
+      can_finish = SendRequest(partition) || !call.pending_servers.empty();
+    } else if (is_hedge_due && context_.hedge_credit >= 1 && SendRequest(partition)) {
+      context_.hedge_credit -= 1;
+    }
+  }
+  if (can_finish) return std::min(hedge_time_, now + kCheckInterval);
+  AbortRound();
+  return now;
+}
+
+TimePoint StarPipeline::Advance() {
+  if (unanswered_count_ != 0) return CheckRound();
+  if (std::erase_if(passes_, std::mem_fn(&StarPass::is_finished)) != 0) abort_count_ = 0;
+  std::erase_if(new_work_, [](const auto& work) { return work.expired(); });
+  if (is_empty() || context_.monitor.lineups().size() == 0) return kDistantFuture;
+  // A single pass does not wait, so a client of an idle cluster gets the lowest latency.
+  const bool is_single_pass = passes_.size() == 1 && new_work_.empty();
+  if (!is_single_pass && context_.environment.GetTime() < GetNextRoundTime()) {
+    return GetNextRoundTime();
+  }
+  StartRound();
+  return CheckRound();
+}
+
+}  // namespace neurocut

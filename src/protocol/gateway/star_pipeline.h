@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/gateway/latency_window.h"
+#include "protocol/gateway/server_selector.h"
+#include "protocol/gateway/star_pass.h"
+
+namespace neurocut {
+
+// What the pipelines of a gateway share.
+struct StarContext {
+  Environment& environment;
+  const ModelSettings& settings;
+  const VersionReader& versions;
+  ServerMonitor monitor{environment};
+  ServerSelector selector{environment, monitor};
+  LatencyWindow round_durations{5ms};
+  // Each round earns a part of a hedge for each partition, which bounds the extra load.
+  double hedge_credit = environment.topology().partition_count;
+};
+
+// Passes that advance together in rounds. A round is one request to one server of each partition,
+// and carries the next stage of every pass, so a further pass adds no message. A partition whose
+// reply is late is also requested from another server, and the first reply counts.
+class StarPipeline {
+ public:
+  // `context` must outlive this object. See ServerSelector::ChooseServer for `server_offset`.
+  StarPipeline(StarContext& context, uint32_t server_offset);
+
+  uint64_t id() const { return id_; }
+  bool is_empty() const { return passes_.empty() && new_work_.empty(); }
+  // kDistantFuture during a round.
+  TimePoint GetNextRoundTime() const;
+
+  // The work starts with the next round.
+  void AddWork(const std::shared_ptr<ScoringWork>& work) { new_work_.push_back(work); }
+  void HandleReply(NodeId server, const wire::RoundReply& reply);
+  // `server` will not answer the present round.
+  void HandleFailure(NodeId server);
+  TimePoint Advance();
+
+ private:
+  struct PartitionCall {
+    std::optional<NodeId> holder;  // The server whose reply counted in the last round.
+    // Of the present round.
+    bool is_answered = true;
+    std::vector<NodeId> requested_servers;
+    std::vector<NodeId> pending_servers;
+  };
+
+  void StartRound();
+  // Returns false if every usable server of the partition has had a request in this round.
+  bool SendRequest(PartitionId partition);
+  void FinishRound();
+  // Starts every pass again, on the newest version.
+  void AbortRound();
+  TimePoint CheckRound();
+
+  StarContext& context_;
+  uint64_t id_;
+  uint32_t server_offset_;
+  std::vector<std::weak_ptr<ScoringWork>> new_work_;
+  std::vector<StarPass> passes_;  // Fixed during a round.
+  uint64_t pass_count_ = 0;
+  std::vector<PartitionCall> calls_;  // By partition.
+
+  uint64_t round_index_ = 0;
+  uint64_t row_count_ = 0;
+  uint32_t unanswered_count_ = 0;  // 0 between rounds.
+  TimePoint round_start_time_ = kDistantPast;
+  TimePoint hedge_time_;
+  uint32_t abort_count_ = 0;  // Since the last finished pass.
+};
+
+}  // namespace neurocut

@@ -1,0 +1,25 @@
+#include "protocol/server/pass_input.h"
+
+#include <numeric>
+
+namespace neurocut {
+
+StatusOr<PassInput> ParsePassInput(const ModelSettings& settings, const wire::PassStart& start,
+                                   bool is_training) {
+  PassInput input{
+      .parameters = {{start.thresholds().begin(), start.thresholds().end()}, {start.output_bias()}},
+      .training = {{start.labels().begin(), start.labels().end()},
+                   {start.batch_row_counts().begin(), start.batch_row_counts().end()}}};
+  RETURN_IF_ERROR(input.rows.AppendEncoded(start.rows(), settings.input_count()));
+  const uint64_t batch_row_count =
+      std::reduce(start.batch_row_counts().begin(), start.batch_row_counts().end(), uint64_t{0},
+                  std::plus<uint64_t>());
+  const size_t label_count = is_training ? input.rows.row_count() : 0;
+  if (input.parameters.thresholds.size() != settings.layers.size() ||
+      input.training.labels.size() != label_count || batch_row_count != label_count) {
+    return absl::DataLossError("the sizes in a PassStart message do not agree");
+  }
+  return input;
+}
+
+}  // namespace neurocut

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "engine/pass_evaluator.h"
+#include "protocol/server/replica.h"
+#include "runtime/environment.h"
+
+namespace neurocut {
+
+// A server's side of star routing. For each pipeline of a gateway, it keeps the passes of the
+// latest round, and answers a round with one stage of each.
+class RoundRunner {
+ public:
+  // The arguments must outlive this object.
+  RoundRunner(Environment& environment, const ModelSettings& settings, Replica& replica)
+      : environment_(environment), settings_(settings), replica_(replica) {}
+
+  uint64_t scored_row_count() const { return scored_row_count_; }
+
+  // Declines the round if the state or an earlier stage of one of its passes is missing.
+  void HandleRequest(NodeId gateway, wire::RoundRequest& request);
+  // The age of the oldest unanswered round, or 0 if there is none.
+  Duration GetDelay() const;
+  // Returns false if there is no unanswered round.
+  bool ComputeSlice(Workspace& workspace);
+
+  void DiscardIdlePipelines();
+  void DiscardAllPipelines() { pipelines_.clear(); }
+
+ private:
+  struct Pass {
+    uint64_t id;
+    uint32_t row_count;
+    StateHandle state;
+    PassEvaluator evaluator;
+    uint32_t stage_index = 0;
+    bool is_stage_complete = false;
+    bool is_finished = false;
+    std::list<std::string> inputs;  // Of the stages after stage_index.
+  };
+  struct Pipeline {
+    NodeId gateway;
+    uint64_t round_index = 0;
+    TimePoint request_time;
+    TimePoint rank = kDistantFuture;  // See GetScoringRank. kDistantFuture once it has answered.
+    std::vector<Pass> passes;
+    std::vector<wire::StageResult> results;  // Of the first passes.
+  };
+
+  Status StartRound(Pipeline& pipeline, wire::RoundRequest& request);
+  StatusOr<Pass> StartPass(uint64_t pass_id, const wire::PassStart& start);
+  Status ComputePass(Pipeline& pipeline, Workspace& workspace);
+  void SendReply(uint64_t pipeline_id, Pipeline& pipeline, const Status& status);
+
+  Environment& environment_;
+  const ModelSettings& settings_;
+  Replica& replica_;
+  std::map<uint64_t, Pipeline> pipelines_;  // By id.
+  uint64_t scored_row_count_ = 0;
+};
+
+}  // namespace neurocut
