@@ -5,7 +5,7 @@ single runs.
 
 ## Idle clusters
 
-`bench/cluster-size build/bin/neurocut examples/small.toml --partitions 40 --replicas R --gateways 4`
+`bench/partition/cluster_size.py examples/small.toml --partitions 40 --replicas R --gateways 4`
 
 | Servers | 120 | 400 | 1,000 |
 |---|---|---|---|

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Runs `neurocut export` during `neurocut bench`, and compares that time with the time before."""
 
 import argparse

@@ -82,11 +82,16 @@ class Cluster:
 
 @contextmanager
 def run_cluster(
-    model: Path, partition_count: int, replica_count: int, is_secure: bool = False
+    model: Path,
+    partition_count: int,
+    replica_count: int,
+    is_secure: bool = False,
+    gateway_count: int = 1,
 ) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as name:
         data_directory = Path(name, "cluster")
         layout = [f"--partitions={partition_count}", f"--replicas={replica_count}", "--port=0"]
+        layout.append(f"--gateways={gateway_count}")
         options = ["--detach", *layout, *(["--secure"] if is_secure else [])]
         run_neurocut("up", "--model", model, "--data-dir", data_directory, *options)
         try:

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Measures the servers' busy cores under several loads, beside `neurocut inspect`'s estimate."""
 
 import argparse

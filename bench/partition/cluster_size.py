@@ -1,23 +1,21 @@
 #!/usr/bin/python3
 """Measures what the idle nodes of a large local cluster cost, to find what grows with its size.
 
-    bench/cluster-size build/bin/neurocut examples/small.toml --partitions 40 --replicas 25
-
-Options after the model go to `neurocut up`. A TCP segment with data counts as one message.
+A TCP segment with data counts as one message.
 """
 
-import json
-import os
+import argparse
 import re
 import statistics
 import subprocess
-import sys
-import tempfile
 import time
 from pathlib import Path
 
+from local_cluster import Cluster, read_cpu_seconds, run_cluster
+
 SETTLING_SECONDS = 20
 SAMPLE_SECONDS = 20
+ROLES = ("server", "controller", "gateway")
 
 # Messages sent, messages received and bytes sent, by the socket's inode.
 SocketCounters = dict[str, tuple[int, ...]]
@@ -37,18 +35,13 @@ def read_socket_counters() -> SocketCounters:
     }
 
 
-def read_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def measure_processes(pids: list[int]) -> dict[int, dict[str, float]]:
     start_time = time.monotonic()
-    start_cpu = {pid: read_cpu_seconds(pid) for pid in pids}
+    start_cpu = {pid: read_cpu_seconds([pid]) for pid in pids}
     before = read_socket_counters()
     time.sleep(SAMPLE_SECONDS)
     seconds = time.monotonic() - start_time
-    end_cpu = {pid: read_cpu_seconds(pid) for pid in pids}
+    end_cpu = {pid: read_cpu_seconds([pid]) for pid in pids}
     after = read_socket_counters()
     results = {}
     for pid in pids:
@@ -69,14 +62,13 @@ def measure_processes(pids: list[int]) -> dict[int, dict[str, float]]:
     return results
 
 
-def measure_cluster(data_directory: Path) -> None:
-    nodes = json.loads((data_directory / "nodes.json").read_text())
-    pids = [node["pid"] for node in nodes]
-    print(f"CPU until ready: {sum(map(read_cpu_seconds, pids)) / len(pids):.2f} s for each node")
+def measure_cluster(cluster: Cluster) -> None:
+    pids = [pid for role in ROLES for pid in cluster.list_pids(role)]
+    print(f"CPU until ready: {read_cpu_seconds(pids) / len(pids):.2f} s for each node")
     time.sleep(SETTLING_SECONDS)
     results = measure_processes(pids)
-    for role in ["server", "controller", "gateway"]:
-        rows = [results[node["pid"]] for node in nodes if node["role"] == role]
+    for role in ROLES:
+        rows = [results[pid] for pid in cluster.list_pids(role)]
         print(f"{role}: median and maximum of {len(rows)}")
         for name in rows[0]:
             values = [row[name] for row in rows]
@@ -84,18 +76,17 @@ def measure_cluster(data_directory: Path) -> None:
 
 
 def main() -> None:
-    if len(sys.argv) < 3:
-        sys.exit(__doc__)
-    binary, model, *options = sys.argv[1:]
-    with tempfile.TemporaryDirectory() as directory:
-        arguments = ["--data-dir", directory, "--model", model, "--port", "0", "--detach"]
-        start_time = time.monotonic()
-        subprocess.run([binary, "up", *arguments, *options], check=True)
-        try:
-            print(f"Ready after {time.monotonic() - start_time:.1f} s")
-            measure_cluster(Path(directory))
-        finally:
-            subprocess.run([binary, "down", "--data-dir", directory], check=True)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model", type=Path)
+    parser.add_argument("--partitions", type=int, default=40)
+    parser.add_argument("--replicas", type=int, default=3)
+    parser.add_argument("--gateways", type=int, default=1)
+    arguments = parser.parse_args()
+    start_time = time.monotonic()
+    layout = (arguments.partitions, arguments.replicas)
+    with run_cluster(arguments.model, *layout, gateway_count=arguments.gateways) as cluster:
+        print(f"Ready after {time.monotonic() - start_time:.1f} s")
+        measure_cluster(cluster)
 
 
 if __name__ == "__main__":
