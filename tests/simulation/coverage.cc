@@ -56,6 +56,12 @@ constexpr auto kLogPatterns = std::to_array<std::pair<std::string_view, Branch>>
     {"cannot write the training log", Branch::kFailedLogWrite},
 });
 
+// Dedicated scorers are followers too, but are in `view` already.
+bool HasJoiner(const wire::Prepare& prepare, const ServerSet& view) {
+  return std::ranges::any_of(ServerSet(prepare.followers()).ListServers(),
+                             [&](NodeId follower) { return !view.Contains(follower); });
+}
+
 }  // namespace
 
 std::string_view GetBranchName(size_t branch_index) { return kBranchNames[branch_index]; }
@@ -74,7 +80,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       return Count(Branch::kDeclinedPass, message.pass_result().is_declined());
     case wire::Envelope::kPrepare:
       return Count(Branch::kPrepareWithJoiner,
-                   !ServerSet(message.prepare().followers()).ListServers().empty());
+                   HasJoiner(message.prepare(), ServerSet(decision_.record().view())));
     case wire::Envelope::kPrepared:
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
     case wire::Envelope::kDeltaReply:

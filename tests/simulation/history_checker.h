@@ -26,7 +26,6 @@ class HistoryChecker final : public Observer {
   const RowBatch& score_rows() const { return score_rows_; }
   // The newest version in any reply so far. A request that is sent now must get it or a later one.
   Version seen_version() const { return seen_version_; }
-  size_t applied_batch_count() const { return applied_.size(); }
   TimePoint last_commit_time() const {
     return commits_.empty() ? TimePoint() : commits_.back().time;
   }

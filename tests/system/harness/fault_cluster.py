@@ -18,7 +18,6 @@ from harness.processes import (
 )
 from harness.workload import BENCH_SCORE_REQUEST
 
-ZONE_COUNT = 3
 # Further servers share hosts, which keeps every host index below 100.
 MAX_SERVER_HOST_COUNT = 60
 
@@ -155,10 +154,6 @@ class FaultCluster(Deployment):
 
     def get_coordinator(self):
         return self.fetch_report()["coordinator"]
-
-    def get_health(self, name, gateway_index=0):
-        nodes = self.fetch_report(gateway_index)["nodes"]
-        return next(node["health"] for node in nodes if node["name"] == name)
 
     def wait_for_training(self, gateway_index=0, step_count=3):
         """Waits until step_count further steps with batches have been committed."""
