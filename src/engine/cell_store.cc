@@ -5,6 +5,8 @@
 #include <limits>
 #include <memory>
 
+#include "model/connection_digest.h"
+
 namespace neurocut {
 namespace {
 
@@ -133,6 +135,36 @@ void LoadDestinations(const ModelSettings& settings, const NetworkSlice& slice, 
   }
 }
 
+// Hashes the connections from the words [begin, end) of the source index. The lookups of a block's
+// targets have a loop of their own, so that their cache misses overlap.
+Digest HashSourceWords(const CellStore& store, std::span<const NeuronId> hidden_ids, size_t begin,
+                       size_t end) {
+  constexpr size_t kBlockSize = 2048;
+  const LocalIndex first_hidden = store.layer_offsets[1];
+  Digest sum = 0;
+  std::vector<NeuronId> sources;  // One for each cell of the block, which ends at `block_end`.
+  ParameterIndex block_end = 0;
+  std::vector<Connection> connections;
+  const auto hash_block = [&] {
+    connections.resize(sources.size());
+    std::ranges::transform(
+        store.cells.span().first(block_end).last(sources.size()), connections.begin(),
+        [=](Cell cell) { return Connection{hidden_ids[cell.key - first_hidden], cell.value}; });
+    sum += HashConnections(sources, connections);
+    sources.clear();
+  };
+  const auto add_source = [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
+    sources.insert(sources.end(), last - first, source);
+    block_end = last;
+    if (sources.size() >= kBlockSize) hash_block();
+  };
+  for (size_t word_index = begin; word_index < end; ++word_index) {
+    store.sources.VisitWord(word_index, add_source);
+  }
+  hash_block();
+  return sum;
+}
+
 }  // namespace
 
 StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partition,
@@ -176,18 +208,13 @@ Status CellStore::ValidateChanges(std::span<const Change> changes) const {
 
 Digest CellStore::ComputeDigest(ThreadPool& threads) const {
   std::atomic<Digest> digest = 0;
+  // Targets are looked up at random, and this array is a sixth the size of their cells.
+  HugePageArray<NeuronId> hidden_ids(layer_offsets.back() - layer_offsets[1]);
+  for (size_t index = 0; index < hidden_ids.size(); ++index) {
+    hidden_ids[index] = cells[GetNeuronCell(layer_offsets[1] + index)].key;
+  }
   VisitRanges(sources.word_count(), threads, [&](size_t begin, size_t end) {
-    Digest sum = 0;
-    for (size_t word_index = begin; word_index < end; ++word_index) {
-      sources.VisitWord(word_index,
-                        [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
-                          for (size_t index = first; index < last; ++index) {
-                            const NeuronId target = cells[GetNeuronCell(cells[index].key)].key;
-                            sum += HashConnection(source, target, cells[index].value);
-                          }
-                        });
-    }
-    digest += sum;
+    digest += HashSourceWords(*this, hidden_ids.span(), begin, end);
   });
   VisitRanges(cells.size() - connection_count, threads, [&](size_t begin, size_t end) {
     Digest sum = 0;

@@ -3,6 +3,8 @@
 // draws, and the compiler vectorizes it.
 #include "model/target_draws.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <array>
 #include <numeric>
@@ -19,6 +21,8 @@ namespace {
 
 // A hub's probability is proportional to (rank + kHubRankOffset)^-2.
 constexpr double kHubRankOffset = 200;
+// hwy::Sorter makes a system call, which fewer keys do not repay.
+constexpr size_t kMinVectorSortSize = 64;
 
 template <typename Value>
 using PerSource = std::array<Value, kMaxSourcesPerBlock>;
@@ -142,7 +146,11 @@ std::span<uint64_t> DrawHubs(NeuronRange layer, NeuronRange selected,
   std::copy_n(draw_counts.begin(), streams.size(), ranges.ends.begin());
   std::fill_n(ranges.stratum_sizes.begin(), streams.size(), 0);
   const std::span<uint64_t> keys = DrawSelected(streams, ranges, selected, buffers, draw);
-  std::ranges::sort(keys);
+  if (keys.size() >= kMinVectorSortSize) {
+    hwy::Sorter()(keys.data(), keys.size(), hwy::SortAscending());
+  } else {
+    std::ranges::sort(keys);
+  }
   return keys;
 }
 
