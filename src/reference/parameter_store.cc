@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMinGroupsPerSegment = 16;
 constexpr size_t kConnectionsPerBlock = (32 << 20) / sizeof(Connection);
+constexpr size_t kConnectionsPerPage = 4096 / sizeof(Connection);
+constexpr size_t kConnectionsPerHugePage = (2 << 20) / sizeof(Connection);
+constexpr uint64_t kCachedBytesPerSpareBlock = 128 << 20;
+constexpr size_t kMaxSpareBlockCount = 16;
 
 size_t DivideRoundingUp(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -70,6 +74,33 @@ std::span<const ParameterStore::ModifiedWeight> ParameterStore::GetModifiedWeigh
   return weights.subspan(begin, records_[source].modified_weights_end - begin);
 }
 
+MappedArray<Connection> ParameterStore::TakeBlock(size_t min_size) {
+  const std::lock_guard lock(spare_blocks_mutex_);
+  if (spare_blocks_.empty() || min_size > kConnectionsPerBlock) {
+    return MappedArray<Connection>(std::max(kConnectionsPerBlock, min_size));
+  }
+  MappedArray<Connection> block = std::move(spare_blocks_.back());
+  spare_blocks_.pop_back();
+  return block;
+}
+
+// The first write to a huge page takes milliseconds on a virtual machine. In Load, all other
+// threads would soon wait for the segment's mutex; here, they fault on different pages.
+void ParameterStore::RefillSpareBlocks() {
+  const size_t old_count = spare_blocks_.size();
+  const size_t new_count =
+      std::min<uint64_t>(GetCachedBytes() / kCachedBytesPerSpareBlock, kMaxSpareBlockCount);
+  if (old_count >= new_count) return;
+  while (spare_blocks_.size() < new_count) spare_blocks_.emplace_back(kConnectionsPerBlock);
+  constexpr size_t kHugePagesPerBlock = kConnectionsPerBlock / kConnectionsPerHugePage;
+  thread_pool_.RunTasks((new_count - old_count) * kHugePagesPerBlock, [&](size_t index, size_t) {
+    MappedArray<Connection>& block = spare_blocks_[old_count + index / kHugePagesPerBlock];
+    for (size_t offset = 0; offset < kConnectionsPerHugePage; offset += kConnectionsPerPage) {
+      block[index % kHugePagesPerBlock * kConnectionsPerHugePage + offset] = {};
+    }
+  });
+}
+
 void ParameterStore::Load(NeuronId source, std::vector<Connection>& buffer) {
   network_.GetConnections(source, buffer);
   for (const auto [index, weight] : GetModifiedWeights(source)) buffer[index].weight = weight;
@@ -82,8 +113,7 @@ void ParameterStore::Load(NeuronId source, std::vector<Connection>& buffer) {
   const std::lock_guard lock(segment.mutex);
   if (record.is_cached) return;
   if (segment.unused.size() < buffer.size()) {
-    const size_t block_size = std::max(kConnectionsPerBlock, buffer.size());
-    segment.unused = segment.blocks.emplace_back(block_size).GetElements();
+    segment.unused = segment.blocks.emplace_back(TakeBlock(buffer.size())).GetElements();
   }
   std::ranges::copy(buffer, segment.unused.begin());
   record.connections = segment.unused.data();
@@ -135,6 +165,7 @@ void ParameterStore::TrimCache() {
     segment.cached_bytes = 0;
     next_evicted_segment_ = (next_evicted_segment_ + 1) % segments_.size();
   }
+  RefillSpareBlocks();
 }
 
 }  // namespace neurocut

@@ -44,7 +44,8 @@ class ParameterStore {
     return {record.connections, record.connection_count};
   }
 
-  // Evicts connections until the cache is within its limit. Not thread-safe.
+  // Evicts connections until the cache is within its limit, and prepares up to 512 MiB for
+  // later loads. Not thread-safe.
   void TrimCache();
   // Neither is thread-safe.
   uint64_t GetCachedBytes() const;
@@ -75,6 +76,8 @@ class ParameterStore {
     uint64_t cached_bytes = 0;
   };
 
+  MappedArray<Connection> TakeBlock(size_t min_size);
+  void RefillSpareBlocks();
   void Load(NeuronId source, std::vector<Connection>& buffer);
   // As of the last eviction of `source`.
   std::span<const ModifiedWeight> GetModifiedWeights(NeuronId source) const;
@@ -87,6 +90,8 @@ class ParameterStore {
   MappedArray<Record> records_;
   const size_t segment_size_;  // A multiple of kNeuronsPerGroup.
   std::vector<Segment> segments_;
+  std::mutex spare_blocks_mutex_;
+  std::vector<MappedArray<Connection>> spare_blocks_;          // Their pages are resident.
   std::vector<std::vector<ModifiedWeight>> modified_weights_;  // One list for each group.
   size_t next_evicted_segment_ = 0;
 };

@@ -7,6 +7,19 @@ namespace {
 
 constexpr double kCandidateSlotsPerTerm = 3;
 
+// Returns the indices below `count` that satisfy `predicate`, in `buffer`. Callers use it where a
+// branch on the predicate would be unpredictable.
+std::span<const uint32_t> FilterIndices(size_t count, std::vector<uint32_t>& buffer,
+                                        auto predicate) {
+  if (buffer.size() < count) buffer.resize(count);
+  uint32_t* end = buffer.data();
+  for (uint32_t index = 0; index < count; ++index) {
+    *end = index;
+    end += predicate(index) ? 1 : 0;
+  }
+  return {buffer.data(), end};
+}
+
 }  // namespace
 
 ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
@@ -26,9 +39,10 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
       const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
       logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, neuron.activation));
       if (layer_index + 1 == settings.layers.size()) continue;
-      neuron.connections = state_.store.GetConnections(neuron.id, load_buffer_);
-      sources_.emplace_back(neuron.connections, neuron.activation);
-      result_.visit_count += neuron.connections.size();
+      const std::span connections = state_.store.GetConnections(neuron.id, load_buffer_);
+      neuron.first_connection = connections.data();
+      sources_.emplace_back(connections, neuron.activation);
+      result_.visit_count += connections.size();
     }
     for (const TermSource& source : std::span(sources_).subspan(active_begin)) {
       PrefetchAddress(source.connections.data());
@@ -65,20 +79,18 @@ void RowEvaluator::ActivateLayer(size_t layer_index) {
 
   // A bias is read only if it can decide the outcome. Consecutive prefetches overlap their misses.
   const auto entries = trace.candidates.GetEntries();
-  undecided_indices_.resize(entries.size());
-  size_t undecided_count = 0;
-  for (uint32_t index = 0; index < entries.size(); ++index) {
-    undecided_indices_[undecided_count] = index;
-    undecided_count += entries[index].value.sum > largest_inactive_sum ? 1 : 0;
-  }
-  undecided_indices_.resize(undecided_count);
-  for (const uint32_t index : undecided_indices_) state_.store.PrefetchNeuron(entries[index].key);
-  for (const uint32_t index : undecided_indices_) {
+  const auto undecided_indices = FilterIndices(entries.size(), kept_indices_, [&](size_t index) {
+    return entries[index].value.sum > largest_inactive_sum;
+  });
+  for (const uint32_t index : undecided_indices) state_.store.PrefetchNeuron(entries[index].key);
+  const float activation_cap = state_.settings.activation_cap;
+  for (const uint32_t index : undecided_indices) {
     auto& [neuron, candidate] = entries[index];
     const float activation = ComputeActivation(candidate.sum, state_.store.GetNeuron(neuron).bias,
-                                               threshold, state_.settings.activation_cap);
+                                               threshold, activation_cap);
     if (activation <= 0) continue;
     candidate.active_index = active_neurons_.size();
+    candidate.is_in_linear_range = IsInLinearRange(activation, activation_cap);
     active_neurons_.emplace_back(neuron, activation);
   }
 }
@@ -99,7 +111,7 @@ void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals
         neuron.error =
             ComputeNeuronError(neuron.error_sum + ComputeErrorTerm(output_error, output_weight));
       }
-      terms.neurons.emplace_back(neuron.id, ToFixed(neuron.error.value_or(0)),
+      terms.neurons.emplace_back(neuron.id, ToFixed(neuron.error),
                                  ComputeGradientTerm(output_error, neuron.activation));
     }
     PropagateErrors(trace, terms, totals);
@@ -108,17 +120,17 @@ void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals
 
 void RowEvaluator::PropagateErrors(const LayerTrace& trace, GradientTerms& terms,
                                    ReferenceTotals& totals) {
-  for (size_t index = 0; index < trace.terms.size(); ++index) {
-    const uint32_t target_index = trace.targets[index]->active_index;
-    if (target_index == kInactive) continue;
-    const std::optional<float> error = active_neurons_[target_index].error;
-    if (!error) continue;
+  const auto term_indices = FilterIndices(trace.terms.size(), kept_indices_, [&](size_t index) {
+    return trace.targets[index]->is_in_linear_range;
+  });
+  totals.gradient_connection_count += term_indices.size();
+  for (const uint32_t index : term_indices) {
+    const float error = active_neurons_[trace.targets[index]->active_index].error;
     const auto [source_index, connection] = trace.terms[index];
     ActiveNeuron& source = active_neurons_[source_index];
-    source.error_sum += ComputeErrorTerm(*error, connection->weight);
-    terms.connections.emplace_back(source.id, connection - source.connections.data(),
-                                   ComputeGradientTerm(*error, source.activation));
-    ++totals.gradient_connection_count;
+    source.error_sum += ComputeErrorTerm(error, connection->weight);
+    terms.connections.emplace_back(source.id, connection - source.first_connection,
+                                   ComputeGradientTerm(error, source.activation));
   }
 }
 

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <optional>
 #include <ranges>
 #include <span>
 #include <vector>
@@ -86,17 +85,17 @@ class RowEvaluator {
   struct ActiveNeuron {
     NeuronId id = 0;
     float activation = 0;
-    std::span<const Connection> connections;
-    Fixed error_sum = 0;         // Over its outgoing connections.
-    std::optional<float> error;  // Absent outside the linear range.
+    const Connection* first_connection = nullptr;
+    Fixed error_sum = 0;  // Over its outgoing connections.
+    float error = 0;      // 0 outside the linear range.
   };
 
   // A neuron that SelectTerms did not prove inactive.
   struct Candidate {
     Fixed sum = 0;
-    uint32_t active_index = kInactive;  // Into active_neurons_.
+    uint32_t active_index = 0;  // Into active_neurons_. Valid only if the neuron is active.
+    bool is_in_linear_range = false;
   };
-  static constexpr uint32_t kInactive = UINT32_MAX;
 
   // What the backward pass needs from the forward pass over one layer.
   struct LayerTrace {
@@ -123,7 +122,7 @@ class RowEvaluator {
   // Scratch memory of single calls.
   std::vector<Connection> load_buffer_;
   TermFilterBuffers filter_buffers_;
-  std::vector<uint32_t> undecided_indices_;
+  std::vector<uint32_t> kept_indices_;
 };
 
 }  // namespace neurocut
