@@ -52,23 +52,6 @@ void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_acti
     SumSelectedVisits(tile, bias_activated);
     AppendSparseCandidates(tile, connections != nullptr || tile.row_end - tile.row_begin > 1,
                            candidates);
-#ifdef STAT
-    {
-      static std::map<int, std::array<double, 7>> m;
-      auto& a = m[tile.target_begin];
-      a[0]++;
-      a[1] += tile.line_count;
-      a[2] += filter_.visit_count;
-      a[3] += filter_.selected_visits.size();
-      a[4] += sums_.sum_positions().size();
-      a[5] += candidate_terms_.size();
-      a[6] += filter_.unfinished_lines.size();
-      if (a[0] == 2000) {
-        for (auto x : a) fprintf(stderr, "%.1f ", x / 2000);
-        fprintf(stderr, "T %f\n", ToFloat(tile.sum_bound));
-      }
-    }
-#endif
     if (connections != nullptr) TraceSelectedVisits(tile, first_position, *connections);
   }
 }
