@@ -52,7 +52,7 @@ def time_command(*arguments: object, output_path: Path = Path(os.devnull)) -> No
     )
 
 
-def wait_for_status(cluster: Cluster, predicate: Callable[[Any], bool]) -> None:
+def wait_for_status(cluster: Cluster, predicate: Callable[[Any], object]) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not predicate(status := cluster.fetch_status()):
         if time.monotonic() > deadline:

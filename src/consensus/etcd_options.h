@@ -28,9 +28,9 @@ struct EtcdOptions {
   // Data of a cluster with another id is refused.
   std::string cluster_id;
   // Lets a cold start proceed with a bare majority of controllers and a single copy, until this
-  // controller's member first votes. Off by default, because it loses
-  // acknowledged writes if one of their disks is old or empty. Turn it on when the
-  // other controllers cannot be brought back; see journal/etcd-start-gate.md.
+  // controller's member first votes. Off by default, because it loses acknowledged writes if one of
+  // their disks is old or empty. Turn it on when the other controllers cannot be brought back; see
+  // journal/etcd-start-gate.md.
   bool accept_bare_majority = false;
 };
 

@@ -7,11 +7,9 @@
 
 namespace neurocut {
 
-inline constexpr uint32_t kMaxZipfValueCount = (1 << 24) - 1;
-
 // Returns a rank in [1, value_count] with probability proportional to 1 / rank, by integer
 // rejection sampling: it draws a power of two and a rank between it and the next, both uniformly,
-// and accepts with probability power / rank. Requires 1 <= value_count <= kMaxZipfValueCount.
+// and accepts with probability power / rank. Requires 1 <= value_count < 2^24.
 inline uint32_t DrawZipfRank(Random& random, uint32_t value_count) {
   const uint64_t power_count = std::bit_width(value_count);
   while (true) {
