@@ -34,7 +34,8 @@ class Directory {
 
   // Replaces any file of that name.
   virtual StatusOr<std::unique_ptr<WritableFile>> CreateFile(const std::string& name) = 0;
-  // Makes the content of a file durable that an earlier process wrote.
+  // Makes the content of a file durable that an earlier process wrote. Later reads omit what
+  // a failed Sync of that process left in the page cache only.
   virtual Status SyncFile(const std::string& name) = 0;
   virtual Status RenameFile(const std::string& old_name, const std::string& new_name) = 0;
   // Succeeds if the file does not exist.

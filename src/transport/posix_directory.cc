@@ -147,8 +147,11 @@ class PosixDirectory final : public Directory {
   }
 
   Status SyncFile(const std::string& name) override {
-    ASSIGN_OR_RETURN(OpenFile file, Open(name, O_RDONLY));
-    return PosixWritableFile(std::move(file)).Sync();
+    ASSIGN_OR_RETURN(const OpenFile file, Open(name, O_RDONLY));
+    if (fdatasync(file.descriptor()) != 0) return MakeFileError("sync", file.path());
+    // Pages whose write-back failed stay cached and count as clean, so no sync writes them.
+    const int error_number = posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    return error_number == 0 ? OkStatus() : MakeFileError("evict", file.path(), error_number);
   }
 
   Status RenameFile(const std::string& old_name, const std::string& new_name) override {

@@ -1,1 +1,1 @@
-neurocut_add_test(storage neurocut_storage neurocut_simulation)
+neurocut_add_test(storage neurocut_storage neurocut_simulation neurocut_transport)
