@@ -11,6 +11,13 @@ constexpr uint64_t kMaxQueuedBytes = 256 << 20;
 constexpr int kMaxRequestedRecords = 512;
 constexpr int kMaxRequestedSegments = 32;
 
+Status CheckArithmeticVersion(const wire::Record& record) {
+  if (record.arithmetic_version() == kArithmeticVersion) return OkStatus();
+  return MakeError(StatusCode::kUnimplemented,
+                   "version {} uses arithmetic version {}; this build has {}", record.version(),
+                   record.arithmetic_version(), kArithmeticVersion);
+}
+
 }  // namespace
 
 uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
@@ -38,6 +45,9 @@ void LogReplica::Load(LogContents contents) {
     stored_ledger_version_ = ledger_.version();
   }
   for (wire::Record& record : contents.records) {
+    if (Status status = CheckArithmeticVersion(record); !status.ok()) {
+      return environment_.Halt(status);
+    }
     const Version version(record.version());
     const uint64_t hash = HashRecord(record);
     records_[version] = {std::move(record), hash, true};
@@ -83,11 +93,8 @@ void LogReplica::AddRecord(const wire::Record& record) {
         record.version()));
   }
   if (same != records_.end()) return;
-  if (record.arithmetic_version() != kArithmeticVersion) {
-    return environment_.Halt(MakeError(
-        StatusCode::kUnimplemented, "version {} uses arithmetic version {}; this build has {}",
-        record.version(), record.arithmetic_version(), kArithmeticVersion));
-  }
+  if (Status status = CheckArithmeticVersion(record); !status.ok())
+    return environment_.Halt(status);
   records_[version] = {record, hash};
   QueueBlock(BlockType::kRecord, version, record.SerializeAsString(), {});
   AdvanceLedger();
