@@ -1,5 +1,6 @@
 #include "consensus/member_process.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -14,6 +15,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/files.h"
 #include "base/log_rotation.h"
 #include "consensus/naming.h"
 
@@ -105,6 +107,42 @@ std::string FindFailureLine(const fs::path& log_path) {
   return (fatal_line.empty() ? last_line : fatal_line).substr(0, kMaxLineBytes);
 }
 
+// Returns the first line of the output of `etcd --version`.
+StatusOr<std::string> ReadVersionLine(const fs::path& binary) {
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return MakeSystemError("create", "a pipe");
+  const FileDescriptor reader(descriptors[0]);
+  FileDescriptor writer(descriptors[1]);
+  const std::array<const char*, 3> arguments = {binary.c_str(), "--version", nullptr};
+  const pid_t parent_pid = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) return MakeSystemError("start", binary);
+  if (pid == 0) {
+    ExecuteChild(parent_pid, writer.get(), writer.get(),
+                 const_cast<char* const*>(arguments.data()));
+  }
+  writer = FileDescriptor();
+  const StatusOr<std::string> output = ReadToEnd(reader, binary);
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  if (!output.ok()) return output.status();
+  return output->substr(0, output->find('\n'));
+}
+
+// The gate parses the member's files, and relies on the order in which etcd 3.4 writes them.
+Status CheckEtcdVersion(const fs::path& binary) {
+  constexpr std::string_view kPrefix = "etcd Version: 3.4.";
+  constexpr int kMinPatchLevel = 23;
+  ASSIGN_OR_RETURN(const std::string line, ReadVersionLine(binary));
+  if (int patch_level = 0; line.starts_with(kPrefix) &&
+                           absl::SimpleAtoi(line.substr(kPrefix.size()), &patch_level) &&
+                           patch_level >= kMinPatchLevel) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{} reports '{}'; expected etcd 3.4.{} or a later 3.4 release", binary.string(),
+                   line, kMinPatchLevel);
+}
+
 }  // namespace
 
 StatusOr<fs::path> FindEtcdBinary(const fs::path& configured_path) {
@@ -118,11 +156,15 @@ StatusOr<fs::path> FindEtcdBinary(const fs::path& configured_path) {
       if (!directory.empty()) candidates.push_back(fs::path(std::string(directory)) / "etcd");
     }
   }
+  Status version_status;
   for (const fs::path& candidate : candidates) {
     if (fs::is_regular_file(candidate, error) && access(candidate.c_str(), X_OK) == 0) {
-      return fs::absolute(candidate, error);
+      const Status status = CheckEtcdVersion(candidate);
+      if (status.ok()) return fs::absolute(candidate, error);
+      version_status.Update(status);
     }
   }
+  RETURN_IF_ERROR(version_status);
   return MakeError(StatusCode::kNotFound, "no etcd executable at {}{}", candidates[0].string(),
                    configured_path.empty() ? " or in PATH; install the etcd-server package" : "");
 }

@@ -21,7 +21,8 @@ struct MemberLaunch {
   int inherited_descriptor = -1;
 };
 
-// Returns the absolute path of the binary that EtcdOptions::etcd_binary selects.
+// Returns the absolute path of the binary that EtcdOptions::etcd_binary selects. Runs each
+// candidate, and skips those of an unsupported version.
 StatusOr<std::filesystem::path> FindEtcdBinary(const std::filesystem::path& configured_path);
 
 std::string GetPeerUrl(const EtcdOptions& options, uint32_t controller_index);

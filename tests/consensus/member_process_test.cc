@@ -17,12 +17,17 @@ using testing::HasSubstr;
 
 class MemberProcessTest : public testing::Test {
  protected:
+  fs::path WriteScript(const std::string& script) {
+    fs::path path = cluster_.root() / "etcd";
+    std::ofstream(path) << "#!/bin/sh\n" << script << "\n";
+    fs::permissions(path, fs::perms::owner_all);
+    return path;
+  }
+
   void StartScript(const std::string& script) {
     EtcdOptions options = cluster_.options();
     options.data_directory = cluster_.root();
-    options.etcd_binary = cluster_.root() / "etcd";
-    std::ofstream(options.etcd_binary) << "#!/bin/sh\n" << script << "\n";
-    fs::permissions(options.etcd_binary, fs::perms::owner_all);
+    options.etcd_binary = WriteScript(script);
     process_ = MemberProcess::Start(options, {.inherited_descriptor = STDERR_FILENO}).value();
   }
 
@@ -62,6 +67,16 @@ TEST_F(MemberProcessTest, BoundsTheLogFile) {
   EXPECT_TRUE(process_->CheckRunning().ok());
   EXPECT_EQ(fs::file_size(log_path), 0);
   EXPECT_EQ(fs::file_size(cluster_.root() / "etcd.log.1"), 3'000'000);
+}
+
+TEST_F(MemberProcessTest, AcceptsOnlyEtcdVersionsWhoseFilesTheGateReads) {
+  const auto check_version = [&](const std::string& version) {
+    return FindEtcdBinary(WriteScript("echo 'etcd Version: " + version + "'")).status();
+  };
+  for (const char* version : {"3.4.23", "3.4.100"}) EXPECT_TRUE(check_version(version).ok());
+  for (const char* version : {"3.3.27", "3.4.9", "3.5.2", "3.6.30", "unknown"}) {
+    EXPECT_THAT(check_version(version).ToString(), HasSubstr(version));
+  }
 }
 
 }  // namespace
