@@ -1,7 +1,9 @@
 #include "cluster/credential_files.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <array>
 
 #include "cluster/files.h"
@@ -33,6 +35,11 @@ Status CopyCredentialFile(const fs::path& source_directory, std::string_view nam
                           const fs::path& directory, FileAccess access) {
   ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(source_directory / name));
   return WriteFileAtomically(directory / name, content, access);
+}
+
+// RFC 6750, section 2.1.
+bool IsTokenCharacter(char character) {
+  return absl::ascii_isalnum(character) || std::string_view("-._~+/=").contains(character);
 }
 
 }  // namespace
@@ -89,6 +96,12 @@ StatusOr<std::vector<BearerToken>> ReadTokens(const fs::path& directory) {
       if (secret.size() < kMinTokenLength) {
         return MakeError(StatusCode::kInvalidArgument, "{}: a token has fewer than {} characters",
                          (directory / file.name).string(), kMinTokenLength);
+      }
+      if (!std::ranges::all_of(secret, IsTokenCharacter)) {
+        return MakeError(
+            StatusCode::kInvalidArgument,
+            "{}: a token may have only letters, digits and -._~+/=, and the file takes no comments",
+            (directory / file.name).string());
       }
       tokens.push_back({std::string(secret), file.rights});
     }

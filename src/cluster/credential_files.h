@@ -34,7 +34,7 @@ Status WriteClientCredentials(const std::filesystem::path& authority_directory,
 
 TlsFiles GetTlsFiles(const std::filesystem::path& directory, const std::string& node_name);
 
-// Fails unless there is at least one token, and each has at least 32 characters.
+// Fails unless there is at least one token, and each has at least 32 characters of RFC 6750.
 StatusOr<std::vector<BearerToken>> ReadTokens(const std::filesystem::path& directory);
 
 }  // namespace neurocut

@@ -21,7 +21,11 @@ StatusOr<Rights> AccessPolicy::Authenticate(std::string_view authorization) cons
   for (const BearerToken& token : tokens_) {
     if (!secret.empty() && token.secret.size() == secret.size() &&
         CRYPTO_memcmp(token.secret.data(), secret.data(), secret.size()) == 0) {
-      rights = token.rights;
+      if (!rights) rights.emplace();
+      for (const auto right :
+           {&Rights::can_score, &Rights::can_train, &Rights::can_monitor, &Rights::is_admin}) {
+        (*rights).*right |= token.rights.*right;
+      }
     }
   }
   if (!rights) return MakeError(StatusCode::kUnauthenticated, "the bearer token is not valid");
