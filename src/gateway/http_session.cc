@@ -102,6 +102,11 @@ Status HttpSession::CheckAccess(const HttpMessage& message) const {
   if (message.method != route.method) {
     return MakeError(StatusCode::kUnimplemented, "{} takes {} requests", route.path, route.method);
   }
+  // Any web page can make a browser on this machine POST to loopback, always with this field.
+  if (message.has_origin && message.method == "POST" && server_.options.tokens.empty()) {
+    return absl::PermissionDeniedError(
+        "a gateway without tokens refuses a POST with an Origin header");
+  }
   return CheckRight(rights, route.right);
 }
 

@@ -41,6 +41,8 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
     if (this->is_header_done()) return;  // A trailer field.
     if (name == http::field::authorization) {
       message_.authorization.assign(value.data(), value.size());
+    } else if (name == http::field::origin) {
+      message_.has_origin = true;
     } else if (name == http::field::expect) {
       message_.expects_continue = beast::iequals(value, "100-continue");
     } else if (name == http::field::transfer_encoding && !beast::iequals(value, "chunked")) {
@@ -115,6 +117,7 @@ class BeastParser final : public HttpParser {
     message_.authorization.clear();
     message_.inference_header_length.clear();
     message_.expects_continue = false;
+    message_.has_origin = false;
     header_byte_count_ = 0;
     reader_.emplace(message_);
     reader_->header_limit(max_header_bytes_);

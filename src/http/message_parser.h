@@ -21,6 +21,7 @@ struct HttpMessage {
   bool is_http_1_0 = false;
   bool is_keep_alive = false;
   bool expects_continue = false;
+  bool has_origin = false;
   std::string body;
 };
 

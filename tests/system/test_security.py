@@ -1,6 +1,9 @@
 """A missing or wrong token or certificate gets nothing from any port."""
 
+import contextlib
 import dataclasses
+import http.client
+import json
 import re
 import socket
 import ssl
@@ -179,6 +182,17 @@ def test_gateway_needs_tls_and_a_token_with_the_right(start_cluster, create_depl
     logs = "".join(path.read_text() for path in cluster.list_log_files())
     for secret in (admin.token[:-1], scorer.token, trainer.token, private_row["customer"]):
         assert secret not in logs
+
+
+def test_gateway_without_tokens_refuses_posts_from_web_pages(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    # A browser sends this content type to any origin without a preflight request.
+    headers = {"Origin": "https://example.com", "Content-Type": "text/plain"}
+    connection = http.client.HTTPConnection(urlsplit(gateway.url).netloc, timeout=TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        connection.request("POST", "/v1/train", json.dumps(make_batch(0)), headers)
+        assert connection.getresponse().status == 403
+    assert not gateway.train_batch(make_batch(0))["duplicate"]
 
 
 def test_node_without_credentials_stays_on_loopback(start_cluster):
