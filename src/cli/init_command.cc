@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <map>
 #include <memory>
 
 #include "cli/command.h"
@@ -28,6 +29,23 @@ struct ReplaceOptions {
   std::string new_host;
 };
 
+void PrintControllerWarnings(const ClusterConfig& config) {
+  std::map<std::string, uint32_t> domain_counts;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kController) continue;
+    ++domain_counts["host " + node.host];
+    ++domain_counts["zone " + node.zone];
+  }
+  const uint32_t controller_count = config.CountNodes(Role::kController);
+  for (const auto& [domain, count] : domain_counts) {
+    if (2 * count < controller_count) continue;
+    fmt::print(
+        "Warning:     {} has {} of the {} controllers, so losing its disks can lose acknowledged "
+        "training\n",
+        domain, count, controller_count);
+  }
+}
+
 void PrintPlacement(ModelSize model, const Placement& placement, const std::string& directory) {
   const ClusterConfig& config = placement.config;
   fmt::print("Model:       {} neurons, about {} connections\n", model.neuron_count,
@@ -47,6 +65,7 @@ void PrintPlacement(ModelSize model, const Placement& placement, const std::stri
   for (const HostEntry& entry : placement.unused_entries) {
     fmt::print("No server:   {} is left over\n", entry.host);
   }
+  PrintControllerWarnings(config);
   if (config.replica_count == 1) {
     fmt::print("With 1 replica, scoring and training stop while any server is down.\n");
   }

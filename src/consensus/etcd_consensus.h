@@ -29,9 +29,6 @@ class EtcdConsensus : public ConsensusRegister, public Node {
   // `addresses` is as in EtcdOptions.
   virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
 
-  // True while this controller's member has passed the gate and votes.
-  virtual bool IsMemberVoting() const = 0;
-
   // One line for operators: what the gate does or waits for.
   virtual std::string DescribeState() const = 0;
 };

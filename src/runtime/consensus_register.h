@@ -30,6 +30,9 @@ class ConsensusRegister {
   // and means that the outcome is unknown: the write may still take effect at any later time.
   // If the next call repeats that write, it may return the result of the failed call.
   virtual void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) = 0;
+
+  // False while this controller's own member is no part of any quorum. For monitoring only.
+  virtual bool IsMemberVoting() const { return true; }
 };
 
 }  // namespace neurocut

@@ -141,5 +141,23 @@ TEST(PlacementTest, EveryGroupGetsItsShareOfEachZoneAndHost) {
   }));
 }
 
+TEST(PlacementTest, NoHostGetsAMajorityOfTheControllersInUnevenZones) {
+  for (int host_count = 3; host_count <= 14; ++host_count) {
+    std::vector<HostEntry> entries(host_count);
+    for (int index = 0; index < host_count; ++index) {
+      entries[index] = {.host = fmt::format("host-{}", index),
+                        .zone = index == 0 ? "east" : "west"};
+    }
+    const ClusterConfig config =
+        PlaceNodes({1000, 10'000}, entries, {.host_memory_bytes = 1 << 30}).value().config;
+    std::map<std::string, uint32_t> controller_counts;
+    for (const NodeConfig& node : config.nodes) {
+      if (node.role != Role::kController) continue;
+      EXPECT_LE(++controller_counts[node.host], config.CountNodes(Role::kController) / 2)
+          << host_count << " hosts";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace neurocut

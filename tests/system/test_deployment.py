@@ -2,9 +2,11 @@
 
 import random
 import signal
+import socket
 
 import pytest
-from harness.processes import get_error_output, run_neurocut
+from harness.cluster import Deployment
+from harness.processes import get_error_output, run_neurocut, wait_until
 from harness.workload import PROBE_ROWS, make_batch
 
 
@@ -63,6 +65,33 @@ def test_node_refuses_a_directory_that_is_not_its_own(create_deployment):
     assert 'node = "server-0"' in get_error_output("node", **other_node)
     other_cluster = other_deployment.get_node_options("server-0") | directory
     assert "cluster_id" in get_error_output("node", **other_cluster)
+
+
+def test_controller_is_healthy_only_while_its_etcd_member_votes(create_deployment):
+    deployment = create_deployment()
+    deployment.start()
+    gateway = deployment.get_gateway()
+    node = deployment.list_node_configs("controller")[2]
+    deployment.stop_node(node["name"])
+    version = gateway.train_batch(make_batch(0))["version"]
+
+    def find_caught_up_report():
+        reports = gateway.get_status()["nodes"]
+        return [r for r in reports if r["name"] == node["name"] and r["version"] > version + 10]
+
+    with socket.create_server((node["host"], node["etcd_port"] + 1)):
+        deployment.start_node(node["name"])
+        [report] = wait_until(find_caught_up_report, "the controller's log has caught up")
+        assert report["health"] == "lagging"
+    gateway.wait_until_healthy()
+
+
+def test_init_warns_if_one_failure_domain_has_most_controllers(tmp_path, payment_model):
+    def get_output(host_count):
+        return Deployment(tmp_path / str(host_count)).initialize(payment_model, host_count).stdout
+
+    assert "has 2 of the 3 controllers" in get_output(2)
+    assert "of the 3 controllers" not in get_output(3)
 
 
 def test_lost_host_is_replaced_at_another_address(create_deployment):

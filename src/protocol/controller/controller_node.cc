@@ -153,7 +153,7 @@ void ControllerNode::SendHeartbeatIfDue() {
   *heartbeat.mutable_stamp() = clock_.TakeStamp();
   *heartbeat.mutable_hint() = election_.locator().MakeHint();
   heartbeat.set_is_coordinator(is_coordinator);
-  heartbeat.set_is_caught_up(election_.is_caught_up());
+  heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
   peers_.ObserveHeartbeat(environment_.self(), heartbeat);

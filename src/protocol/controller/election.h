@@ -24,6 +24,7 @@ class Election {
 
   // True once the log's head is at least every record that was committed before this process began.
   bool is_caught_up() const { return is_caught_up_; }
+  bool IsMemberVoting() const { return consensus_.IsMemberVoting(); }
   bool is_coordinator() const { return is_coordinator_; }
   const CoordinatorLocator& locator() const { return locator_; }
   // Whether the outcome of the last Commit is still unknown.
