@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "cluster/files.h"
+#include "engine/snapshot.h"
+#include "model/arithmetic.h"
 
 namespace neurocut {
 namespace {
@@ -15,10 +17,11 @@ constexpr uint32_t kDataDirectoryVersion = 1;
 std::string FormatIdentity(const ClusterConfig& config, NodeId self, uint64_t model_fingerprint) {
   return fmt::format(
       "format_version = {}\ncluster_id = \"{}\"\nnode = \"{}\"\npartitions = {}\nreplicas = {}\n"
-      "controllers = {}\nnode_id = {}\nmodel_fingerprint = \"{:016x}\"\n",
+      "controllers = {}\nnode_id = {}\nmodel_fingerprint = \"{:016x}\"\n"
+      "arithmetic_version = {}\nsnapshot_format_version = {}\n",
       kDataDirectoryVersion, config.cluster_id, config.nodes[self.value()].name,
       config.partition_count, config.replica_count, config.CountNodes(Role::kController),
-      self.value(), model_fingerprint);
+      self.value(), model_fingerprint, kArithmeticVersion, kSnapshotFormatVersion);
 }
 
 Status CompareIdentities(const std::string& stored, const std::string& expected) {

@@ -1,0 +1,57 @@
+"""This build opens the files that earlier builds wrote (docs/disk-formats.md)."""
+
+import json
+import re
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness.cluster import Cluster
+from harness.processes import get_error_output
+
+ARCHIVES = sorted((Path(__file__).parent / "stored").glob("*.tar.xz"))
+assert ARCHIVES
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+def stored_directory(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path / "stored")
+    return tmp_path / "stored"
+
+
+def check_model(cluster, expected_file):
+    expected = json.loads(expected_file.read_text())
+    gateway = cluster.get_gateway()
+    assert list(gateway.get_model_state()) == expected["model_state"]
+    assert gateway.score_rows(expected["rows"])["logits"] == expected["logits"]
+    for batch, applied_version in expected["applied_batches"]:
+        reply = gateway.train_batch(batch)
+        assert (reply["duplicate"], reply["applied_version"]) == (True, applied_version)
+    assert not gateway.train_batch(batch | {"sequence": batch["sequence"] + 1})["duplicate"]
+
+
+@pytest.mark.parametrize("name", ["generated", "imported"])
+def test_stored_cluster_is_recovered(stored_directory, manage_cluster, name):
+    cluster = manage_cluster(Cluster(stored_directory / name))
+    cluster.start()
+    check_model(cluster, stored_directory / f"{name}.json")
+
+
+def test_cluster_starts_from_a_stored_export(stored_directory, start_cluster):
+    cluster = start_cluster(model=stored_directory / "export", servers=1)
+    check_model(cluster, stored_directory / "generated.json")
+
+
+def test_node_refuses_a_directory_of_another_version(create_deployment):
+    deployment = create_deployment()
+    deployment.start_node("server-0")
+    deployment.stop_node("server-0")
+    options = deployment.get_node_options("server-0")
+    identity_file = options["data_dir"] / "identity"
+    identity = identity_file.read_text()
+    for key in ("format_version", "arithmetic_version", "snapshot_format_version"):
+        changed_identity, count = re.subn(rf"(?m)^{key} = \d+$", f"{key} = 99", identity)
+        assert count == 1
+        identity_file.write_text(changed_identity)
+        assert f"{key} = 99" in get_error_output("node", **options)
