@@ -11,6 +11,7 @@
 #include "bench/run_monitor.h"
 #include "client/blocking_client.h"
 #include "client/model_description.h"
+#include "runtime/gateway_service.h"
 
 namespace neurocut {
 namespace {
@@ -108,6 +109,25 @@ StatusOr<ParsedStatus> SampleStatus(BlockingClient& client, history::History& hi
   return *status;
 }
 
+// Training cannot be undone.
+Status CheckMayTrain(const BenchmarkOptions& options, BlockingClient& client, ParsedStatus status) {
+  // Each status request waits a second for the coordinator.
+  constexpr int kMaxRetryCount = 10;
+  if (options.may_train_user_model || options.settings.train_rate() == 0 ||
+      status.applied_rows == 0) {
+    return OkStatus();
+  }
+  for (int count = 0; count < kMaxRetryCount && !status.has_user_batches.has_value(); ++count) {
+    ASSIGN_OR_RETURN(const std::string body, client.Get("/v1/status"));
+    status = ReplyParser().ParseStatus(body).value_or(status);
+  }
+  if (!status.has_user_batches.value_or(true)) return OkStatus();
+  return MakeOptionError(
+      "the model {} learned from rows that bench did not send, and bench would change it "
+      "permanently; give --train-rate 0, or --train-user-model",
+      status.has_user_batches.has_value() ? "has" : "may have");
+}
+
 StatusOr<TimePoint> ChooseStartTime(std::optional<double> start_wall_time) {
   if (!start_wall_time) return BootClock::now() + kConnectTime;
   const double delay =
@@ -149,8 +169,8 @@ std::vector<LoadPlan> PlanThreads(const BenchmarkOptions& options, const Feature
         .drain_timeout = options.drain_timeout,
     });
     for (uint64_t index = 0; index < producer_count; ++index) {
-      plans.back().producer_ids.push_back(
-          fmt::format("bench-{:016x}-{}", run_id, thread_index * producer_count + index));
+      plans.back().producer_ids.push_back(fmt::format("{}{:016x}-{}", kBenchProducerPrefix, run_id,
+                                                      thread_index * producer_count + index));
     }
   }
   return plans;
@@ -185,6 +205,7 @@ StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
   history.set_model_fingerprint(model.fingerprint);
   ASSIGN_OR_RETURN(const std::unique_ptr<RowSource> rows, OpenRowSource(options, model, history));
   ASSIGN_OR_RETURN(const ParsedStatus initial_status, SampleStatus(client, history));
+  RETURN_IF_ERROR(CheckMayTrain(options, client, initial_status));
 
   std::optional<NodePauser> pauser;
   if (!options.pause_data_directory.empty()) {

@@ -27,6 +27,7 @@ struct BenchmarkOptions {
   history::RunSettings settings;
   uint32_t thread_count = 0;  // 0 chooses it from the rates.
   Duration drain_timeout = 30s;
+  bool may_train_user_model = false;
   // Seconds since the Unix epoch. Required with several processes.
   std::optional<double> start_wall_time;
   std::string rows_path;             // Empty for generated rows.

@@ -90,6 +90,9 @@ std::optional<ParsedStatus> ReplyParser::ParseStatus(std::string_view body) {
     return std::nullopt;
   }
   if (std::string_view name; ReadValue(root["coordinator"], name)) status.coordinator = name;
+  if (bool value = false; ReadValue(root["has_user_batches"], value)) {
+    status.has_user_batches = value;
+  }
   status.busiest_server = FindBusiestServer(root);
   return status;
 }

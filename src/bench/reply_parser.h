@@ -27,6 +27,7 @@ struct ParsedStatus {
   // Node names; empty if the reply has none.
   std::string coordinator;
   std::string busiest_server;
+  std::optional<bool> has_user_batches;  // Absent while no coordinator answers.
 };
 
 // Not thread-safe. A returned pointer is valid until the next call, and null for a malformed reply.

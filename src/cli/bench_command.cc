@@ -177,6 +177,8 @@ void AddBenchCommand(CLI::App& app) {
                   "Data directory of a local cluster: pause its busiest server, then its "
                   "coordinator, for 2 s each")
       ->check(CLI::ExistingDirectory);
+  command.add_flag("--train-user-model", benchmark.may_train_user_model,
+                   "Also train a model that has learned from other rows; this cannot be undone");
   command.add_option("--merge", arguments->merge_paths,
                      "Send no load; report on the histories of all processes of one run: files, "
                      "or directories of *.history files");

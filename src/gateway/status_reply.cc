@@ -40,6 +40,7 @@ void AddClusterReport(const wire::ClusterReport& report, const Topology& topolog
   json["coordinator"] = topology.GetName(NodeId(report.coordinator()));
   json["epoch"] = report.epoch();
   json["checkpoint_version"] = report.checkpoint_version();
+  json["has_user_batches"] = report.has_user_batches();
   json["backlog_rows"] = report.backlog_rows();
   json["trained_rows_per_second"] = report.trained_rows_per_second();
   json["scored_rows_per_second"] = report.scored_rows_per_second();

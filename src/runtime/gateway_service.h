@@ -22,6 +22,7 @@ inline constexpr Duration kMaxVersionAge = 1990ms;
 inline constexpr Duration kDefaultScoreTimeout = 1900ms;
 inline constexpr Duration kMaxScoreTimeout = 60s;
 inline constexpr size_t kMaxProducerIdBytes = 128;
+inline constexpr std::string_view kBenchProducerPrefix = "bench-";
 inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 63) - 1;
 
 // A version that is at least as new as any that a client had seen when the request arrived.

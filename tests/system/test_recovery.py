@@ -92,5 +92,7 @@ def test_bare_majority_of_controllers_starts_only_on_request(start_cluster):
 
     cluster.kill_node("controller-0")
     command_line = Path(f"/proc/{cluster.get_pid('controller-0')}/cmdline")
-    wait_until(lambda: "controller-0" in command_line.read_text(), "the new process has called exec")
+    wait_until(
+        lambda: "controller-0" in command_line.read_text(), "the new process has called exec"
+    )
     assert "--accept-bare-majority" not in command_line.read_text()

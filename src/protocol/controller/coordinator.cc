@@ -92,6 +92,7 @@ void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
   wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
   report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
   report.set_epoch(epoch_.value());
+  report.set_has_user_batches(log_.ledger().has_user_batches());
   report.set_backlog_rows(queue_.waiting_row_count());
   report.mutable_detail()->assign(history_status_.ok() ? recovery_.detail()
                                                        : GetMessage(history_status_));

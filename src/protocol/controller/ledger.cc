@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "runtime/gateway_service.h"
 
 namespace neurocut {
 namespace {
@@ -55,6 +56,7 @@ const Ledger::Producer* Ledger::FindProducer(const std::string& producer_id) con
 uint32_t Ledger::AddProducer(const std::string& producer_id) {
   const auto [entry, is_new] = producer_indices_.try_emplace(producer_id, producers_.size());
   if (is_new) producers_.push_back({producer_id});
+  has_user_batches_ |= !producer_id.starts_with(kBenchProducerPrefix);
   return entry->second;
 }
 

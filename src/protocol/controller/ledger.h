@@ -40,6 +40,8 @@ class Ledger {
   wire::LedgerSnapshot MakeSnapshot() const;
 
   Version version() const { return version_; }
+  // Whether a producer other than those of `neurocut bench` has an applied batch.
+  bool has_user_batches() const { return has_user_batches_; }
   bool HasProducer(const std::string& producer_id) const {
     return FindProducer(producer_id) != nullptr;
   }
@@ -71,6 +73,7 @@ class Ledger {
 
   Version version_;
   std::vector<Producer> producers_;
+  bool has_user_batches_ = false;
   absl::flat_hash_map<std::string, uint32_t> producer_indices_;
   std::deque<Receipt> receipts_;  // Oldest first.
   uint64_t expired_receipt_count_ = 0;
