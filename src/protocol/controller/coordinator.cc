@@ -7,6 +7,8 @@
 namespace neurocut {
 namespace {
 
+// Keeps suspects out of the view for the several attempts that it takes to find the others.
+constexpr Duration kRepeatedLinkFailureDelay = 5s;
 // An idle cluster commits empty steps, which prove that its version is still the newest.
 constexpr Duration kIdleCommitInterval = 100ms;
 // Supervision reads every server's status, so a large cluster's slower reports also slow it.
@@ -40,6 +42,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       queue_(environment, log.ledger()),
       pacer_(environment.topology()),
       failure_classifier_(environment),
+      broken_links_(environment),
       roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
       checkpoints_(environment, membership_, roster_planner_.roster(), checkpoint_interval),
       recovery_(environment, log, membership_),
@@ -200,7 +203,12 @@ TimePoint Coordinator::AdvanceAttempt() {
 }
 
 void Coordinator::ExcludeSuspects(const StallVerdict& failure) {
-  membership_.Exclude(failure.suspects, failure.reason);
+  if (!failure.broken_links.empty() && broken_links_.AddLinks(failure.broken_links)) {
+    membership_.Exclude(broken_links_.ChooseSuspects(membership_.GetNextView()), failure.reason,
+                        kRepeatedLinkFailureDelay);
+  } else {
+    membership_.Exclude(failure.suspects, failure.reason);
+  }
   last_exclusion_time_ = environment_.GetTime();
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/controller/attempt_driver.h"
 #include "protocol/controller/batch_queue.h"
+#include "protocol/controller/broken_link_history.h"
 #include "protocol/controller/checkpoint_planner.h"
 #include "protocol/controller/directive_builder.h"
 #include "protocol/controller/election.h"
@@ -72,6 +73,7 @@ class Coordinator {
   BatchQueue queue_;
   StepPacer pacer_;
   FailureClassifier failure_classifier_;
+  BrokenLinkHistory broken_links_;
   RosterPlanner roster_planner_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;

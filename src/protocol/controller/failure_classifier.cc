@@ -12,6 +12,7 @@ constexpr uint32_t kMaxFailureCount = 6;
 
 FailureClassifier::Blame FailureClassifier::ClassifyFailure(const StallVerdict& failure,
                                                             const ServerSet& view) {
+  if (!failure.broken_links.empty()) return {.is_on_suspects = true};
   if (failure.computation_error.empty()) {
     return {.is_on_suspects = true, .is_on_batches = ++failure_count_ >= kMaxFailureCount};
   }

@@ -137,7 +137,8 @@ void Membership::Insert(NodeId server) {
   }
 }
 
-void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason) {
+void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason,
+                         Duration min_delay) {
   const TimePoint now = environment_.GetTime();
   std::vector<NodeId> excluded;
   for (const NodeId server : servers) {
@@ -153,6 +154,7 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
     entry.admission_delay =
         is_flapping ? std::min(2 * entry.admission_delay, kMaxAdmissionDelay) : kMinAdmissionDelay;
+    entry.admission_delay = std::max(entry.admission_delay, min_delay);
     entry.exclusion_time = now;
     // Only a later report can show that it is back.
     entry.status.set_is_following(false);

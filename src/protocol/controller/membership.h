@@ -49,8 +49,10 @@ class Membership {
   void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.
   void Reset(const wire::StateId& state, const ServerSet& view);
-  // Removes `servers` from the view and from the present attempt, and delays their return.
-  void Exclude(const std::vector<NodeId>& servers, std::string_view reason);
+  // Removes `servers` from the view and from the present attempt, and delays their return by at
+  // least `min_delay`.
+  void Exclude(const std::vector<NodeId>& servers, std::string_view reason,
+               Duration min_delay = {});
   // Excludes the servers that have stopped reporting.
   void ExcludeSilentServers();
   // Adds the servers that hold the state to the view. No attempt may be in progress.

@@ -88,7 +88,9 @@ std::optional<StallVerdict> StallDetector::JudgeProgress(const Round& round) {
   if (has_advanced || !round.busy_servers.empty()) history_.last_event_time = now;
   const Duration idle_duration = now - history_.last_event_time;
   if (!round.broken_links.empty() && idle_duration > kBrokenLinkTimeout) {
-    return StallVerdict{CoverLinks(round.broken_links), "a link between servers does not work"};
+    return StallVerdict{.suspects = CoverLinks(round.broken_links),
+                        .reason = "a link between servers does not work",
+                        .broken_links = round.broken_links};
   }
   // The second round that checks peers is the first that can show a broken link.
   history_.idle_round_count = idle_duration == 0s ? 0 : history_.idle_round_count + 1;

@@ -16,6 +16,7 @@ struct StallVerdict {
   std::string reason;
   // The error of the only suspect's computation, if any. The batches may be its cause.
   std::string computation_error;
+  std::vector<std::pair<NodeId, NodeId>> broken_links;  // Each has a suspect at one end.
 };
 
 enum class ProbeScope {
