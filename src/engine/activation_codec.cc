@@ -7,15 +7,17 @@
 #include <optional>
 #include <utility>
 
+#include "base/bit_string.h"
 #include "base/bytes.h"
 
 namespace neurocut::engine {
 namespace {
 
+using bit_string::KeepLowBits;
+using bit_string::kMaxWordWidth;
+
 constexpr uint32_t kMaxNeuronWidth = 32;
 constexpr uint32_t kMaxValueWidth = 31;
-// This many bits fit in a word at any bit offset within a byte.
-constexpr uint32_t kMaxWordWidth = 56;
 
 size_t CountBytes(uint64_t bit_count) { return (bit_count + 7) / 8; }
 
@@ -25,9 +27,9 @@ uint64_t LoadWord(const char* bytes) {
   return word;
 }
 
-// `width` is at most kMaxWordWidth.
+// Like bit_string::LoadBits, without its bounds check. `width` is at most kMaxWordWidth.
 uint64_t LoadBits(const char* bytes, uint64_t first_bit, uint32_t width) {
-  return LoadWord(bytes + first_bit / 8) >> first_bit % 8 & ((uint64_t{1} << width) - 1);
+  return KeepLowBits(LoadWord(bytes + first_bit / 8) >> first_bit % 8, width);
 }
 
 // Replaces `payload` with the records get_record(0) to get_record(count - 1).
@@ -53,25 +55,9 @@ void WritePayload(CodeFormat format, size_t count, Function get_record, std::str
     word |= uint64_t{1} << bit % 64;
     std::memcpy(bytes + rows_offset + word_index * sizeof(word), &word, sizeof(word));
   }
-  char* output = bytes + codes_offset;
-  uint64_t word = 0;
-  uint32_t bit_count = 0;
-  const auto append_bits = [&](uint64_t bits, uint32_t width) {
-    word |= bits << bit_count;
-    std::memcpy(output, &word, sizeof(word));
-    bit_count += width;
-    output += bit_count / 8;
-    word >>= bit_count / 8 * 8;
-    bit_count %= 8;
-  };
+  bit_string::BitWriter writer(bytes + codes_offset);
   for (size_t index = 0; index < count; ++index) {
-    const uint64_t code = get_record(index).code;
-    if (format.width() <= kMaxWordWidth) [[likely]] {
-      append_bits(code, format.width());
-    } else {
-      append_bits(static_cast<uint32_t>(code), 32);
-      append_bits(code >> 32, format.width() - 32);
-    }
+    writer.WriteBits(get_record(index).code, format.width());
   }
   payload.resize(size);
 }
@@ -177,7 +163,7 @@ void VisitRows(const RecordRun run, Visitor visit) {
   const Payload& payload = run.payload;
   for (size_t index = run.begin; index < run.end; ++index) {
     const uint64_t code = payload.LoadCode(index);
-    const uint64_t neuron_code = code & ((uint64_t{1} << payload.format.neuron_width) - 1);
+    const uint64_t neuron_code = KeepLowBits(code, payload.format.neuron_width);
     const uint64_t value_code = code >> payload.format.neuron_width;
     max_neuron_code = std::max(max_neuron_code, neuron_code);
     max_value_code = std::max(max_value_code, value_code);

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <vector>
 
+#include "model/slices.h"
+
 namespace neurocut {
 
 using engine::CodedRecord;
@@ -57,7 +59,7 @@ void ActivationMerger::SortRecords() {
 }
 
 std::string ActivationMerger::EncodePayload(PartitionId receiver) const {
-  const uint64_t filter = uint64_t{1} << receiver.value() % 64;
+  const uint64_t filter = GetDestinationBit(receiver);
   std::string payload;
   engine::EncodeSelections(format_, records_, destinations_, {&filter, 1}, {&payload, 1});
   return payload;
