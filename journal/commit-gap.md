@@ -7,12 +7,12 @@ of scores missed in the second after it. Nothing below has been measured on thos
 
 ## The gap
 
-Four things added up:
+The code showed four causes, whose shares in that run we do not know:
 
 - An attempt was probed only after 1.5 times its usual duration, and then on all 400 servers: 800 messages,
   which cost the coordinator's machine 0.2 s of CPU.
 - Any silent server restarted the attempt, even a scorer, which only stages the step.
-- The retry was often not smaller. A coordinator that has seen only large steps took their whole duration for
+- The retry was not always smaller. A coordinator that has seen only large steps took their whole duration for
   fixed cost, and concluded that fewer rows would not help.
 - The next step was the largest allowed, as estimated from the fastest attempt, while one group lacked an owner.
 
@@ -63,7 +63,7 @@ whenever a step was the largest that its buffer had held. And the server had bee
 because `malloc_trim` after the load released those pages again.
 
 On a running 2 x 6 cluster with TLS and partitions of the same size, an iteration of a scorer's event loop that
-received deltas took at most 1.5 ms. Stalls of 6 to 10 ms remained, five to eight on each scorer in 55 s. On the
+received deltas took at most 1.5 ms. Stalls of 6 to 10 ms remained, five to eight on each of four scorers in 55 s. On the
 two scorers that we examined, all came in steps with at least a third more delta bytes than those of 80,000 rows,
 which outgrow the 10 MiB of a buffer. A larger reserve would bring a connection close to 12 bytes. Faulting pages on another thread was not built,
 since a one-core machine would wait for the host all the same.
