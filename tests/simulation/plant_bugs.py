@@ -142,7 +142,7 @@ def list_failures(source_directory: Path, seed_count: int) -> list[str]:
 
 
 def main() -> int:
-    seed_count = int(sys.argv[1]) if len(sys.argv) > 1 else 300
+    seed_count = int(sys.argv[1]) if len(sys.argv) > 1 else 2000
     name_pattern = sys.argv[2] if len(sys.argv) > 2 else ""
     repository = Path(__file__).resolve().parents[2]
     missed_count = 0
