@@ -37,7 +37,7 @@ void QueryRunner::GetProducer(std::string producer_id, ReplyHandler<ProducerRepl
   query.message.mutable_producer_query()->set_producer_id(std::move(producer_id));
   query.ticket = versions_.StartRead();
   query.deadline = environment_.GetTime() + kProducerTimeout;
-  query.on_done = [on_reply = std::move(on_reply)](std::optional<VersionSnapshot> version,
+  query.on_done = [on_reply = std::move(on_reply)](const std::optional<VersionSnapshot>& version,
                                                    std::optional<wire::QueryReply> answer) mutable {
     if (!answer || !version) {
       return on_reply(absl::UnavailableError("no majority of controllers answered in time"));
