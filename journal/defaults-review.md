@@ -20,9 +20,10 @@ default that gives a wrong answer, loses data or leaks. Each finding got a faili
 | A controller without a running etcd member was `healthy` | No alert could fire, and a rolling restart could end the quorum. | It is `lagging`. |
 | Any `etcd` on `PATH` was used | Every version was accepted, though the gate parses etcd's files. In early 3.5 releases the consistent index, on which that relies, was not saved atomically (etcd pull request 13967). | Only 3.4.23 and later 3.4 releases |
 | `#` before a token left it valid with the `#`. A token in two files had only the last one's right. | Both | RFC 6750 characters only; rights add up. |
+| A log repair reply had no byte limit | It held every requested segment. 32 segments of 20 MiB exceed the frame limit, which halts the healthy sender. | About 32 MiB |
 | `init` was silent if one host had most controllers | Two hosts | A warning |
 
-Half of these were already caveats in the docs. A caveat that the program can check is now a check.
+Five of these were already caveats in the docs. A caveat that the program can check is now a check.
 
 ## Options
 
@@ -50,13 +51,13 @@ Half of these were already caveats in the docs. A caveat that the program can ch
 | etcd transactions | One with a put in either branch passes through raft (`isTxnReadonly`), so the reads are linearizable. A repeated write is recognized by its bytes. No lease, watch or snapshot restore is used. |
 | Files | Log, ledger, checkpoint, gate state, configuration and resize all sync the file, then rename, then sync the directory. |
 | TCP and TLS | Frames are never resent; certificates are bound to node names; clients verify host names, and send no token in plain text beyond loopback. |
-| Open Inference Protocol | Field numbers, byte order and the binary tensor extension. The specification gives 4xx for "not ready"; the gateway's 503 was kept, since it is not 200 either. |
+| Open Inference Protocol | The endpoints, and the byte order and parameters of the binary tensor extension. The specification gives 4xx for "not ready"; the gateway's 503 was kept, since it is not 200 either. |
 
 ## Not fixed
 
 None of these was reproduced.
 
 - Checkpoint files are read only in a recovery, so damage to an idle cluster's copies goes unnoticed until then.
-- A message over 512 MiB halts its sender. `LogRepairer` bounds a reply by 32 segments and not by bytes, and sends
-  the ledger whole; near both limits on producers and gaps a ledger would be several gigabytes.
+- A message over 512 MiB halts its sender. The ledger is sent whole, and near both limits on producers and gaps
+  it would be several gigabytes.
 - An old disk still looks like a lagging one, so an old disk together with a second bad disk can lose commits.

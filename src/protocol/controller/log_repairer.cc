@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 15ms;
 constexpr Duration kReplyTimeout = 1s;
+// A reply exceeds this by one segment at most. The peer then requests the rest.
+constexpr size_t kTargetReplyBytes = 32 << 20;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
                               std::vector<wire::Segment> segments) mutable {
     for (wire::Segment& segment : segments) {
       *message.mutable_log_reply()->add_segments() = std::move(segment);
+      if (message.ByteSizeLong() >= kTargetReplyBytes) break;
     }
     environment_.Send(peer, message);
   });

@@ -197,6 +197,25 @@ def test_all_killed_and_one_zone_wiped(start_scenario):
     scenario.finish(REFUSAL_CODES + CONNECTION_CODES)
 
 
+def test_all_killed_and_a_zone_with_two_controllers_wiped(start_scenario):
+    """The only remaining controller that has the last commits is the last to start."""
+    scenario = start_scenario(controllers=5, checkpoint_interval_ms=3_600_000)
+    cluster = scenario.cluster
+    names = cluster.list_zone(cluster.nodes["controller-0"]["zone"])
+    assert "controller-3" in names
+    cluster.kill_nodes("controller-1", "controller-4")
+    cluster.wait_for_training()
+    cluster.kill_nodes(*cluster.processes)
+    for name in names:
+        cluster.wipe_disk(name)
+    cluster.start_nodes(*(name for name in cluster.nodes if name != "controller-2"))
+    cluster.wait_for_log_line("(4 reachable, 0 damaged); 3 must have a copy, and 2 do")
+    cluster.wait_for_refusal()
+    assert "etcd: voting" not in cluster.get_log_file("controller-1").read_text()
+    scenario.restart_nodes("controller-2")
+    scenario.finish(REFUSAL_CODES + CONNECTION_CODES)
+
+
 @pytest.mark.parametrize("order", ["ascending", "descending"])
 @pytest.mark.parametrize("replicas", [1, 2])
 def test_both_checkpoint_holders_are_wiped_in_turn(start_scenario, replicas, order):
