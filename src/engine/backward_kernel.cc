@@ -7,8 +7,8 @@ namespace {
 constexpr int64_t kRowWork = 20;
 constexpr int64_t kGradientWork = 18;
 
-// Few enough to stay in the first-level cache.
-constexpr int64_t kGradientsPerFlush = 400;
+// A group ends at this many rows or gradients, which stay in the first-level cache.
+constexpr size_t kMaxGroupSize = 400;
 // Other passes have run since the traces were written, so those are no longer cached.
 constexpr size_t kTracePrefetchBytes = 2048;
 constexpr size_t kErrorsPerBlock = 128;
@@ -19,35 +19,50 @@ struct SourceError {
   Fixed sum;
 };
 
-// Backpropagates one row of one layer at a time.
+// Backpropagates one layer for a group of rows at a time. With many partitions a row has only a few
+// neurons and connections, so each loop covers the whole group.
 class BackwardKernel {
  public:
   BackwardKernel(const PassState& pass, RowRange& range) : pass_(pass), range_(range) {
     range.errors.resize(pass.partition.partition_count());
   }
 
-  void ComputeRow(uint32_t layer_index, uint32_t row) {
-    const LayerTrace& trace = range_.traces[layer_index];
-    const auto neurons = trace.neurons.GetRow(row - range_.row_begin);
-    if (neurons.empty()) return;
-    range_.active_counts[layer_index] += neurons.size();
-    AppendNeuronGradients(neurons, pass_.output_errors[row], layer_index > 0);
-    if (layer_index == 0) return;
-    const auto connections = trace.connections.GetRow(row - range_.row_begin);
-    AppendConnectionGradients(connections);
-    if (layer_index > 1 && !connections.empty()) AppendSourceErrors(row, connections);
-  }
-
-  int64_t gradient_count() const { return std::ssize(gradients_); }
-  void FlushGradients(GradientTable& table) {
-    table.AddGradients(gradients_);
+  // Advances range.next_row by at least one row, and returns the estimated work.
+  int64_t ComputeGroup(GradientTable& table) {
+    const uint32_t layer_index = pass_.layer_begin + range_.finished_layer_count;
+    const auto& [neurons, connections] = range_.traces[layer_index];
+    const size_t begin = range_.next_row - range_.row_begin;
+    size_t end = begin;
+    while (range_.next_row < range_.row_end && end - begin < kMaxGroupSize &&
+           2 * neurons.GetRows(begin, end).size() + connections.GetRows(begin, end).size() <
+               kMaxGroupSize) {
+      if (pass_.is_stopped[range_.next_row++] != 0) break;  // A stopped row is in no group.
+      ++end;
+    }
+    range_.active_counts[layer_index] += neurons.GetRows(begin, end).size();
+    group_begin_ = range_.row_begin + begin;
+    neuron_offsets_ = std::span(neurons.offsets).subspan(begin, end - begin + 1);
     gradients_.clear();
+    AppendNeuronGradients(neurons.GetRows(begin, end), layer_index > 0);
+    if (const std::span traced = connections.GetRows(begin, end); !traced.empty()) {
+      AppendConnectionGradients(traced);
+      if (layer_index > 1) AppendSourceErrors(traced);
+    }
+    table.AddGradients(gradients_);
+    return std::ssize(neuron_offsets_) * kRowWork + std::ssize(gradients_) * kGradientWork;
   }
 
  private:
   // Also sets neuron_errors_.
-  void AppendNeuronGradients(std::span<const ActiveNeuron> neurons, float output_error,
-                             bool is_hidden) {
+  [[gnu::noinline]] void AppendNeuronGradients(std::span<const ActiveNeuron> neurons,
+                                               bool is_hidden) {
+    row_increments_.resize(neurons.size() + 1);
+    std::ranges::fill(row_increments_, 0);
+    for (const size_t offset : neuron_offsets_.subspan(1))
+      ++row_increments_[offset - neuron_offsets_.front()];
+    const uint32_t* row_increment = row_increments_.data();
+    const float* row_error = &pass_.output_errors[group_begin_];
+
     const ParameterIndex first_cell = pass_.partition.store().GetNeuronCell(0);
     const float cap = pass_.settings.activation_cap;
     neuron_errors_.resize(neurons.size());
@@ -55,6 +70,8 @@ class BackwardKernel {
     Appender gradients(gradients_, 2 * neurons.size());
     for (const ActiveNeuron& neuron : neurons) {
       PrefetchAhead(&neuron, kTracePrefetchBytes);
+      row_error += *row_increment++;
+      const float output_error = *row_error;
       const ParameterIndex cell = first_cell + neuron.index * kNeuronFieldCount;
       gradients.Append(cell + kOutputWeightField, NeuronId{0},
                        ComputeGradientTerm(output_error, neuron.activation));
@@ -66,27 +83,37 @@ class BackwardKernel {
     }
   }
 
-  void AppendConnectionGradients(std::span<const TracedConnection> connections) {
+  // Also sets target_errors_.
+  [[gnu::noinline]] void AppendConnectionGradients(std::span<const TracedConnection> connections) {
     const float* const errors = neuron_errors_.data();
+    const size_t* const offsets = neuron_offsets_.data();
+    const size_t first_offset = offsets[0];
+    const uint32_t first_row = group_begin_;
+    target_errors_.resize(connections.size());
+    float* target_error = target_errors_.data();
     Appender gradients(gradients_, connections.size());
     for (const auto& [index, weight, target_position, source] : connections) {
       PrefetchAhead(&source, kTracePrefetchBytes);
-      gradients.Append(index, source.neuron,
-                       ComputeGradientTerm(errors[target_position], source.activation));
+      const float error = errors[offsets[source.row - first_row] - first_offset + target_position];
+      gradients.Append(index, source.neuron, ComputeGradientTerm(error, source.activation));
+      *target_error++ = error;
     }
   }
 
-  // Adjacent connections from one source share a record. Their number cannot be predicted, so
-  // nothing branches on it.
-  void AppendSourceErrors(uint32_t row, std::span<const TracedConnection> connections) {
-    const float* const errors = neuron_errors_.data();
+  // Adjacent connections from one source in one row share a record. Their number cannot be
+  // predicted, so nothing branches on it.
+  [[gnu::noinline]] void AppendSourceErrors(std::span<const TracedConnection> connections) {
+    const float* target_error = target_errors_.data();
     source_errors_.resize(connections.size());
     SourceError* last = source_errors_.data();
-    NeuronId previous_neuron = connections.front().source.neuron;
+    const auto get_key = [](const Source& source) {
+      return uint64_t{source.row} << 32 | source.neuron;
+    };
+    uint64_t previous_key = get_key(connections.front().source);
     Fixed sum = 0;
     for (const auto& [index, weight, target_position, source] : connections) {
-      const Fixed is_new = source.neuron != std::exchange(previous_neuron, source.neuron) ? 1 : 0;
-      sum = AddFixed(sum & (is_new - 1), ComputeErrorTerm(errors[target_position], weight));
+      const Fixed is_new = get_key(source) != std::exchange(previous_key, get_key(source)) ? 1 : 0;
+      sum = AddFixed(sum & (is_new - 1), ComputeErrorTerm(*target_error++, weight));
       last += is_new;
       *last = {&source, sum};
     }
@@ -95,15 +122,21 @@ class BackwardKernel {
     for (const auto [source, source_sum] : std::span(source_errors_.data(), last + 1)) {
       if (source->neuron < input_count) continue;
       Appender(range_.errors[source->owner.value()], 1)
-          .AppendIf(source->activation < cap, row, source->neuron, source_sum);
+          .AppendIf(source->activation < cap, source->row, source->neuron, source_sum);
     }
   }
 
   const PassState& pass_;
   RowRange& range_;
-  ScratchArray<Gradient> gradients_;
+
+  // Of the present group.
+  uint32_t group_begin_ = 0;
+  std::span<const size_t> neuron_offsets_;  // In the trace: of each row, and of the group's end.
+  ScratchArray<uint32_t> row_increments_;   // A neuron's row less that of the previous neuron.
   ScratchArray<float> neuron_errors_;  // Meaningful only for hidden neurons in the linear range.
+  ScratchArray<float> target_errors_;  // One for each connection.
   ScratchArray<SourceError> source_errors_;
+  ScratchArray<Gradient> gradients_;
 };
 
 // One step of a binary search, with no branch: the half of the non-empty, ascending `items` that
@@ -159,16 +192,10 @@ Status AddErrorBlock(const PassState& pass, RowRange& range, std::span<const Err
 
 void ComputeBackwardSlice(const PassState& pass, RowRange& range, GradientTable& table) {
   BackwardKernel kernel(pass, range);
-  for (int64_t work = 0; work < kSliceWork && !pass.IsStageComplete(range); work += kRowWork) {
-    if (pass.is_stopped[range.next_row] == 0) {
-      kernel.ComputeRow(pass.layer_begin + range.finished_layer_count, range.next_row);
-    }
-    if (++range.next_row == range.row_end) range.FinishLayer();
-    if (kernel.gradient_count() < kGradientsPerFlush) continue;
-    work += kernel.gradient_count() * kGradientWork;
-    kernel.FlushGradients(table);
+  for (int64_t work = 0; work < kSliceWork && !pass.IsStageComplete(range);) {
+    work += kernel.ComputeGroup(table);
+    if (range.next_row == range.row_end) range.FinishLayer();
   }
-  kernel.FlushGradients(table);
 }
 
 std::vector<std::string> TakeErrors(PassState& pass) {
