@@ -95,7 +95,19 @@ class LayerKernel {
 
   // Makes the group's inputs that this partition owns the candidates.
   [[gnu::noinline]] void FindOwnedInputs() {
+    work_budget_ -= static_cast<int64_t>(scratch_.new_source_offsets.back());
     const NeuronId first_id = store_.first_input;
+    if (const size_t count = target_end_;
+        count == 0 || store_.cells[store_.GetNeuronCell(count - 1)].key - first_id < count) {
+      // The ids are consecutive.
+      for (uint32_t row = group_begin_; row < group_end_; ++row) {
+        Appender candidates(scratch_.candidates, pass_.rows.GetRow(row).size());
+        for (const auto [id, value] : pass_.rows.GetRow(row)) {
+          candidates.AppendIf(id - first_id < count, row, id - first_id, Fixed{0}, value);
+        }
+      }
+      return;
+    }
     const size_t id_count = store_.inputs.word_count() * RankBitmap::kIdsPerWord;
     ScratchArray<Source>& inputs = scratch_.sources;
     inputs.clear();
@@ -111,7 +123,6 @@ class LayerKernel {
       const auto [is_member, rank] = store_.inputs.Find(input.neuron - first_id);
       candidates.AppendIf(is_member, input.row, rank, Fixed{0}, input.activation);
     }
-    work_budget_ -= static_cast<int64_t>(scratch_.new_source_offsets.back());
   }
 
   // Fills scratch_.sources and scratch_.ranges.
@@ -278,16 +289,36 @@ class LayerKernel {
     return scratch_.fetched_lines.addresses.data();
   }
 
-  // Appends the group's active neurons to trace_ and adds them to their rows' totals. In training,
-  // sets scratch_.active_positions for those in the linear range.
   template <bool kIsInputLayer>
   [[gnu::noinline]] void ActivateCandidates() {
+    if (!reader_.is_newest()) {
+      return AppendActiveNeurons<kIsInputLayer>(
+          [line = FetchNeuronLines(), first_cell = store_.GetNeuronCell(0)](
+              LocalIndex neuron, NeuronField field) mutable -> const Cell& {
+            return (**line++)[(first_cell + neuron * kNeuronFieldCount + field) % kCellsPerLine];
+          });
+    }
+    const auto get_cell = [cells = store_.cells.data() + store_.GetNeuronCell(0)](
+                              size_t neuron, NeuronField field) -> const Cell& {
+      return cells[neuron * kNeuronFieldCount + field];
+    };
+#pragma GCC unroll 2
+    for (const Candidate& candidate : scratch_.candidates) {
+      PrefetchLine(&get_cell(candidate.neuron, kBiasField));
+      PrefetchLine(&get_cell(candidate.neuron, kOutputWeightField));
+    }
+    AppendActiveNeurons<kIsInputLayer>(get_cell);
+  }
+
+  // Appends the group's active neurons to trace_ and adds them to their rows' totals. In training,
+  // sets scratch_.active_positions for those in the linear range. Calls `get_cell` for each
+  // candidate's bias, and then for its output weight.
+  template <bool kIsInputLayer>
+  [[gnu::noinline]] void AppendActiveNeurons(auto get_cell) {
     const std::span<const Candidate> candidates = scratch_.candidates;
-    const CellLine* const* line = FetchNeuronLines();
     // These copies cannot be aliased by the loop's stores.
     const float cap = pass_.settings.activation_cap;
     const float threshold = threshold_;
-    const ParameterIndex first_cell = store_.GetNeuronCell(0);
     const bool is_training = pass_.is_training();
     const size_t first_row = group_begin_;
     RowTotals* const totals = pass_.totals.data();
@@ -298,10 +329,8 @@ class LayerKernel {
     uint32_t* active_position = scratch_.active_positions.data();
     Appender neurons(trace_.neurons.items, candidates.size());
     for (const auto& [row, neuron, sum, input_value] : candidates) {
-      const ParameterIndex bias_cell = first_cell + neuron * kNeuronFieldCount;
-      const auto& [id, bias] = (**line++)[bias_cell % kCellsPerLine];
-      const float output_weight =
-          (**line++)[(bias_cell + kOutputWeightField) % kCellsPerLine].value;
+      const auto& [id, bias] = get_cell(neuron, kBiasField);
+      const float output_weight = get_cell(neuron, kOutputWeightField).value;
       const float activation =
           kIsInputLayer ? input_value : ComputeActivation(sum, bias, threshold, cap);
       totals[row].logit_sum =

@@ -72,9 +72,8 @@ void LineReader::FetchLines(std::span<const LineIndex> indices, FetchedLines& li
 void LineReader::OpenRuns(std::span<const LineIndex> indices, FetchedLines& lines) const {
   const CellLine* const first_line = store().lines();
   constexpr size_t kMinLinesPerPage = 4;
-  const bool is_newest = old_lines_.empty() && searched_step_count() == 0;
-  if (is_newest) HWY_DYNAMIC_DISPATCH(FindPageLines)(indices, lines.page_lines);
-  if (is_newest && lines.page_lines.size() * kMinLinesPerPage <= indices.size()) {
+  if (is_newest()) HWY_DYNAMIC_DISPATCH(FindPageLines)(indices, lines.page_lines);
+  if (is_newest() && lines.page_lines.size() * kMinLinesPerPage <= indices.size()) {
 #pragma GCC unroll 4
     for (const LineIndex index : lines.page_lines) PrefetchLine(first_line + index);
     for (const LineIndex index : indices.first(std::min(indices.size(), kPrefetchDistance))) {

@@ -9,7 +9,7 @@
 
 namespace neurocut {
 
-inline constexpr size_t kPrefetchDistance = 64;
+inline constexpr size_t kPrefetchDistance = 96;
 
 struct FetchedLines {
   ScratchArray<const CellLine*> addresses;
@@ -26,6 +26,8 @@ class LineReader {
       : values_(values), old_lines_(old_lines) {}
 
   const CellStore& store() const { return values_.store(); }
+  // Whether every line is that of the store.
+  bool is_newest() const { return old_lines_.empty() && searched_step_count() == 0; }
   // The number of steps that FetchLines searches for each line.
   size_t searched_step_count() const { return values_.later_step_count(); }
 

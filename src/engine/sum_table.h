@@ -21,27 +21,30 @@ class SumTable {
     [[gnu::always_inline]] void SetTerm(size_t position, uint32_t key, Fixed value) const {
       keys[position] = key;
       sums[position] = value;
-      GetSlot(key) = position;
+      const uint32_t slot_index = key * kMultiplier >> slot_shift;
+      representatives[position] = slot_index;
+      slots[slot_index] = position;
     }
-    uint32_t& GetSlot(uint32_t key) const { return slots[key * kMultiplier >> 32 & slot_mask]; }
 
     uint32_t* keys;
     Fixed* sums;
     uint32_t* slots;
-    uint64_t slot_mask;
+    uint32_t* representatives;  // Each is a slot index until SumTerms.
+    int slot_shift;
   };
 
   // Set all terms by ascending position, and then call SumTerms.
   Writer ResetTerms(size_t term_count) {
     keys_.resize(term_count);
     sums_.resize(term_count);
+    representatives_.resize(term_count);
     slots_.clear();
-    slots_.resize(std::bit_ceil(kSlotsPerTerm * term_count));
+    slots_.resize(std::bit_ceil(kSlotsPerTerm * term_count + 2));
     return GetWriter();
   }
-  void SumTerms();
+  void SumTerms(Fixed sum_bound);
 
-  // The positions of the representatives.
+  // The positions of the representatives whose sum exceeds `sum_bound`.
   std::span<const uint32_t> sum_positions() const { return sum_positions_; }
   // These three have one element for each term. Only a representative's sum is meaningful.
   std::span<const uint32_t> keys() const { return keys_; }
@@ -51,9 +54,12 @@ class SumTable {
  private:
   static constexpr size_t kSlotsPerTerm = 6;
   // It is unrelated to that of FilterVisits, which selects keys that collide.
-  static constexpr uint64_t kMultiplier = MixBits(1);
+  static constexpr uint32_t kMultiplier = MixBits(1) >> 32 | 1;
 
-  Writer GetWriter() { return {keys_.data(), sums_.data(), slots_.data(), slots_.size() - 1}; }
+  Writer GetWriter() {
+    return {keys_.data(), sums_.data(), slots_.data(), representatives_.data(),
+            32 - std::countr_zero(slots_.size())};
+  }
 
   ScratchArray<uint32_t> keys_;
   ScratchArray<Fixed> sums_;

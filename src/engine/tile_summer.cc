@@ -120,7 +120,7 @@ void TileSummer::SumSelectedVisits(const Tile tile, std::span<const LocalIndex> 
       terms.SetTerm(position++, GetKey(tile, row, neuron), 0);
     }
   }
-  sums_.SumTerms();
+  sums_.SumTerms(tile.sum_bound);
 }
 
 // Sets candidate_terms_ to the representative term of each candidate.
@@ -128,19 +128,14 @@ void TileSummer::AppendSparseCandidates(const Tile tile, bool is_sorted,
                                         ScratchArray<Candidate>& candidates) {
   const std::span<const uint32_t> keys = sums_.keys();
   const std::span<const Fixed> sums = sums_.sums();
-  candidate_terms_.clear();
-  {
-    Appender terms(candidate_terms_, sums_.sum_positions().size());
-    for (const uint32_t term : sums_.sum_positions())
-      terms.AppendIf(sums[term] > tile.sum_bound, term);
-  }
+  candidate_terms_ = sums_.sum_positions();
   if (is_sorted) {
     candidate_keys_.resize(candidate_terms_.size());
     std::ranges::transform(candidate_terms_, candidate_keys_.begin(),
                            [keys](uint32_t term) { return keys[term]; });
     SortKeys(candidate_keys_, candidate_order_);
     for (uint32_t& position : candidate_order_) position = candidate_terms_[position];
-    std::swap(candidate_terms_, candidate_order_);
+    candidate_terms_ = candidate_order_;
   }
   Appender appender(candidates, candidate_terms_.size());
   for (const uint32_t term : candidate_terms_)

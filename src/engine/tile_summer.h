@@ -54,7 +54,7 @@ class TileSummer {
   ScratchArray<Fixed> dense_sums_;
   ScratchArray<uint32_t> candidate_positions_;  // By key, or by representative term.
   SumTable sums_;
-  ScratchArray<uint32_t> candidate_terms_;
+  std::span<const uint32_t> candidate_terms_;
   ScratchArray<uint32_t> candidate_keys_;
   ScratchArray<uint32_t> candidate_order_;
 };

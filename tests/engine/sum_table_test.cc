@@ -23,15 +23,18 @@ TEST(SumTableTest, GivesEachKeyOneRepresentativeWithTheSumOfItsTerms) {
         writer.SetTerm(position, key, value);
         expected_sums[key] += value;
       }
-      table.SumTerms();
+      constexpr Fixed kSumBound = -1'000'000'000;
+      table.SumTerms(kSumBound);
+      auto expected_selection = expected_sums;
+ std::erase_if(expected_selection, [](const auto& entry) { return entry.second <= kSumBound; });
 
       std::map<uint32_t, Fixed> sums;
       for (const uint32_t position : table.sum_positions()) {
         ASSERT_TRUE(sums.emplace(table.keys()[position], table.sums()[position]).second);
       }
-      ASSERT_EQ(sums, expected_sums);
+      ASSERT_EQ(sums, expected_selection);
       for (size_t position = 0; position < term_count; ++position) {
-        ASSERT_EQ(table.sums()[table.representatives()[position]], sums[table.keys()[position]]);
+        ASSERT_EQ(table.sums()[table.representatives()[position]], expected_sums[table.keys()[position]]);
       }
     }
   }
