@@ -1,6 +1,7 @@
 #include "engine/cell_store.h"
 
 #include <atomic>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <memory>
@@ -11,6 +12,9 @@ namespace neurocut {
 namespace {
 
 constexpr uint32_t kMinPartitionsForDestinations = 16;
+// A flat source index may take kFlatIndexBaseBytes, and half a byte more for each connection.
+constexpr size_t kFlatIndexBaseBytes = 1 << 19;
+constexpr size_t kMinConnectionsPerFlatIndexByte = 2;
 constexpr uint64_t kMaxCellCount = std::numeric_limits<ParameterIndex>::max();
 
 Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
@@ -88,7 +92,9 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
     });
     for (const Task& task : tasks) RETURN_IF_ERROR(task.status);
   }
-  store.sources = SourceIndex(std::move(sources), source_offsets.span());
+  store.sources =
+      SourceIndex(std::move(sources), source_offsets.span(),
+                  store.connection_count / kMinConnectionsPerFlatIndexByte + kFlatIndexBaseBytes);
   return OkStatus();
 }
 
@@ -117,6 +123,22 @@ void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& stor
       cells[kSquareSumField] = {ids[neuron], parameters.output_weight.square_sum};
     }
   });
+}
+
+// With few partitions, they are only if a sample of the neurons reaches at most 60% of those.
+bool AreDestinationsUseful(const NetworkSlice& slice, uint32_t partition_count,
+                           const CellStore& store) {
+  constexpr uint64_t kSampleCount = 256;
+  if (partition_count >= kMinPartitionsForDestinations) return true;
+  const LocalIndex begin = store.layer_offsets[1];
+  const LocalIndex end = store.layer_offsets.end()[-2];
+  if (partition_count == 1 || begin >= end) return false;
+  uint64_t destination_count = 0;
+  for (uint64_t index = 0; index < kSampleCount; ++index) {
+    destination_count +=
+        std::popcount(slice.GetDestinations(begin + (end - begin) * index / kSampleCount));
+  }
+  return destination_count * 100 <= kSampleCount * partition_count * 60;
 }
 
 void LoadDestinations(const ModelSettings& settings, const NetworkSlice& slice, ThreadPool& threads,
@@ -185,7 +207,7 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
   }
   RETURN_IF_ERROR(LoadConnections(network, *slice, partition_count, threads, store));
   LoadNeurons(*slice, threads, store);
-  if (partition_count >= kMinPartitionsForDestinations) {
+  if (AreDestinationsUseful(*slice, partition_count, store)) {
     LoadDestinations(network.settings(), *slice, threads, store);
   }
   return store;

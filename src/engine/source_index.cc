@@ -12,9 +12,19 @@ constexpr size_t kMaxIdsPerSource = 6;
 
 }  // namespace
 
-SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets)
+SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets,
+                         size_t max_flat_bytes)
     : word_count_(sources.word_count()), source_count_(offsets.size() - 1) {
   const size_t id_count = word_count_ * RankBitmap::kIdsPerWord;
+  if ((id_count + 1) * sizeof(uint32_t) <= max_flat_bytes) {
+    wide_offsets_.Grow(id_count + 1);
+    for (size_t id = 0, rank = 0; id < id_count; ++id) {
+      wide_offsets_[id] = offsets[rank];
+      rank += sources.Find(id).is_member ? 1 : 0;
+    }
+    wide_offsets_[id_count] = offsets.back();
+    return;
+  }
   const bool is_keyed_by_id = id_count <= source_count_ * kMaxIdsPerSource;
   const size_t key_count = is_keyed_by_id ? id_count : source_count_;
   blocks_.Grow(key_count / kKeysPerBlock + 1);
@@ -32,14 +42,6 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets)
       std::iota(block.offsets.begin(), block.offsets.end(), 1);
       for (const uint32_t offset : block_offsets) wide_offsets_.Append(offset);
     }
-  }
-  if (const size_t offset_count = key_count + 2;
-      offset_count * sizeof(uint32_t) <= blocks_.size_bytes() + wide_offsets_.size_bytes()) {
-    HugePageArray<uint32_t> all_offsets(offset_count);
-    for (size_t key = 0; key < offset_count; ++key)
-      all_offsets[key] = GetOffset(std::min(key, key_count));
-    wide_offsets_ = std::move(all_offsets);
-    blocks_ = {};
   }
   if (!is_keyed_by_id) ranks_ = std::move(sources);
 }

@@ -19,8 +19,9 @@ namespace neurocut {
 class SourceIndex {
  public:
   SourceIndex() = default;
-  // The source with rank r has the cells [offsets[r], offsets[r + 1]).
-  SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets);
+  // The source with rank r has the cells [offsets[r], offsets[r + 1]). The index is a flat array of
+  // offsets by id, which is the fastest, if that takes at most `max_flat_bytes`.
+  SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets, size_t max_flat_bytes);
 
   size_t size_bytes() const {
     return ranks_.size_bytes() + blocks_.size_bytes() + wide_offsets_.size_bytes();
@@ -59,7 +60,7 @@ class SourceIndex {
   };
 
   bool is_keyed_by_rank() const { return ranks_.word_count() != 0; }
-  // If that takes less memory, there are no blocks, and wide_offsets_ is indexed by key.
+  // A flat index has only wide_offsets_, by id.
   bool is_flat() const { return blocks_.size() == 0; }
   uint32_t GetOffset(uint32_t key) const {
     if (is_flat()) return wide_offsets_[key];

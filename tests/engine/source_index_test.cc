@@ -11,7 +11,7 @@ namespace neurocut {
 namespace {
 
 // Checks an index in which id i has sizes[i] cells.
-void ExpectRanges(const std::vector<uint32_t>& sizes) {
+void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0) {
   RankBitmap sources(sizes.size());
   std::vector<uint32_t> offsets = {0};
   std::vector<std::array<uint32_t, 3>> expected;
@@ -21,7 +21,7 @@ void ExpectRanges(const std::vector<uint32_t>& sizes) {
     expected.push_back({id, offsets.back(), offsets.back() + sizes[id]});
     offsets.push_back(offsets.back() + sizes[id]);
   }
-  const SourceIndex index(std::move(sources), offsets);
+  const SourceIndex index(std::move(sources), offsets, max_flat_bytes);
 
   std::vector<uint32_t> begins(sizes.size());
   std::iota(begins.begin(), begins.end(), 0);
@@ -50,6 +50,7 @@ TEST(SourceIndexTest, FindsTheRangesOfRareAndFrequentSources) {
       if (random.DrawBelow(ids_per_source) == 0) size = 1 + random.DrawBelow(max_size);
     }
     ExpectRanges(sizes);
+    ExpectRanges(sizes, SIZE_MAX);
   }
 }
 

@@ -26,7 +26,8 @@ TEST(SumTableTest, GivesEachKeyOneRepresentativeWithTheSumOfItsTerms) {
       constexpr Fixed kSumBound = -1'000'000'000;
       table.SumTerms(kSumBound);
       auto expected_selection = expected_sums;
- std::erase_if(expected_selection, [](const auto& entry) { return entry.second <= kSumBound; });
+      std::erase_if(expected_selection,
+                    [](const auto& entry) { return entry.second <= kSumBound; });
 
       std::map<uint32_t, Fixed> sums;
       for (const uint32_t position : table.sum_positions()) {
@@ -34,7 +35,8 @@ TEST(SumTableTest, GivesEachKeyOneRepresentativeWithTheSumOfItsTerms) {
       }
       ASSERT_EQ(sums, expected_selection);
       for (size_t position = 0; position < term_count; ++position) {
-        ASSERT_EQ(table.sums()[table.representatives()[position]], expected_sums[table.keys()[position]]);
+        ASSERT_EQ(table.sums()[table.representatives()[position]],
+                  expected_sums[table.keys()[position]]);
       }
     }
   }
