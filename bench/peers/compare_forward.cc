@@ -26,7 +26,7 @@ constexpr float kLogitTolerance = 1e-4F;
 struct Options {
   std::string model_path;
   std::vector<uint32_t> thread_counts = {1};
-  uint32_t round_count = 5;
+  uint32_t round_count = 15;
   uint32_t rows_per_thread = 8192;
 };
 
