@@ -33,3 +33,38 @@ With three cores for the other processes, the first gave 164 ms in one run, and 
   tests at an idle 31 ms; 1.375 holds.
 
 The case of a 30 ms idle latency has been tested only in that model.
+
+## Stalls are not overload
+
+On a busy host, fault tests at 200 scores a second got a few refusals. Four slow intervals had started the
+limit, which fell to its minimum of 32 requests, and the next stall of 0.3 s filled those. Five pauses of all
+servers for 0.25 s and then a longer one reproduce it (`test_stalls.py`). Pauses with a served score between
+them do not.
+
+| Evidence | Verdict |
+|---|---|
+| A larger minimum of requests in flight | Not built. It moves the failure to a higher rate, and a cluster with costly rows needs the small one. |
+| The backlog reaches a new maximum in four intervals that have answers | Chosen. A stall causes one maximum, however long it is. |
+| The offered rate is 1.5 times the carried rate | Chosen for the fast rules. It is a ratio of moving averages, so a stalled client's burst cancels against its silence. |
+| 32 requests in flight would be late anyway, as they are under 700 a second | Chosen. There the limit only bounds the queue, and waits for a mean of 500 ms. |
+
+`bench/faults/overload.py RATE 200 --seconds 20` on 6 cores of a shared machine, alternately. The figures are
+those of the second phase, at three times the rate.
+
+| Offered a second | Start rule | Admitted a second | p99, ms |
+|---|---|---|---|
+| 12,000, which the cluster carries | Latency alone | All | 21, 32, 38 |
+| | Evidence, with one maximum | All | 262, 31, 50 |
+| 21,000 | Latency alone | 9,598, 16,336, 16,720 | 50, 44, 40 |
+| | Evidence, with one maximum | 18,636, 16,314, 17,527 | 42, 44, 45 |
+
+The cost: when capacity is lost at a constant load, scores reach 500 ms before any is refused, and not 80 ms.
+
+## The training queue
+
+The queue held at least 20,000 rows, which is 10 s of work for a cluster that trains 1,900 rows a second. Offered
+5,000, with six servers on one core, it let 43 to 86 of the 70 to 86 admitted probe batches time out, in three
+runs. Dropping the minimum would refuse a burst from `neurocut train` on an idle cluster, whose step size says
+nothing about its capacity. So the minimum now applies for 2 s after the queue was empty. No probe timed out, the
+median acknowledgement took 4.1 to 4.8 s, and the throughput was 1,799 to 2,111 rows a second against 1,600 to 1,936.
+The queue still holds 8,000 rows there, as the step size never fell below its initial 2,000.

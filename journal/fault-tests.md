@@ -104,9 +104,21 @@ runs of four restarts at 3,000 scores a second. A gRPC channel over both gateway
 | An unsolicited 408 before closing an idle connection | Not built: a client may pass it on as a response. |
 | `bench` resends after any lost connection | Rejected: it would hide the failures of a killed gateway. It resends only behind `Connection: close`, and closes its idle connections once a gateway refuses a new one. |
 
+## Busy hosts
+
+The commit point, pause and torn step cases ran with 8 pytest workers and 8 busy loops on 6 cores, and 6 of 22
+failed. We first blamed the shared disk, but an `fdatasync` every 0.1 s beside them never took 0.3 s. The
+coordinator now logs the phases of each gap over 1 s, which showed up to 8.3 s inside the etcd write.
+
+| Cause | Change |
+|---|---|
+| The proxy's thread carries every link. One turn of its loop waited up to 2.6 s for a core. | It runs at nice -15. |
+| An etcd operation expires after 320 ms, and dropped its later replies. Its timeout follows the fastest recent reply, so under varying delay each retry expired too. | The retry of a write inherits its open attempts. Exponential backoff was not built: it would lengthen a failover. |
+| `bench` failed scores as `no_connection` during its first TLS handshakes. | They wait, and count as late. |
+
+With all three, the same cases passed. The changes were not measured separately.
+
 ## Open
 
-- A small cluster queues 20,000 training rows whatever its speed, so acknowledgements took up to 20 s
-  under overload.
 - `bench` closes a training connection that is silent for 5 s and resends all its batches, which adds
   load to a cluster that is already behind.

@@ -4,10 +4,15 @@
 
 #include <algorithm>
 
+#include "model/rows.h"
+
 namespace neurocut {
 namespace {
 
 constexpr uint64_t kMaxWaitingBytes = 256 << 20;
+// A burst may exceed max_waiting_rows, which understates the capacity of a cluster that was idle.
+constexpr uint64_t kMaxBurstRows = 2 * kMaxRowsPerRequest;
+constexpr Duration kMaxBurstDuration = 2s;
 constexpr uint64_t kMaxStepBytes = 128 << 20;
 constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
@@ -51,6 +56,7 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       refuse(waiter, "another only_if_first batch of this producer_id is in progress");
     } else {
       waiters_[std::move(key)] = {waiter};
+      if (waiting_.empty()) backlog_start_time_ = environment_.GetTime();
       CountWaiting(batch, 1);
       waiting_.push_back(std::move(batch));
     }
@@ -59,6 +65,9 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
 }
 
 Status BatchQueue::CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const {
+  if (environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration) {
+    max_waiting_rows = std::max(max_waiting_rows, kMaxBurstRows);
+  }
   if (waiting_row_count_ >= max_waiting_rows || waiting_byte_count_ >= kMaxWaitingBytes) {
     return MakeError(StatusCode::kResourceExhausted, "the training backlog is full, with {} rows",
                      waiting_row_count_);

@@ -31,7 +31,8 @@ class BatchQueue {
   bool has_waiting_batches() const { return !waiting_.empty(); }
   bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
 
-  // Refuses the batches that would take the queue past `max_waiting_rows`.
+  // Refuses batches while `max_waiting_rows` or more are waiting. For 2 s after the queue was
+  // empty, that limit is at least 20,000.
   void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows);
 
   // Removes batches of about `max_row_count` rows, oldest first. The ledger must be at the newest
@@ -81,6 +82,7 @@ class BatchQueue {
   Environment& environment_;
   const Ledger& ledger_;
   std::deque<wire::Batch> waiting_;
+  TimePoint backlog_start_time_ = kDistantPast;  // When a submission last found waiting_ empty.
   uint64_t waiting_row_count_ = 0;
   uint64_t waiting_byte_count_ = 0;
   absl::flat_hash_map<std::string, int64_t> waiting_counts_;  // By producer.

@@ -52,9 +52,7 @@ uint64_t StepPacer::GetRowLimitForOwners() const {
   return std::max(static_cast<uint64_t>(row_count), (max_step_rows_ + 1) / 2);
 }
 
-uint64_t StepPacer::GetMaxWaitingRows() const {
-  return std::max<uint64_t>(2 * kMaxRowsPerRequest, 4 * max_step_rows_);
-}
+uint64_t StepPacer::GetMaxWaitingRows() const { return 4 * max_step_rows_; }
 
 Duration StepPacer::GetStepInterval() const {
   return std::clamp(std::max(topology_.server_count() * kIntervalPerServer,
