@@ -166,19 +166,23 @@ def measure_recovery(cluster: Cluster, server_names: list[str], erases_disks: bo
             shutil.rmtree(node["data_dir"])
         os.kill(node["pid"], signal.SIGKILL)
     start_time = time.monotonic()
-    start_seconds: dict[str, float] = {}
+    start_times: list[tuple[str, float]] = []
 
-    def record_phase(status: Any) -> bool:
-        health = [node["health"] for node in status["nodes"] if node["name"] == server_names[0]]
-        phase = "/".join([status["phase"], *health])
-        start_seconds.setdefault(phase, time.monotonic() - start_time)
+    def get_health(status: Any) -> str:
+        nodes = (node for node in status["nodes"] if node["name"] == server_names[0])
+        return next((node["health"] for node in nodes), "down")
+
+    def record_state(status: Any) -> bool:
+        state = get_health(status) if status["phase"] != "replaying" else "replaying"
+        if not start_times or state != start_times[-1][0]:
+            start_times.append((state, time.monotonic() - start_time))
         return is_healthy(status)
 
-    wait_for_status(cluster, lambda status: not is_healthy(status))
-    wait_for_status(cluster, record_phase)
+    time.sleep(0.5)  # Until then, the status may show the killed processes as healthy.
+    wait_for_status(cluster, record_state)
     print_figure(
         "rejoin with an empty disk" if erases_disks else "all servers killed",
-        ", ".join(f"{phase} at {seconds:.1f} s" for phase, seconds in start_seconds.items()),
+        ", ".join(f"{state} at {seconds:.1f} s" for state, seconds in start_times),
     )
 
 
@@ -236,6 +240,8 @@ def measure_idle_requests(cluster: Cluster, max_row_count: int) -> None:
             if route == "train":
                 labels = [random.random() < 0.02 for _ in range(row_count)]
                 request |= {"producer_id": "timings", "sequence": next(sequences), "labels": labels}
+            else:
+                request["timeout_ms"] = 60_000
             durations_ms.append(time_request(connection, headers, route, request))
         print_figure(
             f"idle {route}, {row_count} rows",
