@@ -34,6 +34,8 @@ class StallDetectorTest : public testing::Test {
     }
   }
 
+  void ObserveBatch(size_t row_count) { detector_.ObserveBatch(row_count); }
+
   void AnswerIndirectProbe(uint32_t index) {
     wire::ProbeReply reply;
     reply.set_id(probe_id_);
@@ -68,6 +70,17 @@ TEST_F(StallDetectorTest, StragglerMustBeSeenInTwoRounds) {
   StartRound();
   AnswerProbes(0, kServerCount, 3);
   EXPECT_EQ(ListSuspectsAfter(10ms), std::vector{NodeId(3)});
+}
+
+TEST_F(StallDetectorTest, LargestBatchExtendsTheStragglerTimeout) {
+  ObserveBatch(4000);
+  ObserveBatch(100);
+  // Rounds are 500 ms apart, and the timeout is 2,800 ms.
+  for (int round_index = 0; round_index <= 6; ++round_index) {
+    StartRound();
+    AnswerProbes(0, kServerCount, 3);
+    EXPECT_EQ(ListSuspectsAfter(10ms).size(), round_index == 6 ? 1 : 0) << round_index;
+  }
 }
 
 TEST_F(StallDetectorTest, TimeoutCountsFromWhenMostServersHaveAnswered) {

@@ -35,6 +35,11 @@ AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& sett
       pass_counts_(environment.topology().server_count()),
       stall_detector_(environment, plan_.participants, timing.timeout_scale) {
   result_.segments.resize(plan_.segments.size());
+  for (const wire::Segment& segment : plan_.segments) {
+    for (const wire::Batch& batch : segment.batches()) {
+      stall_detector_.ObserveBatch(batch.labels().size());
+    }
+  }
   StartPasses();
 }
 

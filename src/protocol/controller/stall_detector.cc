@@ -13,6 +13,8 @@ constexpr Duration kRoundIntervalPerServer = 1ms;
 constexpr Duration kBrokenLinkTimeout = 300ms;
 constexpr Duration kIdleTimeout = 400ms;
 constexpr Duration kStragglerTimeout = 350ms;
+// The size of an ordinary pass. A larger batch extends kStragglerTimeout in proportion.
+constexpr size_t kRowsPerStragglerTimeout = 500;
 
 // A few servers that together touch every link, chosen greedily.
 std::vector<NodeId> CoverLinks(std::vector<std::pair<NodeId, NodeId>> links) {
@@ -109,7 +111,8 @@ std::optional<StallVerdict> StallDetector::JudgeStraggler(NodeId server, Duratio
   }
   const Duration duration = history_.straggling_durations[server] += round_duration;
   history_.has_straggler |= duration > ProbeRound::kMinTimeout;
-  if (duration <= timeout_scale_ * kStragglerTimeout) return std::nullopt;
+  const int batch_scale = std::max<int>(1, max_batch_rows_ / kRowsPerStragglerTimeout);
+  if (duration <= timeout_scale_ * batch_scale * kStragglerTimeout) return std::nullopt;
   return StallVerdict{{server}, "it is much slower than the others"};
 }
 

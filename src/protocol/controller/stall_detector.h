@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -40,6 +41,8 @@ class StallDetector {
   // Whether one server has long been the only busy one. The rounds must then go on until the
   // attempt ends, also if it is no longer late, so that the server's delays in all phases add up.
   bool has_straggler() const { return history_.has_straggler; }
+  // A batch is never split, so a large one keeps a healthy server busy while its group is idle.
+  void ObserveBatch(size_t row_count) { max_batch_rows_ = std::max(max_batch_rows_, row_count); }
 
   // Requires that is_probing() is false.
   void StartRound(std::vector<NodeId> servers, ProbeScope scope);
@@ -74,6 +77,7 @@ class StallDetector {
   Environment& environment_;
   const Participants& participants_;
   const int timeout_scale_;
+  size_t max_batch_rows_ = 0;
   std::optional<Round> round_;
   Duration round_interval_{};  // From the end of the present round to the start of the next.
   TimePoint deadline_ = kDistantPast;
