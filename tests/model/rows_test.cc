@@ -1,6 +1,7 @@
 #include "model/rows.h"
 
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 
 #include <map>
 
@@ -16,7 +17,7 @@ TEST(RowBatchTest, SortsMergesAndDropsZeros) {
   EXPECT_THAT(rows.GetRow(0), testing::ElementsAre(Input{2, 0.5F}, Input{7, 2}));
 }
 
-TEST(RowBatchTest, SortsAndMergesUnitRowsOfAnySize) {
+void CheckRandomUnitRows() {
   Random random(1);
   for (const uint32_t neuron_count : {uint64_t{20}, uint64_t{1} << 20, kMaxNeuronCount}) {
     for (size_t input_count = 0; input_count < 300; ++input_count) {
@@ -34,6 +35,15 @@ TEST(RowBatchTest, SortsAndMergesUnitRowsOfAnySize) {
       EXPECT_THAT(rows.GetRow(0), testing::ElementsAreArray(expected));
     }
   }
+}
+
+TEST(RowBatchTest, SortsAndMergesUnitRowsOfAnySizeOnEveryInstructionSet) {
+  for (const int64_t instruction_set : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(instruction_set));
+    hwy::SetSupportedTargetsForTest(instruction_set);
+    CheckRandomUnitRows();
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(RowBatchTest, RefusedRowLeavesTheBatchUnchanged) {
