@@ -92,9 +92,9 @@ class Worker {
   }
 
   void SubmitQueuedScores() {
-    for (auto& [request, on_reply] : queued_scores_) {
-      context_.server.service.Score(std::move(request), std::move(on_reply));
-    }
+    // queued_scores_ keeps its capacity.
+    context_.server.service.SubmitScores(
+        {std::move_iterator(queued_scores_.begin()), std::move_iterator(queued_scores_.end())});
     queued_scores_.clear();
   }
 
@@ -121,7 +121,7 @@ class Worker {
   asio::io_context io_context_{1};
   asio::steady_timer expiry_timer_{io_context_};
   ThreadContext context_;
-  std::vector<std::pair<ScoreRequest, ReplyHandler<ScoreReply>>> queued_scores_;
+  std::vector<ScoreCall> queued_scores_;
   BodyParser background_parser_;
   asio::thread_pool background_thread_{1};
   absl::flat_hash_map<uint64_t, std::unique_ptr<ClientConnection>> sessions_;

@@ -19,6 +19,9 @@ class PostingGatewayService final : public GatewayService {
   void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) override {
     PostCall(&GatewayService::Score, std::move(request), std::move(on_reply));
   }
+  void SubmitScores(std::vector<ScoreCall> calls) override {
+    PostCall(&GatewayService::SubmitScores, std::move(calls));
+  }
   void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) override {
     PostCall(&GatewayService::Train, std::move(request), std::move(on_reply));
   }

@@ -89,6 +89,11 @@ struct ProducerReply {
 template <typename Reply>
 using ReplyHandler = std::move_only_function<void(StatusOr<Reply>)>;
 
+struct ScoreCall {
+  ScoreRequest request;
+  ReplyHandler<ScoreReply> on_reply;
+};
+
 // Each handler is called exactly once, possibly before the method returns. Errors use the status
 // codes of base/status.h. An implementation states which threads may call it and run the handlers.
 class GatewayService {
@@ -96,6 +101,10 @@ class GatewayService {
   virtual ~GatewayService() = default;
 
   virtual void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) = 0;
+  // Calls Score for each of `calls`, in order.
+  virtual void SubmitScores(std::vector<ScoreCall> calls) {
+    for (ScoreCall& call : calls) Score(std::move(call.request), std::move(call.on_reply));
+  }
   virtual void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) = 0;
   virtual void GetStatus(ReplyHandler<StatusReply> on_reply) = 0;
   virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
