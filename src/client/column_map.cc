@@ -23,6 +23,10 @@ std::string NormalizeText(std::string_view text) {
 }
 
 StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma) {
+  if (!has_decimal_comma) {
+    // Most cells need no normalization.
+    if (const std::optional<double> value = ParseFiniteNumber(text)) return *value + 0.0;
+  }
   std::string spelling = NormalizeText(text);
   if (std::ranges::find(kAbsentMarkers, spelling) != kAbsentMarkers.end()) return std::nullopt;
   if (has_decimal_comma) {

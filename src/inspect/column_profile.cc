@@ -78,13 +78,20 @@ class Profiler {
     ++profile_.row_count;
     profile_.positive_count += row.label;
     SampleRow sample_row{generator_(), row.label};
-    for (const auto& [name, text] : row.other_cells) {
-      ASSIGN_OR_RETURN(const size_t index, FindColumnIndex(name));
+    sample_row.cells.reserve(states_.size());
+    for (size_t position = 0; position < row.other_cells.size(); ++position) {
+      const auto& [name, text] = row.other_cells[position];
+      size_t index = position;
+      if (index >= states_.size() || profile_.columns[index].name != name) {
+        ASSIGN_OR_RETURN(index, FindColumnIndex(name));
+      }
       sample_row.cells.resize(std::max(sample_row.cells.size(), index + 1));
       sample_row.cells[index] = AddCell(index, text, row.line_number);
     }
-    sample_.push_back(std::move(sample_row));
-    std::ranges::push_heap(sample_, {}, &SampleRow::priority);
+    if (sample_.size() < kMaxSampleRows || sample_row.priority < sample_.front().priority) {
+      sample_.push_back(std::move(sample_row));
+      std::ranges::push_heap(sample_, {}, &SampleRow::priority);
+    }
     while (sample_.size() > kMaxSampleRows || sample_.size() * states_.size() > kMaxSampleCells) {
       std::ranges::pop_heap(sample_, {}, &SampleRow::priority);
       sample_.pop_back();
