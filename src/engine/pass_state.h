@@ -98,7 +98,7 @@ struct TracedConnection {
 };
 
 struct LayerTrace {
-  RowLists<ActiveNeuron> neurons;  // By ascending id.
+  RowLists<ActiveNeuron> neurons;  // In training, by ascending id.
   RowLists<TracedConnection> connections;
 };
 
