@@ -21,7 +21,6 @@
 #include "node/posting_gateway_service.h"
 #include "protocol/controller/controller_node.h"
 #include "protocol/gateway/gateway_node.h"
-#include "protocol/routing.h"
 #include "protocol/server/server_node.h"
 #include "transport/event_loop.h"
 #include "transport/posix_directory.h"
@@ -211,11 +210,6 @@ Status RunNode(const NodeOptions& options) {
   ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
                                                                 self, network->GetFingerprint()));
 
-  size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
-  if (thread_count == 0) {
-    const size_t host_node_count = std::ranges::count(config.nodes, node.host, &NodeConfig::host);
-    thread_count = std::max<size_t>(1, CountAvailableCores() / host_node_count);
-  }
   std::optional<TlsFiles> tls;
   if (config.is_secure()) tls = GetTlsFiles(config_directory / config.credentials_path, node.name);
   EventLoopOptions loop_options{.self = self,
@@ -226,13 +220,13 @@ Status RunNode(const NodeOptions& options) {
                                 .cluster_id = GetLayoutId(config),
                                 .model_fingerprint = network->GetFingerprint(),
                                 .stop_on_signals = node.role != Role::kGateway};
-  // Such a gateway otherwise sleeps between the replies of a round (journal/star-routing.md).
-  if (node.role == Role::kGateway && thread_count >= 3 &&
-      UsesStarForScoring(loop_options.topology)) {
-    loop_options.spin_duration = 3ms;
-  }
   ASSIGN_OR_RETURN(const auto loop, EventLoop::Create(std::move(loop_options)));
 
+  size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
+  if (thread_count == 0) {
+    const size_t host_node_count = std::ranges::count(config.nodes, node.host, &NodeConfig::host);
+    thread_count = std::max<size_t>(1, CountAvailableCores() / host_node_count);
+  }
   const NodeContext context{options, config,           node, *network,
                             *loop,   config_directory, tls,  thread_count};
   if (node.role == Role::kServer) return RunServer(context);

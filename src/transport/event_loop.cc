@@ -21,7 +21,6 @@ using boost::system::error_code;
 
 // The longest that ready events are handled before Node::Advance and the flush.
 constexpr Duration kMaxPollDuration = 1ms;
-constexpr Duration kMaxSpinTimeout = 10ms;
 constexpr Duration kHealthCheckInterval = 250ms;
 constexpr size_t kMaxClusterIdBytes = 128;
 
@@ -167,7 +166,7 @@ class AsioEventLoop final : public EventLoop {
     if (sleeps) {
       // A timer that expires too early costs one Advance, which is cheaper than moving it.
       if (deadline < timer_deadline_) ArmTimer(deadline, timeout);
-      if (timeout > kMaxSpinTimeout || !SpinForEvent()) io_context_.run_one();
+      io_context_.run_one();
       lock.lock();
       is_sleeping_ = false;
       lock.unlock();
@@ -175,13 +174,6 @@ class AsioEventLoop final : public EventLoop {
     const TimePoint poll_deadline = GetTime() + kMaxPollDuration;
     while (!is_stopping_ && io_context_.poll_one() > 0 && GetTime() < poll_deadline) {
     }
-  }
-
-  bool SpinForEvent() {
-    for (const TimePoint end = GetTime() + context_.options.spin_duration; GetTime() < end;) {
-      if (io_context_.poll_one() > 0) return true;
-    }
-    return false;
   }
 
   void ArmTimer(TimePoint deadline, Duration timeout) {

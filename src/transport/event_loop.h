@@ -24,8 +24,6 @@ struct EventLoopOptions {
   std::string cluster_id;
   uint64_t model_fingerprint = 0;
   bool stop_on_signals = true;  // SIGTERM and SIGINT, while Run runs.
-  // How long the loop polls before it sleeps, if the node's next deadline is within 10 ms.
-  Duration spin_duration{};
 };
 
 // Totals over the links to other nodes.
