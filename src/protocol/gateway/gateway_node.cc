@@ -33,6 +33,9 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kPassResult:
     case wire::Envelope::kRoundReply:
+    case wire::Envelope::kRoundReport:
+    case wire::Envelope::kDelegatedPass:
+    case wire::Envelope::kDelegatedResult:
     case wire::Envelope::kProbeReply:
       return dispatcher_->HandleMessage(sender, message);
     case wire::Envelope::kVersionReply:

@@ -10,6 +10,7 @@ namespace {
 
 // Bounds the version reads while no work is submitted, as when every score is refused as stale.
 constexpr Duration kMinSubmitInterval = 2ms;
+constexpr Duration kDelegationInterval = 4ms;
 
 auto& FindNextPipeline(auto& pipelines, uint32_t shared_count) {
   return *std::ranges::min_element(pipelines.begin(), std::next(pipelines.begin(), shared_count),
@@ -20,7 +21,11 @@ auto& FindNextPipeline(auto& pipelines, uint32_t shared_count) {
 
 StarDispatcher::StarDispatcher(Environment& environment, const ModelSettings& settings,
                                const VersionReader& versions)
-    : context_{environment, settings, versions},
+    : context_{environment, settings, versions,
+               Delegator(environment, versions,
+                         [this](const auto& work) {
+                           FindNextPipeline(pipelines_, shared_count_).AddWork(work);
+                         })},
       shared_count_(GetStarPipelineCount(environment.topology())) {
   for (uint32_t offset = 0; offset < shared_count_; ++offset) {
     pipelines_.emplace_back(context_, offset);
@@ -28,18 +33,21 @@ StarDispatcher::StarDispatcher(Environment& environment, const ModelSettings& se
 }
 
 void StarDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
-  if (work->has_small_requests) return FindNextPipeline(pipelines_, shared_count_).AddWork(work);
+  if (work->has_small_requests) return context_.delegator.Submit(work);
   pipelines_.emplace_back(context_, next_server_offset_++ % shared_count_).AddWork(work);
 }
 
 TimePoint StarDispatcher::GetNextSubmitTime(TimePoint last_submit_time,
                                             size_t /*pending_count*/) const {
+  if (context_.delegator.HasFasterNeighbour()) return last_submit_time + kDelegationInterval;
   return std::max(last_submit_time + kMinSubmitInterval,
                   FindNextPipeline(pipelines_, shared_count_).GetNextRoundTime());
 }
 
 void StarDispatcher::HandleMessage(NodeId sender, wire::Envelope& message) {
-  if (context_.environment.topology().GetRole(sender) != Role::kServer) return;
+  const Role role = context_.environment.topology().GetRole(sender);
+  if (role == Role::kGateway) context_.delegator.HandleMessage(sender, message);
+  if (role != Role::kServer) return;
   context_.selector.RecordReply(sender);
   if (message.has_probe_reply()) return context_.monitor.HandleReply(sender, message.probe_reply());
   const wire::RoundReply& reply = message.round_reply();
@@ -56,7 +64,7 @@ void StarDispatcher::HandleLinkFailure(NodeId peer) {
 TimePoint StarDispatcher::Advance() {
   if (const auto& record = context_.versions.snapshot().record) context_.monitor.SetView(*record);
   context_.selector.InvestigateSilentServers();
-  TimePoint deadline = context_.monitor.Advance();
+  TimePoint deadline = std::min(context_.monitor.Advance(), context_.delegator.Advance());
   for (StarPipeline& pipeline : pipelines_) deadline = std::min(deadline, pipeline.Advance());
   for (auto pipeline = std::next(pipelines_.begin(), shared_count_);
        pipeline != pipelines_.end();) {

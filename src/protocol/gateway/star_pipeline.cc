@@ -41,7 +41,9 @@ TimePoint StarPipeline::GetNextRoundTime() const {
 
 void StarPipeline::StartRound() {
   for (const std::weak_ptr<ScoringWork>& entry : std::exchange(new_work_, {})) {
-    passes_.emplace_back(++pass_count_, calls_.size(), entry.lock(), context_.versions.snapshot());
+    const std::shared_ptr<ScoringWork> work = entry.lock();
+    passes_.emplace_back(++pass_count_, calls_.size(), work,
+                         work->has_fixed_version ? work->version : context_.versions.snapshot());
   }
   row_count_ = 0;
   for (const StarPass& pass : passes_) row_count_ += pass.row_count();
@@ -108,7 +110,9 @@ void StarPipeline::HandleFailure(NodeId server) {
 
 void StarPipeline::FinishRound() {
   if (row_count_ <= kMaxOrdinaryRowCount) {
-    context_.round_durations.Add(context_.environment.GetTime() - round_start_time_);
+    const Duration duration = context_.environment.GetTime() - round_start_time_;
+    context_.round_durations.Add(duration);
+    context_.delegator.ObserveRound(duration);
   }
   const auto partition_count = static_cast<double>(calls_.size());
   context_.hedge_credit = std::min(context_.hedge_credit + kHedgeCreditPerRequest * partition_count,
@@ -117,7 +121,10 @@ void StarPipeline::FinishRound() {
 }
 
 void StarPipeline::AbortRound() {
-  for (const StarPass& pass : std::exchange(passes_, {})) new_work_.push_back(pass.work());
+  for (const StarPass& pass : std::exchange(passes_, {})) {
+    const std::shared_ptr<ScoringWork> work = pass.work().lock();
+    if (work && !work->has_fixed_version) new_work_.push_back(work);
+  }
   for (PartitionCall& call : calls_) call.is_answered = true;
   unanswered_count_ = 0;
   ++abort_count_;

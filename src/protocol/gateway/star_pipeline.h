@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/gateway/delegator.h"
 #include "protocol/gateway/latency_window.h"
 #include "protocol/gateway/server_selector.h"
 #include "protocol/gateway/star_pass.h"
@@ -16,6 +17,7 @@ struct StarContext {
   Environment& environment;
   const ModelSettings& settings;
   const VersionReader& versions;
+  Delegator delegator;
   ServerMonitor monitor{environment};
   ServerSelector selector{environment, monitor};
   LatencyWindow round_durations{5ms};
