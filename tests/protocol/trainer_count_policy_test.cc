@@ -18,7 +18,7 @@ int RunAttempts(TrainerCountPolicy& policy, int attempt_count, double rows_per_s
 }
 
 TEST(TrainerCountPolicyTest, FollowsTheLoadWithoutFlapping) {
-  TrainerCountPolicy policy({.partition_count = 40, .replica_count = 10});
+  TrainerCountPolicy policy({.partition_count = 96, .replica_count = 10});
   EXPECT_EQ(RunAttempts(policy, 100, 20'000), 1);
   EXPECT_EQ(policy.count(), 4);
   // Five trainers look lightly loaded at this rate, and four are too few.

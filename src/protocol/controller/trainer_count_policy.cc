@@ -27,8 +27,9 @@ TrainerCountPolicy::TrainerCountPolicy(const Topology& topology)
                                                              ? kMinReplicasForDedicatedRelayTrainers
                                                              : kMinReplicasForDedicatedTrainers)),
       max_count_(has_dedicated_trainers_ ? topology.replica_count / 2 : topology.replica_count),
+      // With star routing the gateways limit scoring, so more scorers would not help.
       min_count_(
-          has_dedicated_trainers_
+          has_dedicated_trainers_ && !UsesStarForScoring(topology)
               ? std::min(max_count_, std::max(kMinTrainerCount, (topology.replica_count + 2) / 3))
               : max_count_),
       count_(max_count_),

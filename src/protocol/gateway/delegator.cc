@@ -14,7 +14,7 @@ constexpr Duration kMaxReportAge = 300ms;
 // A delegating gateway also runs a pass itself this often, to notice when it is fast again.
 constexpr Duration kLocalPassInterval = 50ms;
 // A neighbour must be faster by this much, which pays for the two further hops.
-constexpr int kSlownessPercent = 110;
+constexpr int kSlownessPercent = 120;
 constexpr Duration kSlownessMargin = 500us;
 constexpr int kFallbackRoundCount = 8;
 constexpr Duration kReceivedWorkTimeout = 250ms;
