@@ -21,6 +21,36 @@ TEST(StarRoutingTest, PausedScorerDelaysNoScore) {
   });
 }
 
+TEST(StarRoutingTest, SlowGatewayDelegatesAndFallsBackToItsOwnPasses) {
+  RunScenario({.partition_count = 6, .replica_count = 5}, [&](Simulation& simulation) {
+    const NodeId slow_gateway = simulation.cluster.topology().GetGateway(0);
+    bool drops_results = false;
+    int result_count = 0;
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (receiver != slow_gateway) return true;
+          if (message.has_delegated_result()) {
+            ++result_count;
+            return !drops_results;
+          }
+          if (!message.has_round_reply()) return true;
+          simulation.scheduler.Schedule(
+              15ms, [=, &simulation] { simulation.cluster.Deliver(sender, receiver, message); });
+          return false;
+        });
+    for (const bool drops : {false, true}) {
+      drops_results = drops;
+      simulation.scheduler.RunFor(3s);
+      const ClientCounters counters = simulation.clients.TakeCounters();
+      EXPECT_GT(std::exchange(result_count, 0), 20);
+      EXPECT_EQ(counters.refused_score_count, 0);
+      EXPECT_GT(counters.served_score_count, 100);
+      EXPECT_LT(counters.max_score_latency, 250ms);
+    }
+    simulation.cluster.set_interceptor(nullptr);
+  });
+}
+
 TEST(StarRoutingTest, RandomFaultsKeepThePromises) {
   for (uint64_t seed = 1;
        const auto& shape : {std::pair(6, 5), {6, 6}, {17, 1}, {17, 2}, {18, 3}}) {
