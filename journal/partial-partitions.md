@@ -49,3 +49,12 @@ outage, in seconds:
   coordinator that reaches the controllers but too few servers resigns.
 - Outages over 1.5 s needed 30% loss. A coordinator behind that loss commits often enough to stay, and takes its own lost probes for
   failed servers. Nothing compares the controllers' connectivity.
+
+Two later runs of `tests/promises/run_local.py --disk-images` trained nothing for their whole timeout of 120 s. Neither broke a rule.
+
+| Options | Round | Cause |
+|---|---|---|
+| `--seed 20 --rounds 36 --max-fault-seconds 3` | 24 | The faulty zone's controller won the contest for the role. It reached one other controller and neither healthy gateway, so it saw no batch and committed empty steps. |
+| `--seed 19 --rounds 22 --partitions 7 --controllers 5` | 8 | A zone with two controllers had packet loss and repeated pauses. There were 59 epochs. |
+
+A seed fixes the faults, but not which controller coordinates, so a repeat may pass.

@@ -76,8 +76,9 @@ def check_history(operations, network_directory):
     return report
 
 
-def format_outages(operations):
-    times = sorted(operation.receive_time for operation in operations)
+def format_outages(requests, is_success):
+    times = [request.receive_time for request in requests if is_success(request)]
+    times = sorted([0, *times, max((request.send_time for request in requests), default=0)])
     outages = [
         f"{begin:.0f}+{end - begin:.1f}"
         for begin, end in itertools.pairwise(times)
@@ -104,9 +105,10 @@ def print_summary(operations):
         scores = [operation for operation in routes["score"] if operation.status == 200]
         age_ms = compute_highest_arrival_age_ms(scores, VersionTimeline(group))
         print(f"  oldest score on arrival, time in transit included: at least {age_ms:.0f} ms")
-        print(f"  scoring outages (start+seconds): {format_outages(scores)}")
-        acknowledgements = filter(is_first_acknowledgement, routes["train"])
-        print(f"  training outages (start+seconds): {format_outages(acknowledgements)}", flush=True)
+        outages = format_outages(routes["score"], lambda request: request.status == 200)
+        print(f"  scoring outages (start+seconds): {outages}")
+        outages = format_outages(routes["train"], is_first_acknowledgement)
+        print(f"  training outages (start+seconds): {outages}", flush=True)
 
 
 def main():
