@@ -27,6 +27,16 @@ wire::Roster GetInitialRoster(const wire::Record* head, const StepPacer& pacer) 
   return roster;
 }
 
+void NotifyGateways(Environment& environment, const wire::Record& record) {
+  std::vector<NodeId> gateways(environment.topology().gateway_count);
+  for (uint32_t index = 0; index < gateways.size(); ++index) {
+    gateways[index] = environment.topology().GetGateway(index);
+  }
+  wire::Envelope message;
+  *message.mutable_commit_notice() = record;
+  environment.Multicast(gateways, message);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Environment& environment, const ModelSettings& settings, LogReplica& log,
@@ -391,6 +401,7 @@ void Coordinator::FinishCommit() {
   last_commit_time_ = environment_.GetTime();
   reporter_.ObserveCommitEnd(Version(head_->version()));
   if (!step_) return;
+  NotifyGateways(environment_, *head_);
   step_->AnswerBatches(settings_, attempt_->result(), queue_);
   membership_.FinishAttempt(head_->state());
   reporter_.ObserveStep(std::move(step_summary_), last_commit_time_ - step_start_time_);

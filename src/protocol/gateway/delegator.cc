@@ -62,7 +62,8 @@ void Delegator::Submit(const std::shared_ptr<ScoringWork>& work) {
   if (!HasFasterNeighbour()) return run_locally_(work);
   const uint64_t id = environment_.DrawRandomBits();
   const NodeId gateway = faster_neighbours_[ScaleToRange(id, faster_neighbours_.size())];
-  const wire::Record& record = *versions_.snapshot().record;
+  const VersionSnapshot version = versions_.GetPassVersion();
+  const wire::Record& record = *version.record;
   wire::Envelope message;
   wire::DelegatedPass& pass = *message.mutable_delegated_pass();
   pass.set_id(id);
@@ -80,7 +81,7 @@ void Delegator::Submit(const std::shared_ptr<ScoringWork>& work) {
     fallback_time = kDistantFuture;
     run_locally_(work);
   }
-  sent_work_.emplace(id, SentWork{gateway, work, versions_.snapshot(), fallback_time});
+  sent_work_.emplace(id, SentWork{gateway, work, version, fallback_time});
 }
 
 void Delegator::HandleMessage(NodeId gateway, wire::Envelope& message) {

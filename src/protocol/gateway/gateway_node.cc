@@ -41,6 +41,8 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kVersionReply:
       ObserveHint(message.version_reply().hint());
       return versions_.HandleReply(sender, *message.mutable_version_reply());
+    case wire::Envelope::kCommitNotice:
+      return versions_.HandleCommitNotice(std::move(*message.mutable_commit_notice()));
     case wire::Envelope::kCoordinatorHint:
       return ObserveHint(message.coordinator_hint());
     case wire::Envelope::kOutcomes:

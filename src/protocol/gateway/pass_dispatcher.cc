@@ -106,7 +106,7 @@ bool PassDispatcher::StartPass(const std::shared_ptr<Job>& job, ScoringWork& wor
   const Topology& topology = environment_.topology();
   const uint32_t rotation =
       ChooseGatewayRotation(topology, topology.GetGatewayIndex(environment_.self()), pass_index);
-  const VersionSnapshot& version = versions_.snapshot();
+  const VersionSnapshot version = versions_.GetPassVersion();
   wire::Envelope message;
   wire::PassStart& start = *message.mutable_pass_start();
   start.set_rows(work.rows);
@@ -207,7 +207,7 @@ TimePoint PassDispatcher::CheckPasses() {
 }
 
 TimePoint PassDispatcher::Advance() {
-  if (versions_.snapshot().record) monitor_.SetView(*versions_.snapshot().record);
+  if (const auto record = versions_.GetPassVersion().record) monitor_.SetView(*record);
   TimePoint deadline = monitor_.Advance();
   deadline = std::min(deadline, CheckPasses());
   const TimePoint now = environment_.GetTime();

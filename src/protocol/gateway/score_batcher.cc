@@ -89,13 +89,16 @@ bool ScoreBatcher::AdvanceMicroBatch(MicroBatch& batch) {
     const VersionSnapshot& snapshot = versions_.snapshot();
     batch.read_result = snapshot.current;
     batch.stage_times.read_end_time = environment_.GetTime();
-    if ((!batch.work || batch.work_state != snapshot.record->state()) && SubmitWork(batch))
-      return true;
+    const bool is_current =
+        batch.work && (batch.work_record->version() >= snapshot.record->version() ||
+                       batch.work_record->state() == snapshot.record->state());
+    if (!is_current && SubmitWork(batch)) return true;
   }
   if (batch.work && batch.work->results && batch.stage_times.pass_end_time == TimePoint()) {
     batch.stage_times.pass_end_time = environment_.GetTime();
   }
-  if (batch.read_result && batch.work->results) {
+  if (batch.read_result && batch.work->results &&
+      batch.work->version.current.version <= versions_.snapshot().current.version) {
     AnswerRequests(batch);
     return true;
   }
@@ -136,7 +139,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
   work->has_small_requests = batch.has_small_requests;
   batch.work = std::move(work);
   batch.stage_times.pass_end_time = {};
-  batch.work_state = versions_.snapshot().record->state();
+  batch.work_record = versions_.GetPassVersion().record;
   dispatcher_.Submit(batch.work);
   return false;
 }

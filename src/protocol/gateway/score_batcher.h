@@ -40,7 +40,7 @@ class ScoreBatcher {
     TimePoint next_deadline = kDistantFuture;
     std::optional<CurrentVersion> read_result;
     std::shared_ptr<ScoringWork> work;
-    wire::StateId work_state;  // The work's passes read this state or a later one.
+    std::shared_ptr<const wire::Record> work_record;  // Its passes read this or a later version.
     ScoreStageTimes stage_times;
   };
 

@@ -26,8 +26,8 @@ struct ScoringWork {
 // gateway's messages from servers.
 class ScoreDispatcher : public Node {
  public:
-  // Keeps trying until `work` has results or its other owners have dropped it. Each pass reads the
-  // VersionReader's snapshot at the time when it starts.
+  // Keeps trying until `work` has results or its other owners have dropped it. Each pass reads
+  // VersionReader::GetPassVersion at the time when it starts.
   virtual void Submit(const std::shared_ptr<ScoringWork>& work) = 0;
   // A pass costs messages however few rows it has, so requests collect until this time.
   // `pending_count` micro-batches of small requests are unanswered.

@@ -62,7 +62,8 @@ void StarDispatcher::HandleLinkFailure(NodeId peer) {
 }
 
 TimePoint StarDispatcher::Advance() {
-  if (const auto& record = context_.versions.snapshot().record) context_.monitor.SetView(*record);
+  if (const auto record = context_.versions.GetPassVersion().record)
+    context_.monitor.SetView(*record);
   context_.selector.InvestigateSilentServers();
   TimePoint deadline = std::min(context_.monitor.Advance(), context_.delegator.Advance());
   for (StarPipeline& pipeline : pipelines_) deadline = std::min(deadline, pipeline.Advance());

@@ -42,8 +42,9 @@ TimePoint StarPipeline::GetNextRoundTime() const {
 void StarPipeline::StartRound() {
   for (const std::weak_ptr<ScoringWork>& entry : std::exchange(new_work_, {})) {
     const std::shared_ptr<ScoringWork> work = entry.lock();
-    passes_.emplace_back(++pass_count_, calls_.size(), work,
-                         work->has_fixed_version ? work->version : context_.versions.snapshot());
+    passes_.emplace_back(
+        ++pass_count_, calls_.size(), work,
+        work->has_fixed_version ? work->version : context_.versions.GetPassVersion());
   }
   row_count_ = 0;
   for (const StarPass& pass : passes_) row_count_ += pass.row_count();

@@ -22,10 +22,27 @@ ReadTicket VersionReader::StartRead() {
   return sent_ticket_.GetNext();
 }
 
+bool VersionReader::HasUnconfirmedCommit() const {
+  return noticed_record_ && snapshot_.record &&
+         noticed_record_->version() > snapshot_.record->version();
+}
+
+VersionSnapshot VersionReader::GetPassVersion() const {
+  if (!HasUnconfirmedCommit()) return snapshot_;
+  return {noticed_record_,
+          {Version(noticed_record_->version()), snapshot_.current.committed_after}};
+}
+
+void VersionReader::HandleCommitNotice(wire::Record record) {
+  if (noticed_record_ && noticed_record_->version() >= record.version()) return;
+  noticed_record_ = std::make_shared<wire::Record>(std::move(record));
+}
+
 TimePoint VersionReader::Advance() {
   const TimePoint now = environment_.GetTime();
   const TimePoint due_time =
-      send_time_ + (IsComplete(sent_ticket_) ? kIdleReadInterval : resend_interval_);
+      send_time_ +
+      (IsComplete(sent_ticket_) && !HasUnconfirmedCommit() ? kIdleReadInterval : resend_interval_);
   if (!is_read_requested_ && now < due_time) return due_time;
   // Frequent reads go only to the majority that answered first, which spares a busy coordinator.
   const Topology& topology = environment_.topology();
@@ -41,7 +58,8 @@ TimePoint VersionReader::Advance() {
     full_read_time_ = now;
     first_responders_.clear();
   }
-  SendRead(sent_ticket_, asks_majority ? first_responders_ : topology.ListControllers(), nullptr);
+  SendRead(sent_ticket_, asks_majority ? first_responders_ : topology.ListControllers(),
+           HasUnconfirmedCommit() ? noticed_record_.get() : nullptr);
   return now + resend_interval_;
 }
 

@@ -35,7 +35,11 @@ class VersionReader {
   bool IsComplete(ReadTicket ticket) const { return ticket <= completed_ticket_; }
   // The record is null until a read has completed.
   const VersionSnapshot& snapshot() const { return snapshot_; }
+  // The version for a new pass: snapshot(), or a later commit that the next read will probably
+  // find. No client may see it before snapshot() has reached it.
+  VersionSnapshot GetPassVersion() const;
 
+  void HandleCommitNotice(wire::Record record);
   void HandleReply(NodeId controller, wire::VersionReply& reply);
   // Also reads while the gateway is idle, to follow the view and the coordinator.
   TimePoint Advance();
@@ -47,6 +51,7 @@ class VersionReader {
     TimePoint committed_after = kDistantPast;
   };
 
+  bool HasUnconfirmedCommit() const;
   void CompleteReads();
   void SendRead(ReadTicket ticket, const std::vector<NodeId>& receivers,
                 const wire::Record* write_back);
@@ -63,6 +68,7 @@ class VersionReader {
   std::vector<NodeId> first_responders_;     // To that read; a majority at most.
   Version written_back_version_;
   VersionSnapshot snapshot_;
+  std::shared_ptr<const wire::Record> noticed_record_;
 };
 
 }  // namespace neurocut
