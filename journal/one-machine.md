@@ -44,5 +44,5 @@ and staging, and 6 ms committing. Score latency was not measured by stage.
 - Training alone saturates below the 80,000 rows a second of 2x.
 - More partitions use more cores, but cost more for each row, so throughput barely rises.
 - A server with two threads uses at most 1.35 cores, and one with three 1.55. Messages, decoding, gradient sums,
-  updating and staging run on one thread. Parallel updating and staging were not tried.
+  updating and staging run on one thread. [parallel-steps.md](parallel-steps.md) continues from here.
 - Each step has two barriers, so one-thread servers stay at about 85% in overload.

@@ -208,7 +208,6 @@ namespace neurocut {
 
 using engine::ForwardScratch;
 using engine::PassState;
-using engine::RowRange;
 
 Workspace::Workspace(ThreadPool& threads) : threads_(threads), scratch_(threads.thread_count()) {}
 
