@@ -48,17 +48,27 @@ them do not.
 | The offered rate is 1.5 times the carried rate | Chosen for the fast rules. It is a ratio of moving averages, so a stalled client's burst cancels against its silence. |
 | 32 requests in flight would be late anyway, as they are under 700 a second | Chosen. There the limit only bounds the queue, and waits for a mean of 500 ms. |
 
-`bench/faults/overload.py RATE 200 --seconds 20` on 6 cores of a shared machine, alternately. The figures are
-those of the second phase, at three times the rate.
+`bench/faults/overload.py RATE 200 --seconds 20` on 6 cores of a busy machine, alternately, with builds that
+differ only in the controller:
 
-| Offered a second | Start rule | Admitted a second | p99, ms |
-|---|---|---|---|
-| 12,000, which the cluster carries | Latency alone | All | 21, 32, 38 |
-| | Evidence, with one maximum | All | 262, 31, 50 |
-| 21,000 | Latency alone | 9,598, 16,336, 16,720 | 50, 44, 40 |
-| | Evidence, with one maximum | 18,636, 16,314, 17,527 | 42, 44, 45 |
+| Rate | Start rule | 1x with a pause: refused | 1x: p99, ms | 3x: admitted a second | 3x: their p99, ms |
+|---|---|---|---|---|---|
+| 8,000 | Latency alone | 0 | 86, 41, 38 | 4,223, 15,872, 13,842 | 111, 45, 47 |
+| | Chosen | 0 | 125, 184, 19 | 9,246, 13,755, 17,441 | 50, 48, 42 |
+| 11,000 | Latency alone | 2,758, 0, 4,312 | 246, 109, 336 | 15,323, 16,761, 15,169 | 44, 46, 48 |
+| | Chosen | 0 | 475, 127, 434 | 14,282, 15,423, 12,868 | 45, 44, 49 |
 
-The cost: when capacity is lost at a constant load, scores reach 500 ms before any is refused, and not 80 ms.
+Two intermediate versions failed:
+
+- Counting every maximum of a slow period started the limit on a cluster that was only slow, because a long
+  series of random values has several. An interval without a maximum now cancels one.
+- With 3x just above the capacity, the p99 was 90 to 172 ms. The likely cause is that a calm second lifted the
+  limit, which now returns later. After a rise of the load it now takes 10 calm seconds. The queue model confirms
+  this; the later runs were too far above the capacity to show it.
+
+The costs: when capacity is lost at a constant load, scores reach 500 ms before any is refused, and not 80 ms.
+And the queue after a stall is served and not shed: at 12,000 scores a second, which the cluster carried, one run
+of three had a p99 of 262 ms.
 
 ## The training queue
 

@@ -123,6 +123,13 @@ TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
   EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
 }
 
+TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
+  RunFor(5s, {kPassingRate / 2});
+  RunFor(10s, {1.5 * kPassingRate});
+  RunFor(4s, {.offered_rate = 1.5 * kPassingRate, .capacity = 40'000});
+  EXPECT_GT(RunFor(300ms, {1.5 * kPassingRate}).refused_count, 0);
+}
+
 TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
   RunFor(5s, {3 * kPassingRate});
   const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
@@ -164,6 +171,13 @@ TEST_P(AdmissionControllerTest, StallOfASlowClusterAtALightLoadCausesNoRefusal) 
   for (const Duration duration : {500ms, 3500ms, 20'000ms}) {
     EXPECT_EQ(RunFor(duration, {.offered_rate = kLightRate, .delay = 200ms}).refused_count, 0);
     EXPECT_EQ(StallAndResume(kLightRate, 1s, 100ms, /*is_client_stalled=*/false), 0);
+  }
+}
+
+TEST_P(AdmissionControllerTest, OccasionalMaximaOfTheBacklogCauseNoRefusal) {
+  RunFor(500ms, {kLightRate});
+  for (const Duration delay : {100ms, 140ms, 100ms, 180ms, 100ms, 220ms, 100ms, 260ms}) {
+    EXPECT_EQ(RunFor(1s, {.offered_rate = 3000, .delay = delay}).refused_count, 0);
   }
 }
 

@@ -127,8 +127,10 @@ void AdmissionController::UpdateSlowPeriod(const Summary& summary) {
     return;
   }
   if (!has_saturated_latency) slow_period_.saturated_peak_count = 0;
-  if (interval_.backlog_row_count <= std::max(slow_period_.peak_row_count, kMinRequestCount))
+  if (interval_.backlog_row_count <= std::max(slow_period_.peak_row_count, kMinRequestCount)) {
+    if (slow_period_.peak_count != 0) --slow_period_.peak_count;
     return;
+  }
   slow_period_.peak_row_count = interval_.backlog_row_count;
   if (has_saturated_latency) ++slow_period_.saturated_peak_count;
   ++slow_period_.peak_count;
@@ -168,7 +170,9 @@ bool AdmissionController::HasOverloadEnded(const Summary& summary) {
       summary.offered_rate < (is_slow_start ? 2 * summary.throughput : 1.25 * carried_rate_);
   moderate_interval_count_ = is_moderate ? moderate_interval_count_ + 1 : 0;
   calm_interval_count_ = interval_.has_refused ? 0 : calm_interval_count_ + 1;
-  return calm_interval_count_ >= kCalmIntervalCount ||
+  // Close to the capacity, a calm second does not show that the higher load is carried.
+  const bool is_load_suspected = IsCarriedRateKnown() && HasLoadRisen();
+  return calm_interval_count_ >= (is_load_suspected ? kCarriedIntervalCount : kCalmIntervalCount) ||
          moderate_interval_count_ >= trial_backoff_ * kCalmIntervalCount;
 }
 

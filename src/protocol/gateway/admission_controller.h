@@ -12,7 +12,7 @@ namespace neurocut {
 // Latency alone does not start the limit, because stalls and failovers raise it too. It starts:
 // - after a rise of the load, if the mean is over 80 ms and the backlog grows for 0.4 s (0.2 s
 //   behind a queue of a second), or if a tenth miss 50 ms for 3 s;
-// - at a load that was carried before, if a tenth miss 50 ms for 10 s;
+// - at any load, if a tenth miss 50 ms for 10 s;
 // - if the mean is over 500 ms and the backlog keeps growing although answers arrive.
 // Under 700 requests a second, only the last rule applies.
 //
@@ -56,7 +56,7 @@ class AdmissionController {
   // Consecutive intervals with a very high mean latency.
   struct SlowPeriod {
     uint64_t peak_row_count = 0;        // The maximum of their backlogs.
-    uint32_t peak_count = 0;            // The intervals that have raised it.
+    uint32_t peak_count = 0;            // The intervals that have raised it, minus the others.
     uint32_t saturated_peak_count = 0;  // Those since the mean has exceeded 500 ms.
   };
 
