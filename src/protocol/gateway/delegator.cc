@@ -12,7 +12,7 @@ constexpr uint32_t kMaxNeighbourDistance = 6;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kMaxReportAge = 300ms;
 // A delegating gateway also runs a pass itself this often, to notice when it is fast again.
-constexpr Duration kLocalPassInterval = 50ms;
+constexpr Duration kLocalPassInterval = 250ms;
 // A neighbour must be faster by this much, which pays for the two further hops.
 constexpr int kSlownessPercent = 120;
 constexpr Duration kSlownessMargin = 500us;

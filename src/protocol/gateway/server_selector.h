@@ -25,6 +25,8 @@ class ServerSelector {
                                      std::optional<NodeId> holder,
                                      std::span<const NodeId> excluded) const;
 
+  Duration GetMeanDelay(NodeId server) const { return servers_[server.value()].mean_delay; }
+
   void RecordRequest(NodeId server);
   // Any reply counts, since a server answers only the latest round of a pipeline.
   void RecordReply(NodeId server);

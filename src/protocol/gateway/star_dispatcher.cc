@@ -10,7 +10,7 @@ namespace {
 
 // Bounds the version reads while no work is submitted, as when every score is refused as stale.
 constexpr Duration kMinSubmitInterval = 2ms;
-constexpr Duration kDelegationInterval = 4ms;
+constexpr Duration kDelegationInterval = 3ms;
 
 auto& FindNextPipeline(auto& pipelines, uint32_t shared_count) {
   return *std::ranges::min_element(pipelines.begin(), std::next(pipelines.begin(), shared_count),

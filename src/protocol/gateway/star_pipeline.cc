@@ -1,6 +1,7 @@
 #include "protocol/gateway/star_pipeline.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace neurocut {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 // journal/star-routing.md has the measurements behind these values.
 constexpr Duration kMinRoundInterval = 3ms;
 // The first hedge is due at this percentage of the time in which half of the partitions answered.
-constexpr int kHedgeDelayPercent = 140;
+constexpr int kHedgeDelayPercent = 130;
 constexpr Duration kHedgeMargin = 500us;
 constexpr double kHedgeCreditPerRequest = 0.1;
 constexpr double kMaxHedgeCreditPerPartition = 4;
@@ -39,6 +40,17 @@ TimePoint StarPipeline::GetNextRoundTime() const {
   return unanswered_count_ != 0 ? kDistantFuture : round_start_time_ + kMinRoundInterval;
 }
 
+// Requests leave one after another, so this order lets the last reply arrive soonest.
+std::vector<uint32_t> StarPipeline::ListSlowestPartitionsFirst() const {
+  std::vector<uint32_t> partitions(calls_.size());
+  std::iota(partitions.begin(), partitions.end(), 0);
+  std::ranges::stable_sort(partitions, std::greater(), [this](uint32_t partition) {
+    const std::optional<NodeId> holder = calls_[partition].holder;
+    return holder ? context_.selector.GetMeanDelay(*holder) : Duration();
+  });
+  return partitions;
+}
+
 void StarPipeline::StartRound() {
   for (const std::weak_ptr<ScoringWork>& entry : std::exchange(new_work_, {})) {
     const std::shared_ptr<ScoringWork> work = entry.lock();
@@ -53,7 +65,7 @@ void StarPipeline::StartRound() {
   round_start_time_ = context_.environment.GetTime();
   hedge_time_ = round_start_time_ + kMinHedgeInterval + context_.round_durations.percentile_90() +
                 GetExtraDelay(row_count_);
-  for (uint32_t partition = 0; partition < calls_.size(); ++partition) {
+  for (const uint32_t partition : ListSlowestPartitionsFirst()) {
     PartitionCall& call = calls_[partition];
     call.is_answered = false;
     call.requested_servers.clear();

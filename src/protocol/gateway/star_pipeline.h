@@ -54,6 +54,7 @@ class StarPipeline {
     std::vector<NodeId> pending_servers;
   };
 
+  std::vector<uint32_t> ListSlowestPartitionsFirst() const;
   void StartRound();
   // Returns false if every usable server of the partition has had a request in this round.
   bool SendRequest(PartitionId partition);
