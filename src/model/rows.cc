@@ -14,7 +14,6 @@ Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count)
                      inputs.size(), kMaxInputsPerRow);
   }
   static_assert(kMaxInputsPerRow <= kMaxInputMass);
-  static_assert(kMaxInputsPerRow <= kMaxInputMass);
   if (!inputs.empty() && SortUnitRow(inputs) && inputs.back().neuron < input_neuron_count) {
     inputs_.insert(inputs_.end(), inputs.begin(), inputs.end());
     offsets_.push_back(inputs_.size());

@@ -17,7 +17,8 @@ struct ScoringWork {
   uint32_t row_count = 0;
   bool has_small_requests = false;  // If so, it must not wait for work without them.
   bool has_fixed_version = false;   // If so, `version` is given, and only one pass is tried.
-                                    // Set by the first pass that completes.
+
+  // Set by the first pass that completes.
   VersionSnapshot version;
   std::optional<StatusOr<std::vector<RowResult>>> results;
 };
