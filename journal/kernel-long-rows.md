@@ -62,6 +62,7 @@ A row of the full stand-in took 44 us at one partition, at a load of 11. MKL's l
 
 The first four rows alone take 25 us, and only fetch each weight and add it once. MKL's loop pays for the same
 cache misses. So 3 times needs the misses to overlap the arithmetic **and** a fifth of the arithmetic's 30 us removed.
+[kernel-overlap.md](kernel-overlap.md) continues from here.
 
 ## Attempts
 
