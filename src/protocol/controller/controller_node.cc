@@ -24,6 +24,7 @@ ControllerNode::ControllerNode(Environment& environment, const ModelSettings& se
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (!log_.is_open()) return;
   UpdateRole();
+  if (message.has_server_status()) election_.ObserveServerStatus(sender);
   switch (message.body_case()) {
     case wire::Envelope::kHeartbeat:
       if (environment_.topology().GetRole(sender) != Role::kController) return;
@@ -154,6 +155,7 @@ void ControllerNode::SendHeartbeatIfDue() {
   *heartbeat.mutable_hint() = election_.locator().MakeHint();
   heartbeat.set_is_coordinator(is_coordinator);
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
+  election_.FillHeartbeat(heartbeat);
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
   peers_.ObserveHeartbeat(environment_.self(), heartbeat);

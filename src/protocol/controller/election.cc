@@ -7,16 +7,19 @@ namespace {
 
 constexpr uint32_t kDecisionFormatVersion = 1;
 constexpr Duration kCoordinatorTimeout = 150ms;
+// Shorter by two heartbeat intervals, so that the votes arrive before the first candidate needs
+// them.
+constexpr Duration kPreVoteTimeout = 100ms;
 // Frequent epochs mean that the timeout is too short for these machines. From the third epoch
 // within the window on, each doubles it.
 constexpr Duration kChurnWindow = 10s;
 constexpr size_t kMaxCountedEpochs = 5;
 // Controllers become candidates in turn, starting after the last coordinator.
 constexpr Duration kCandidacyStagger = 50ms;
-constexpr Duration kLaggingCandidateDelay = 300ms;
+// For a controller whose log lags, or that is worse connected than another.
+constexpr Duration kFallbackCandidateDelay = 300ms;
 constexpr Duration kResignationDelay = 1s;
-constexpr Duration kReconnectionDelay = 1s;
-constexpr uint64_t kMaxUnheardCommitCount = 5;
+constexpr Duration kConnectivityCheckInterval = 100ms;
 constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
@@ -29,6 +32,7 @@ Election::Election(Environment& environment, ConsensusRegister& consensus, LogRe
       peers_(peers),
       incarnation_(incarnation),
       locator_(environment.topology()),
+      connectivity_(environment, peers),
       last_coordinator_activity_time_(environment.GetTime()) {}
 
 void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
@@ -37,10 +41,15 @@ void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
   if (is_new_epoch) is_coordinator_ = false;
   if (is_new_epoch ||
       (heartbeat.is_coordinator() && Epoch(heartbeat.hint().epoch()) == locator_.epoch())) {
-    last_coordinator_activity_time_ =
-        std::max(last_coordinator_activity_time_, environment_.GetTime());
-    if (log_.head() != nullptr) heard_version_ = Version(log_.head()->version());
+    last_coordinator_activity_time_ = environment_.GetTime();
   }
+}
+
+void Election::FillHeartbeat(wire::Heartbeat& heartbeat) const {
+  heartbeat.set_has_lost_coordinator(!is_coordinator_ &&
+                                     environment_.GetTime() - last_coordinator_activity_time_ >=
+                                         kPreVoteTimeout);
+  connectivity_.FillHeartbeat(heartbeat);
 }
 
 bool Election::ObserveEpoch(Epoch epoch, NodeId coordinator) {
@@ -64,7 +73,17 @@ void Election::Commit(const wire::Record& record) {
 
 void Election::Resign() {
   is_coordinator_ = false;
-  last_coordinator_activity_time_ = environment_.GetTime() + kResignationDelay;
+  earliest_candidacy_time_ = environment_.GetTime() + GetCoordinatorTimeout() + kResignationDelay;
+}
+
+void Election::ResignIfPoorlyConnected() {
+  if (environment_.GetTime() < next_connectivity_check_time_) return;
+  next_connectivity_check_time_ = environment_.GetTime() + kConnectivityCheckInterval;
+  if (!connectivity_.DecideResignation(epoch_start_times_.back())) return;
+  environment_.Log(Severity::kWarning,
+                   "resigning: another controller has better links to the controllers, the "
+                   "gateways or a replica group");
+  Resign();
 }
 
 void Election::Write(const wire::Record* record, Epoch epoch) {
@@ -91,15 +110,29 @@ TimePoint Election::GetCandidacyTime() const {
       topology.controller_count;
   const bool is_lagging =
       log_.head() != nullptr && log_.ledger().version().GetNext() < Version(log_.head()->version());
-  return last_coordinator_activity_time_ + GetCoordinatorTimeout() + rank * kCandidacyStagger +
-         (is_lagging ? kLaggingCandidateDelay : 0ms);
+  const bool is_fallback =
+      is_lagging || connectivity_.HasBetterConnectedPeer(locator_.coordinator());
+  const Duration delay = GetCoordinatorTimeout() + rank * kCandidacyStagger +
+                         (is_fallback ? kFallbackCandidateDelay : 0ms);
+  return std::max(earliest_candidacy_time_, last_coordinator_activity_time_ + delay);
+}
+
+bool Election::HasPreVoteMajority() const {
+  const Topology& topology = environment_.topology();
+  return std::ranges::count_if(topology.ListControllers(), [this](NodeId controller) {
+           const wire::Heartbeat& heartbeat = peers_.GetHeartbeat(controller);
+           return peers_.IsAlive(controller) && heartbeat.has_lost_coordinator() &&
+                  Epoch(heartbeat.hint().epoch()) == locator_.epoch();
+         }) >= topology.majority();
 }
 
 TimePoint Election::Advance() {
   const TimePoint now = environment_.GetTime();
+  if (is_coordinator_) ResignIfPoorlyConnected();
   // Waiting for a majority's heartbeats makes known_version cover every published record.
   if (!operation_ && !is_coordinator_ && peers_.IsMajorityAlive()) {
     if (is_caught_up_ && now < GetCandidacyTime()) return GetCandidacyTime();
+    if (is_caught_up_ && !HasPreVoteMajority()) return kDistantFuture;
     StartOperation(ConsensusRegister::kImpossibleRevision, "");
   }
   if (!operation_ || is_call_outstanding_) return kDistantFuture;
@@ -134,31 +167,21 @@ void Election::FinishOperation(const RegisterValue& value) {
   }
   revision_ = value.revision;
   const wire::Record* record = decision.has_record() ? &decision.record() : nullptr;
-  const bool has_news = record != nullptr && log_.FindRecord(Version(record->version())) == nullptr;
   if (record != nullptr) log_.AddRecord(*record);
   const Epoch epoch(decision.epoch());
   const bool is_new_epoch = ObserveEpoch(epoch, NodeId(decision.coordinator()));
 
   const TimePoint now = environment_.GetTime();
   const bool is_read = operation.bytes.empty();
-  // The coordinator went on committing while this controller was cut off, whose links need time to
-  // return.
-  const Version version(decision.record().version());
-  if (is_read && is_caught_up_ &&
-      version.value() > heard_version_.value() + kMaxUnheardCommitCount) {
-    last_coordinator_activity_time_ = now + kReconnectionDelay;
-  }
-  heard_version_ = version;
   if (is_read && is_caught_up_ && !is_new_epoch && epoch == locator_.epoch() &&
-      now >= GetCandidacyTime()) {
-    // A coordinator that commits but whose heartbeats do not arrive here gets one more timeout.
-    if (!has_news || !peers_.IsAlive(locator_.coordinator())) return Write(record, epoch.GetNext());
+      now >= GetCandidacyTime() && HasPreVoteMajority()) {
+    return Write(record, epoch.GetNext());
   }
   is_caught_up_ = true;
   const bool has_written = !is_read && value.bytes == operation.bytes && epoch == locator_.epoch();
   // A commit that lands after Resign must not bring the role back.
   is_coordinator_ = has_written && (operation.is_claim || is_coordinator_);
-  last_coordinator_activity_time_ = std::max(last_coordinator_activity_time_, now);
+  last_coordinator_activity_time_ = now;
 }
 
 }  // namespace neurocut

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/controller/connectivity_monitor.h"
 #include "protocol/controller/log_replica.h"
 #include "protocol/controller/peer_tracker.h"
 #include "protocol/coordinator_locator.h"
@@ -15,7 +16,8 @@ namespace neurocut {
 // All use of the consensus register: reading it at the start, claiming an epoch, and committing.
 //
 // Safety rests on compare-and-swap alone. A claim changes the register's revision, so every write
-// of an earlier coordinator that has not landed by then never will. Timeouts only decide who tries.
+// of an earlier coordinator that has not landed by then never will. Timeouts, pre-votes and
+// connectivity only decide who tries.
 class Election {
  public:
   // The reference arguments must outlive this object.
@@ -31,6 +33,9 @@ class Election {
   bool is_committing() const { return is_coordinator_ && operation_.has_value(); }
 
   void ObserveHeartbeat(const wire::Heartbeat& heartbeat);
+  void ObserveServerStatus(NodeId server) { connectivity_.ObserveServerStatus(server); }
+  // Sets the pre-vote and the connectivity fields.
+  void FillHeartbeat(wire::Heartbeat& heartbeat) const;
   // Requires is_coordinator() and not is_committing(). The write is repeated until its outcome is
   // known. Then either the record is in the log, or this controller is no longer the coordinator.
   void Commit(const wire::Record& record);
@@ -54,6 +59,8 @@ class Election {
   bool ObserveEpoch(Epoch epoch, NodeId coordinator);
   Duration GetCoordinatorTimeout() const;
   TimePoint GetCandidacyTime() const;
+  bool HasPreVoteMajority() const;
+  void ResignIfPoorlyConnected();
 
   Environment& environment_;
   ConsensusRegister& consensus_;
@@ -61,11 +68,13 @@ class Election {
   const PeerTracker& peers_;
   const uint64_t incarnation_;
   CoordinatorLocator locator_;
+  ConnectivityMonitor connectivity_;
   bool is_caught_up_ = false;
   bool is_coordinator_ = false;
   int64_t revision_ = 0;
   TimePoint last_coordinator_activity_time_;
-  Version heard_version_;  // The newest at the last heartbeat of the coordinator, or operation.
+  TimePoint earliest_candidacy_time_ = kDistantPast;
+  TimePoint next_connectivity_check_time_ = kDistantPast;
   std::deque<TimePoint> epoch_start_times_;
 
   std::optional<Operation> operation_;

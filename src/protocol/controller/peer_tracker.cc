@@ -1,11 +1,15 @@
 #include "protocol/controller/peer_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace neurocut {
 namespace {
 
 constexpr Duration kPeerTimeout = 500ms;
+constexpr Duration kStabilityWindow = 10s;
+// Longer than three TCP retransmission timeouts, so that a lossy gateway seldom moves the role.
+constexpr Duration kGatewayReachabilityTimeout = 2s;
 
 }  // namespace
 
@@ -15,12 +19,13 @@ PeerTracker::PeerTracker(Environment& environment)
 
 void PeerTracker::ObserveHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat) {
   Peer& peer = peers_[GetIndex(controller)];
-  if (peer.stamp.incarnation() == heartbeat.stamp().incarnation() &&
-      peer.stamp.time_ns() > heartbeat.stamp().time_ns()) {
-    return;
+  // The silence before a restart says nothing about the link.
+  if (peer.heartbeat.stamp().incarnation() == heartbeat.stamp().incarnation()) {
+    if (peer.heartbeat.stamp().time_ns() > heartbeat.stamp().time_ns()) return;
+    if (!IsAlive(controller)) peer.last_timeout_end_time = environment_.GetTime();
   }
-  peer = {environment_.GetTime(), heartbeat.stamp(), heartbeat.is_caught_up()};
-  if (heartbeat.has_durable_version()) peer.durable_version = Version(heartbeat.durable_version());
+  peer.last_message_time = environment_.GetTime();
+  peer.heartbeat = heartbeat;
 }
 
 void PeerTracker::ObserveGateway(NodeId gateway) {
@@ -42,20 +47,40 @@ bool PeerTracker::HasHeardMajorityAfter(TimePoint time) const {
          }) >= topology.majority();
 }
 
+bool PeerTracker::HasStableMajority() const {
+  const Topology& topology = environment_.topology();
+  const TimePoint window_start = environment_.GetTime() - kStabilityWindow;
+  return std::ranges::count_if(topology.ListControllers(), [&](NodeId controller) {
+           return IsAlive(controller) &&
+                  peers_[GetIndex(controller)].last_timeout_end_time < window_start;
+         }) >= topology.majority();
+}
+
+uint32_t PeerTracker::CountReachableGateways() const {
+  return std::ranges::count_if(peers_ | std::views::drop(environment_.topology().controller_count),
+                               [this](const Peer& peer) {
+                                 return environment_.GetTime() - peer.last_message_time <
+                                        kGatewayReachabilityTimeout;
+                               });
+}
+
 std::optional<Version> PeerTracker::GetDurableVersion(NodeId controller) const {
-  return peers_[GetIndex(controller)].durable_version;
+  const wire::Heartbeat& heartbeat = GetHeartbeat(controller);
+  if (!heartbeat.has_durable_version()) return std::nullopt;
+  return Version(heartbeat.durable_version());
 }
 
 bool PeerTracker::IsPublished(Version version) const {
   return std::ranges::count_if(peers_, [version](const Peer& peer) {
-           return peer.durable_version >= version;
+           return peer.heartbeat.has_durable_version() &&
+                  Version(peer.heartbeat.durable_version()) >= version;
          }) >= environment_.topology().majority();
 }
 
 void PeerTracker::CopyStamps(wire::Record& record) const {
   record.clear_stamps();
   for (uint32_t index = 0; index < environment_.topology().controller_count; ++index) {
-    *record.add_stamps() = peers_[index].stamp;
+    *record.add_stamps() = peers_[index].heartbeat.stamp();
   }
 }
 

@@ -19,7 +19,14 @@ class PeerTracker {
   bool IsAlive(NodeId node) const;
   bool IsMajorityAlive() const;
   bool HasHeardMajorityAfter(TimePoint time) const;
-  bool IsCaughtUp(NodeId controller) const { return peers_[GetIndex(controller)].is_caught_up; }
+  // Whether the links to a majority, with this controller, have had no timeout for 10 s.
+  bool HasStableMajority() const;
+  uint32_t CountReachableGateways() const;
+  // The latest one. Empty before the first.
+  const wire::Heartbeat& GetHeartbeat(NodeId controller) const {
+    return peers_[GetIndex(controller)].heartbeat;
+  }
+  bool IsCaughtUp(NodeId controller) const { return GetHeartbeat(controller).is_caught_up(); }
   std::optional<Version> GetDurableVersion(NodeId controller) const;
   // Whether a majority of controllers has the log up to `version` on disk.
   bool IsPublished(Version version) const;
@@ -28,9 +35,8 @@ class PeerTracker {
  private:
   struct Peer {
     TimePoint last_message_time = kDistantPast;
-    wire::Stamp stamp;
-    bool is_caught_up = false;
-    std::optional<Version> durable_version;
+    TimePoint last_timeout_end_time = kDistantPast;
+    wire::Heartbeat heartbeat;
   };
 
   size_t GetIndex(NodeId node) const { return environment_.topology().GetControllerIndex(node); }
