@@ -2,6 +2,7 @@
 """Times everything beside the main job, through the public interfaces (docs/performance.md).
 
 It prints one line for each figure. NEUROCUT names the binary (default: build/bin/neurocut).
+The load during the recoveries is interrupted, so `neurocut bench` says that it missed its gates.
 """
 
 import argparse
@@ -254,6 +255,8 @@ def time_cluster(arguments: argparse.Namespace, directory: Path) -> None:
     with run_cluster(arguments.model, arguments.partitions, arguments.replicas, True) as cluster:
         cpu_seconds = read_cpu_seconds(cluster.list_pids("server"))
         print_figure("up", f"{time.monotonic() - start_time:.2f} s, {cpu_seconds:.2f} server CPU s")
+        warmup = start_load(cluster, arguments.score_rate, arguments.train_rate, 5)
+        finish_load(cluster, warmup, directory)
         measure_cpu_per_row(cluster, 0, 2 * arguments.train_rate, 10, directory)
         measure_cpu_per_row(cluster, 4 * arguments.score_rate, 0, 10, directory)
         measure_mixed_load(cluster, arguments, directory)
