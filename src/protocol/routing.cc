@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/cell_store.h"
+
 namespace neurocut {
 namespace {
 
@@ -34,6 +36,14 @@ bool UsesStarForScoring(const Topology& topology) {
 
 uint32_t GetStarPipelineCount(const Topology& topology) {
   return 1 + (topology.replica_count - 1) / (2 * topology.gateway_count);
+}
+
+uint32_t GetStarDepthFactor(const ModelSettings& settings) {
+  uint32_t stage_count = 1;
+  for (uint32_t layer_index = 0; layer_index < settings.layers.size(); ++layer_index) {
+    if (IsBroadcastLayer(settings, layer_index)) ++stage_count;
+  }
+  return std::max(1U, stage_count / 3);
 }
 
 bool UsesRelays(uint32_t partition_count) { return partition_count > kMaxGridPartitionCount; }

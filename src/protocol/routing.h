@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "exchange/route.h"
+#include "model/settings.h"
 #include "runtime/topology.h"
 #include "wire/messages.pb.h"
 
@@ -14,6 +15,9 @@ namespace neurocut {
 bool UsesStarForScoring(const Topology& topology);
 // How many pipelines of one gateway share its small requests, so that every scorer has work.
 uint32_t GetStarPipelineCount(const Topology& topology);
+// The stage count of a scoring pass in multiples of three, and at least 1. The constants of star
+// routing suit three stages, and a server that takes over a partition replays the earlier stages.
+uint32_t GetStarDepthFactor(const ModelSettings& settings);
 
 bool UsesRelays(uint32_t partition_count);
 wire::Routing ChooseRouting(uint32_t partition_count, uint32_t rotation);

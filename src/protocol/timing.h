@@ -8,6 +8,9 @@
 
 namespace neurocut {
 
+// A score that takes longer is too stale to be returned.
+inline constexpr Duration kScoringPassTimeout = 2s;
+
 // How often each server reports. It grows with the cluster, which keeps the coordinator's share at
 // about a thousand messages a second. Stalls are found by probes, not by missing reports.
 inline Duration GetStatusInterval(const Topology& topology) {

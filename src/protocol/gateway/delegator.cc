@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "model/rows.h"
+#include "protocol/timing.h"
 
 namespace neurocut {
 namespace {
@@ -21,9 +23,12 @@ constexpr Duration kReceivedWorkTimeout = 250ms;
 
 }  // namespace
 
-Delegator::Delegator(Environment& environment, const VersionReader& versions,
+Delegator::Delegator(Environment& environment, const VersionReader& versions, uint32_t depth_factor,
                      LocalRunner run_locally)
-    : environment_(environment), versions_(versions), run_locally_(std::move(run_locally)) {
+    : environment_(environment),
+      versions_(versions),
+      depth_factor_(depth_factor),
+      run_locally_(std::move(run_locally)) {
   const Topology& topology = environment.topology();
   const uint32_t count = topology.gateway_count;
   for (uint32_t offset = 1; offset < count; ++offset) {
@@ -41,6 +46,7 @@ void Delegator::ObserveRound(Duration duration) {
   next_report_time_ = environment_.GetTime() + kReportInterval;
   wire::Envelope message;
   message.mutable_round_report()->set_duration_us(round_duration_ / 1us);
+  *message.mutable_round_report()->mutable_stamp() = clock_.TakeStamp();
   environment_.Multicast(neighbours_, message);
 }
 
@@ -67,6 +73,7 @@ void Delegator::Submit(const std::shared_ptr<ScoringWork>& work) {
   wire::Envelope message;
   wire::DelegatedPass& pass = *message.mutable_delegated_pass();
   pass.set_id(id);
+  *pass.mutable_stamp() = reports_.at(gateway).stamp;
   pass.set_rows(work->rows);
   pass.set_row_count(work->row_count);
   *pass.mutable_record()->mutable_state() = record.state();
@@ -75,7 +82,7 @@ void Delegator::Submit(const std::shared_ptr<ScoringWork>& work) {
   environment_.Send(gateway, message);
 
   const TimePoint now = environment_.GetTime();
-  TimePoint fallback_time = now + kFallbackRoundCount * round_duration_;
+  TimePoint fallback_time = now + kFallbackRoundCount * round_duration_ * depth_factor_;
   if (now >= next_local_time_) {
     next_local_time_ = now + kLocalPassInterval;
     fallback_time = kDistantFuture;
@@ -86,20 +93,26 @@ void Delegator::Submit(const std::shared_ptr<ScoringWork>& work) {
 
 void Delegator::HandleMessage(NodeId gateway, wire::Envelope& message) {
   if (message.has_round_report()) {
-    reports_[gateway] = {message.round_report().duration_us() * 1us, environment_.GetTime()};
+    reports_[gateway] = {message.round_report().duration_us() * 1us, environment_.GetTime(),
+                         message.round_report().stamp()};
   }
   if (message.has_delegated_pass()) HandlePass(gateway, *message.mutable_delegated_pass());
   if (message.has_delegated_result()) HandleResult(message.delegated_result());
 }
 
 void Delegator::HandlePass(NodeId gateway, wire::DelegatedPass& pass) {
+  const TimePoint now = environment_.GetTime();
+  // The servers may have freed the version of a delayed pass, and would decline the whole round.
+  if (clock_.GetStampTime(pass.stamp()) < now - kMaxReportAge - kReceivedWorkTimeout) return;
+  if (pass.row_count() > kMaxRowsPerRequest) return;
   const auto work = std::make_shared<ScoringWork>(
       ScoringWork{.rows = std::move(*pass.mutable_rows()),
                   .row_count = pass.row_count(),
                   .has_fixed_version = true,
                   .version = {std::make_shared<wire::Record>(std::move(*pass.mutable_record()))}});
   received_work_.push_back(
-      {gateway, pass.id(), work, environment_.GetTime() + kReceivedWorkTimeout});
+      {gateway, pass.id(), work,
+       now + std::min(kReceivedWorkTimeout * depth_factor_, kScoringPassTimeout)});
   run_locally_(work);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/gateway/score_dispatcher.h"
+#include "protocol/stamp_clock.h"
 
 namespace neurocut {
 
@@ -19,8 +20,9 @@ class Delegator {
  public:
   using LocalRunner = std::function<void(const std::shared_ptr<ScoringWork>&)>;
 
-  // `environment` and `versions` must outlive this object.
-  Delegator(Environment& environment, const VersionReader& versions, LocalRunner run_locally);
+  // `environment` and `versions` must outlive this object. See GetStarDepthFactor.
+  Delegator(Environment& environment, const VersionReader& versions, uint32_t depth_factor,
+            LocalRunner run_locally);
 
   bool HasFasterNeighbour() const { return !faster_neighbours_.empty(); }
   // Runs `work` on a faster neighbour if there is one, and otherwise locally.
@@ -33,6 +35,7 @@ class Delegator {
   struct Report {
     Duration round_duration;
     TimePoint arrival_time;
+    wire::Stamp stamp;
   };
   struct SentWork {
     NodeId gateway;
@@ -54,7 +57,9 @@ class Delegator {
 
   Environment& environment_;
   const VersionReader& versions_;
+  uint32_t depth_factor_;
   LocalRunner run_locally_;
+  StampClock clock_{environment_};
   std::vector<NodeId> neighbours_;
   std::vector<NodeId> faster_neighbours_;
   std::map<NodeId, Report> reports_;

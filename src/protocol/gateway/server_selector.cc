@@ -20,7 +20,7 @@ double ServerSelector::EstimateDelay(NodeId server, TimePoint now) const {
 }
 
 std::optional<NodeId> ServerSelector::ChooseServer(PartitionId partition, uint32_t offset,
-                                                   std::optional<NodeId> holder,
+                                                   std::optional<NodeId> holder, bool keeps_holder,
                                                    std::span<const NodeId> excluded) const {
   const TimePoint now = environment_.GetTime();
   const std::span<const NodeId> scorers = monitor_.GetRankedScorers(partition);
@@ -29,6 +29,7 @@ std::optional<NodeId> ServerSelector::ChooseServer(PartitionId partition, uint32
   for (size_t index = 0; index < scorers.size() && (index < 2 || !best); ++index) {
     const NodeId server = scorers[(offset + index) % scorers.size()];
     if (std::ranges::count(excluded, server) != 0) continue;
+    if (keeps_holder && server == holder) return server;
     const double delay = EstimateDelay(server, now) * (server == holder ? kHolderDelayFactor : 1);
     if (best && delay >= best_delay) continue;
     best = server;

@@ -20,9 +20,9 @@ class ServerSelector {
 
   // Returns the faster of the monitor's scorers of ranks `offset` and `offset` + 1. The gateway has
   // links to few scorers, so another is chosen only if both are in `excluded`. `holder` has the
-  // pipeline's earlier stages, and is kept unless it is clearly slower.
+  // pipeline's earlier stages, and is kept if `keeps_holder` is set or it is not clearly slower.
   std::optional<NodeId> ChooseServer(PartitionId partition, uint32_t offset,
-                                     std::optional<NodeId> holder,
+                                     std::optional<NodeId> holder, bool keeps_holder,
                                      std::span<const NodeId> excluded) const;
 
   Duration GetMeanDelay(NodeId server) const { return servers_[server.value()].mean_delay; }

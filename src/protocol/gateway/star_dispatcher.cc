@@ -22,25 +22,30 @@ auto& FindNextPipeline(auto& pipelines, uint32_t shared_count) {
 StarDispatcher::StarDispatcher(Environment& environment, const ModelSettings& settings,
                                const VersionReader& versions)
     : context_{environment, settings, versions,
-               Delegator(environment, versions,
+               Delegator(environment, versions, GetStarDepthFactor(settings),
                          [this](const auto& work) {
                            FindNextPipeline(pipelines_, shared_count_).AddWork(work);
                          })},
       shared_count_(GetStarPipelineCount(environment.topology())) {
   for (uint32_t offset = 0; offset < shared_count_; ++offset) {
-    pipelines_.emplace_back(context_, offset);
+    pipelines_.emplace_back(context_, offset, /*is_shared=*/true);
   }
 }
 
 void StarDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   if (work->has_small_requests) return context_.delegator.Submit(work);
-  pipelines_.emplace_back(context_, next_server_offset_++ % shared_count_).AddWork(work);
+  pipelines_.emplace_back(context_, next_server_offset_++ % shared_count_, /*is_shared=*/false)
+      .AddWork(work);
 }
 
 TimePoint StarDispatcher::GetNextSubmitTime(TimePoint last_submit_time,
-                                            size_t /*pending_count*/) const {
-  if (context_.delegator.HasFasterNeighbour()) return last_submit_time + kDelegationInterval;
-  return std::max(last_submit_time + kMinSubmitInterval,
+                                            size_t pending_count) const {
+  // Without this factor, a round of a deep network would carry a small pass for every stage.
+  const auto factor =
+      static_cast<int64_t>(std::clamp<size_t>(pending_count, 1, context_.depth_factor));
+  if (context_.delegator.HasFasterNeighbour())
+    return last_submit_time + factor * kDelegationInterval;
+  return std::max(last_submit_time + factor * kMinSubmitInterval,
                   FindNextPipeline(pipelines_, shared_count_).GetNextRoundTime());
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/timing.h"
+
 namespace neurocut {
 namespace {
 
@@ -18,9 +20,8 @@ constexpr Duration kMinHedgeInterval = 30ms;
 // Larger rounds get more time, and do not count toward the usual duration.
 constexpr uint64_t kMaxOrdinaryRowCount = 1000;
 constexpr Duration kExtraDelayPerRow = 50us;
-// A round that is this late has probably lost a message.
-constexpr Duration kRoundTimeout = 250ms;
-constexpr uint32_t kMaxTimeoutFactor = 4;
+// A round that is this late may have lost a message.
+constexpr Duration kResendDelay = 250ms;
 constexpr Duration kCheckInterval = 10ms;
 
 Duration GetExtraDelay(uint64_t row_count) {
@@ -30,14 +31,16 @@ Duration GetExtraDelay(uint64_t row_count) {
 
 }  // namespace
 
-StarPipeline::StarPipeline(StarContext& context, uint32_t server_offset)
+StarPipeline::StarPipeline(StarContext& context, uint32_t server_offset, bool is_shared)
     : context_(context),
       id_(context.environment.DrawRandomBits()),
       server_offset_(server_offset),
+      is_shared_(is_shared),
       calls_(context.environment.topology().partition_count) {}
 
 TimePoint StarPipeline::GetNextRoundTime() const {
-  return unanswered_count_ != 0 ? kDistantFuture : round_start_time_ + kMinRoundInterval;
+  return unanswered_count_ != 0 ? kDistantFuture
+                                : round_start_time_ + kMinRoundInterval / context_.depth_factor;
 }
 
 // Requests leave one after another, so this order lets the last reply arrive soonest.
@@ -65,30 +68,37 @@ void StarPipeline::StartRound() {
   round_start_time_ = context_.environment.GetTime();
   hedge_time_ = round_start_time_ + kMinHedgeInterval + context_.round_durations.percentile_90() +
                 GetExtraDelay(row_count_);
+  resend_time_ = round_start_time_ + kResendDelay +
+                 2 * (context_.round_durations.percentile_90() + GetExtraDelay(row_count_));
   for (const uint32_t partition : ListSlowestPartitionsFirst()) {
     PartitionCall& call = calls_[partition];
     call.is_answered = false;
     call.requested_servers.clear();
     call.pending_servers.clear();
-    SendRequest(PartitionId(partition));
+    RequestNextServer(PartitionId(partition));
   }
 }
 
-bool StarPipeline::SendRequest(PartitionId partition) {
-  PartitionCall& call = calls_[partition.value()];
-  const std::optional<NodeId> server = context_.selector.ChooseServer(
-      partition, server_offset_, call.holder, call.requested_servers);
-  if (!server) return false;
+void StarPipeline::SendRequest(PartitionId partition, NodeId server, bool is_holder) {
   wire::Envelope message;
   wire::RoundRequest& request = *message.mutable_round_request();
   request.set_pipeline_id(id_);
   request.set_round_index(round_index_);
   for (const StarPass& pass : passes_) {
-    pass.FillRequest(partition, server == call.holder, *request.add_stages());
+    pass.FillRequest(partition, is_holder, *request.add_stages());
   }
-  context_.environment.Send(*server, message);
+  context_.environment.Send(server, message);
   context_.environment.FlushMessages();  // It travels while the next request is encoded.
-  context_.selector.RecordRequest(*server);
+  context_.selector.RecordRequest(server);
+}
+
+bool StarPipeline::RequestNextServer(PartitionId partition) {
+  PartitionCall& call = calls_[partition.value()];
+  const std::optional<NodeId> server = context_.selector.ChooseServer(
+      partition, server_offset_, call.holder,
+      /*keeps_holder=*/round_index_ % context_.depth_factor != 0, call.requested_servers);
+  if (!server) return false;
+  SendRequest(partition, *server, server == call.holder);
   call.requested_servers.push_back(*server);
   call.pending_servers.push_back(*server);
   return true;
@@ -113,7 +123,8 @@ void StarPipeline::HandleReply(NodeId server, const wire::RoundReply& reply) {
   if (--unanswered_count_ == 0) return FinishRound();
   if (unanswered_count_ != calls_.size() / 2) return;
   const Duration median_delay = context_.environment.GetTime() - round_start_time_;
-  hedge_time_ = round_start_time_ + median_delay * kHedgeDelayPercent / 100 + kHedgeMargin;
+  hedge_time_ = round_start_time_ + median_delay * kHedgeDelayPercent / 100 +
+                kHedgeMargin * context_.depth_factor;
 }
 
 void StarPipeline::HandleFailure(NodeId server) {
@@ -128,8 +139,9 @@ void StarPipeline::FinishRound() {
     context_.delegator.ObserveRound(duration);
   }
   const auto partition_count = static_cast<double>(calls_.size());
-  context_.hedge_credit = std::min(context_.hedge_credit + kHedgeCreditPerRequest * partition_count,
-                                   kMaxHedgeCreditPerPartition * partition_count);
+  context_.hedge_credit = std::min(
+      context_.hedge_credit + kHedgeCreditPerRequest * partition_count / context_.depth_factor,
+      kMaxHedgeCreditPerPartition * partition_count);
   for (StarPass& pass : passes_) pass.FinishStage(context_.settings);
 }
 
@@ -140,7 +152,6 @@ void StarPipeline::AbortRound() {
   }
   for (PartitionCall& call : calls_) call.is_answered = true;
   unanswered_count_ = 0;
-  ++abort_count_;
 }
 
 TimePoint StarPipeline::CheckRound() {
@@ -148,9 +159,11 @@ TimePoint StarPipeline::CheckRound() {
   const Duration duration = now - round_start_time_;
   const bool is_hedge_due = now >= hedge_time_;
   if (is_hedge_due) hedge_time_ = now + std::max(kMinHedgeInterval, duration);
-  bool can_finish = duration < (kRoundTimeout + 2 * context_.round_durations.percentile_90() +
-                                2 * GetExtraDelay(row_count_)) *
-                                   std::min(1 + abort_count_, kMaxTimeoutFactor);
+  const bool is_resend_due = now >= resend_time_;
+  if (is_resend_due) resend_time_ = now + duration;
+  // A round that is only slow continues, because a restart would add load to busy servers.
+  bool can_finish =
+      duration < kScoringPassTimeout && !std::ranges::all_of(passes_, &StarPass::is_finished);
   for (PartitionId partition; can_finish && partition.value() < calls_.size();
        partition = partition.GetNext()) {
     const PartitionCall& call = calls_[partition.value()];
@@ -158,8 +171,12 @@ TimePoint StarPipeline::CheckRound() {
     if (std::ranges::none_of(call.pending_servers,
                              [this](NodeId server) { return context_.monitor.IsUsable(server); })) {
       // Without another server, a request to a suspect is still the best chance.
-      can_finish = SendRequest(partition) || !call.pending_servers.empty();
-    } else if (is_hedge_due && context_.hedge_credit >= 1 && SendRequest(partition)) {
+      can_finish = RequestNextServer(partition) || !call.pending_servers.empty();
+    } else if (is_resend_due) {
+      SendRequest(partition, call.pending_servers.back(), /*is_holder=*/false);
+      // Later requests wait for a shared pipeline, so its hedge needs no credit.
+      if (is_shared_) RequestNextServer(partition);
+    } else if (is_hedge_due && context_.hedge_credit >= 1 && RequestNextServer(partition)) {
       context_.hedge_credit -= 1;
     }
   }
@@ -170,7 +187,7 @@ TimePoint StarPipeline::CheckRound() {
 
 TimePoint StarPipeline::Advance() {
   if (unanswered_count_ != 0) return CheckRound();
-  if (std::erase_if(passes_, std::mem_fn(&StarPass::is_finished)) != 0) abort_count_ = 0;
+  std::erase_if(passes_, std::mem_fn(&StarPass::is_finished));
   std::erase_if(new_work_, [](const auto& work) { return work.expired(); });
   if (is_empty() || context_.monitor.lineups().size() == 0) return kDistantFuture;
   // A single pass does not wait, so a client of an idle cluster gets the lowest latency.

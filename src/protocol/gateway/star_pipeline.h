@@ -9,6 +9,7 @@
 #include "protocol/gateway/latency_window.h"
 #include "protocol/gateway/server_selector.h"
 #include "protocol/gateway/star_pass.h"
+#include "protocol/routing.h"
 
 namespace neurocut {
 
@@ -18,6 +19,7 @@ struct StarContext {
   const ModelSettings& settings;
   const VersionReader& versions;
   Delegator delegator;
+  uint32_t depth_factor = GetStarDepthFactor(settings);
   ServerMonitor monitor{environment};
   ServerSelector selector{environment, monitor};
   LatencyWindow round_durations{5ms};
@@ -31,7 +33,8 @@ struct StarContext {
 class StarPipeline {
  public:
   // `context` must outlive this object. See ServerSelector::ChooseServer for `server_offset`.
-  StarPipeline(StarContext& context, uint32_t server_offset);
+  // `is_shared` is false for a pipeline that runs one large pass.
+  StarPipeline(StarContext& context, uint32_t server_offset, bool is_shared);
 
   uint64_t id() const { return id_; }
   bool is_empty() const { return passes_.empty() && new_work_.empty(); }
@@ -56,8 +59,9 @@ class StarPipeline {
 
   std::vector<uint32_t> ListSlowestPartitionsFirst() const;
   void StartRound();
+  void SendRequest(PartitionId partition, NodeId server, bool is_holder);
   // Returns false if every usable server of the partition has had a request in this round.
-  bool SendRequest(PartitionId partition);
+  bool RequestNextServer(PartitionId partition);
   void FinishRound();
   // Starts every pass again, on the newest version.
   void AbortRound();
@@ -66,6 +70,7 @@ class StarPipeline {
   StarContext& context_;
   uint64_t id_;
   uint32_t server_offset_;
+  bool is_shared_;
   std::vector<std::weak_ptr<ScoringWork>> new_work_;
   std::vector<StarPass> passes_;  // Fixed during a round.
   uint64_t pass_count_ = 0;
@@ -76,7 +81,7 @@ class StarPipeline {
   uint32_t unanswered_count_ = 0;  // 0 between rounds.
   TimePoint round_start_time_ = kDistantPast;
   TimePoint hedge_time_;
-  uint32_t abort_count_ = 0;  // Since the last finished pass.
+  TimePoint resend_time_;
 };
 
 }  // namespace neurocut

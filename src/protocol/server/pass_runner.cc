@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/server/slice_scheduler.h"
+#include "protocol/timing.h"
 
 namespace neurocut {
 namespace {

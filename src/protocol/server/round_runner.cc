@@ -5,12 +5,14 @@
 #include "exchange/parcel.h"
 #include "protocol/server/pass_input.h"
 #include "protocol/server/slice_scheduler.h"
+#include "protocol/timing.h"
 
 namespace neurocut {
 
 void RoundRunner::HandleRequest(NodeId gateway, wire::RoundRequest& request) {
   Pipeline& pipeline = pipelines_[request.pipeline_id()];
-  if (request.round_index() <= pipeline.round_index || request.stages().empty()) return;
+  if (request.round_index() < pipeline.round_index || request.stages().empty()) return;
+  if (request.round_index() == pipeline.round_index && pipeline.rank != kDistantFuture) return;
   pipeline.gateway = gateway;
   pipeline.round_index = request.round_index();
   pipeline.request_time = environment_.GetTime();

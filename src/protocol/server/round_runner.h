@@ -22,7 +22,8 @@ class RoundRunner {
 
   uint64_t scored_row_count() const { return scored_row_count_; }
 
-  // Declines the round if the state or an earlier stage of one of its passes is missing.
+  // Declines the round if the state or an earlier stage of one of its passes is missing. A resent
+  // round is ignored while it is running, and computed again if it has been answered.
   void HandleRequest(NodeId gateway, wire::RoundRequest& request);
   // The age of the oldest unanswered round, or 0 if there is none.
   Duration GetDelay() const;

@@ -7,9 +7,6 @@
 
 namespace neurocut {
 
-// A score that takes longer is too stale to be returned.
-inline constexpr Duration kScoringPassTimeout = 2s;
-
 // Scoring work runs in the order of this time, so that a large request delays small ones by one
 // slice at most and is not starved by them.
 inline TimePoint GetScoringRank(TimePoint arrival_time, uint64_t row_count) {
