@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMinRoundInterval = 3ms;
 // The first hedge is due at this percentage of the time in which half of the partitions answered.
 constexpr int kHedgeDelayPercent = 130;
+// A large pass is not hedged earlier than this, because its replay is expensive.
+constexpr int kLargeHedgeDelayPercent = 300;
 constexpr Duration kHedgeMargin = 500us;
 constexpr double kHedgeCreditPerRequest = 0.1;
 constexpr double kMaxHedgeCreditPerPartition = 4;
@@ -68,6 +70,7 @@ void StarPipeline::StartRound() {
   round_start_time_ = context_.environment.GetTime();
   hedge_time_ = round_start_time_ + kMinHedgeInterval + context_.round_durations.percentile_90() +
                 GetExtraDelay(row_count_);
+  if (!is_shared_) hedge_time_ = kDistantFuture;
   resend_time_ = round_start_time_ + kResendDelay +
                  2 * (context_.round_durations.percentile_90() + GetExtraDelay(row_count_));
   for (const uint32_t partition : ListSlowestPartitionsFirst()) {
@@ -84,6 +87,7 @@ void StarPipeline::SendRequest(PartitionId partition, NodeId server, bool is_hol
   wire::RoundRequest& request = *message.mutable_round_request();
   request.set_pipeline_id(id_);
   request.set_round_index(round_index_);
+  request.set_is_large(!is_shared_);
   for (const StarPass& pass : passes_) {
     pass.FillRequest(partition, is_holder, *request.add_stages());
   }
@@ -96,7 +100,8 @@ bool StarPipeline::RequestNextServer(PartitionId partition) {
   PartitionCall& call = calls_[partition.value()];
   const std::optional<NodeId> server = context_.selector.ChooseServer(
       partition, server_offset_, call.holder,
-      /*keeps_holder=*/round_index_ % context_.depth_factor != 0, call.requested_servers);
+      /*keeps_holder=*/!is_shared_ || round_index_ % context_.depth_factor != 0,
+      call.requested_servers);
   if (!server) return false;
   SendRequest(partition, *server, server == call.holder);
   call.requested_servers.push_back(*server);
@@ -122,9 +127,10 @@ void StarPipeline::HandleReply(NodeId server, const wire::RoundReply& reply) {
   call.holder = server;
   if (--unanswered_count_ == 0) return FinishRound();
   if (unanswered_count_ != calls_.size() / 2) return;
+  const int percent = is_shared_ ? kHedgeDelayPercent : kLargeHedgeDelayPercent;
   const Duration median_delay = context_.environment.GetTime() - round_start_time_;
-  hedge_time_ = round_start_time_ + median_delay * kHedgeDelayPercent / 100 +
-                kHedgeMargin * context_.depth_factor;
+  hedge_time_ =
+      round_start_time_ + median_delay * percent / 100 + kHedgeMargin * context_.depth_factor;
 }
 
 void StarPipeline::HandleFailure(NodeId server) {

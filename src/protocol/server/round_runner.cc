@@ -13,7 +13,9 @@ void RoundRunner::HandleRequest(NodeId gateway, wire::RoundRequest& request) {
   Pipeline& pipeline = pipelines_[request.pipeline_id()];
   if (request.round_index() < pipeline.round_index || request.stages().empty()) return;
   if (request.round_index() == pipeline.round_index && pipeline.rank != kDistantFuture) return;
+  if (pipeline.round_index == 0) pipeline.first_request_time = environment_.GetTime();
   pipeline.gateway = gateway;
+  pipeline.is_large = request.is_large();
   pipeline.round_index = request.round_index();
   pipeline.request_time = environment_.GetTime();
   pipeline.results.clear();
@@ -42,7 +44,8 @@ Status RoundRunner::StartRound(Pipeline& pipeline, wire::RoundRequest& request) 
     }
     row_count += pass.row_count;
   }
-  pipeline.rank = GetScoringRank(pipeline.request_time, row_count);
+  pipeline.rank = GetScoringRank(
+      pipeline.is_large ? pipeline.first_request_time : pipeline.request_time, row_count);
   return OkStatus();
 }
 
@@ -65,10 +68,14 @@ Duration RoundRunner::GetDelay() const {
 }
 
 bool RoundRunner::ComputeSlice(Workspace& workspace) {
-  const auto next =
-      std::ranges::min_element(pipelines_, {}, [](const auto& entry) { return entry.second.rank; });
+  const auto next = std::ranges::min_element(pipelines_, {}, [this](const auto& entry) {
+    const Pipeline& pipeline = entry.second;
+    return std::tuple(pipeline.rank == kDistantFuture, pipeline.is_large == was_last_slice_large_,
+                      pipeline.rank);
+  });
   if (next == pipelines_.end() || next->second.rank == kDistantFuture) return false;
   auto& [id, pipeline] = *next;
+  was_last_slice_large_ = pipeline.is_large;
   const Status status = ComputePass(pipeline, workspace);
   if (!status.ok() || pipeline.results.size() == pipeline.passes.size()) {
     SendReply(id, pipeline, status);

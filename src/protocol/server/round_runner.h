@@ -27,7 +27,8 @@ class RoundRunner {
   void HandleRequest(NodeId gateway, wire::RoundRequest& request);
   // The age of the oldest unanswered round, or 0 if there is none.
   Duration GetDelay() const;
-  // Returns false if there is no unanswered round.
+  // Returns false if there is no unanswered round. Large passes get every other slice while small
+  // ones wait, and run in the order of their start, so that not all of them time out together.
   bool ComputeSlice(Workspace& workspace);
 
   void DiscardIdlePipelines();
@@ -47,6 +48,8 @@ class RoundRunner {
   struct Pipeline {
     NodeId gateway;
     uint64_t round_index = 0;
+    bool is_large = false;
+    TimePoint first_request_time;
     TimePoint request_time;
     TimePoint rank = kDistantFuture;  // See GetScoringRank. kDistantFuture once it has answered.
     std::vector<Pass> passes;
@@ -62,6 +65,7 @@ class RoundRunner {
   const ModelSettings& settings_;
   Replica& replica_;
   std::map<uint64_t, Pipeline> pipelines_;  // By id.
+  bool was_last_slice_large_ = false;
   uint64_t scored_row_count_ = 0;
 };
 
