@@ -123,7 +123,11 @@ TEST(StarRoutingTest, DeepNetworkHasShortRoundsAndReplaysFewStages) {
 
 TEST(StarRoutingTest, DelegatedPassesOfADeepNetworkComplete) {
   const auto run_scenario = [](Simulation& simulation) {
+    // On these links a training step takes so long that versions would become stale.
     simulation.clients.set_producing(false);
+    simulation.scheduler.RunFor(3s);
+    ASSERT_EQ(simulation.clients.open_batch_count(), 0);
+    simulation.clients.TakeCounters();
     const NodeId slow_gateway = simulation.cluster.topology().GetGateway(0);
     int pass_count = 0;
     int result_count = 0;

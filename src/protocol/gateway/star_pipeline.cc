@@ -24,6 +24,7 @@ constexpr uint64_t kMaxOrdinaryRowCount = 1000;
 constexpr Duration kExtraDelayPerRow = 50us;
 // A round that is this late may have lost a message.
 constexpr Duration kResendDelay = 250ms;
+constexpr Duration kLargeResendDelay = 1s;
 constexpr Duration kCheckInterval = 10ms;
 
 Duration GetExtraDelay(uint64_t row_count) {
@@ -70,7 +71,10 @@ void StarPipeline::StartRound() {
   round_start_time_ = context_.environment.GetTime();
   hedge_time_ = round_start_time_ + kMinHedgeInterval + context_.round_durations.percentile_90() +
                 GetExtraDelay(row_count_);
-  if (!is_shared_) hedge_time_ = kDistantFuture;
+  if (!is_shared_) {
+    hedge_time_ = kDistantFuture;
+    resend_time_ = std::max(resend_time_, round_start_time_ + kLargeResendDelay);
+  }
   resend_time_ = round_start_time_ + kResendDelay +
                  2 * (context_.round_durations.percentile_90() + GetExtraDelay(row_count_));
   for (const uint32_t partition : ListSlowestPartitionsFirst()) {
