@@ -122,3 +122,7 @@ With all three, the same cases passed. The changes were not measured separately.
 
 - `bench` closes a training connection that is silent for 5 s and resends all its batches, which adds
   load to a cluster that is already behind.
+- With about half a core for each cluster, three cases still fail. The gateway drain (3,000 scores a second) gets
+  `overloaded`, and the limit then sheds up to 90% without restoring the latency. The small socket buffers and the
+  replaced zone get `stale_version`, as attempts take 1 to 1.7 s. The attempt timeout is three times the typical
+  duration, so a split can come too late for freshness. All three pass alone on 2 cores.
