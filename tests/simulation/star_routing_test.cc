@@ -1,4 +1,7 @@
 // Scoring in which the gateway carries the activations between the partitions.
+#include <map>
+#include <ranges>
+
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/scenario.h"
 
@@ -86,6 +89,30 @@ TEST(StarRoutingTest, StageOfOverASecondCompletes) {
   };
   RunScenario({.partition_count = 17, .replica_count = 2}, run_scenario, 2,
               [](uint64_t) { return MakeDenseModel(2, 17); });
+}
+
+TEST(StarRoutingTest, LargePassIsNotRepeatedOnBusyServers) {
+  RunScenario({.partition_count = 17, .replica_count = 2}, [](Simulation& simulation) {
+    const Topology& topology = simulation.cluster.topology();
+    simulation.clients.AddScorer(3ms);  // One request in 100 is large.
+    std::map<std::tuple<uint64_t, uint64_t, PartitionId>, int> request_counts;
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (const wire::RoundRequest& request = message.round_request(); request.is_large()) {
+            ++request_counts[{request.pipeline_id(), request.round_index(),
+                              topology.GetPartition(receiver)}];
+          }
+          const bool is_delayed =
+              message.has_round_reply() ||
+              (message.has_probe_reply() && topology.GetRole(receiver) == Role::kGateway &&
+               topology.GetReplicaIndex(sender) == 0);
+          return !is_delayed || DelayMessage(simulation, 300ms, sender, receiver, message);
+        });
+    simulation.scheduler.RunFor(2s);
+    simulation.cluster.set_interceptor(nullptr);
+    ASSERT_FALSE(request_counts.empty());
+    EXPECT_EQ(std::ranges::max(std::views::values(request_counts)), 1);
+  });
 }
 
 TEST(StarRoutingTest, LostMessagesAreResentToTheOnlyReplica) {

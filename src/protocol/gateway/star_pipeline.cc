@@ -12,8 +12,9 @@ namespace {
 constexpr Duration kMinRoundInterval = 3ms;
 // The first hedge is due at this percentage of the time in which half of the partitions answered.
 constexpr int kHedgeDelayPercent = 130;
-// A large pass is not hedged earlier than this, because its replay is expensive.
+// A large pass is hedged later and uses more credit, because its replay is expensive.
 constexpr int kLargeHedgeDelayPercent = 300;
+constexpr double kLargeHedgeCost = 4;
 constexpr Duration kHedgeMargin = 500us;
 constexpr double kHedgeCreditPerRequest = 0.1;
 constexpr double kMaxHedgeCreditPerPartition = 4;
@@ -71,12 +72,12 @@ void StarPipeline::StartRound() {
   round_start_time_ = context_.environment.GetTime();
   hedge_time_ = round_start_time_ + kMinHedgeInterval + context_.round_durations.percentile_90() +
                 GetExtraDelay(row_count_);
+  resend_time_ = round_start_time_ + kResendDelay +
+                 2 * (context_.round_durations.percentile_90() + GetExtraDelay(row_count_));
   if (!is_shared_) {
     hedge_time_ = kDistantFuture;
     resend_time_ = std::max(resend_time_, round_start_time_ + kLargeResendDelay);
   }
-  resend_time_ = round_start_time_ + kResendDelay +
-                 2 * (context_.round_durations.percentile_90() + GetExtraDelay(row_count_));
   for (const uint32_t partition : ListSlowestPartitionsFirst()) {
     PartitionCall& call = calls_[partition];
     call.is_answered = false;
@@ -171,6 +172,7 @@ TimePoint StarPipeline::CheckRound() {
   if (is_hedge_due) hedge_time_ = now + std::max(kMinHedgeInterval, duration);
   const bool is_resend_due = now >= resend_time_;
   if (is_resend_due) resend_time_ = now + duration;
+  const double hedge_cost = is_shared_ ? 1 : kLargeHedgeCost;
   // A round that is only slow continues, because a restart would add load to busy servers.
   bool can_finish =
       duration < kScoringPassTimeout && !std::ranges::all_of(passes_, &StarPass::is_finished);
@@ -178,6 +180,8 @@ TimePoint StarPipeline::CheckRound() {
        partition = partition.GetNext()) {
     const PartitionCall& call = calls_[partition.value()];
     if (call.is_answered) continue;
+    // A busy server may miss a probe, which does not justify a second copy of a large pass.
+    if (!is_shared_ && !is_hedge_due && !is_resend_due && !call.pending_servers.empty()) continue;
     if (std::ranges::none_of(call.pending_servers,
                              [this](NodeId server) { return context_.monitor.IsUsable(server); })) {
       // Without another server, a request to a suspect is still the best chance.
@@ -186,8 +190,9 @@ TimePoint StarPipeline::CheckRound() {
       SendRequest(partition, call.pending_servers.back(), /*is_holder=*/false);
       // Later requests wait for a shared pipeline, so its hedge needs no credit.
       if (is_shared_) RequestNextServer(partition);
-    } else if (is_hedge_due && context_.hedge_credit >= 1 && RequestNextServer(partition)) {
-      context_.hedge_credit -= 1;
+    } else if (is_hedge_due && context_.hedge_credit >= hedge_cost &&
+               RequestNextServer(partition)) {
+      context_.hedge_credit -= hedge_cost;
     }
   }
   if (can_finish) return std::min(hedge_time_, now + kCheckInterval);
