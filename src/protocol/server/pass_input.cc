@@ -1,6 +1,9 @@
 #include "protocol/server/pass_input.h"
 
+#include <cmath>
 #include <numeric>
+
+#include "model/arithmetic.h"
 
 namespace neurocut {
 
@@ -18,6 +21,11 @@ StatusOr<PassInput> ParsePassInput(const ModelSettings& settings, const wire::Pa
   if (input.parameters.thresholds.size() != settings.layers.size() ||
       input.training.labels.size() != label_count || batch_row_count != label_count) {
     return absl::DataLossError("the sizes in a PassStart message do not agree");
+  }
+  for (const float threshold : input.parameters.thresholds) {
+    if (std::abs(threshold) <= kMaxParameter) continue;
+    return MakeError(StatusCode::kDataLoss, "threshold {} in a PassStart message is out of range",
+                     threshold);
   }
   return input;
 }
