@@ -53,11 +53,15 @@ Five of these were already caveats in the docs. A caveat that the program can ch
 | TCP and TLS | Frames are never resent; certificates are bound to node names; clients verify host names, and send no token in plain text beyond loopback. |
 | Open Inference Protocol | The endpoints, and the byte order and parameters of the binary tensor extension. The specification gives 4xx for "not ready"; the gateway's 503 was kept, since it is not 200 either. |
 
+## Fixed later
+
+- The ledger is sent whole, and near both limits on producers and gaps it would have been several gigabytes, while a message
+  over 512 MiB halts its sender. A limit on the ranges of all producers was chosen over chunks, because it also bounds memory
+  and the time to take a snapshot. By calculation, 7.4 million ranges of at most 24 bytes remain possible.
+
 ## Not fixed
 
 None of these was reproduced.
 
 - Checkpoint files are read only in a recovery, so damage to an idle cluster's copies goes unnoticed until then.
-- A message over 512 MiB halts its sender. The ledger is sent whole, and near both limits on producers and gaps
-  it would be several gigabytes.
 - An old disk still looks like a lagging one, so an old disk together with a second bad disk can lose commits.

@@ -90,6 +90,25 @@ TEST(LedgerTest, RangeLimitRefusesOnlyNewGaps) {
   EXPECT_TRUE(ledger.CheckLimits(MakeBatch(0)).ok());
 }
 
+TEST(LedgerTest, TotalRangeLimitRefusesOnlyNewGapsOfProducersWithMany) {
+  Ledger ledger{Version()};
+  std::vector<wire::Batch> batches = MakeBatches(0, 1000, 2);
+  for (size_t index = 0; index < kMaxTotalRangeCount / batches.size(); ++index) {
+    ApplyStep(ledger, batches);
+    for (wire::Batch& batch : batches) batch.set_producer_id(std::to_string(index));
+  }
+  const wire::Batch gap_batch = MakeBatch(kMaxSequence);
+  EXPECT_TRUE(absl::IsOutOfRange(ledger.CheckLimits(gap_batch)));
+  EXPECT_TRUE(
+      absl::IsOutOfRange(Ledger::FromSnapshot(ledger.MakeSnapshot())->CheckLimits(gap_batch)));
+  EXPECT_TRUE(ledger.CheckLimits(MakeBatch(1)).ok());
+  ApplyStep(ledger, {MakeBatch(1)});
+  EXPECT_TRUE(ledger.CheckLimits(gap_batch).ok());
+  ApplyStep(ledger, {MakeBatch(0, "other")});
+  EXPECT_TRUE(absl::IsOutOfRange(ledger.CheckLimits(gap_batch)));
+  EXPECT_TRUE(ledger.CheckLimits(MakeBatch(5, "other")).ok());
+}
+
 TEST(LedgerTest, ProducerLimitRefusesOnlyNewProducers) {
   Ledger ledger{Version()};
   std::vector<wire::Batch> batches;

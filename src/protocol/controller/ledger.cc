@@ -30,6 +30,7 @@ StatusOr<Ledger> Ledger::FromSnapshot(const wire::LedgerSnapshot& snapshot) {
         return absl::DataLossError("a ledger snapshot has sequence ranges out of order");
       }
       ranges.push_back({range.first(), range.last()});
+      ++ledger.range_count_;
     }
   }
   const auto receipts = CopyArray<Receipt>(snapshot.receipts());
@@ -98,7 +99,15 @@ Status Ledger::CheckLimits(const wire::Batch& batch) const {
   }
   const auto range = FindNearestRange(producer->ranges, batch.sequence());
   const bool opens_gap = range == producer->ranges.end() || range->first > batch.sequence() + 1;
-  if (!opens_gap || producer->ranges.size() < kMaxRangesPerProducer) return OkStatus();
+  if (!opens_gap) return OkStatus();
+  if (range_count_ >= kMaxTotalRangeCount &&
+      producer->ranges.size() >= kReservedRangesPerProducer) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "sequence {} would exceed the limit of {} open gaps for all producers; send "
+                     "the missing sequences first",
+                     batch.sequence(), kMaxTotalRangeCount);
+  }
+  if (producer->ranges.size() < kMaxRangesPerProducer) return OkStatus();
   return MakeError(StatusCode::kOutOfRange,
                    "sequence {} would exceed the limit of {} open gaps for one producer; send the "
                    "missing sequences first",
@@ -128,6 +137,7 @@ void Ledger::AddSequence(std::vector<Range>& ranges, uint64_t sequence) {
   const auto range = FindNearestRange(ranges, sequence);
   if (range == ranges.end() || range->first > sequence + 1) {
     ranges.insert(range, {sequence, sequence});
+    ++range_count_;
     return;
   }
   range->first = std::min(range->first, sequence);
@@ -135,6 +145,7 @@ void Ledger::AddSequence(std::vector<Range>& ranges, uint64_t sequence) {
   if (const auto next = range + 1; next != ranges.end() && next->first == range->last + 1) {
     range->last = next->last;
     ranges.erase(next);
+    --range_count_;
   }
 }
 

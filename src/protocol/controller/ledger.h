@@ -18,6 +18,11 @@ namespace neurocut {
 
 inline constexpr size_t kMaxProducerCount = 100'000;
 inline constexpr size_t kMaxRangesPerProducer = 4096;
+// Keeps a snapshot, which is sent as one message, well under the frame size limit.
+inline constexpr size_t kMaxTotalRangeCount = 1'000'000;
+// Exempt from kMaxTotalRangeCount, so that others' gaps do not refuse a producer's reordered
+// batches.
+inline constexpr size_t kReservedRangesPerProducer = 64;
 
 // Which batches have been applied. It is a pure function of the committed records, so every
 // controller holds the same ledger at the same version.
@@ -73,6 +78,7 @@ class Ledger {
 
   Version version_;
   std::vector<Producer> producers_;
+  size_t range_count_ = 0;  // Of all producers.
   bool has_user_batches_ = false;
   absl::flat_hash_map<std::string, uint32_t> producer_indices_;
   std::deque<Receipt> receipts_;  // Oldest first.
