@@ -55,6 +55,8 @@ Five of these were already caveats in the docs. A caveat that the program can ch
 
 ## Fixed later
 
+- Checkpoint files were read only in a recovery, so damage to an idle cluster's copies went unnoticed. Each server now rereads
+  one chunk a second. It reads through the page cache, so it sees damage on the device only after the kernel has evicted the page.
 - The ledger is sent whole, and near both limits on producers and gaps it would have been several gigabytes, while a message
   over 512 MiB halts its sender. A limit on the ranges of all producers was chosen over chunks, because it also bounds memory
   and the time to take a snapshot. By calculation, 7.4 million ranges of at most 24 bytes remain possible.
@@ -63,5 +65,4 @@ Five of these were already caveats in the docs. A caveat that the program can ch
 
 None of these was reproduced.
 
-- Checkpoint files are read only in a recovery, so damage to an idle cluster's copies goes unnoticed until then.
 - An old disk still looks like a lagging one, so an old disk together with a second bad disk can lose commits.

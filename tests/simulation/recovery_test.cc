@@ -160,6 +160,21 @@ TEST(RecoveryTest, DiskErrorClearsOnAnIdleCluster) {
   });
 }
 
+TEST(RecoveryTest, IdleClusterReplacesDamagedCheckpointsBeforeThePowerFails) {
+  for (const uint32_t replica_count : {1, 3}) {
+    RunScenario({.replica_count = replica_count}, [](Simulation& run) {
+      run.clients.set_producing(false);
+      run.scheduler.RunFor(7s);
+      for (uint32_t index = 0; index < run.cluster.topology().server_count(); ++index) {
+        SimulatedDisk& disk = run.cluster.GetMachine(NodeId(index)).disk;
+        for (const auto& [name, content] : disk.CopyImage()) disk.FlipBit(name, content.size() - 1);
+      }
+      run.scheduler.RunFor(30s);
+      run.LoseAllPower(100ms);
+    });
+  }
+}
+
 TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
   RunScenario({}, [](Simulation& run) {
     run.scheduler.RunFor(6s);

@@ -7,6 +7,7 @@ namespace neurocut {
 namespace {
 
 constexpr Duration kStreamTimeout = 60s;
+constexpr Duration kScrubInterval = 1s;
 // A cursor is a file's index in the chain, followed by this many bits of file offset.
 constexpr int kOffsetBits = 48;
 
@@ -142,12 +143,44 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
                                 chunk->next_offset);
           reply.set_is_last(ends_file && key == GetKey(newest));
         } else {
-          // The file stays on the disk for an operator, but is no longer offered.
-          environment_.Log(Severity::kWarning, GetMessage(chunk.status()));
-          files_.erase(key);
-          report_change_();
+          ReportDamage(key, chunk.status());
         }
         environment_.Send(reader, message);
+      });
+}
+
+// The file stays on the disk for an operator, but is no longer offered.
+void CheckpointStore::ReportDamage(Key key, const Status& error) {
+  environment_.Log(Severity::kWarning, GetMessage(error));
+  files_.erase(key);
+  report_change_();
+}
+
+bool CheckpointStore::IsListed(const wire::CheckpointHeader& header) const {
+  const auto file = files_.find(GetKey(header));
+  return file != files_.end() && file->second.SerializeAsString() == header.SerializeAsString();
+}
+
+void CheckpointStore::ScrubNextChunkIfDue() {
+  if (files_.empty() || environment_.GetTime() < next_scrub_time_) return;
+  next_scrub_time_ = kDistantFuture;
+  if (scrub_offset_ == 0 || !IsListed(scrubbed_header_)) {
+    const auto next = files_.upper_bound(GetKey(scrubbed_header_));
+    scrubbed_header_ = (next == files_.end() ? files_.begin() : next)->second;
+    scrub_offset_ = 0;
+  }
+  RunJobWithResult(
+      environment_, JobQueue::kDiskRead,
+      [&directory = directory_, header = scrubbed_header_, offset = scrub_offset_] {
+        return ReadCheckpointChunk(directory, header, offset);
+      },
+      [this](const StatusOr<CheckpointChunk>& chunk) {
+        next_scrub_time_ = environment_.GetTime() + kScrubInterval;
+        scrub_offset_ = chunk.ok() ? chunk->next_offset : 0;
+        // The file may have been removed or replaced during the read.
+        if (!chunk.ok() && IsListed(scrubbed_header_)) {
+          ReportDamage(GetKey(scrubbed_header_), chunk.status());
+        }
       });
 }
 

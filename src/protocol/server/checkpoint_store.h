@@ -32,6 +32,9 @@ class CheckpointStore {
   void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
   // Removes the files that no checkpoint of `version` or later needs, and abandoned writes.
   void RemoveBefore(Version version);
+  // Reads one chunk a second, of each file in turn. A damaged file is no longer listed, so the
+  // coordinator has it replaced before a recovery needs it.
+  void ScrubNextChunkIfDue();
 
  private:
   using Key = std::pair<PartitionId, Version>;
@@ -45,9 +48,11 @@ class CheckpointStore {
   // The files that make up a checkpoint, oldest first, or nothing if one is missing.
   std::vector<const wire::CheckpointHeader*> FindChain(PartitionId partition,
                                                        const wire::StateId& state) const;
+  bool IsListed(const wire::CheckpointHeader& header) const;
   void HandlePoll(NodeId writer, uint64_t stream_id);
   void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
   void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
+  void ReportDamage(Key key, const Status& error);
   void DiscardStream(uint64_t stream_id);
   void RemoveFile(Key key);
   void RunRemoval(std::move_only_function<Status()> removal);
@@ -60,6 +65,10 @@ class CheckpointStore {
   Version oldest_needed_version_;
   std::map<Key, wire::CheckpointHeader> files_;
   std::map<uint64_t, Stream> streams_;  // By stream id.
+
+  wire::CheckpointHeader scrubbed_header_;
+  uint64_t scrub_offset_ = 0;                 // 0 between files.
+  TimePoint next_scrub_time_ = kDistantPast;  // kDistantFuture during a read.
 };
 
 }  // namespace neurocut

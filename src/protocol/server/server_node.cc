@@ -142,6 +142,7 @@ void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive
   directive_ = directive;
   synchronizer_.HandleDirective(directive);
   checkpoint_store_.RemoveBefore(Version(directive.oldest_needed_version()));
+  checkpoint_store_.ScrubNextChunkIfDue();
   checkpoint_writer_.HandleDirective(directive);
 }
 
