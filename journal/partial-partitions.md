@@ -33,7 +33,9 @@ model replica's count is informative sooner, and the choice keeps the other mode
 The first verdict within 30 s is handled as before. On a slow network one verdict may be wrong, and 5 s out of the view would
 cost that server a snapshot.
 
-## What remains
+## What remained
+
+The faults of the election in this section led to [election.md](election.md).
 
 The same 16 faults of 15 s on real processes, before and after, one run each on 3 cores of a saturated machine. The longest
 outage, in seconds:

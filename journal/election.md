@@ -1,0 +1,40 @@
+# Pre-vote and connectivity
+
+## The problem
+
+The election looked only at one link: a controller that did not hear the coordinator claimed the next epoch, and a
+coordinator kept the role while it heard a majority. The [checker](partial-partitions.md#what-remained) showed that one partly
+faulty zone could then stop training until the fault ended. Writing `election_test.cc` showed one more case: a
+coordinator that is cut off from one whole group, but not from most servers, never resigned.
+
+## Results
+
+`SCENARIO_SEED_COUNT=10 simulation_test --gtest_filter='*ElectionTest*'` runs each fault for 20 s, with 3 and with 5
+controllers: 20 runs. A run counts as stopped if at most 5 batches were acknowledged in its last 10 s.
+
+| Fault | Stopped before | After | Takeovers before | After |
+|---|---|---|---|---|
+| The coordinator and its successor are cut off from each other | 0 | 0 | 3 to 4 | 0 |
+| The coordinator reaches no healthy gateway | 20 | 0 | 0 | 1 |
+| The coordinator is cut off from one group | 20 | 0 | 0 | 1 |
+| Its zone has the link stalls of packet loss, and pauses | 13 | 0 | 8 to 12 | 1 |
+| Each node of its zone loses half of its links | 5 | 0 | 0 to 19 | 1 to 2 |
+
+The first three rows each exercise one [rule](../docs/protocol.md#election). In the last two the rules were not measured apart.
+The longest commit gaps after a paused, killed or cut-off coordinator stayed the same to the millisecond, over 10 seeds.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How to collect pre-votes | A flag in each heartbeat, set 50 ms before the first candidate needs it | A request and a reply, which add a round trip to each takeover. Not built. |
+| How to protect a working coordinator | The pre-vote alone | The earlier rule, which waited if the register showed over five unheard commits. It worked only with short steps, so the first version of the test above passed without a fix. |
+| How to count gateways | Up to a majority | All of them. A faulty zone's controller often reaches its own gateway as well, and so beat the healthy ones; it then lost the role for its servers. This gave up to 12 takeovers in the last row, and up to 4 in the fourth. The demotion for 30 s came with the same change. |
+| How to detect packet loss | A link is unstable for 10 s after a silence of 500 ms, which takes two lost transmissions in a row | A moving average of silent peers. Healthy controllers have lossy links into the faulty zone too, so noise would move the role between them. Not built. |
+
+## What remains
+
+- A gateway that cannot reach the coordinator trains nothing while most gateways can. Forwarding its batches through
+  another controller would end that.
+- With two gateways, a coordinator that reaches only the faulty one ties with a controller that reaches only the healthy one.
+- Connectivity counts only what arrives. TCP stalls in both directions when one is cut, but the simulation's one-way cuts do not.
