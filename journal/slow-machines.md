@@ -124,3 +124,7 @@ quota: p50 was 65 ms at 0.5x. With a pass every 10 ms:
 So the grid now starts at 6 partitions. The first rule for removing a trainer judged utilization by the
 fixed share of a step, and removed and added one every 15 s. It now remembers the rate at which they
 were too few.
+
+## Later
+
+[star-routing.md](star-routing.md) replaced the twins, and the position changes on clusters of up to 64 partitions.
