@@ -32,6 +32,16 @@ The longest commit gaps after a paused, killed or cut-off coordinator stayed the
 | How to count gateways | Up to a majority | All of them. A faulty zone's controller often reaches its own gateway as well, and so beat the healthy ones; it then lost the role for its servers. This gave up to 12 takeovers in the last row, and up to 4 in the fourth. The demotion for 30 s came with the same change. |
 | How to detect packet loss | A link is unstable for 10 s after a silence of 500 ms, which takes two lost transmissions in a row | A moving average of silent peers. Healthy controllers have lossy links into the faulty zone too, so noise would move the role between them. Not built. |
 
+## Real processes, and a second cause
+
+Both runs of `run_local.py` that had timed out then passed, once each, on 3 saturated cores. But round 8 of seed 19 still
+trained nothing for 59 s, with one healthy coordinator and commit gaps of up to 20 s. The lossy zone's seven servers returned to
+the view between attempts faster than the attempts removed them.
+
+A removed server's delay therefore starts at the next commit, so the view only shrinks within a step, unless a group becomes empty. In one
+repeat, on less busy cores, that round took 8 s and its longest commit gap was 2.1 s. The simulation of packet loss shows little of this
+effect: its fewest batches rose from 19 to 58, and its mean stayed the same.
+
 ## What remains
 
 - A gateway that cannot reach the coordinator trains nothing while most gateways can. Forwarding its batches through

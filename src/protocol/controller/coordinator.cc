@@ -311,6 +311,7 @@ TimePoint Coordinator::AdvanceReplay() {
   attempt_.reset();
   failed_attempt_count_ = 0;
   membership_.FinishAttempt(step->record.state());
+  membership_.StartAdmissionDelays();
   recovery_.FinishStep(*head_);
   return environment_.GetTime();
 }
@@ -399,6 +400,7 @@ void Coordinator::Commit(wire::Record record) {
 void Coordinator::FinishCommit() {
   head_ = std::exchange(committing_, std::nullopt);
   last_commit_time_ = environment_.GetTime();
+  membership_.StartAdmissionDelays();
   reporter_.ObserveCommitEnd(Version(head_->version()));
   if (!step_) return;
   NotifyGateways(environment_, *head_);

@@ -123,6 +123,7 @@ void Membership::Reset(const wire::StateId& state, const ServerSet& view) {
   is_attempt_intact_ = false;
   std::ranges::fill(member_counts_, 0);
   uncovered_partition_count_ = member_counts_.size();
+  StartAdmissionDelays();
   for (Server& server : servers_) server.exclusion_time = kDistantPast;
   for (const NodeId server : view.ListServers()) {
     if (server.value() < servers_.size()) Insert(server);
@@ -156,6 +157,7 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
         is_flapping ? std::min(2 * entry.admission_delay, kMaxAdmissionDelay) : kMinAdmissionDelay;
     entry.admission_delay = std::max(entry.admission_delay, min_delay);
     entry.exclusion_time = now;
+    entry.is_excluded_since_commit = true;
     // Only a later report can show that it is back.
     entry.status.set_is_following(false);
     if (entry.status.state() == state_) entry.status.clear_state();
@@ -178,8 +180,17 @@ void Membership::ExcludeSilentServers() {
 bool Membership::IsAdmissible(NodeId server) const {
   if (view_.Contains(server) || FindStatus(server) == nullptr) return false;
   const Server& entry = servers_[server.value()];
-  return environment_.GetTime() >= entry.exclusion_time + entry.admission_delay ||
+  return (!entry.is_excluded_since_commit &&
+          environment_.GetTime() >= entry.exclusion_time + entry.admission_delay) ||
          member_counts_[environment_.topology().GetPartition(server).value()] == 0;
+}
+
+void Membership::StartAdmissionDelays() {
+  for (Server& server : servers_) {
+    if (std::exchange(server.is_excluded_since_commit, false)) {
+      server.exclusion_time = environment_.GetTime();
+    }
+  }
 }
 
 void Membership::AdmitServers() {

@@ -57,6 +57,9 @@ class Membership {
   void ExcludeSilentServers();
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
+  // Called after each commit or replayed step. If excluded servers returned sooner, those of a
+  // lossy zone could fail one attempt after another.
+  void StartAdmissionDelays();
 
   // `owners` are servers of the view. Call AdmitServers before choosing them.
   Participants BeginAttempt(ServerSet owners);
@@ -71,6 +74,7 @@ class Membership {
     wire::ServerStatus status;
     TimePoint status_time = kDistantPast;
     Version join_version;  // It has held every state since this one.
+    bool is_excluded_since_commit = false;
     TimePoint exclusion_time = kDistantPast;
     Duration admission_delay{};
   };
