@@ -61,7 +61,7 @@ TEST(StepPacerTest, StepsAfterAFailureFitTheRemainingOwners) {
 TEST(StepPacerTest, TheRetryAfterATimeoutDoesNotEnlargeTheNextStep) {
   const Topology topology;
   StepPacer pacer(topology);
-  pacer.ObserveTimeout(2000);
+  pacer.ObserveTimeout(2000, /*last_batch_row_count=*/100);
   const uint64_t row_count = pacer.GetNextStepRows();
   pacer.ObserveAttempt(row_count, 100ms);
   EXPECT_EQ(pacer.GetNextStepRows(), row_count);

@@ -204,7 +204,7 @@ TimePoint Coordinator::AdvanceAttempt() {
     }
     environment_.Log(Severity::kWarning, fmt::format("splitting a step of {} rows that is too slow",
                                                      step_->row_count()));
-    pacer_.ObserveTimeout(step_->row_count());
+    pacer_.ObserveTimeout(step_->row_count(), step_->last_batch_row_count());
     WithdrawStep();
   }
   attempt_.reset();

@@ -38,6 +38,9 @@ class Step {
   const std::vector<wire::Segment>& segments() const { return segments_; }
   uint64_t row_count() const { return row_count_; }
   size_t batch_count() const { return batch_count_; }
+  uint64_t last_batch_row_count() const {
+    return segments_.back().batches().rbegin()->labels().size();
+  }
   // Whether a majority of controllers has synced each segment.
   bool is_durable() const { return durable_segment_count_ == segments_.size(); }
 

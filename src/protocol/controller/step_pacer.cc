@@ -125,9 +125,14 @@ void StepPacer::LimitNextStep(uint64_t row_count, Duration duration) {
   if (std::exchange(has_timed_out_, false)) next_step_rows_ = std::min(next_step_rows_, row_count);
 }
 
-void StepPacer::ObserveTimeout(uint64_t row_count) {
+void StepPacer::ObserveTimeout(uint64_t row_count, uint64_t last_batch_row_count) {
   has_timed_out_ = true;
   max_step_rows_ = std::max<uint64_t>(1, row_count / 8);
+  // A step may exceed its row limit by one batch, so a large last batch would be taken again.
+  if (const uint64_t leading_row_count = row_count - last_batch_row_count;
+      leading_row_count < max_step_rows_) {
+    retry_rows_ = leading_row_count;
+  }
 }
 
 bool StepPacer::ObserveFailure(uint64_t row_count) {

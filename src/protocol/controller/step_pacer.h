@@ -33,7 +33,8 @@ class StepPacer {
   // The least number of owners that a group has in the next attempt.
   void set_owner_count(uint32_t count) { owner_count_ = count; }
   void ObserveAttempt(uint64_t row_count, Duration duration);
-  void ObserveTimeout(uint64_t row_count);
+  // For a step of several batches. The next step will not include the last of them.
+  void ObserveTimeout(uint64_t row_count, uint64_t last_batch_row_count);
   // Returns whether the step should be replaced by a smaller one.
   bool ObserveFailure(uint64_t row_count);
 
