@@ -211,6 +211,15 @@ def create_rows(features: Any, row_count: int) -> list[dict[str, int]]:
     return [{name: int(1e6 ** random.random()) for name in names} for _ in range(row_count)]
 
 
+def create_batch(features: Any, row_count: int, sequence: int) -> dict[str, object]:
+    return {
+        "transactions": create_rows(features, row_count),
+        "labels": [random.random() < 0.02 for _ in range(row_count)],
+        "producer_id": "timings",
+        "sequence": sequence,
+    }
+
+
 def time_request(
     connection: http.client.HTTPConnection, headers: dict[str, str], route: str, request: object
 ) -> float:
@@ -237,12 +246,10 @@ def measure_idle_requests(cluster: Cluster, max_row_count: int) -> None:
         row_count = min(row_count, max_row_count)
         durations_ms = []
         for _ in range(repetition_count):
-            request: dict[str, object] = {"transactions": create_rows(features, row_count)}
             if route == "train":
-                labels = [random.random() < 0.02 for _ in range(row_count)]
-                request |= {"producer_id": "timings", "sequence": next(sequences), "labels": labels}
+                request = create_batch(features, row_count, next(sequences))
             else:
-                request["timeout_ms"] = 60_000
+                request = {"transactions": create_rows(features, row_count), "timeout_ms": 60_000}
             durations_ms.append(time_request(connection, headers, route, request))
         print_figure(
             f"idle {route}, {row_count} rows",
@@ -266,6 +273,23 @@ def time_cluster(arguments: argparse.Namespace, directory: Path) -> None:
     time_command("inspect", arguments.model)
     time_command("verify", directory, output_path=directory / "report.txt")
     print((directory / "report.txt").read_text())
+
+
+def time_large_batches(arguments: argparse.Namespace, directory: Path) -> None:
+    with run_cluster(arguments.model, arguments.partitions, arguments.replicas, True) as cluster:
+        features = json.loads(cluster.fetch_text("/v1/model"))["features"]
+        connection, headers = cluster.open_connection()
+        random.seed(1)
+        load = start_load(cluster, 50, 0, TIMEOUT_SECONDS - 1)
+        try:
+            for sequence in range(5):
+                request = create_batch(features, arguments.row_count, sequence)
+                duration_ms = time_request(connection, headers, "train", request)
+                print_figure(f"train, {arguments.row_count} rows", f"{duration_ms:.0f} ms")
+        finally:
+            load.send_signal(signal.SIGINT)
+            scoring = finish_load(cluster, load, directory)["scoring"]
+            print_figure("refused scores", f"{scoring['failures']} of {scoring['request_count']}")
 
 
 def time_file_commands(arguments: argparse.Namespace, directory: Path) -> None:
@@ -295,7 +319,11 @@ def main() -> None:
     file.add_argument("file", type=Path)
     file.add_argument("label", help="the label's column")
     file.add_argument("--positive", help="the label that means 1")
-    for subparser in (cluster, file):
+    batch = subparsers.add_parser("batch", help="five large batches during 50 scores a second")
+    batch.set_defaults(run=time_large_batches)
+    batch.add_argument("model", type=Path)
+    batch.add_argument("row_count", type=int, help="rows in each batch")
+    for subparser in (cluster, file, batch):
         subparser.add_argument("--partitions", type=int, default=2)
         subparser.add_argument("--replicas", type=int, default=2)
     arguments = parser.parse_args()

@@ -45,9 +45,7 @@ cost more with 32 threads. That was not measured. The serial part of a replay is
 - **mimalloc and tcmalloc,** preloaded into all nodes. Gateway CPU seconds in 8 s at 2x were 7.1 and 6.6, and 6.8 and 5.6,
   against 6.6 and 7.7 with glibc: not resolved. Allocation is about a tenth of its profile.
 
-## Left open
+## Large batches
 
-A batch is one pass on one model replica, and no version commits while it runs. During the three wide batches, 661 of 1,248
-scores were refused as stale, and two servers once missed a probe. Splitting a batch into passes would use every replica, but a
-row over the work limit must then withdraw the other passes' gradients. Only empty commits during an attempt would keep
-scores fresh at any batch size.
+A batch was then one pass on one model replica. During the three wide batches, 661 of 1,248 scores were refused as stale,
+and two servers once missed a probe. [large-batches.md](large-batches.md) continues from there.

@@ -1,4 +1,4 @@
-// RowBatch::Encode and RowBatch::AppendEncoded. rows.h defines the format.
+// Encodes, decodes and splits rows. rows.h defines the format.
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
@@ -211,6 +211,11 @@ class BlockDecoder {
   std::vector<uint64_t> integers_;
 };
 
+Status MakeMalformedBlockError(uint32_t first_row) {
+  return MakeError(StatusCode::kDataLoss, "the encoded block from row {} on is malformed",
+                   first_row);
+}
+
 }  // namespace
 
 std::string RowBatch::Encode() const {
@@ -231,11 +236,33 @@ Status RowBatch::AppendEncoded(std::string_view bytes, uint32_t input_neuron_cou
   BlockDecoder decoder(reader, offsets_, inputs_);
   while (!reader.empty()) {
     if (const uint32_t first_row = row_count(); !decoder.AppendBlock(input_neuron_count)) {
-      return MakeError(StatusCode::kDataLoss, "the encoded block from row {} on is malformed",
-                       first_row);
+      return MakeMalformedBlockError(first_row);
     }
   }
   return OkStatus();
+}
+
+StatusOr<std::vector<EncodedRows>> SplitEncodedRows(std::string_view bytes, uint32_t min_row_count,
+                                                    uint32_t input_neuron_count) {
+  ByteReader reader(bytes);
+  std::vector<uint32_t> offsets;
+  std::vector<Input> inputs;
+  BlockDecoder decoder(reader, offsets, inputs);
+  std::vector<EncodedRows> parts;
+  for (uint32_t first_row = 0; !reader.empty(); first_row += parts.back().row_count) {
+    EncodedRows& part = parts.emplace_back(EncodedRows{reader.remaining()});
+    // A block does not store its size, so only decoding finds its end.
+    do {
+      offsets.assign(1, 0);
+      inputs.clear();
+      if (!decoder.AppendBlock(input_neuron_count)) {
+        return MakeMalformedBlockError(first_row + part.row_count);
+      }
+      part.row_count += offsets.size() - 1;
+    } while (!reader.empty() && part.row_count < min_row_count);
+    part.bytes.remove_suffix(reader.remaining().size());
+  }
+  return parts;
 }
 
 }  // namespace neurocut

@@ -59,6 +59,16 @@ class RowBatch {
   std::vector<Input> inputs_;
 };
 
+struct EncodedRows {
+  std::string_view bytes;
+  uint32_t row_count = 0;
+};
+
+// Splits an encoding at block boundaries. Each part ends with the first block that gives it at
+// least `min_row_count` rows, or with `bytes`. Fails like RowBatch::AppendEncoded.
+StatusOr<std::vector<EncodedRows>> SplitEncodedRows(std::string_view bytes, uint32_t min_row_count,
+                                                    uint32_t input_neuron_count);
+
 struct LabelledRows {
   RowBatch rows;
   std::vector<uint8_t> labels;  // 0 or 1 for each row.

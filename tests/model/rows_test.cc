@@ -88,6 +88,25 @@ TEST(RowBatchTest, ConcatenatedEncodingsHoldBothBatches) {
   EXPECT_EQ(decoded, expected);
 }
 
+TEST(SplitEncodedRowsTest, PartsDecodeToTheOriginalRows) {
+  ModelSettings settings;
+  settings.layers = {{.begin = 0, .end = 50}};
+  Random random(1);
+  for (const uint32_t row_count : {1, 511, 512, 513, 1024, 3000}) {
+    const RowBatch expected = MakeRandomRows(settings, row_count, random).rows;
+    const std::string bytes = expected.Encode();
+    const std::vector<EncodedRows> parts = SplitEncodedRows(bytes, 512, 50).value();
+    RowBatch decoded;
+    for (const EncodedRows& part : parts) {
+      EXPECT_EQ(part.row_count, std::min(512U, row_count - decoded.row_count()));
+      ASSERT_TRUE(decoded.AppendEncoded(part.bytes, 50).ok());
+    }
+    EXPECT_EQ(decoded, expected);
+    EXPECT_EQ(SplitEncodedRows(bytes.substr(0, bytes.size() - 1), 512, 50).status().code(),
+              StatusCode::kDataLoss);
+  }
+}
+
 TEST(RowBatchTest, DamagedEncodingsAreRefusedOrKeepTheInvariant) {
   RowBatch rows;
   for (std::vector inputs : {std::vector<Input>{{3, 1}, {300, 2}}, {}, {{3, -1}, {9, 1}}}) {

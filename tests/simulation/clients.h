@@ -43,6 +43,9 @@ class Clients {
   void AddProducer(const ProducerOptions& options);
   // A scorer sends requests through each gateway in turn, without waiting for replies.
   void AddScorer(Duration interval);
+  // Sends `request` once. `on_done` gets whether the answer is final. It is never called if the
+  // gateway dies.
+  void SendBatch(const TrainRequest& request, std::move_only_function<void(bool)> on_done);
   // While this is false, producers finish their open batches and start no others.
   void set_producing(bool is_producing) { is_producing_ = is_producing; }
 
@@ -67,8 +70,6 @@ class Clients {
   TrainRequest MakeBatch(const Producer& producer, uint64_t sequence);
   void ProduceBatch(Producer& producer);
   void SendUntilAnswered(Producer& producer, const TrainRequest& request);
-  // `on_done` gets whether the answer is final. It is never called if the gateway dies.
-  void SendBatch(const TrainRequest& request, std::move_only_function<void(bool)> on_done);
   void QueryProducer(const std::string& producer_id);
   void SendScore(uint32_t gateway_index, Duration interval);
   void PollStatus();

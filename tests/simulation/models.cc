@@ -34,8 +34,10 @@ std::unique_ptr<Network> MakeModel(uint64_t seed, bool has_work_limit) {
   }
 }
 
-std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size) {
+std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size,
+                                        std::optional<uint64_t> max_visits_per_row) {
   ExplicitNetworkData data;
+  if (max_visits_per_row) data.settings.max_visits_per_row = *max_visits_per_row;
   for (uint32_t layer = 0; layer < layer_count; ++layer) {
     const NeuronId begin = layer * layer_size;
     data.settings.layers.push_back(

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "model/network.h"
 #include "model/rows.h"
@@ -13,7 +14,8 @@ namespace neurocut::simulation {
 std::unique_ptr<Network> MakeModel(uint64_t seed, bool has_work_limit);
 
 // Every hidden neuron is active and connects to the whole next layer.
-std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size);
+std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size,
+                                        std::optional<uint64_t> max_visits_per_row = std::nullopt);
 
 // The row with every input set.
 RowBatch MakeHeavyRow(const ModelSettings& settings);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/work_limit.h"
+
 namespace neurocut {
 namespace {
 
@@ -32,40 +34,65 @@ AttemptDriver::AttemptDriver(Environment& environment, const ModelSettings& sett
       start_time_(environment.GetTime()),
       scheduler_(environment.topology(), plan_.roster, plan_.participants.owners, plan_.speeds,
                  plan_.id.number() * (plan_.segments.size() + 1)),
+      pass_plans_(PlanPasses(plan_.segments, settings.input_count())),
       pass_counts_(environment.topology().server_count()),
       stall_detector_(environment, plan_.participants, timing.timeout_scale) {
-  result_.segments.resize(plan_.segments.size());
   for (const wire::Segment& segment : plan_.segments) {
+    size_t row_count = 0;
     for (const wire::Batch& batch : segment.batches()) {
       stall_detector_.ObserveBatch(batch.labels().size());
+      row_count += batch.labels().size();
     }
+    result_.segments.push_back({.rows = std::vector<RowResult>(row_count),
+                                .active_counts = std::vector<uint64_t>(settings.layers.size())});
   }
   StartPasses();
 }
 
+void AttemptDriver::Restart(uint64_t attempt_number) {
+  // The result of a replayed step keeps the id of the attempt that committed it.
+  if (plan_.result.attempt() == plan_.id)
+    plan_.result.mutable_attempt()->set_number(attempt_number);
+  plan_.id.set_number(attempt_number);
+  for (const auto& [id, pass] : passes_) scheduler_.FinishPass(pass.schedule);
+  passes_.clear();
+  std::ranges::fill(pass_counts_, 0);
+  // The row results of the rejected batches stay, and all others will be overwritten.
+  for (TrainingResult& segment : result_.segments) {
+    std::ranges::fill(segment.active_counts, 0);
+    segment.visit_count = 0;
+  }
+  next_plan_index_ = 0;
+  needs_restart_ = false;
+  progress_time_.reset();
+  stall_detector_.ResetHistory();
+  StartPasses();
+}
+
 void AttemptDriver::StartPasses() {
-  const size_t count = std::min(plan_.passes_in_flight - passes_.size(),
-                                plan_.segments.size() - next_segment_index_);
+  const size_t count =
+      std::min(plan_.passes_in_flight - passes_.size(), pass_plans_.size() - next_plan_index_);
+  if (count == 0 && passes_.empty()) SendPrepare();
   if (count == 0) return;
   for (ScheduledPass& schedule : scheduler_.SchedulePasses(count)) StartPass(std::move(schedule));
 }
 
 void AttemptDriver::StartPass(ScheduledPass schedule) {
-  const size_t segment_index = next_segment_index_++;
+  const size_t plan_index = next_plan_index_++;
   wire::Envelope message;
   wire::PassStart& start = *message.mutable_pass_start();
   *start.mutable_attempt() = plan_.id;
   start.set_version_age_ms((environment_.GetTime() - plan_.last_commit_time) / 1ms);
-  for (const wire::Batch& batch : plan_.segments[segment_index].batches()) {
-    start.mutable_rows()->append(batch.rows());
-    start.mutable_labels()->append(batch.labels());
-    start.add_batch_row_counts(batch.labels().size());
+  for (const BatchSlice& slice : pass_plans_[plan_index].slices) {
+    start.mutable_rows()->append(slice.rows);
+    start.mutable_labels()->append(slice.labels);
+    start.add_batch_row_counts(slice.labels.size());
   }
   const auto row_count = static_cast<uint32_t>(start.labels().size());
   PassCall call(environment_, std::move(message), plan_.base, schedule.lineup, schedule.rotation);
   for (const NodeId server : call.lineup()) ++pass_counts_[server.value()];
   const uint64_t pass_id = call.id();
-  passes_.emplace(pass_id, Pass{std::move(call), segment_index, std::move(schedule), row_count});
+  passes_.emplace(pass_id, Pass{std::move(call), plan_index, std::move(schedule), row_count});
 }
 
 void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) {
@@ -91,7 +118,7 @@ void AttemptDriver::RetainFollowers(const ServerSet& view) {
 
 void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& result) {
   const auto found = passes_.find(result.pass_id());
-  if (found == passes_.end()) return;
+  if (found == passes_.end() || needs_restart_) return;
   if (const Status status = found->second.call.AddResult(result); !status.ok()) {
     failure_ = {{sender}, std::string(GetMessage(status)), result.error()};
     return;
@@ -105,11 +132,43 @@ void AttemptDriver::HandlePassResult(NodeId sender, const wire::PassResult& resu
     failure_ = {.reason = std::string(GetMessage(decoded.status()))};
     return;
   }
-  result_.segments[pass.segment_index] = *std::move(decoded);
+  StoreResult(pass_plans_[pass.plan_index], *decoded);
   progress_time_ = environment_.GetTime();
   scheduler_.FinishPass(pass.schedule);
-  StartPasses();
-  if (passes_.empty()) SendPrepare();
+  // The check waits for the last pass of all split batches, so one restart is enough.
+  if (pass_plans_[pass.plan_index].split_batch && !HasUnfinishedSplitPass()) {
+    needs_restart_ = EraseRejectedPasses() != 0;
+  }
+  if (!needs_restart_) StartPasses();
+}
+
+void AttemptDriver::StoreResult(const PassPlan& pass, const TrainingResult& result) {
+  TrainingResult& segment = result_.segments[pass.segment_index];
+  std::span<const RowResult> remaining = result.rows;
+  for (const BatchSlice& slice : pass.slices) {
+    std::ranges::copy(remaining.first(slice.labels.size()),
+                      segment.rows.begin() + slice.row_offset);
+    remaining = remaining.subspan(slice.labels.size());
+  }
+  std::ranges::transform(segment.active_counts, result.active_counts, segment.active_counts.begin(),
+                         std::plus());
+  segment.visit_count += result.visit_count;
+}
+
+bool AttemptDriver::HasUnfinishedSplitPass() const {
+  // The passes of split batches come first in pass_plans_.
+  size_t first_index = next_plan_index_;
+  for (const auto& [id, pass] : passes_) first_index = std::min(first_index, pass.plan_index);
+  return first_index < pass_plans_.size() && pass_plans_[first_index].split_batch;
+}
+
+size_t AttemptDriver::EraseRejectedPasses() {
+  return std::erase_if(pass_plans_, [this](const PassPlan& pass) {
+    if (!pass.split_batch) return false;
+    const std::span rows = std::span(result_.segments[pass.segment_index].rows)
+                               .subspan(pass.split_batch->offset, pass.split_batch->count);
+    return !CheckWorkLimit(settings_, rows).ok();
+  });
 }
 
 void AttemptDriver::SendPrepare() {
@@ -193,7 +252,7 @@ TimePoint AttemptDriver::GetLateTime() const {
 
 std::vector<NodeId> AttemptDriver::ListAwaitedServers(size_t min_count) const {
   std::map<size_t, std::span<const NodeId>> groups;
-  for (const auto& [id, pass] : passes_) groups[pass.segment_index] = pass.call.lineup();
+  for (const auto& [id, pass] : passes_) groups[pass.plan_index] = pass.call.lineup();
   const auto is_unprepared = [this](NodeId server) { return unprepared_servers_.contains(server); };
   for (size_t index = 0; index < subtrees_.size(); ++index) {
     if (std::ranges::any_of(subtrees_[index], is_unprepared)) groups[index] = subtrees_[index];

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/pass_result.h"
+#include "protocol/controller/pass_plan.h"
 #include "protocol/controller/stall_detector.h"
 #include "protocol/controller/trainer_scheduler.h"
 #include "protocol/identifiers.h"
@@ -48,6 +49,10 @@ struct AttemptResult {
 //
 // A follower contributes nothing to the step's values, so the attempt goes on without one that
 // stalls. That server has staged the whole step or none of it, and rejoins like any other.
+//
+// A large batch is split over several passes. If one of them has a row over the work limit, the
+// servers have already accumulated the gradients of the others. The driver then sends no Prepare,
+// and must be restarted under a new attempt id, which makes the servers discard all gradients.
 class AttemptDriver {
  public:
   // The reference arguments must outlive this object.
@@ -68,22 +73,33 @@ class AttemptDriver {
   // Stops waiting for the followers that are not in `view`.
   void RetainFollowers(const ServerSet& view);
 
+  bool needs_restart() const { return needs_restart_; }
+  // Repeats the passes without the rejected split batches. `attempt_number` must exceed all earlier
+  // ones of the epoch. start_time() is unchanged, so timeouts and pacing cover both runs.
+  void Restart(uint64_t attempt_number);
+
   // Takes PassResult, Prepared and ProbeReply messages, and ignores those of other attempts.
   void HandleMessage(NodeId sender, const wire::Envelope& message);
   void HandleLinkFailure(NodeId peer);
+  // Requires that needs_restart() is false.
   TimePoint Advance();
 
  private:
   struct Pass {
     PassCall call;
-    size_t segment_index = 0;
+    size_t plan_index = 0;
     ScheduledPass schedule;
     uint32_t row_count = 0;
   };
 
+  // Sends Prepare instead if every pass has finished.
   void StartPasses();
   void StartPass(ScheduledPass schedule);
   void HandlePassResult(NodeId sender, const wire::PassResult& result);
+  void StoreResult(const PassPlan& pass, const TrainingResult& result);
+  bool HasUnfinishedSplitPass() const;
+  // Removes the passes of rejected split batches from pass_plans_, and returns their number.
+  size_t EraseRejectedPasses();
   void SendPrepare();
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
   void FinishIfPrepared();
@@ -100,7 +116,9 @@ class AttemptDriver {
   const TimePoint start_time_;
   TrainerScheduler scheduler_;
 
-  size_t next_segment_index_ = 0;
+  std::vector<PassPlan> pass_plans_;
+  size_t next_plan_index_ = 0;
+  bool needs_restart_ = false;
   std::map<uint64_t, Pass> passes_;    // In flight, by id.
   std::vector<uint32_t> pass_counts_;  // For each server of the cluster.
   std::optional<TimePoint> prepare_time_;

@@ -187,6 +187,7 @@ void Coordinator::CommitFirstRecordIfReady() {
 // Ends an attempt that cannot succeed. The step stays, and gets a new attempt.
 TimePoint Coordinator::AdvanceAttempt() {
   if (!attempt_) return kDistantFuture;
+  if (attempt_->needs_restart()) attempt_->Restart(++attempt_count_);
   const TimePoint deadline = attempt_->Advance();
   if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeSuspects(*failure);
   if (const uint64_t count = membership_.view_change_count();

@@ -41,7 +41,7 @@ class StallDetector {
   // Whether one server has long been the only busy one. The rounds must then go on until the
   // attempt ends, also if it is no longer late, so that the server's delays in all phases add up.
   bool has_straggler() const { return history_.has_straggler; }
-  // A batch is never split, so a large one keeps a healthy server busy while its group is idle.
+  // A large batch can exceed the step row limit, and healthy servers then finish far apart.
   void ObserveBatch(size_t row_count) { max_batch_rows_ = std::max(max_batch_rows_, row_count); }
 
   // Requires that is_probing() is false.
