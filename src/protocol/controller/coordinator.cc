@@ -58,7 +58,7 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       recovery_(environment, log, membership_),
       directives_(environment.topology(), epoch_, membership_, roster_planner_, checkpoints_,
                   recovery_),
-      reporter_(environment, membership_, checkpoints_, peers),
+      reporter_(environment, membership_, checkpoints_, recovery_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       timing_(environment.topology()),
       next_segment_key_(epoch_.value(), 0),
@@ -103,20 +103,10 @@ void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
   wire::Envelope message;
   message.mutable_query_reply()->set_request_id(request_id);
   wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
-  report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
+  report = reporter_.MakeReport(head_ ? &*head_ : nullptr, history_status_);
   report.set_epoch(epoch_.value());
   report.set_has_user_batches(log_.ledger().has_user_batches());
   report.set_backlog_rows(queue_.waiting_row_count());
-  report.mutable_detail()->assign(history_status_.ok() ? recovery_.detail()
-                                                       : GetMessage(history_status_));
-  if (recovery_.is_active()) {
-    report.set_phase(recovery_.is_restoring() ? "restoring" : "replaying");
-  } else if (history_status_.ok() && !head_) {
-    report.set_phase("starting");
-  } else {
-    report.set_phase(history_status_.ok() && membership_.is_every_partition_covered() ? "running"
-                                                                                      : "blocked");
-  }
   environment_.Send(gateway, message);
 }
 
@@ -296,16 +286,7 @@ TimePoint Coordinator::AdvanceReplay() {
     return environment_.GetTime();
   }
   if (!attempt_->is_prepared()) return kDistantFuture;
-  wire::Record replayed;
-  Status status =
-      FillRecord(settings_, recovery_.position(), *step->segments, attempt_->result(), replayed)
-          .status();
-  if (status.ok() && replayed.digest() != step->record.digest()) {
-    status = MakeError(StatusCode::kDataLoss,
-                       "replaying version {} gave digest {:016x}, but {:016x} was committed",
-                       step->record.version(), replayed.digest(), step->record.digest());
-  }
-  if (!status.ok()) {
+  if (const Status status = recovery_.VerifyStep(settings_, attempt_->result()); !status.ok()) {
     environment_.Halt(status);
     return kDistantFuture;
   }

@@ -162,6 +162,17 @@ const Recovery::ReplayStep* Recovery::GetNextStep() {
   return next_step_.get();
 }
 
+Status Recovery::VerifyStep(const ModelSettings& settings, const AttemptResult& result) const {
+  const wire::Record& committed = next_step_->record;
+  wire::Record replayed;
+  RETURN_IF_ERROR(
+      FillRecord(settings, *position_, *next_step_->segments, result, replayed).status());
+  if (replayed.digest() == committed.digest()) return OkStatus();
+  return MakeError(StatusCode::kDataLoss,
+                   "replaying version {} gave digest {:016x}, but {:016x} was committed",
+                   committed.version(), replayed.digest(), committed.digest());
+}
+
 void Recovery::FinishStep(const wire::Record& head) {
   position_ = next_step_->record;
   next_step_ = std::exchange(prefetched_step_, nullptr);

@@ -7,6 +7,7 @@
 
 #include "protocol/controller/log_replica.h"
 #include "protocol/controller/membership.h"
+#include "protocol/controller/step.h"
 
 namespace neurocut {
 
@@ -38,6 +39,8 @@ class Recovery {
   const ReplayStep* GetNextStep();
   // The record of the state that the servers hold. Requires is_active().
   const wire::Record& position() const { return *position_; }
+  // Fails unless `result`, of replaying GetNextStep(), has the committed digest.
+  Status VerifyStep(const ModelSettings& settings, const AttemptResult& result) const;
   void FinishStep(const wire::Record& head);
 
  private:

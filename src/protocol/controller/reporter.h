@@ -6,6 +6,7 @@
 #include "protocol/controller/checkpoint_planner.h"
 #include "protocol/controller/membership.h"
 #include "protocol/controller/peer_tracker.h"
+#include "protocol/controller/recovery.h"
 #include "protocol/controller/step.h"
 
 namespace neurocut {
@@ -15,10 +16,11 @@ class Reporter {
  public:
   // The arguments must outlive this object.
   Reporter(Environment& environment, const Membership& membership,
-           const CheckpointPlanner& checkpoints, const PeerTracker& peers)
+           const CheckpointPlanner& checkpoints, const Recovery& recovery, const PeerTracker& peers)
       : environment_(environment),
         membership_(membership),
         checkpoints_(checkpoints),
+        recovery_(recovery),
         peers_(peers),
         start_time_(environment.GetTime()) {}
 
@@ -27,8 +29,8 @@ class Reporter {
   // endangers freshness is logged with its phases.
   void ObserveCommitStart(const AttemptDriver* attempt);
   void ObserveCommitEnd(Version version);
-  // `head` is null before the first commit.
-  wire::ClusterReport MakeReport(const wire::Record* head) const;
+  // `head` is null before the first commit. `history_status` is from Membership::CheckHistory.
+  wire::ClusterReport MakeReport(const wire::Record* head, const Status& history_status) const;
 
  private:
   struct StepSample {
@@ -37,6 +39,7 @@ class Reporter {
     StepSummary summary;
   };
 
+  const char* GetPhase(const wire::Record* head, const Status& history_status) const;
   void AddStepFigures(wire::ClusterReport& report) const;
   void AddServer(NodeId server, const wire::Record* head,
                  std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;
@@ -44,6 +47,7 @@ class Reporter {
   Environment& environment_;
   const Membership& membership_;
   const CheckpointPlanner& checkpoints_;
+  const Recovery& recovery_;
   const PeerTracker& peers_;
   const TimePoint start_time_;
   // The boundaries of the phases since the last commit, in their order.
