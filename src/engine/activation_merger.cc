@@ -5,7 +5,7 @@
 #include <numeric>
 #include <vector>
 
-#include "model/slices.h"
+#include "base/destination_bit.h"
 
 namespace neurocut {
 

@@ -7,17 +7,11 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace neurocut {
 
 inline constexpr size_t kCacheLineBytes = 64;
-
-// Call this in a loop that does nothing else. A prefetch that misses the TLB does not retire until
-// its page walk ends, so other instructions between prefetches limit how many walks overlap.
-[[gnu::always_inline]] inline void PrefetchLine(const void* address) {
-  __builtin_prefetch(address);
-  // Without a side effect, g++ deletes the calls of a function that only prefetches.
-  asm volatile("");
-}
 
 // Prefetches the line `byte_count` bytes after `address`. It may be past the end of the array.
 [[gnu::always_inline]] inline void PrefetchAhead(const void* address, size_t byte_count) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/destination_bit.h"
 #include "exchange/parcel.h"
 
 namespace neurocut {
@@ -101,7 +102,7 @@ Status Exchange::FilterHop(FrameSender send_frame) {
     const auto holder = std::ranges::find(
         receivers, route_.GetNextHolder(hop_index_, self_, PartitionId(partition)));
     if (holder == receivers.end()) continue;
-    filters[holder - receivers.begin()] |= uint64_t{1} << partition % 64;
+    filters[holder - receivers.begin()] |= GetDestinationBit(PartitionId(partition));
     ++served_counts[holder - receivers.begin()];
   }
   bool is_valid = true;

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/destination_bit.h"
 #include "base/status.h"
 #include "model/network.h"
 
@@ -42,11 +43,6 @@ inline PartitionId FindDefaultPartition(const ModelSettings& settings, NeuronId 
                                         uint32_t partition_count) {
   return PartitionId(
       FindLayerPart(settings.layers[FindLayerIndex(settings, neuron)], neuron, partition_count));
-}
-
-// See NetworkSlice::GetDestinations.
-inline uint64_t GetDestinationBit(PartitionId partition) {
-  return uint64_t{1} << partition.value() % 64;
 }
 
 inline Status CheckPartition(PartitionId partition, uint32_t partition_count) {

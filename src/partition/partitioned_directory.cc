@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/destination_bit.h"
 #include "model/directory/destination_file.h"
 #include "model/directory/sorted_parts.h"
 #include "partition/row_stream.h"

@@ -57,7 +57,7 @@ wire::Routing ChooseRouting(uint32_t partition_count, uint32_t rotation) {
 }
 
 Route ChooseRoute(uint32_t partition_count, uint32_t rotation) {
-  return {partition_count, GetGroupCount(partition_count), UsesRelays(partition_count), rotation};
+  return MakeRoute(partition_count, ChooseRouting(partition_count, rotation));
 }
 
 Route MakeRoute(uint32_t partition_count, const wire::Routing& routing) {

@@ -11,12 +11,6 @@
 
 namespace neurocut {
 
-// Without the empty asm statement, g++ removes a loop or a function that only prefetches.
-inline void PrefetchAddress(const void* address) {
-  __builtin_prefetch(address);
-  asm volatile("");
-}
-
 // A fixed-size array in huge pages, where the kernel has them. Its bytes start as 0, no constructor
 // or destructor of T runs, and a page takes memory from its first use. Aborts if mmap fails.
 template <typename T>

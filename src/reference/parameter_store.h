@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/thread_pool.h"
 #include "model/network.h"
 #include "reference/mapped_array.h"
@@ -28,7 +29,7 @@ class ParameterStore {
 
   const NeuronParameters& GetNeuron(NeuronId neuron) const { return records_[neuron].parameters; }
   NeuronParameters& GetMutableNeuron(NeuronId neuron) { return records_[neuron].parameters; }
-  void PrefetchNeuron(NeuronId neuron) const { PrefetchAddress(&records_[neuron]); }
+  void PrefetchNeuron(NeuronId neuron) const { PrefetchLine(&records_[neuron]); }
 
   // Both return the outgoing connections by ascending target, valid until the next TrimCache.
   // `buffer` is scratch memory of the calling thread.

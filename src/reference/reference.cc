@@ -4,6 +4,8 @@
 #include <atomic>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace neurocut {
 namespace {
 
@@ -24,7 +26,7 @@ void RunWithPrefetch(size_t count, auto get_address, auto process) {
   constexpr size_t kBlockSize = 256;
   for (size_t begin = 0; begin < count; begin += kBlockSize) {
     const size_t end = std::min(begin + kBlockSize, count);
-    for (size_t index = begin; index < end; ++index) PrefetchAddress(get_address(index));
+    for (size_t index = begin; index < end; ++index) PrefetchLine(get_address(index));
     for (size_t index = begin; index < end; ++index) process(index);
   }
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace neurocut {
 namespace {
 
@@ -45,7 +47,7 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
       result_.visit_count += connections.size();
     }
     for (const TermSource& source : std::span(sources_).subspan(active_begin)) {
-      PrefetchAddress(source.connections.data());
+      PrefetchLine(source.connections.data());
     }
     result_.is_over_work_limit =
         IsOverWorkLimit(result_.visit_count, active_neurons_.size() - row.size(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/prefetch.h"
 #include "reference/parameter_store.h"
 
 // Highway compiles this file once for each instruction set, and picks one at run time.
@@ -50,7 +51,7 @@ HWY_INLINE void PrefetchConnections(std::span<const Connection> connections) {
   // The hardware prefetcher takes over in longer lists.
   const size_t count = std::min<size_t>(connections.size(), 256);
   for (size_t index = 0; index < count; index += 64 / sizeof(Connection)) {
-    PrefetchAddress(&connections[index]);
+    PrefetchLine(&connections[index]);
   }
 }
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace neurocut {
+
+// The bit of `partition` in a destination mask. Partitions that are equal modulo 64 share a bit.
+inline uint64_t GetDestinationBit(PartitionId partition) {
+  return uint64_t{1} << partition.value() % 64;
+}
+
+}  // namespace neurocut
