@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "base/text_lines.h"
+
 namespace neurocut {
 
 StatusOr<LineReader> LineReader::Open(const std::string& path) {
@@ -24,7 +26,6 @@ StatusOr<bool> LineReader::ReadLine() {
                      std::strerror(errno));
   }
   ++line_number_;
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
   if (!simdjson::validate_utf8(line_) || line_.contains('\0')) {
     return AddLocation(MakeError(StatusCode::kInvalidArgument,

@@ -1,5 +1,6 @@
 #include "client/table_reader.h"
 
+#include "base/text_lines.h"
 #include "client/column_map.h"
 #include "client/csv_reader.h"
 #include "client/line_reader.h"
@@ -38,8 +39,10 @@ class JsonLinesReader final : public TableReader {
     Status status = ReadDocument(parser_, lines_.line(),
                                  [&](JsonMember& member) { return ReadMember(member, row); });
     if (status.ok()) status = columns_.FinishColumns();
-    if (!status.ok()) return lines_.AddLocation(status, row.line_number);
-    return true;
+    if (status.ok()) return true;
+    // CR is valid JSON white space, so it is reported only for a line that fails.
+    const Status ending_status = CheckLineEnding(lines_.line());
+    return lines_.AddLocation(ending_status.ok() ? status : ending_status, row.line_number);
   }
 
   std::vector<std::string> ListIgnoredColumns() const override {

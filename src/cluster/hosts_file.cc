@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "base/text_lines.h"
 #include "cluster/cluster_config.h"
 
 namespace neurocut {
@@ -43,23 +44,25 @@ StatusOr<HostEntry> ParseEntry(std::span<const std::string> words) {
 }  // namespace
 
 StatusOr<std::vector<HostEntry>> ParseHostsFile(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<HostEntry> entries;
   std::map<std::string, std::string> host_zones;
   size_t line_number = 0;
   for (const absl::string_view line :
        absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
-    ++line_number;
+    const std::string location = fmt::format("line {}", ++line_number);
+    if (const Status status = CheckLineEnding({line.data(), line.size()}); !status.ok()) {
+      return AddContext(status, location);
+    }
     const std::vector<std::string> words = absl::StrSplit(
         line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r,"), absl::SkipEmpty());
     if (words.empty()) continue;
     StatusOr<HostEntry> entry = ParseEntry(words);
-    if (!entry.ok()) return AddContext(entry.status(), fmt::format("line {}", line_number));
+    if (!entry.ok()) return AddContext(entry.status(), location);
     if (const std::string& zone = host_zones.try_emplace(entry->host, entry->zone).first->second;
         zone != entry->zone) {
-      return MakeError(kInvalid, "line {}: host '{}' is already in zone '{}'", line_number,
-                       entry->host, zone);
+      return MakeError(kInvalid, "{}: host '{}' is already in zone '{}'", location, entry->host,
+                       zone);
     }
     entries.push_back(*std::move(entry));
   }

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/text_lines.h"
 #include "client/line_reader.h"
 #include "http/json_text.h"
 #include "import/table_header.h"
@@ -83,9 +84,7 @@ class TableParser {
   const std::optional<MatrixShape>& shape() const { return shape_; }
 
   Status ParseLine(std::string_view line, bool is_terminated) {
-    if (line.substr(0, line.find_last_not_of(" \t\r") + 1).contains('\r')) {
-      return MakeError(kInvalid, "a line ends in CR alone; save the file with LF or CRLF");
-    }
+    RETURN_IF_ERROR(CheckLineEnding(line));
     SplitCells(line, cells_);
     if (std::ranges::all_of(cells_, &std::string_view::empty)) return OkStatus();
     if (IsComment(cells_[0])) return ParseComment(line);

@@ -90,6 +90,8 @@ TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
       {"customer,fraud\n\xe9,0\n", "line 2: the line is not UTF-8"},
       {"{\"fraud\":0}\n{\"fraud\":0\n", "line 2: malformed JSON"},
       {"{\"fraud\":0}\n{\"amount\":1}\n", "line 2: the label column"},
+      {"{\"fraud\":0}\r{\"fraud\":1}\r", "line 1: a line ends in CR alone"},
+      {"{\"fraud\":0}\r\n{\"fraud\":0\r\n", "line 2: malformed JSON"},
   };
   for (const auto& [content, message] : cases) {
     EXPECT_THAT(ReadTable(content).status(), IsError(StatusCode::kInvalidArgument, message));

@@ -51,6 +51,12 @@ TEST(HostsFileTest, ErrorsNameTheLine) {
   EXPECT_FALSE(ParseHostsFile("# empty\n").ok());
 }
 
+TEST(HostsFileTest, RejectsCarriageReturnLineEndings) {
+  for (const char* text : {"a z\rb z\r", "# hosts\ra z\r", "a z # first\rb z\r"}) {
+    EXPECT_THAT(GetError(ParseHostsFile(text)), HasSubstr("line 1: a line ends in CR alone"));
+  }
+}
+
 TEST(SizingTest, ClusterTakesTheReplicasThatMemoryHolds) {
   EXPECT_EQ(ChooseClusterLayout(kFullModel, 410, 64 * kGigabyte, {}).value(),
             (ServerLayout{41, 10}));
