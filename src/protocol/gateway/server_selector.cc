@@ -8,7 +8,7 @@ namespace {
 constexpr double kHolderDelayFactor = 0.7;
 // The estimate of an unused server halves in this time, so that it is measured again.
 constexpr Duration kEstimateHalfLife = 10s;
-constexpr Duration kSilenceLimit = 100ms;
+constexpr Duration kReplyTimeout = 100ms;
 
 }  // namespace
 
@@ -57,15 +57,15 @@ void ServerSelector::RecordReply(NodeId server) {
 void ServerSelector::InvestigateSilentServers() {
   const TimePoint now = environment_.GetTime();
   if (now < next_check_time_) return;
-  next_check_time_ = now + kSilenceLimit / 4;
+  next_check_time_ = now + kReplyTimeout / 4;
   std::vector<NodeId> silent_servers;
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    if (now - servers_[server.value()].request_time.value_or(now) > kSilenceLimit &&
+    if (now - servers_[server.value()].request_time.value_or(now) > kReplyTimeout &&
         monitor_.IsUsable(server)) {
       silent_servers.push_back(server);
     }
   }
-  monitor_.Investigate(silent_servers, kSilenceLimit);
+  monitor_.Investigate(silent_servers, kReplyTimeout);
 }
 
 }  // namespace neurocut

@@ -43,8 +43,9 @@ TimePoint StarDispatcher::GetNextSubmitTime(TimePoint last_submit_time,
   // Without this factor, a round of a deep network would carry a small pass for every stage.
   const auto factor =
       static_cast<int64_t>(std::clamp<size_t>(pending_count, 1, context_.depth_factor));
-  if (context_.delegator.HasFasterNeighbour())
+  if (context_.delegator.HasFasterNeighbour()) {
     return last_submit_time + factor * kDelegationInterval;
+  }
   return std::max(last_submit_time + factor * kMinSubmitInterval,
                   FindNextPipeline(pipelines_, shared_count_).GetNextRoundTime());
 }
@@ -67,8 +68,9 @@ void StarDispatcher::HandleLinkFailure(NodeId peer) {
 }
 
 TimePoint StarDispatcher::Advance() {
-  if (const auto record = context_.versions.GetPassVersion().record)
+  if (const auto record = context_.versions.GetPassVersion().record) {
     context_.monitor.SetView(*record);
+  }
   context_.selector.InvestigateSilentServers();
   TimePoint deadline = std::min(context_.monitor.Advance(), context_.delegator.Advance());
   for (StarPipeline& pipeline : pipelines_) deadline = std::min(deadline, pipeline.Advance());

@@ -63,7 +63,7 @@ class StarPipeline {
   // Returns false if every usable server of the partition has had a request in this round.
   bool RequestNextServer(PartitionId partition);
   void FinishRound();
-  // Starts every pass again, on the newest version.
+  // Restarts the passes on the newest version, and drops those whose version is fixed.
   void AbortRound();
   TimePoint CheckRound();
 

@@ -12,7 +12,7 @@ namespace neurocut {
 void RoundRunner::HandleRequest(NodeId gateway, wire::RoundRequest& request) {
   Pipeline& pipeline = pipelines_[request.pipeline_id()];
   if (request.round_index() < pipeline.round_index || request.stages().empty()) return;
-  if (request.round_index() == pipeline.round_index && pipeline.rank != kDistantFuture) return;
+  if (request.round_index() == pipeline.round_index && !pipeline.is_answered()) return;
   if (pipeline.round_index == 0) pipeline.first_request_time = environment_.GetTime();
   pipeline.gateway = gateway;
   pipeline.is_large = request.is_large();
@@ -61,7 +61,7 @@ StatusOr<RoundRunner::Pass> RoundRunner::StartPass(uint64_t pass_id, const wire:
 Duration RoundRunner::GetDelay() const {
   Duration delay{};
   for (const auto& [id, pipeline] : pipelines_) {
-    if (pipeline.rank == kDistantFuture) continue;
+    if (pipeline.is_answered()) continue;
     delay = std::max(delay, environment_.GetTime() - pipeline.request_time);
   }
   return delay;
@@ -70,10 +70,10 @@ Duration RoundRunner::GetDelay() const {
 bool RoundRunner::ComputeSlice(Workspace& workspace) {
   const auto next = std::ranges::min_element(pipelines_, {}, [this](const auto& entry) {
     const Pipeline& pipeline = entry.second;
-    return std::tuple(pipeline.rank == kDistantFuture, pipeline.is_large == was_last_slice_large_,
+    return std::tuple(pipeline.is_answered(), pipeline.is_large == was_last_slice_large_,
                       pipeline.rank);
   });
-  if (next == pipelines_.end() || next->second.rank == kDistantFuture) return false;
+  if (next == pipelines_.end() || next->second.is_answered()) return false;
   auto& [id, pipeline] = *next;
   was_last_slice_large_ = pipeline.is_large;
   const Status status = ComputePass(pipeline, workspace);

@@ -46,6 +46,8 @@ class RoundRunner {
     std::list<std::string> inputs;  // Of the stages after stage_index.
   };
   struct Pipeline {
+    bool is_answered() const { return rank == kDistantFuture; }
+
     NodeId gateway;
     uint64_t round_index = 0;
     bool is_large = false;
