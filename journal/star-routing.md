@@ -72,6 +72,24 @@ The last row's changes were also made together. A delegating gateway had run a p
 itself, which kept it over half busy; it is now every 250 ms. A round goes to its slowest servers first. And hedges
 start at 1.3 times the median instead of 1.4.
 
+## What an independent check found
+
+A separate check tried slow stages, deep networks and large requests. `tests/simulation/star_routing_test.cc` and
+`tests/protocol/round_runner_test.cc` have the regression tests.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A stage of over 1 s never completed. | A late round restarted its passes. | The round is resent, and continues. |
+| With 100 layers, scores were refused. | The round interval, hedge budget and delegation timeouts assumed three stages. | They scale with the depth. |
+| Concurrent large requests all timed out. | Their passes took turns at each stage. | Servers run them in the order of their start. |
+| A delegated pass delayed by 6 s caused 600 declined rounds. | The servers had freed its version. | The receiver ignores a delayed pass. |
+
+Two costs remain:
+
+- On 120 layers at 6 x 5, a single client's score takes 79 ms, against 48 to 56 before star routing. We have not found
+  why. With 16 clients it takes 185 ms, against 334 to 385.
+- On 18 partitions, requests of 1,000 rows cost a gateway 32 us a row, against 8 before.
+
 ## What stands between this and 4x
 
 - Five minutes without one bad window. Every failed run had steal time on gateways, whose machines have several
