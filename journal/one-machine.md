@@ -37,7 +37,7 @@ At 1x and 8 x 3 on B, with other jobs running, servers took 16.8 cores, the gate
 and the load generator 0.31. The servers' profile is flat: fetching connection lines, the largest entry, is about a tenth.
 
 In the chosen layout an overloaded step of 19,300 rows spent 312 ms in passes, 100 ms exchanging gradients, updating
-and staging, and 6 ms committing. Score latency was not measured by stage.
+and staging, and 6 ms committing.
 
 ## What stands in the way of 2x
 
@@ -46,3 +46,38 @@ and staging, and 6 ms committing. Score latency was not measured by stage.
 - A server with two threads uses at most 1.35 cores, and one with three 1.55. Messages, decoding, gradient sums,
   updating and staging run on one thread. [parallel-steps.md](parallel-steps.md) continues from here.
 - Each step has two barriers, so one-thread servers stay at about 85% in overload.
+
+## Results by commit
+
+The tag `baseline` (8 x 3) failed 0.6x on A in three of three 15-second runs, with a score p99 of 48 to 426 ms;
+[baseline.md](baseline.md) has runs in which it passed that load. With the layout and pacing chosen above, 5-minute runs gave:
+
+| Machine | Load | Score p50 / p99 / p99.9, ms | Worst window's misses | Acknowledgement p99 | Result |
+|---|---|---|---|---|---|
+| B | 1x | 9.7 / 19.5 / 27.1 | 0.04% | 1.21 s | Passed and verified |
+| B | 1x | 9.2 / 16.9 / 27.1 | 0.11% | 0.90 s | Passed and verified |
+| A | 1x | 10.0 / 17.9 / 26.1 | 0 | 1.54 s | Passed and verified |
+| A | 1x | 10.0 / 17.9 / 23.6 | 0 | 1.64 s | **Failed** gate 2: the backlog grew by 369 batches (limit 100). Not verified |
+| A | 0.8x | 8.4 / 14.8 / 18.9 | 0 | 0.51 s | Passed and verified |
+
+Training alone passed 60,000 rows a second and failed 70,000. Scoring alone passed 100,000 with a p99 of 28 ms.
+
+The work of [kernel-overlap.md](kernel-overlap.md) and [parallel-steps.md](parallel-steps.md) lies between the next two
+commits, among other changes. They alternated on A, running `VERIFY=no DURATION=15 bench/main-job 1 1.25 1.5 1.75 2` three
+times each. The figures are those of 1x, in run order. Gate 1 passed every time.
+
+| Figure | `c0b0a60` | `a662e7a` |
+|---|---|---|
+| Acknowledged rows a second, of 40,000 offered | 31,000, 30,800, 36,200 | 39,600, 40,500, 40,000 |
+| Acknowledgement p99, s | 8.0, 12.1, 4.3 | 1.5, 1.3, 1.0 |
+| Backlog growth, batches (limit 99 to 102) | 1,182, 1,368, 749 | 321, 109, 65 |
+| Longest version gap, ms | 1,120, 871, 886 | 664, 672, 607 |
+| Score p99, ms | 30.7, 24.1, 22.5 | 22.0, 23.6, 17.9 |
+| Highest passing load | none, none, none | none, none, 1x |
+
+Training improved by more than the older commit's range, and the score latencies overlap. Both commits got faster during
+the series, so the host's speed probably varied. The gain did not raise the highest load: at 1.25x, training saturated at
+40,000 rows a second.
+
+In [performance.md](../docs/performance.md#one-machine), the 5-minute runs are of `b856266`, and the runs with one kind of
+load are of `7d05e86`. They had another instance of A than this comparison.
