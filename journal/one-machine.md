@@ -81,3 +81,19 @@ the series, so the host's speed probably varied. The gain did not raise the high
 
 In [performance.md](../docs/performance.md#one-machine), the 5-minute runs are of `b856266`, and the runs with one kind of
 load are of `7d05e86`. They had another instance of A than this comparison.
+
+## Layouts after parallel steps
+
+Each line is three alternating 12-second runs of `bench/main-job 1.25` on A, not verified. All failed gate 2.
+
+| Commit | Layout | Threads | Rows a second, of 50,000 | Acknowledgement p99, s | Score p99, ms |
+|---|---|---|---|---|---|
+| `b856266` | 6 x 3 | 2 | 38,900, 41,900, 41,300 | 6.3, 3.7, 4.5 | 114.7 (failed gate 1), 26.6, 28.7 |
+| `73fb39a` | 6 x 3 | 2 | 41,500, 40,500, 42,200 | 4.2, 5.4, 2.5 | 27.6, 27.6, 31.7 |
+| `73fb39a` | 6 x 3 | 3 | 41,000, 39,700, 43,500 | 4.8, 4.7, 4.0 | 33.8, 26.6, 27.1 |
+| `73fb39a` | 4 x 3 | 4 | 45,100, 43,000, 45,700 | 3.3, 1.8, 3.3 | 20.5, 20.0, 18.4 |
+
+The run that failed gate 1 was the first after the build, and also had a version gap of 1,144 ms. The cause is unknown.
+
+4 x 3 with four threads now trains 9% faster than the default in the median, with a lower score p99. It has no 5-minute
+run yet, so the default remains 6 x 3.
