@@ -126,3 +126,9 @@ With all three, the same cases passed. The changes were not measured separately.
   `overloaded`, and the limit then sheds up to 90% without restoring the latency. The small socket buffers and the
   replaced zone get `stale_version`, as attempts take 1 to 1.7 s. The attempt timeout is three times the typical
   duration, so a split can come too late for freshness. All three pass alone on 2 cores.
+- The latest 30-minute run (9b8233e, 277 faults) verified, with flat memory, disk use and activity, but failed the
+  latency check: score p50 was 4.4, 1.9 and 4.4 ms by thirds. The slow minutes were those in which the test suite
+  ran on the same machine. In a 16-minute run on the idle machine,
+  score p50 was 2.0, 2.0, 2.1 ms by thirds, and acknowledgement p99 36, 37, 37 ms.
+  That run failed only the `learning` check of `verify`, as runs of that length can, and its server's disk use was
+  still rising (28, 41 and 56 MB). A full run on an idle machine remains to be made.
