@@ -38,7 +38,7 @@ def test_stored_cluster_is_recovered(stored_directory, manage_cluster, name):
     check_model(cluster, stored_directory / f"{name}.json")
 
 
-def test_cluster_starts_from_a_stored_export(stored_directory, start_cluster):
+def test_stored_export_is_served(stored_directory, start_cluster):
     cluster = start_cluster(model=stored_directory / "export", servers=1)
     check_model(cluster, stored_directory / "generated.json")
 
