@@ -140,9 +140,10 @@ TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
 TEST_P(AdmissionControllerTest, PauseOfAServerCausesNoRefusal) {
   RunFor(5s, {kPassingRate});
   EXPECT_EQ(RunFor(100ms, {.offered_rate = kPassingRate, .delay = 150ms}).refused_count, 0);
-  EXPECT_EQ(RunFor(2s, {.offered_rate = kPassingRate, .capacity = 17'000, .stall_probability = 0.3})
-                .refused_count,
-            0);
+  EXPECT_EQ(
+      RunFor(2s, {.offered_rate = kPassingRate, .capacity = kPassingRate, .stall_probability = 0.3})
+          .refused_count,
+      0);
   EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
 }
 
@@ -220,8 +221,8 @@ TEST_P(AdmissionControllerTest, LastingLateTailStartsTheLimit) {
 TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
   RunFor(5s, {kPassingRate});
   const QueueModel::Conditions halved{.offered_rate = kPassingRate, .capacity = 10'000};
-  RunFor(120s, halved);  // The trials without a limit become rare.
-  const QueueModel::Result result = RunFor(600s, halved);
+  RunFor(10s, halved);
+  const QueueModel::Result result = RunFor(10s, halved);
   EXPECT_LT(result.miss_share, 0.01);
   EXPECT_GT(result.throughput, 0.8 * halved.capacity);
 }

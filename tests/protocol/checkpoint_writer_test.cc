@@ -27,10 +27,10 @@ class FullCheckpointCounter final : public Observer {
 
 // The three writers of a group write identical bytes, so only the random limits separate them.
 TEST(CheckpointWriterTest, WritersOfAGroupRarelyWriteFullFilesTogether) {
-  RunScenario({.partition_count = 1, .checkpoint_interval = 1s}, [](Simulation& run) {
+  RunScenario({.partition_count = 1, .checkpoint_interval = 300ms}, [](Simulation& run) {
     FullCheckpointCounter counter;
     run.cluster.AddObserver(counter);
-    run.scheduler.RunFor(60s);
+    run.scheduler.RunFor(20s);
     run.cluster.RemoveObserver(counter);
     const auto simultaneous_count = std::ranges::count(std::views::values(counter.counts()), 3);
     EXPECT_LT(4 * simultaneous_count, std::ssize(counter.counts()));
