@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "cli/command.h"
 #include "model/load_network.h"
+#include "model/toml_reader.h"
 #include "verify/verify.h"
 
 namespace neurocut {
@@ -73,7 +74,11 @@ Status RunVerify(const VerifyArguments& arguments) {
   options.replay.report_progress = CreateProgressPrinter();
   std::unique_ptr<Network> network;
   if (!arguments.model_path.empty()) {
-    ASSIGN_OR_RETURN(network, LoadNetwork(arguments.model_path));
+    ASSIGN_OR_RETURN(TomlReader recorded_model,
+                     TomlReader::Parse(histories.front().content.model_toml()));
+    ASSIGN_OR_RETURN(network,
+                     LoadNetwork(arguments.model_path, ParameterAccess::kWholeNetwork,
+                                 ReadDefaultsVersion(recorded_model, kFirstDefaultsVersion)));
     options.network = network.get();
   }
   Verifier verifier(options);

@@ -51,9 +51,9 @@ Status CreateDirectoryAtomically(const fs::path& path,
   return SyncPath(parent);
 }
 
-Status CopyFile(const fs::path& source, const fs::path& destination, CopyMode mode) {
+Status LinkOrCopyFile(const fs::path& source, const fs::path& destination) {
   ASSIGN_OR_RETURN(const fs::path parent, CreateParent(destination));
-  if (mode == CopyMode::kCopy || link(source.c_str(), destination.c_str()) != 0) {
+  if (link(source.c_str(), destination.c_str()) != 0) {
     if (std::error_code error; !fs::copy_file(source, destination, error)) {
       return MakeError(StatusCode::kInternal, "cannot copy {} to {}: {}", source.string(),
                        destination.string(), error.message());

@@ -24,11 +24,9 @@ Status CreateDirectoryAtomically(
     const std::filesystem::path& path,
     const std::function<Status(const std::filesystem::path&)>& populate);
 
-enum class CopyMode { kCopy, kHardLink };
-
-// Creates `destination` and its missing parents durably. kHardLink copies where it cannot link.
-Status CopyFile(const std::filesystem::path& source, const std::filesystem::path& destination,
-                CopyMode mode);
+// Creates `destination` and its missing parents durably, as a hard link where possible.
+Status LinkOrCopyFile(const std::filesystem::path& source,
+                      const std::filesystem::path& destination);
 
 // Returns the content of a model file, or of a network directory's model.toml.
 StatusOr<std::string> ReadModelText(const std::filesystem::path& model);

@@ -41,7 +41,10 @@ StatusOr<Assignment> ChooseAssignment(const fs::path& model, const Network& netw
 StatusOr<std::string> InstallModel(const fs::path& model, const Network& network,
                                    uint32_t partition_count, const fs::path& directory) {
   if (!IsDirectory(model)) {
-    RETURN_IF_ERROR(CopyFile(model, directory / kModelFileName, CopyMode::kCopy));
+    ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(model));
+    ASSIGN_OR_RETURN(const std::string pinned_text,
+                     PinDefaultsVersion(text, network.settings().defaults_version));
+    RETURN_IF_ERROR(WriteFileAtomically(directory / kModelFileName, pinned_text));
     return std::string(kModelFileName);
   }
   const fs::path copy = directory / kDirectoryName;
@@ -62,7 +65,7 @@ StatusOr<std::string> InstallModel(const fs::path& model, const Network& network
 Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> partitions,
                  const fs::path& directory) {
   const fs::path copy = directory / installed_model.filename();
-  if (!IsDirectory(installed_model)) return CopyFile(installed_model, copy, CopyMode::kHardLink);
+  if (!IsDirectory(installed_model)) return LinkOrCopyFile(installed_model, copy);
   std::vector<fs::path> sources;
   for (const PartitionId partition : partitions) {
     sources.push_back(GetPartPath(installed_model, partition.value()));
@@ -73,9 +76,9 @@ Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> p
   }
   for (const fs::path& source : sources) {
     if (PathExists(copy / source.filename())) continue;
-    RETURN_IF_ERROR(CopyFile(source, copy / source.filename(), CopyMode::kHardLink));
+    RETURN_IF_ERROR(LinkOrCopyFile(source, copy / source.filename()));
   }
-  return CopyFile(installed_model / kModelFileName, copy / kModelFileName, CopyMode::kHardLink);
+  return LinkOrCopyFile(installed_model / kModelFileName, copy / kModelFileName);
 }
 
 }  // namespace neurocut

@@ -125,8 +125,9 @@ class Importer {
     sizes[0] = std::max<uint64_t>(sizes[0], options_.min_input_count);
 
     // Parsing gives the training settings their defaults.
-    ASSIGN_OR_RETURN(ModelFile model, ParseModelFile(fmt::format("network.layer_sizes = [{}]",
-                                                                 fmt::join(sizes, ","))));
+    ASSIGN_OR_RETURN(ModelFile model,
+                     ParseModelFile(fmt::format("defaults_version = {}\nnetwork.layer_sizes = [{}]",
+                                                kLatestDefaultsVersion, fmt::join(sizes, ","))));
     model.settings.activation_cap = options_.activation_cap;
     model.settings.initial_output_bias.value = options_.output_bias;
     RETURN_IF_ERROR(ValidateSettings(model.settings));

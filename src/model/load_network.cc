@@ -76,24 +76,39 @@ Status ValidateSparseLayers(std::span<const LayerSettings> layers) {
   return OkStatus();
 }
 
-}  // namespace
-
-StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path,
-                                               ParameterAccess access) {
+StatusOr<std::unique_ptr<Network>> LoadFileOrDirectory(const std::filesystem::path& path,
+                                                       ParameterAccess access,
+                                                       uint32_t implied_defaults_version,
+                                                       size_t max_file_bytes) {
   if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
     return LoadNetworkDirectory(path, access);
   }
   ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(path));
-  if (text.size() > kMaxModelFileBytes) {
+  if (text.size() > max_file_bytes) {
     return MakeError(StatusCode::kInvalidArgument, "{}: the model file is larger than {} bytes",
-                     path.native(), kMaxModelFileBytes);
+                     path.native(), max_file_bytes);
   }
-  StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(text);
+  StatusOr<std::unique_ptr<Network>> network =
+      ParseGeneratedNetwork(text, implied_defaults_version);
   if (!network.ok()) return AddContext(network.status(), path.native());
   return network;
 }
 
-StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_text) {
+}  // namespace
+
+StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path,
+                                               ParameterAccess access,
+                                               uint32_t implied_defaults_version) {
+  return LoadFileOrDirectory(path, access, implied_defaults_version, kMaxModelFileBytes);
+}
+
+StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(const std::filesystem::path& path) {
+  // The size limit applied to the original, and the copy may be one line longer.
+  return LoadFileOrDirectory(path, ParameterAccess::kSlicesOnly, kFirstDefaultsVersion, SIZE_MAX);
+}
+
+StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_text,
+                                                         uint32_t implied_defaults_version) {
   ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Parse(toml_text));
   if (TomlReader::Parse(toml_text)->HasKey("network.layer_sizes")) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -106,7 +121,8 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_t
   const std::vector<double> shares = reader.ReadNumbers("network.layer_shares", 1e-9, 1e12)
                                          .value_or(std::vector{0.60, 0.28, 0.10, 0.02});
 
-  ModelSettings model{.layers = DivideIntoLayers(neuron_count.value_or(0), shares)};
+  ModelSettings model{.layers = DivideIntoLayers(neuron_count.value_or(0), shares),
+                      .defaults_version = ReadDefaultsVersion(reader, implied_defaults_version)};
   const size_t sparse_layer_count = model.layers.size();
   generator.hidden_output_weights =
       reader

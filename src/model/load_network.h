@@ -21,11 +21,19 @@ enum class ParameterAccess {
 // `path` is a model file or a network directory. Takes milliseconds and little memory for a
 // generated network of any size, because connections are generated on demand. An error names the
 // file: kNotFound if it cannot be read, kDataLoss if it is damaged, and otherwise kInvalidArgument.
+//
+// `implied_defaults_version` applies to a model file without that key. A directory without the key
+// has kFirstDefaultsVersion, because its weights may have been trained with those defaults.
 StatusOr<std::unique_ptr<Network>> LoadNetwork(
-    const std::filesystem::path& path, ParameterAccess access = ParameterAccess::kWholeNetwork);
+    const std::filesystem::path& path, ParameterAccess access = ParameterAccess::kWholeNetwork,
+    uint32_t implied_defaults_version = kLatestDefaultsVersion);
+
+// Opens a cluster's copy of its model (cluster/model_copy.h), with kSlicesOnly.
+StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(const std::filesystem::path& path);
 
 // Fails with kInvalidArgument, naming the key, for an unknown key or an invalid value.
-StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_text);
+StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(
+    std::string_view toml_text, uint32_t implied_defaults_version = kLatestDefaultsVersion);
 
 // The logistic-regression baseline of a model: its input layer, features and rates, no hidden
 // layers, and all output weights 0.

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "model/arithmetic.h"
+#include "model/defaults_version.h"
 
 namespace neurocut {
 
@@ -46,6 +47,8 @@ struct ModelSettings {
   // An export sets these two: the rows applied up to initial_version, and see ledger_file.h.
   uint64_t initial_applied_rows = 0;
   std::optional<uint64_t> initial_ledger_hash;
+  // Selected the defaults of the settings above, and is itself no part of the fingerprint.
+  uint32_t defaults_version = kLatestDefaultsVersion;
 
   uint32_t input_count() const { return layers.front().end; }
   uint32_t neuron_count() const { return layers.back().end; }

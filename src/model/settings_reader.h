@@ -7,9 +7,10 @@
 namespace neurocut {
 
 // Reads [features], [training], network.activation_cap and network.max_visits_per_row into
-// `settings`, whose layers must have their id ranges. Every rate and clip that is absent gets its
-// default; target_active keeps its value. If `has_dense_layer`, the last layer takes its settings
-// from [training.dense] and not from [training.hidden]. Errors are reported by reader.Finish().
+// `settings`, which must have its defaults_version and its layers' id ranges. Every rate and clip
+// that is absent gets its default; target_active keeps its value. If `has_dense_layer`, the last
+// layer takes its settings from [training.dense] and not from [training.hidden]. Errors are
+// reported by reader.Finish().
 //
 // Returns network.inputs_per_row, on which some defaults depend.
 uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings);

@@ -204,8 +204,7 @@ Status RunNode(const NodeOptions& options) {
   ASSIGN_OR_RETURN(const NodeId self, config.FindNode(options.name));
   const NodeConfig& node = config.nodes[self.value()];
   const fs::path config_directory = options.cluster_file.parent_path();
-  ASSIGN_OR_RETURN(const auto network,
-                   LoadNetwork(config_directory / config.model_path, ParameterAccess::kSlicesOnly));
+  ASSIGN_OR_RETURN(const auto network, LoadInstalledNetwork(config_directory / config.model_path));
   malloc_trim(0);  // Releases the tables of the threshold calibration.
   ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
                                                                 self, network->GetFingerprint()));

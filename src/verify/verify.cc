@@ -47,7 +47,8 @@ Status CheckFingerprints(std::span<const NamedHistory> histories, const Network&
 }
 
 StatusOr<std::unique_ptr<Network>> GenerateNetwork(const NamedHistory& source) {
-  StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(source.content.model_toml());
+  StatusOr<std::unique_ptr<Network>> network =
+      ParseGeneratedNetwork(source.content.model_toml(), kFirstDefaultsVersion);
   if (network.ok()) return network;
   return MakeError(network.status().code(),
                    "the model in {} does not generate a network ({}). If the cluster was created "

@@ -38,6 +38,14 @@ def test_stored_cluster_is_recovered(stored_directory, manage_cluster, name):
     check_model(cluster, stored_directory / f"{name}.json")
 
 
+def test_stored_cluster_accepts_its_original_model_file(stored_directory, manage_cluster):
+    cluster = manage_cluster(Cluster(stored_directory / "generated"))
+    cluster.start(model=stored_directory / "model.toml", servers=1)
+    cluster.stop()
+    cluster.start(model=stored_directory / "model.toml")
+    check_model(cluster, stored_directory / "generated.json")
+
+
 def test_stored_export_is_served(stored_directory, start_cluster):
     cluster = start_cluster(model=stored_directory / "export", servers=1)
     check_model(cluster, stored_directory / "generated.json")

@@ -38,7 +38,7 @@ class RecordedRun {
   void StartClient(const std::string& machine_id) {
     histories_.push_back({"client-" + std::to_string(histories_.size())});
     history::History& content = GetHistory();
-    content.set_model_toml(kTestModel);
+    content.set_model_toml(PinDefaultsVersion(kTestModel, kLatestDefaultsVersion).value());
     content.set_model_fingerprint(fmt::format("{:016x}", network_->GetFingerprint()));
     content.set_machine_id(machine_id);
     content.set_start_time_us(time_us_);

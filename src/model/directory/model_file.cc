@@ -161,6 +161,7 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   ModelFile model;
   ModelSettings& settings = model.settings;
   ASSIGN_OR_RETURN(settings.layers, ReadLayers(reader));
+  settings.defaults_version = ReadDefaultsVersion(reader, kFirstDefaultsVersion);
   ReadCommonSettings(reader, /*has_dense_layer=*/false, settings);
   settings.initial_output_bias.value =
       reader.ReadNumber("network.output_bias", -kMaxParameter, kMaxParameter).value_or(0);
@@ -188,7 +189,7 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
 
 std::string FormatModelFile(const ModelFile& model) {
   const ModelSettings& settings = model.settings;
-  std::string text;
+  std::string text = fmt::format("defaults_version = {}\n\n", settings.defaults_version);
   if (settings.features) {
     text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\n\n",
                         FormatArray(settings.features->categorical, QuoteTomlString),

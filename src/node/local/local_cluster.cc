@@ -73,7 +73,9 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
   }
   if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
   if (!options.model) return OkStatus();
-  ASSIGN_OR_RETURN(const auto given, LoadNetwork(*options.model, ParameterAccess::kSlicesOnly));
+  ASSIGN_OR_RETURN(const auto installed, LoadStoredModel(cluster.paths, config));
+  ASSIGN_OR_RETURN(const auto given, LoadNetwork(*options.model, ParameterAccess::kSlicesOnly,
+                                                 installed->settings().defaults_version));
   ASSIGN_OR_RETURN(const std::string stored, GetOriginalFingerprint(cluster.paths, config));
   if (std::to_string(given->GetFingerprint()) == stored) return OkStatus();
   return make_conflict("--model " + *options.model, "another model");

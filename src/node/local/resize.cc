@@ -15,11 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFingerprintFileName = "original-fingerprint";
 
-StatusOr<std::unique_ptr<Network>> LoadStoredModel(const LocalPaths& paths,
-                                                   const ClusterConfig& config) {
-  return LoadNetwork(paths.GetConfigDirectory() / config.model_path, ParameterAccess::kSlicesOnly);
-}
-
 // Clients keep their tokens and the authority, and only added servers get certificates.
 Status CopyCredentials(const fs::path& source, const ClusterConfig& config,
                        const fs::path& destination) {
@@ -27,8 +22,7 @@ Status CopyCredentials(const fs::path& source, const ClusterConfig& config,
        {std::string("authority"), std::string("client"), config.credentials_path}) {
     std::error_code error;
     for (const fs::directory_entry& entry : fs::directory_iterator(source / name, error)) {
-      RETURN_IF_ERROR(CopyFile(entry.path(), destination / name / entry.path().filename(),
-                               CopyMode::kHardLink));
+      RETURN_IF_ERROR(LinkOrCopyFile(entry.path(), destination / name / entry.path().filename()));
     }
     if (!error) continue;
     return MakeError(StatusCode::kNotFound, "cannot list {}: {}", (source / name).string(),
@@ -51,6 +45,11 @@ Status MoveIfPresent(const fs::path& source, const fs::path& destination) {
 }
 
 }  // namespace
+
+StatusOr<std::unique_ptr<Network>> LoadStoredModel(const LocalPaths& paths,
+                                                   const ClusterConfig& config) {
+  return LoadInstalledNetwork(paths.GetConfigDirectory() / config.model_path);
+}
 
 StatusOr<std::optional<ServerLayout>> ChooseNewLayout(const LocalClusterOptions& options,
                                                       const LocalCluster& cluster) {

@@ -3,11 +3,16 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 
+#include "model/network.h"
 #include "node/local/local_cluster.h"
 
 namespace neurocut {
+
+StatusOr<std::unique_ptr<Network>> LoadStoredModel(const LocalPaths& paths,
+                                                   const ClusterConfig& config);
 
 // Returns nullopt if `options` agree with the cluster's layout. A count that they leave open keeps
 // its value where possible.

@@ -1,0 +1,40 @@
+#include "model/defaults_version.h"
+
+#include <gmock/gmock.h>
+
+#include "model/directory/model_file.h"
+#include "model/load_network.h"
+
+namespace neurocut {
+namespace {
+
+uint32_t ParseVersion(std::string_view text, uint32_t implied_version) {
+  return ParseGeneratedNetwork(text, implied_version).value()->settings().defaults_version;
+}
+
+TEST(DefaultsVersionTest, PinnedVersionOverridesTheImpliedVersion) {
+  for (const char* text : {"[network]\nneurons = 1000", "\xEF\xBB\xBFnetwork.neurons = 1000\r\n"}) {
+    EXPECT_EQ(ParseVersion(text, 1), 1);
+    EXPECT_EQ(ParseVersion(text, 2), 2);
+    const std::string pinned_text = PinDefaultsVersion(text, 2).value();
+    EXPECT_EQ(ParseVersion(pinned_text, 1), 2);
+    EXPECT_EQ(PinDefaultsVersion(pinned_text, 1).value(), pinned_text);
+  }
+}
+
+TEST(DefaultsVersionTest, FutureVersionIsRefused) {
+  const std::string text =
+      PinDefaultsVersion("network.neurons = 1000", kLatestDefaultsVersion + 1).value();
+  EXPECT_THAT(GetMessage(ParseGeneratedNetwork(text).status()),
+              testing::HasSubstr("defaults_version"));
+}
+
+TEST(DefaultsVersionTest, NetworkDirectoryImpliesTheFirstVersionAndStoresItsOwn) {
+  ModelFile model = ParseModelFile("network.layer_sizes = [2, 1]").value();
+  EXPECT_EQ(model.settings.defaults_version, kFirstDefaultsVersion);
+  model.settings.defaults_version = 2;
+  EXPECT_EQ(ParseModelFile(FormatModelFile(model))->settings.defaults_version, 2);
+}
+
+}  // namespace
+}  // namespace neurocut
