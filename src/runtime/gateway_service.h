@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ struct ScoreRequest {
   uint32_t row_count = 0;  // From 1 to kMaxRowsPerRequest.
   Version min_version;
   Duration timeout = kDefaultScoreTimeout;
+  // Shared by the requests of one connection or gRPC call, and stopped when that ends. The service
+  // may then drop the request, and call its handler with kCancelled.
+  std::stop_token cancellation;
 };
 
 // When a request reached each stage. The version read and the pass both start at `cut_time`.

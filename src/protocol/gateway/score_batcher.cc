@@ -27,10 +27,24 @@ ScoreBatcher::ScoreBatcher(Environment& environment, const ModelSettings& settin
       dispatcher_(dispatcher) {}
 
 void ScoreBatcher::Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) {
-  if (!admission_.Admit(request.row_count)) {
-    return on_reply(absl::ResourceExhaustedError("the cluster has too many scores in flight"));
-  }
+  const bool has_version = request.min_version <= versions_.snapshot().current.version;
   waiting_.push_back({std::move(request), std::move(on_reply), environment_.GetTime()});
+  if (has_version && !Admit(waiting_.back())) waiting_.pop_back();
+}
+
+bool ScoreBatcher::Admit(Request& request) {
+  request.is_admitted = request.is_admitted || admission_.Admit(request.content.row_count);
+  if (!request.is_admitted) {
+    Answer(request, absl::ResourceExhaustedError("the cluster has too many scores in flight"));
+  }
+  return request.is_admitted;
+}
+
+void ScoreBatcher::DropCancelledRequests() {
+  for (Request& request : waiting_) {
+    if (request.content.cancellation.stop_requested()) Answer(request, absl::CancelledError());
+  }
+  std::erase_if(waiting_, [](const Request& request) { return !request.on_reply; });
 }
 
 TimePoint ScoreBatcher::Advance() {
@@ -48,6 +62,8 @@ TimePoint ScoreBatcher::Advance() {
                    cut_time_, std::ranges::count_if(batches_, &MicroBatch::has_small_requests)),
                std::max(cut_time_, waiting_.front().arrival_time) + kMaxCutDelay);
   if (environment_.GetTime() < next_cut_time) return std::min(deadline, next_cut_time);
+  DropCancelledRequests();
+  if (waiting_.empty()) return deadline;
   CutMicroBatches();
   return std::ranges::min_element(batches_, {}, &MicroBatch::next_deadline)->next_deadline;
 }
@@ -123,6 +139,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
     if (!freshness.ok()) {
       Answer(request, freshness);
     } else if (request.content.min_version <= current.version) {
+      if (!Admit(request)) continue;
       work->rows += request.content.rows;
       work->row_count += request.content.row_count;
       included.push_back(std::move(request));
@@ -207,7 +224,7 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
 }
 
 void ScoreBatcher::Answer(Request& request, StatusOr<ScoreReply> reply) {
-  admission_.Release(request.content.row_count);
+  if (request.is_admitted) admission_.Release(request.content.row_count);
   std::exchange(request.on_reply, nullptr)(std::move(reply));
 }
 

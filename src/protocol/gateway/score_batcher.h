@@ -29,6 +29,7 @@ class ScoreBatcher {
     ScoreRequest content;
     ReplyHandler<ScoreReply> on_reply;  // Empty once it has been answered.
     TimePoint arrival_time;
+    bool is_admitted = false;  // False while it waits for its min_version.
 
     TimePoint GetDeadline() const { return arrival_time + content.timeout; }
   };
@@ -44,6 +45,9 @@ class ScoreBatcher {
     ScoreStageTimes stage_times;
   };
 
+  // Returns false if it has refused the request.
+  bool Admit(Request& request);
+  void DropCancelledRequests();
   void CutMicroBatches();
   bool CanStartBeforeRead(const MicroBatch& batch) const;
   // Each of these returns whether the micro-batch is finished.
