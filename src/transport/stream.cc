@@ -2,6 +2,7 @@
 
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <boost/asio/connect.hpp>
@@ -93,6 +94,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return {.has_pending_bytes = true,
             .is_awaiting_acknowledgement = info.tcpi_unacked > 0 || info.tcpi_probes > 0,
             .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+  }
+
+  PeerState GetPeerState() {
+    pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    poll(&descriptor, 1, 0);
+    if (is_closed_ || (descriptor.revents & POLLHUP) != 0) return PeerState::kClosed;
+    return (descriptor.revents & POLLRDHUP) != 0 ? PeerState::kHalfClosed : PeerState::kOpen;
   }
 
   void Abandon() {
@@ -244,7 +252,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     socket_.async_wait(tcp::socket::wait_read, Guard([this](error_code error) {
                          is_waiting_for_input_ = false;
                          if (error) return Close(MakeSocketError("receive", error.value()));
-                         if (!is_paused_) Receive();
+                         // Reading ahead of a pending delivery would let input_ grow without bound.
+                         if (!is_paused_ && !is_delivery_pending_) Receive();
                        }));
   }
 
@@ -355,6 +364,7 @@ class SocketStream final : public Stream {
   std::string GetPeerName() const override { return connection_->GetPeerName(); }
   const Address& peer_address() const override { return connection_->peer_address(); }
   TransmitState GetTransmitState() override { return connection_->GetTransmitState(); }
+  PeerState GetPeerState() override { return connection_->GetPeerState(); }
 
  private:
   std::shared_ptr<Connection> connection_;

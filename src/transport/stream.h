@@ -65,6 +65,10 @@ struct TransmitState {
   Duration time_since_acknowledgement{};
 };
 
+// TCP does not tell a peer that has closed from one that has only shut down its sending side. Both
+// are kHalfClosed, until the first kind answers output with a reset.
+enum class PeerState { kOpen, kHalfClosed, kClosed };
+
 // Destroying a stream closes it at once, discards queued output and calls no handler.
 class Stream {
  public:
@@ -101,6 +105,8 @@ class Stream {
   // The address given to Connect, or the source of an accepted connection.
   virtual const Address& peer_address() const = 0;
   virtual TransmitState GetTransmitState() = 0;
+  // Makes a system call, and works while reading is paused.
+  virtual PeerState GetPeerState() = 0;
 };
 
 // Destroying a listener closes its socket; accepted streams stay open.

@@ -34,6 +34,7 @@ struct MemoryStream final : Stream {
   std::string GetPeerName() const override { return ""; }
   const Address& peer_address() const override { return address; }
   TransmitState GetTransmitState() override { return {}; }
+  PeerState GetPeerState() override { return PeerState::kOpen; }
 
   StreamHandlers handlers;
   Address address;
