@@ -91,12 +91,7 @@ StatusOr<std::unique_ptr<RowSource>> OpenRowSource(const BenchmarkOptions& optio
   ASSIGN_OR_RETURN(auto rows, LoadFileRows(*table, *model.features, model.input_count, history));
   options.on_message(fmt::format("Read {} rows from {}; they repeat if the run needs more",
                                  history.file().labels().size(), options.rows_path));
-  if (const auto columns = table->ListIgnoredColumns(); !columns.empty()) {
-    options.on_message(fmt::format("Columns left out: {}", fmt::join(columns, ", ")));
-  }
-  if (const auto fields = table->ListMissingFields(); !fields.empty()) {
-    options.on_message(fmt::format("Fields without a column: {}", fmt::join(fields, ", ")));
-  }
+  RETURN_IF_ERROR(table->ReportSummary(options.on_message));
   return rows;
 }
 

@@ -14,6 +14,7 @@
 #include "bench/report.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
+#include "cli/file_options.h"
 #include "history/history.h"
 
 namespace neurocut {
@@ -161,13 +162,8 @@ void AddBenchCommand(CLI::App& app) {
   command.add_flag("--quiet", arguments->is_quiet, "Print only the report");
   CLI::Option* rows = command.add_option(
       "--rows", benchmark.rows_path, "CSV or JSON Lines file to send instead of generated rows");
-  CLI::Option* label =
-      command.add_option("--label", benchmark.table.label_column, "Label column of --rows")
-          ->needs(rows);
-  command.add_option("--positive", benchmark.table.positive_value, "Label value that means 1")
-      ->needs(label);
-  command.add_flag("--decimal-comma", benchmark.table.has_decimal_comma, "Numbers are like 12,5")
-      ->needs(rows);
+  AddLabelOptions(command, benchmark.table)->required(false)->needs(rows);
+  AddNumberFormatOptions(command, benchmark.table);
   command.add_option("--process-index", arguments->process_index, "This process, counted from 0");
   command.add_option("--process-count", arguments->process_count, "Processes that share the load");
   command.add_option("--start-time", benchmark.start_wall_time,

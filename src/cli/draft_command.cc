@@ -16,6 +16,7 @@ struct DraftOptions {
 
 Status RunDraft(const DraftOptions& options) {
   ASSIGN_OR_RETURN(const TableProfile profile, ProfileTable(options.path, options.table));
+  for (const std::string& note : profile.notes) fmt::print(stderr, "{}\n", note);
   ASSIGN_OR_RETURN(const ModelDraft draft, DraftModel(profile));
   for (const std::string& warning : draft.warnings) fmt::print(stderr, "Warning: {}\n", warning);
   return WriteOutput(draft.toml_text);

@@ -18,10 +18,20 @@ void AddNumberFormatOptions(CLI::App& command, TableOptions& table) {
       ->excludes(decimal_comma);
 }
 
-void AddLabelOptions(CLI::App& command, TableOptions& table) {
-  command.add_option("--label", table.label_column, "Column that holds the label")->required();
-  command.add_option("--positive", table.positive_value,
-                     "Label value that means 1 (default: labels are 0, 1, false or true)");
+CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table) {
+  CLI::Option* label =
+      command.add_option("--label", table.label_column, "Column that holds the label")->required();
+  CLI::Option* positive =
+      command
+          .add_option("--positive", table.positive_value,
+                      "Label value that means 1 (default: labels are 0, 1, false or true)")
+          ->needs(label);
+  command
+      .add_option("--negative", table.negative_values,
+                  "Label value that means 0; may be repeated (default: the one other value)")
+      ->allow_extra_args(false)
+      ->needs(positive);
+  return label;
 }
 
 void AddFileOptions(CLI::App& command, FileOptions& options) {

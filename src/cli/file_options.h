@@ -20,7 +20,8 @@ struct FileOptions {
 
 // `table` and `options` must outlive the parsing of `command`.
 void AddNumberFormatOptions(CLI::App& command, TableOptions& table);
-void AddLabelOptions(CLI::App& command, TableOptions& table);
+// Returns the --label option, which is required.
+CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table);
 void AddFileOptions(CLI::App& command, FileOptions& options);
 
 struct ClusterConnection {

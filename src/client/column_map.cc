@@ -1,60 +1,46 @@
 #include "client/column_map.h"
 
-#include <absl/strings/ascii.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 
+#include "client/cell_text.h"
 #include "http/json_text.h"
 
 namespace neurocut {
 namespace {
 
 constexpr size_t kMaxListedColumns = 100;
-// How R, spreadsheets and databases write an absent number, in lower case.
-constexpr auto kAbsentMarkers =
-    std::to_array<std::string_view>({"", "na", "n/a", "#n/a", "null", "\\n"});
+// Two unrelated optional keys with this many rows each are disjoint in 1 of 92,378 orders.
+constexpr uint64_t kMinRenamedRowCount = 10;
+
+std::string JoinNames(const auto& names) {
+  return fmt::to_string(fmt::join(names | std::views::transform(QuoteExcerpt), ", "));
+}
+
+Status MakeDuplicateError(std::string_view name) {
+  return MakeError(StatusCode::kInvalidArgument, "two columns match the name {}",
+                   QuoteExcerpt(name));
+}
 
 }  // namespace
 
-std::string NormalizeText(std::string_view text) {
-  return absl::AsciiStrToLower(absl::StripAsciiWhitespace({text.data(), text.size()}));
-}
-
-StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma) {
-  if (!has_decimal_comma) {
-    // Most cells need no normalization.
-    if (const std::optional<double> value = ParseFiniteNumber(text)) return *value + 0.0;
-  }
-  std::string spelling = NormalizeText(text);
-  if (std::ranges::find(kAbsentMarkers, spelling) != kAbsentMarkers.end()) return std::nullopt;
-  if (has_decimal_comma) {
-    if (spelling.contains('.')) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{} has a point, but --decimal-comma is set; remove thousands separators",
-                       QuoteExcerpt(text));
-    }
-    std::ranges::replace(spelling, ',', '.');
-  }
-  const std::optional<double> value = ParseFiniteNumber(spelling);
-  if (!value) {
-    return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number{}",
-                     QuoteExcerpt(text),
-                     spelling.contains(',') ? "; use --decimal-comma if the comma separates "
-                                              "decimals, or remove thousands separators"
-                                            : "");
-  }
-  return *value + 0.0;
+bool ColumnMap::Occurrences::AddLine(uint64_t line_number) {
+  if (std::exchange(last_line_number, line_number) == line_number) return false;
+  if (count++ == 0) first_line_number = line_number;
+  return true;
 }
 
 ColumnMap::ColumnMap(TableOptions options)
     : options_(std::move(options)),
       field_count_(options_.features.categorical.size() + options_.features.numeric.size()),
-      names_(options_.features.categorical) {
+      names_(options_.features.categorical),
+      labels_(options_.positive_value, options_.negative_values),
+      id_occurrences_(options_.id_columns.size()) {
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);
-  slot_serials_.resize(names_.size());
+  slot_occurrences_.resize(names_.size());
   for (size_t slot = 0; slot < names_.size(); ++slot) {
     exact_slots_.emplace(names_[slot], slot);
     const auto [entry, is_new] = normalized_slots_.emplace(NormalizeText(names_[slot]), slot);
@@ -69,76 +55,129 @@ std::optional<size_t> ColumnMap::FindSlot(std::string_view column) const {
   return normalized == normalized_slots_.end() ? std::nullopt : normalized->second;
 }
 
-void ColumnMap::StartColumns() { ++serial_; }
+void ColumnMap::StartColumns(uint64_t line_number) {
+  ++line_count_;
+  line_number_ = line_number;
+  has_field_ = false;
+  first_ignored_column_.reset();
+}
 
-StatusOr<std::optional<size_t>> ColumnMap::AddColumn(std::string_view column) {
-  const std::optional<size_t> slot = FindSlot(column);
-  if (!slot) {
-    if (ignored_columns_.size() < kMaxListedColumns &&
-        std::ranges::find(ignored_columns_, column) == ignored_columns_.end()) {
-      ignored_columns_.emplace_back(column);
+StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
+  ColumnUse use{.slot = FindSlot(column)};
+  if (use.slot) {
+    if (!slot_occurrences_[*use.slot].AddLine(line_number_)) {
+      return MakeDuplicateError(names_[*use.slot]);
     }
-  } else if (std::exchange(slot_serials_[*slot], serial_) == serial_) {
-    return MakeError(StatusCode::kInvalidArgument, "two columns match the name {}",
-                     QuoteExcerpt(names_[*slot]));
+    has_field_ |= *use.slot < field_count_;
   }
-  return slot;
+  for (size_t index = 0; index < id_occurrences_.size() && !use.id_index; ++index) {
+    if (NormalizeText(column) != NormalizeText(options_.id_columns[index])) continue;
+    if (!id_occurrences_[index].AddLine(line_number_)) return MakeDuplicateError(column);
+    use.id_index = index;
+  }
+  if (!use.slot && !use.id_index && !options_.keeps_other_cells) AddIgnoredColumn(column);
+  return use;
+}
+
+void ColumnMap::AddIgnoredColumn(std::string_view column) {
+  if (!has_field_ && !first_ignored_column_) first_ignored_column_ = column;
+  auto entry = std::ranges::find_if(ignored_columns_,
+                                    [&](const auto& ignored) { return ignored.first == column; });
+  if (entry == ignored_columns_.end()) {
+    if (ignored_columns_.size() == kMaxListedColumns) return;
+    entry = ignored_columns_.emplace(entry, column, Occurrences());
+  }
+  entry->second.AddLine(line_number_);
 }
 
 Status ColumnMap::FinishColumns() const {
-  if (options_.label_column.empty() || slot_serials_.back() == serial_) return OkStatus();
-  const bool is_field = FindSlot(options_.label_column) != field_count_;
-  return MakeError(StatusCode::kInvalidArgument, "the label column {} {}",
-                   QuoteExcerpt(options_.label_column),
-                   is_field ? "is also a field of the model" : "is missing");
-}
-
-Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) const {
-  if (slot < options_.features.categorical.size()) {
-    row.values[slot] = text;
-    return OkStatus();
+  if (!options_.label_column.empty() && slot_occurrences_.back().last_line_number != line_number_) {
+    const bool is_field = FindSlot(options_.label_column) != field_count_;
+    return MakeError(StatusCode::kInvalidArgument, "the label column {} {}",
+                     QuoteExcerpt(options_.label_column),
+                     is_field ? "is also a field of the model" : "is missing");
   }
-  const Status status =
-      IsNumeric(slot) ? ParseNumber(text, row.values[slot]) : ParseLabel(text, row.label);
-  return status.ok() ? status : AddContext(status, "column " + QuoteExcerpt(names_[slot]));
+  for (size_t index = 0; index < id_occurrences_.size(); ++index) {
+    if (id_occurrences_[index].last_line_number == line_number_) continue;
+    return MakeError(StatusCode::kInvalidArgument, "the id column {} is missing",
+                     QuoteExcerpt(options_.id_columns[index]));
+  }
+  if (has_field_ || !first_ignored_column_) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the line has the column {}, but none of the model's fields: {}",
+                   QuoteExcerpt(*first_ignored_column_),
+                   JoinNames(names_ | std::views::take(field_count_)));
 }
 
-Status ColumnMap::ParseNumber(std::string_view text, std::string& spelling) const {
-  ASSIGN_OR_RETURN(const std::optional<double> value,
-                   ParseNumericCell(text, options_.has_decimal_comma));
-  spelling = value ? fmt::to_string(*value) : "";
+Status ColumnMap::CheckRenamedFields() const {
+  for (size_t slot = 0; slot < field_count_; ++slot) {
+    const Occurrences& field = slot_occurrences_[slot];
+    for (const auto& [name, other] : ignored_columns_) {
+      const bool is_disjoint = field.last_line_number < other.first_line_number ||
+                               other.last_line_number < field.first_line_number;
+      if (field.count == 0 || !is_disjoint) continue;
+      if (field.count + other.count < line_count_ &&
+          std::min(field.count, other.count) < kMinRenamedRowCount) {
+        continue;
+      }
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "the field {} is only on lines {} to {}, and the unknown key {} only on "
+          "lines {} to {}; rename the key, or write the field as null where it is absent",
+          QuoteExcerpt(names_[slot]), field.first_line_number, field.last_line_number,
+          QuoteExcerpt(name), other.first_line_number, other.last_line_number);
+    }
+  }
   return OkStatus();
 }
 
-Status ColumnMap::ParseLabel(std::string_view text, bool& label) const {
-  const auto parse_value = [](const std::string& normalized) -> std::optional<double> {
-    if (normalized == "true" || normalized == "false") return normalized == "true" ? 1 : 0;
-    return ParseFiniteNumber(normalized);
-  };
-  const std::string normalized = NormalizeText(text);
-  if (std::ranges::find(kAbsentMarkers, normalized) != kAbsentMarkers.end()) {
-    return MakeError(StatusCode::kInvalidArgument, "the label is absent; remove unlabelled rows");
+void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
+  row.values.assign(field_count_, "");
+  row.ids.assign(id_occurrences_.size(), "");
+  row.other_cells.clear();
+  row.line_number = line_number;
+}
+
+Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
+  const Status status = ConvertCell(slot, text, row);
+  return status.ok() ? status : AddContext(status, "column " + QuoteExcerpt(names_[slot]));
+}
+
+Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row) {
+  if (slot == field_count_) {
+    ASSIGN_OR_RETURN(row.label, labels_.ParseLabel(text, row.line_number));
+  } else if (IsNumeric(slot)) {
+    ASSIGN_OR_RETURN(const std::optional<double> value,
+                     ParseNumericCell(text, options_.has_decimal_comma));
+    row.values[slot] = value ? fmt::to_string(*value) : "";
+  } else {
+    row.values[slot] = text;
   }
-  const std::optional<double> value = parse_value(normalized);
-  if (options_.positive_value) {
-    const std::string positive = NormalizeText(*options_.positive_value);
-    label = normalized == positive || (value && value == parse_value(positive));
-    return OkStatus();
-  }
-  label = value == 1;
-  if (label || value == 0) return OkStatus();
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "the label {} is not 0, 1, false or true; name the positive value with --positive",
-      QuoteExcerpt(text));
+  return OkStatus();
 }
 
 std::vector<std::string> ColumnMap::ListMissingFields() const {
   std::vector<std::string> missing_fields;
   for (size_t slot = 0; slot < field_count_; ++slot) {
-    if (slot_serials_[slot] == 0) missing_fields.push_back(names_[slot]);
+    if (slot_occurrences_[slot].count == 0) missing_fields.push_back(names_[slot]);
   }
   return missing_fields;
+}
+
+Status ColumnMap::ReportSummary(const NoteHandler& on_note) const {
+  if (!ignored_columns_.empty()) {
+    on_note("Leaving out columns that are not fields of the model: " +
+            JoinNames(ignored_columns_ | std::views::keys));
+  }
+  if (const std::vector<std::string> fields = ListMissingFields(); !fields.empty()) {
+    if (fields.size() == field_count_) {
+      return MakeError(StatusCode::kInvalidArgument, "the file has none of the model's fields: {}",
+                       JoinNames(fields));
+    }
+    on_note("Warning: the file has no column for these fields of the model: " + JoinNames(fields));
+  }
+  if (!options_.label_column.empty()) on_note("Labels: " + labels_.FormatCounts());
+  return OkStatus();
 }
 
 }  // namespace neurocut

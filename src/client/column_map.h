@@ -9,15 +9,16 @@
 #include <string_view>
 #include <vector>
 
+#include "client/label_parser.h"
 #include "client/table_reader.h"
 
 namespace neurocut {
 
-// Lower case, without surrounding white space.
-std::string NormalizeText(std::string_view text);
-
-// Returns nullopt for an empty cell, or for a marker of absence such as NA.
-StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma);
+// What a column's cells are used for. A field's column may be an id column too.
+struct ColumnUse {
+  std::optional<size_t> slot;
+  std::optional<size_t> id_index;  // In TableRow::ids.
+};
 
 // Maps column names to slots: one for each field, in the order of TableRow::values, and then one
 // for the label. Not thread-safe.
@@ -37,20 +38,35 @@ class ColumnMap {
   std::optional<size_t> FindSlot(std::string_view column) const;
 
   // Starts a CSV header or a JSON object, which lists each slot's column at most once.
-  void StartColumns();
-  // Returns nullopt for a column that is ignored.
-  StatusOr<std::optional<size_t>> AddColumn(std::string_view column);
+  void StartColumns(uint64_t line_number);
+  StatusOr<ColumnUse> AddColumn(std::string_view column);
+  // Fails if the label or an id column is missing, or if there are ignored columns but no field.
   Status FinishColumns() const;
+  // Call it after the last JSON object. Fails if an ignored key replaces a field from some line on,
+  // or up to some line.
+  Status CheckRenamedFields() const;
 
-  // Converts one cell and stores it in `row`, whose values must have been sized.
-  Status SetCell(size_t slot, std::string_view text, TableRow& row) const;
+  void StartRow(uint64_t line_number, TableRow& row) const;
+  // Converts one cell and stores it in `row`, after StartRow.
+  Status SetCell(size_t slot, std::string_view text, TableRow& row);
 
-  std::vector<std::string> ListIgnoredColumns() const { return ignored_columns_; }
   std::vector<std::string> ListMissingFields() const;
+  // See TableReader::ReportSummary.
+  Status ReportSummary(const NoteHandler& on_note) const;
 
  private:
-  Status ParseNumber(std::string_view text, std::string& spelling) const;
-  Status ParseLabel(std::string_view text, bool& label) const;
+  // The headers or objects that list one column.
+  struct Occurrences {
+    uint64_t count = 0;
+    uint64_t first_line_number = 0;
+    uint64_t last_line_number = 0;
+
+    // Returns false if the line has listed the column already.
+    bool AddLine(uint64_t line_number);
+  };
+
+  void AddIgnoredColumn(std::string_view column);
+  Status ConvertCell(size_t slot, std::string_view text, TableRow& row);
 
   TableOptions options_;
   size_t field_count_;
@@ -58,10 +74,15 @@ class ColumnMap {
   absl::flat_hash_map<std::string, size_t> exact_slots_;
   // Nullopt if several names have this normalized form.
   absl::flat_hash_map<std::string, std::optional<size_t>> normalized_slots_;
-  // For each slot, the last StartColumns call that listed it, counted from 1.
-  std::vector<uint64_t> slot_serials_;
-  uint64_t serial_ = 0;
-  std::vector<std::string> ignored_columns_;
+  LabelParser labels_;
+  std::vector<Occurrences> slot_occurrences_;
+  std::vector<Occurrences> id_occurrences_;
+  std::vector<std::pair<std::string, Occurrences>> ignored_columns_;
+  uint64_t line_count_ = 0;  // Calls of StartColumns.
+  // Of the current header or object.
+  uint64_t line_number_ = 0;
+  bool has_field_ = false;
+  std::optional<std::string> first_ignored_column_;
 };
 
 }  // namespace neurocut

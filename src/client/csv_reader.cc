@@ -1,86 +1,15 @@
 #include "client/csv_reader.h"
 
-#include <csv.h>
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <deque>
 
 #include "client/column_map.h"
+#include "client/csv_header.h"
+#include "client/csv_records.h"
 #include "http/json_text.h"
 
 namespace neurocut {
 namespace {
-
-constexpr std::string_view kDelimiters = ",;\t|";
-// A title or comments may take this many lines before the header.
-constexpr uint64_t kMaxPreambleLines = 20;
-
-struct Record {
-  std::vector<std::string> cells;
-  uint64_t line_number = 0;  // Of its first line.
-};
-
-// Splits lines into records with libcsv.
-class RecordParser {
- public:
-  explicit RecordParser(char delimiter) {
-    NEUROCUT_CHECK(csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL) == 0);
-    csv_set_delim(&parser_, delimiter);
-    // libcsv grows its buffer by a fixed step.
-    csv_set_blk_size(&parser_, 64 << 10);
-  }
-  RecordParser(const RecordParser&) = delete;
-  RecordParser& operator=(const RecordParser&) = delete;
-  ~RecordParser() { csv_free(&parser_); }
-
-  // Returns false for misplaced quotes.
-  bool ParseLine(std::string_view line, uint64_t line_number) {
-    line_number_ = line_number;
-    if (record_.line_number == 0) record_.line_number = line_number;
-    return csv_parse(&parser_, line.data(), line.size(), AddCell, AddRecord, this) == line.size() &&
-           csv_parse(&parser_, "\n", 1, AddCell, AddRecord, this) == 1;
-  }
-
-  // The first line of a record that a quoted cell keeps open, or 0.
-  uint64_t open_line_number() const { return record_.line_number; }
-  std::deque<Record>& records() { return records_; }
-
- private:
-  static void AddCell(void* text, size_t size, void* self) {
-    static_cast<RecordParser*>(self)->record_.cells.emplace_back(
-        std::string_view(static_cast<const char*>(text), size));
-  }
-
-  static void AddRecord(int terminator, void* self) {
-    RecordParser& parser = *static_cast<RecordParser*>(self);
-    const size_t cell_count = parser.record_.cells.size();
-    if (cell_count > 0) parser.records_.push_back(std::move(parser.record_));
-    parser.record_ = {.line_number = terminator == '\n' ? 0 : parser.line_number_};
-    parser.record_.cells.reserve(cell_count);
-  }
-
-  csv_parser parser_{};
-  uint64_t line_number_ = 0;
-  Record record_;
-  std::deque<Record> records_;
-};
-
-// Returns the delimiter with which `line` names the most columns of `columns`, if it names any.
-std::optional<char> FindDelimiter(std::string_view line, const ColumnMap& columns) {
-  std::optional<char> best_delimiter;
-  ptrdiff_t best_count = 0;
-  for (const char delimiter : kDelimiters) {
-    RecordParser parser(delimiter);
-    parser.ParseLine(line, 1);
-    if (parser.records().empty()) continue;
-    const ptrdiff_t count = std::ranges::count_if(
-        parser.records().front().cells,
-        [&](const std::string& cell) { return columns.FindSlot(cell).has_value(); });
-    if (count > best_count) std::tie(best_count, best_delimiter) = std::pair(count, delimiter);
-  }
-  return best_delimiter;
-}
 
 // True for a number such as 1.234 or -12.500.
 bool MayHaveThousandsPoint(std::string_view text) {
@@ -91,33 +20,35 @@ bool MayHaveThousandsPoint(std::string_view text) {
 
 class CsvReader final : public TableReader {
  public:
-  CsvReader(LineReader lines, ColumnMap columns, char delimiter)
+  CsvReader(LineReader lines, ColumnMap columns, CsvStart start)
       : lines_(std::move(lines)),
         columns_(std::move(columns)),
-        parser_(delimiter),
-        is_point_ambiguous_(delimiter == ';' && !columns_.options().has_decimal_point) {}
+        start_(std::move(start)),
+        parser_(start_.delimiter),
+        is_point_ambiguous_(start_.delimiter == ';' && !columns_.options().has_decimal_point) {}
 
-  // lines_ is at the header, whose record FindDelimiter has seen.
   Status ReadHeader() {
-    RETURN_IF_ERROR(ParseLine());
-    header_ = std::move(parser_.records().front().cells);
-    parser_.records().pop_front();
+    CsvRecord record;
+    ASSIGN_OR_RETURN(const bool has_record, ReadRecord(record));
+    NEUROCUT_CHECK(has_record);
+    header_ = std::move(record.cells);
+    header_line_number_ = record.line_number;
     while (header_.back().empty()) header_.pop_back();
     const Status status = MapColumns();
-    return status.ok() ? status : lines_.AddLocation(status, lines_.line_number());
+    return status.ok() ? status : lines_.AddLocation(status, header_line_number_);
   }
 
   StatusOr<bool> ReadRow(TableRow& row) override {
-    while (true) {
-      while (parser_.records().empty()) {
-        ASSIGN_OR_RETURN(const bool has_line, lines_.ReadLine());
-        if (!has_line && parser_.open_line_number() == 0) return false;
-        if (!has_line) return MakeQuoteError("a quoted cell has no closing quote");
-        RETURN_IF_ERROR(ParseLine());
+    for (CsvRecord record;;) {
+      ASSIGN_OR_RETURN(const bool has_record, ReadRecord(record));
+      if (!has_record) return false;
+      if (record.cells.empty()) {
+        // With one column, a blank line is how most programs write an empty cell.
+        if (header_.size() > 1) continue;
+        record.cells.emplace_back();
       }
-      const Record record = std::move(parser_.records().front());
-      parser_.records().pop_front();
-      if (std::ranges::all_of(record.cells, &std::string::empty)) {
+      if (!columns_.options().label_column.empty() &&
+          std::ranges::all_of(record.cells, &std::string::empty)) {
         ++empty_row_count_;
         continue;
       }
@@ -127,13 +58,15 @@ class CsvReader final : public TableReader {
     }
   }
 
-  std::vector<std::string> ListIgnoredColumns() const override {
-    return columns_.ListIgnoredColumns();
+  Status ReportSummary(const NoteHandler& on_note) const override {
+    if (start_.has_preamble) {
+      on_note(fmt::format("Leaving out the text above the header on line {}", header_line_number_));
+    }
+    if (empty_row_count_ > 0) {
+      on_note(fmt::format("Leaving out {} rows whose cells are all empty", empty_row_count_));
+    }
+    return columns_.ReportSummary(on_note);
   }
-  std::vector<std::string> ListMissingFields() const override {
-    return columns_.ListMissingFields();
-  }
-  uint64_t GetEmptyRowCount() const override { return empty_row_count_; }
 
  private:
   Status MakeQuoteError(std::string_view cause) const {
@@ -141,20 +74,48 @@ class CsvReader final : public TableReader {
                               parser_.open_line_number());
   }
 
-  Status ParseLine() {
-    if (parser_.ParseLine(lines_.line(), lines_.line_number())) return OkStatus();
+  Status ParseLine(std::string_view line, uint64_t line_number) {
+    if (parser_.ParseLine(line, line_number)) return OkStatus();
     return MakeQuoteError("a cell that contains a quote must be quoted, with the quote doubled");
   }
 
+  // Returns false at the end of the input.
+  StatusOr<bool> ReadRecord(CsvRecord& record) {
+    for (; parser_.records().empty() && !start_.lines.empty(); start_.lines.pop_front()) {
+      ASSIGN_OR_RETURN(const NumberedLine line, std::move(start_.lines.front()));
+      RETURN_IF_ERROR(ParseLine(line.text, line.line_number));
+    }
+    while (parser_.records().empty()) {
+      ASSIGN_OR_RETURN(const bool has_line, lines_.ReadLine());
+      if (!has_line && parser_.open_line_number() == 0) return false;
+      if (!has_line) return MakeQuoteError("a quoted cell has no closing quote");
+      RETURN_IF_ERROR(ParseLine(lines_.line(), lines_.line_number()));
+    }
+    record = std::move(parser_.records().front());
+    parser_.records().pop_front();
+    return true;
+  }
+
   Status MapColumns() {
-    columns_.StartColumns();
+    columns_.StartColumns(header_line_number_);
     for (const std::string& column : header_) {
-      ASSIGN_OR_RETURN(slots_.emplace_back(), columns_.AddColumn(column));
+      ASSIGN_OR_RETURN(uses_.emplace_back(), columns_.AddColumn(column));
+      used_slot_count_ += uses_.back().slot ? 1 : 0;
     }
     return columns_.FinishColumns();
   }
 
-  Status ConvertRecord(const Record& record, TableRow& row) const {
+  // The header of a concatenated file may have another column order or letter case.
+  bool IsHeader(const std::vector<std::string>& cells) const {
+    if (std::equal(header_.begin(), header_.end(), cells.begin())) return true;
+    if (used_slot_count_ < 2) return false;
+    size_t other_cell_count = 0;
+    return std::ranges::all_of(cells, [&](const std::string& cell) {
+      return columns_.FindSlot(cell) || ++other_cell_count + used_slot_count_ <= cells.size();
+    });
+  }
+
+  Status ConvertRecord(const CsvRecord& record, TableRow& row) {
     const std::vector<std::string>& cells = record.cells;
     if (cells.size() < header_.size() || !std::all_of(cells.begin() + header_.size(), cells.end(),
                                                       std::mem_fn(&std::string::empty))) {
@@ -165,20 +126,20 @@ class CsvReader final : public TableReader {
                            ? "; quote a cell that contains the delimiter, such as a decimal comma"
                            : "");
     }
-    if (std::equal(header_.begin(), header_.end(), cells.begin())) {
+    if (IsHeader(cells)) {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }
-    row.values.assign(columns_.field_count(), "");
-    row.other_cells.clear();
-    row.line_number = record.line_number;
-    for (size_t index = 0; index < slots_.size(); ++index) {
-      if (!slots_[index]) {
+    columns_.StartRow(record.line_number, row);
+    for (size_t index = 0; index < uses_.size(); ++index) {
+      const ColumnUse& use = uses_[index];
+      if (use.id_index) row.ids[*use.id_index] = cells[index];
+      if (!use.slot) {
         if (columns_.options().keeps_other_cells) {
           row.other_cells.emplace_back(header_[index], cells[index]);
         }
         continue;
       }
-      const size_t slot = *slots_[index];
+      const size_t slot = *use.slot;
       RETURN_IF_ERROR(columns_.SetCell(slot, cells[index], row));
       if (is_point_ambiguous_ && columns_.IsNumeric(slot) && MayHaveThousandsPoint(cells[index])) {
         return MakeError(StatusCode::kInvalidArgument,
@@ -192,10 +153,13 @@ class CsvReader final : public TableReader {
 
   LineReader lines_;
   ColumnMap columns_;
-  RecordParser parser_;
+  CsvStart start_;
+  CsvRecordParser parser_;
   const bool is_point_ambiguous_;
-  std::vector<std::string> header_;           // Without trailing empty cells.
-  std::vector<std::optional<size_t>> slots_;  // One for each column.
+  std::vector<std::string> header_;  // Without trailing empty cells.
+  uint64_t header_line_number_ = 0;
+  std::vector<ColumnUse> uses_;  // One for each column.
+  size_t used_slot_count_ = 0;
   uint64_t empty_row_count_ = 0;
 };
 
@@ -203,23 +167,10 @@ class CsvReader final : public TableReader {
 
 StatusOr<std::unique_ptr<TableReader>> OpenCsvReader(LineReader lines, TableOptions options) {
   ColumnMap columns(std::move(options));
-  for (bool has_line = true; has_line && lines.line_number() <= kMaxPreambleLines;) {
-    if (const std::optional<char> delimiter = FindDelimiter(lines.line(), columns)) {
-      auto reader = std::make_unique<CsvReader>(std::move(lines), std::move(columns), *delimiter);
-      RETURN_IF_ERROR(reader->ReadHeader());
-      return reader;
-    }
-    ASSIGN_OR_RETURN(has_line, lines.ReadNonBlankLine());
-  }
-  if (columns.field_count() == 0) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has no header with the label column {}",
-                     lines.name(), QuoteExcerpt(columns.options().label_column));
-  }
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "{} is neither JSON Lines nor CSV with a header that names a field of the model; "
-      "the fields are {}",
-      lines.name(), fmt::join(columns.ListMissingFields(), ", "));
+  ASSIGN_OR_RETURN(CsvStart start, FindCsvHeader(lines, columns));
+  auto reader = std::make_unique<CsvReader>(std::move(lines), std::move(columns), std::move(start));
+  RETURN_IF_ERROR(reader->ReadHeader());
+  return reader;
 }
 
 }  // namespace neurocut

@@ -1,18 +1,8 @@
 #include "client/request_rows.h"
 
-#include <fmt/ranges.h>
-
-#include "http/json_text.h"
+#include <fmt/format.h>
 
 namespace neurocut {
-namespace {
-
-std::string JoinNames(std::vector<std::string> names) {
-  for (std::string& name : names) name = QuoteExcerpt(name);
-  return fmt::to_string(fmt::join(names, ", "));
-}
-
-}  // namespace
 
 StatusOr<RequestRowReader> RequestRowReader::Open(const std::string& path,
                                                   const ModelDescription& model,
@@ -29,25 +19,17 @@ StatusOr<bool> RequestRowReader::ReadRow(RequestRow& row) {
   if (!has_row) return false;
   row.json.clear();
   writer_.AppendTransaction(table_row_, row.json);
+  valueless_row_count_ += row.json == "{}" ? 1 : 0;
   row.label = table_row_.label;
   row.line_number = table_row_.line_number;
   return true;
 }
 
 Status RequestRowReader::ReportOmissions(const NoteHandler& on_note) const {
-  if (const auto columns = table_->ListIgnoredColumns(); !columns.empty()) {
-    on_note("Leaving out columns that are not fields of the model: " + JoinNames(columns));
+  RETURN_IF_ERROR(table_->ReportSummary(on_note));
+  if (valueless_row_count_ > 0) {
+    on_note(fmt::format("Warning: {} rows have no value in any field", valueless_row_count_));
   }
-  if (const uint64_t row_count = table_->GetEmptyRowCount(); row_count > 0) {
-    on_note(fmt::format("Leaving out {} rows whose cells are all empty", row_count));
-  }
-  const std::vector<std::string> fields = table_->ListMissingFields();
-  if (fields.empty()) return OkStatus();
-  if (fields.size() == table_row_.values.size()) {
-    return MakeError(StatusCode::kInvalidArgument, "the file has none of the model's fields: {}",
-                     JoinNames(fields));
-  }
-  on_note("Warning: the file has no column for these fields of the model: " + JoinNames(fields));
   return OkStatus();
 }
 

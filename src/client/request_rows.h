@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -11,9 +10,6 @@
 #include "client/table_reader.h"
 
 namespace neurocut {
-
-// Gets remarks for the user, such as which columns are left out.
-using NoteHandler = std::function<void(const std::string&)>;
 
 struct RequestRow {
   std::string json;
@@ -34,7 +30,10 @@ class RequestRowReader {
   // Returns false at the end of the input.
   StatusOr<bool> ReadRow(RequestRow& row);
 
-  // Reports what has been left out so far. Fails if rows were read, but no field of the model.
+  // The TableRow::ids of the last row.
+  const std::vector<std::string>& ids() const { return table_row_.ids; }
+
+  // Reports the table's summary, and how many rows had no value.
   Status ReportOmissions(const NoteHandler& on_note) const;
 
  private:
@@ -46,6 +45,7 @@ class RequestRowReader {
   TransactionWriter writer_;
   std::string_view request_key_;
   TableRow table_row_;
+  uint64_t valueless_row_count_ = 0;
 };
 
 }  // namespace neurocut

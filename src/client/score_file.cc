@@ -20,7 +20,7 @@ struct RowRange {
 
 // Enqueues a request for the next rows, if there are any. Returns whether more may follow.
 StatusOr<bool> EnqueueRequest(RequestRowReader& reader, BlockingClient& client,
-                              std::deque<RowRange>& ranges) {
+                              const ScoreFileOptions& options, std::deque<RowRange>& ranges) {
   std::string body = fmt::format(R"({{"{}":[)", reader.request_key());
   RowRange range;
   RequestRow row;
@@ -30,6 +30,7 @@ StatusOr<bool> EnqueueRequest(RequestRowReader& reader, BlockingClient& client,
     if (!has_row.value_or(false)) break;
     if (range.row_count++ == 0) range.first_line_number = row.line_number;
     range.last_line_number = row.line_number;
+    options.on_ids(reader.ids());
     body.append(row.json).append(",");
   }
   if (range.row_count > 0) {
@@ -62,7 +63,7 @@ Status ScoreFile(BlockingClient& client, const ModelDescription& model,
   StatusOr<bool> has_more_rows = true;
   while (true) {
     while (has_more_rows.value_or(false) && ranges.size() < kMaxRequestsInFlight) {
-      has_more_rows = EnqueueRequest(reader, client, ranges);
+      has_more_rows = EnqueueRequest(reader, client, options, ranges);
     }
     if (ranges.empty()) break;
     RETURN_IF_ERROR(AwaitScores(client, ranges.front(), options));

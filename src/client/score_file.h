@@ -15,6 +15,8 @@ struct ScoreFileOptions {
   std::string path;
   TableOptions table;
   NoteHandler on_note = [](const std::string&) {};
+  // Gets each row's TableRow::ids, in file order, before on_scores gets the row's score.
+  std::function<void(std::span<const std::string> ids)> on_ids = [](auto) {};
   // Gets the scores of consecutive rows, in file order. An error stops the run.
   std::function<Status(std::span<const float> scores, uint64_t version)> on_scores;
 };

@@ -30,12 +30,13 @@ class JsonLinesReader final : public TableReader {
   StatusOr<bool> ReadRow(TableRow& row) override {
     if (!std::exchange(is_at_first_row_, false)) {
       ASSIGN_OR_RETURN(const bool has_line, lines_.ReadNonBlankLine());
-      if (!has_line) return false;
+      if (!has_line) {
+        RETURN_IF_ERROR(AddContext(columns_.CheckRenamedFields(), lines_.name()));
+        return false;
+      }
     }
-    row.values.assign(columns_.field_count(), "");
-    row.other_cells.clear();
-    row.line_number = lines_.line_number();
-    columns_.StartColumns();
+    columns_.StartRow(lines_.line_number(), row);
+    columns_.StartColumns(row.line_number);
     Status status = ReadDocument(parser_, lines_.line(),
                                  [&](JsonMember& member) { return ReadMember(member, row); });
     if (status.ok()) status = columns_.FinishColumns();
@@ -45,32 +46,30 @@ class JsonLinesReader final : public TableReader {
     return lines_.AddLocation(ending_status.ok() ? status : ending_status, row.line_number);
   }
 
-  std::vector<std::string> ListIgnoredColumns() const override {
-    return columns_.ListIgnoredColumns();
-  }
-  std::vector<std::string> ListMissingFields() const override {
-    return columns_.ListMissingFields();
+  Status ReportSummary(const NoteHandler& on_note) const override {
+    return columns_.ReportSummary(on_note);
   }
 
  private:
   Status ReadMember(JsonMember& member, TableRow& row) {
     std::string_view key;
     RETURN_IF_ERROR(ReadKey(member, key));
-    ASSIGN_OR_RETURN(const std::optional<size_t> slot, columns_.AddColumn(key));
+    ASSIGN_OR_RETURN(const ColumnUse use, columns_.AddColumn(key));
     std::string_view text;
-    if (!slot) {
+    if (!use.slot && !use.id_index) {
       if (columns_.options().keeps_other_cells && ReadScalarText(member.value(), text).ok()) {
         row.other_cells.emplace_back(key, text);
       }
       return OkStatus();
     }
-    if (columns_.options().has_array_values && columns_.IsNumeric(*slot)) {
-      return ReadNumberArray(member.value(), key, row.values[*slot]);
+    if (columns_.options().has_array_values && use.slot && columns_.IsNumeric(*use.slot)) {
+      return ReadNumberArray(member.value(), key, row.values[*use.slot]);
     }
     if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
       return AddContext(status, "column " + QuoteExcerpt(key));
     }
-    return columns_.SetCell(*slot, text, row);
+    if (use.id_index) row.ids[*use.id_index] = text;
+    return use.slot ? columns_.SetCell(*use.slot, text, row) : OkStatus();
   }
 
   LineReader lines_;

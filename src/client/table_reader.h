@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,12 +15,19 @@
 
 namespace neurocut {
 
+// Gets remarks for the user, such as which columns are left out.
+using NoteHandler = std::function<void(const std::string&)>;
+
 struct TableOptions {
   FeatureSettings features;
   // If empty, no label is read.
   std::string label_column;
   // The label value that means 1. If absent, labels must be 0, 1, false or true.
   std::optional<std::string> positive_value;
+  // The label values that mean 0. If empty, the file may have one label beside positive_value.
+  std::vector<std::string> negative_values;
+  // Columns that every row must have, for TableRow::ids.
+  std::vector<std::string> id_columns;
   // The decimal separator of numbers. If neither is set it is a point, except that a number like
   // 1.234 is an error in a file with semicolons, where the point may separate thousands.
   bool has_decimal_comma = false;
@@ -36,6 +44,7 @@ struct TableRow {
   std::vector<std::string> values;
   bool label = false;
   uint64_t line_number = 0;
+  std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is neither a field nor the label.
   std::vector<std::pair<std::string, std::string>> other_cells;
 };
@@ -51,14 +60,12 @@ class TableReader {
   virtual ~TableReader() = default;
 
   // Returns false at the end of the input. After an error the reader must not be used again.
+  // A CSV row of empty cells is a row with absent values. Only if a label is read, it is skipped.
   virtual StatusOr<bool> ReadRow(TableRow& row) = 0;
 
-  // Columns seen so far that are neither a field nor the label.
-  virtual std::vector<std::string> ListIgnoredColumns() const = 0;
-  // Fields for which no column has been seen so far.
-  virtual std::vector<std::string> ListMissingFields() const = 0;
-  // CSV rows that were skipped so far because all their cells are empty.
-  virtual uint64_t GetEmptyRowCount() const { return 0; }
+  // Reports what has been left out so far, and the count of each label. Fails if no field of the
+  // model has had a column.
+  virtual Status ReportSummary(const NoteHandler& on_note) const = 0;
 };
 
 // Writes rows as elements of a request's "transactions" array. Immutable, and so thread-safe.

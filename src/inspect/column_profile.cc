@@ -7,7 +7,7 @@
 #include <array>
 #include <random>
 
-#include "client/column_map.h"
+#include "client/cell_text.h"
 #include "client/prediction_metrics.h"
 #include "model/features.h"
 #include "model/settings_checks.h"
@@ -168,9 +168,13 @@ StatusOr<TableProfile> ProfileTable(const std::string& path, TableOptions option
   ASSIGN_OR_RETURN(const auto reader, TableReader::Open(path, std::move(options)));
   for (TableRow row;;) {
     ASSIGN_OR_RETURN(const bool has_row, reader->ReadRow(row));
-    if (!has_row) return profiler.Finish();
+    if (!has_row) break;
     RETURN_IF_ERROR(profiler.AddRow(row));
   }
+  TableProfile profile = profiler.Finish();
+  RETURN_IF_ERROR(
+      reader->ReportSummary([&](const std::string& note) { profile.notes.push_back(note); }));
+  return profile;
 }
 
 }  // namespace neurocut

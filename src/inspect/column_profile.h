@@ -44,6 +44,7 @@ struct TableProfile {
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
   std::vector<ColumnProfile> columns;  // Without the label, in the order of first appearance.
+  std::vector<std::string> notes;      // From TableReader::ReportSummary.
 };
 
 // `options` must name the label and no features. The result depends on the rows alone. Fails as

@@ -105,7 +105,7 @@ TEST_F(FileCommandsTest, ChosenProducerIdDetectsOtherContent) {
 TEST_F(FileCommandsTest, InvalidFileAppliesNothing) {
   EXPECT_THAT(Train(FormatRows(kRowCount) + R"({"y":2})").status(),
               IsError(kInvalidArgument, "line 1011"));
-  EXPECT_THAT(Train(FormatRows(5), {.table = {.positive_value = "fraud"}}).status(),
+  EXPECT_THAT(Train(FormatRows(1), {.table = {.positive_value = "fraud"}}).status(),
               IsError(kInvalidArgument, "no row has the label"));
   EXPECT_THAT(Train(R"({"y":1})").status(),
               IsError(kInvalidArgument, "none of the model's fields"));

@@ -6,7 +6,9 @@
 namespace neurocut {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::HasSubstr;
 
 class TableReaderTest : public testing::Test {
  protected:
@@ -21,6 +23,18 @@ class TableReaderTest : public testing::Test {
       TransactionWriter(options.features).AppendTransaction(row, text);
       text += row.label ? '1' : '0';
     }
+  }
+
+  std::vector<std::string> ListNotes() const {
+    std::vector<std::string> notes;
+    EXPECT_TRUE(reader->ReportSummary([&](const auto& note) { notes.push_back(note); }).ok());
+    return notes;
+  }
+
+  void ExpectError(std::string_view content, const std::string& expected_message) {
+    EXPECT_THAT(ReadTable(content).status(),
+                IsError(StatusCode::kInvalidArgument, expected_message))
+        << content;
   }
 
   TableOptions options{*MakeTestSettings().features, "fraud"};
@@ -52,9 +66,72 @@ TEST_F(TableReaderTest, KeepsQuotedTextExactly) {
 
 TEST_F(TableReaderTest, ReportsIgnoredColumnsAndMissingFields) {
   ASSERT_TRUE(ReadTable("id,customer,amount,fraud\n1,c,2,0\n,,,\n").ok());
-  EXPECT_THAT(reader->ListIgnoredColumns(), ElementsAre("id"));
-  EXPECT_THAT(reader->ListMissingFields(), ElementsAre("terminal"));
-  EXPECT_EQ(reader->GetEmptyRowCount(), 1);
+  EXPECT_THAT(ListNotes(), ElementsAre(HasSubstr("1 rows whose cells are all empty"),
+                                       HasSubstr(R"(not fields of the model: "id")"),
+                                       HasSubstr(R"(these fields of the model: "terminal")"),
+                                       R"x(Labels: 0 "1" (positive), 1 "0" (negative))x"));
+}
+
+TEST_F(TableReaderTest, KeepsEmptyRowsIfNoLabelIsRead) {
+  options.label_column.clear();
+  for (const char* content :
+       {"customer,amount\na,\n\n,\nb,\n\n", "customer\na\n\nb\n", "customer\r\na\r\n\r\nb\r\n",
+        "customer\r\r\na\r\r\n\r\r\nb\r\r\n", "customer\ra\r\rb\r", "customer\na\n\"\"\nb",
+        "{\"customer\":\"a\"}\n{}\n\n{\"customer\":\"b\"}\n"}) {
+    EXPECT_EQ(ReadTable(content).value(), R"({"customer":"a"}0{}0{"customer":"b"}0)") << content;
+  }
+}
+
+TEST_F(TableReaderTest, RejectsAbsentAndStrayLabels) {
+  options.positive_value = "fraud";
+  const std::string rows = "amount,fraud\n1,ok\n2,Fraud\n3,OK\n";
+  for (const char* label : {"nan", "None", "<NA>", "NULL", ""}) {
+    ExpectError(rows + "4," + label, "line 5: column \"fraud\": the label is absent");
+  }
+  for (const char* label : {"pending", "fra"}) {
+    ExpectError(rows + "4," + label, R"(neither --positive "fraud" nor "ok", the label on line 2)");
+  }
+  ExpectError("amount,fraud\n1,fraud\n2,fra", R"(may be a truncated "fraud")");
+
+  options.negative_values = {"ok", "none"};
+  ExpectError(rows + "4,pending", "nor a --negative value");
+  ASSERT_TRUE(ReadTable(rows + "4,None").ok());
+  EXPECT_THAT(
+      ListNotes(),
+      Contains(R"x(Labels: 1 "fraud" (positive), 2 "ok" (negative), 1 "none" (negative))x"));
+}
+
+TEST_F(TableReaderTest, RejectsRenamedKeys) {
+  const std::string original = "{\"customer\":\"a\",\"amount\":1,\"fraud\":0}\n";
+  const std::string renamed = "{\"customer\":\"a\",\"total\":1,\"fraud\":0}\n";
+  ExpectError(original + R"({"client":"a","total":1,"fraud":0})",
+              R"(line 2: the line has the column "client", but none of the model's fields)");
+  ExpectError(original + original + renamed, R"("amount" is only on lines 1 to 2)");
+  ExpectError(renamed + original + original, R"("total" only on lines 1 to 1)");
+  // Optional keys that alternate are no renaming.
+  EXPECT_TRUE(ReadTable(original + renamed + original).ok());
+}
+
+TEST_F(TableReaderTest, FindsTheSameHeaderWithAndWithoutFields) {
+  const FeatureSettings features = options.features;
+  for (const std::string preamble : {"Customer,All\n", "Fraud,All,\n", "Amount;EUR\nYear,2024\n\n",
+                                     "Customer,All\nYear,2024\n", "# 1,2,3\n"}) {
+    const std::string content = preamble + "customer,amount,fraud\ncustomer,2,1\n";
+    options.features = features;
+    EXPECT_EQ(ReadTable(content).value(), R"({"customer":"customer","amount":2}1)") << content;
+    options.features = {};
+    options.keeps_other_cells = true;
+    EXPECT_EQ(ReadTable(content).value(), "{}1") << content;
+    EXPECT_THAT(ListNotes(), Contains(HasSubstr("above the header")));
+  }
+}
+
+TEST_F(TableReaderTest, RejectsRowsOfAnotherHeader) {
+  ExpectError("a,1,0\ncustomer,amount,fraud\nz,2,1\n", "line 1: the line may be a row");
+  ExpectError("amount,fraud\n1,0\ncustomer,amount,fraud\nz,2,1\n", "line 2: the line may be a row");
+  options.label_column.clear();
+  ExpectError("id,customer,terminal\n1,c,t\nTerminal,id,Customer\nt,2,c\n",
+              "line 3: the row repeats the header");
 }
 
 TEST_F(TableReaderTest, AppliesPositiveValueAndDecimalComma) {
