@@ -8,7 +8,7 @@
 
 namespace neurocut {
 
-inline constexpr uint32_t kRowsPerBatch = 100;
+inline constexpr uint32_t kBenchmarkBatchRowCount = 100;
 
 // Runs after the command line is parsed. The network has [features].
 using BenchmarkFunction = std::function<void(const Network&)>;

@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "bench/engine/benchmark_main.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "traffic/traffic_generator.h"
 
 namespace neurocut {
@@ -14,7 +14,7 @@ namespace {
 constexpr uint32_t kBatchesPerPass = 5;
 
 struct Options {
-  LocalClusterOptions cluster;
+  EngineClusterOptions cluster;
   uint32_t load_thread_count = 8;
   uint32_t warmup_step_count = 10;
   uint32_t round_count = 3;
@@ -50,9 +50,10 @@ class Benchmark {
 
   // Includes the gradient sums, the updates and applying the changes.
   void TimeTrainingStep(bool is_reported) {
-    std::vector<LabelledRows> batches(options_.rows_per_step / kRowsPerBatch);
+    std::vector<LabelledRows> batches(options_.rows_per_step / kBenchmarkBatchRowCount);
     for (LabelledRows& batch : batches) {
-      traffic_.AppendLabelledRows({}, TakeRows(kRowsPerBatch), kRowsPerBatch, batch);
+      traffic_.AppendLabelledRows({}, TakeRows(kBenchmarkBatchRowCount), kBenchmarkBatchRowCount,
+                                  batch);
     }
     previous_version_ = cluster_.version();
     previous_parameters_ = cluster_.parameters();
@@ -147,7 +148,7 @@ class Benchmark {
   }
 
   TrafficGenerator traffic_;
-  LocalCluster cluster_;
+  EngineCluster cluster_;
   Options options_;
   uint64_t next_row_ = 0;
   Version previous_version_;
@@ -182,7 +183,8 @@ BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
   app.add_option("--load-threads", options->load_thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warmup-steps", options->warmup_step_count);
   app.add_option("--rounds", options->round_count);
-  app.add_option("--step-rows", options->rows_per_step)->check(CLI::Range(kRowsPerBatch, 1U << 20));
+  app.add_option("--step-rows", options->rows_per_step)
+      ->check(CLI::Range(kBenchmarkBatchRowCount, 1U << 20));
   app.add_option("--pass-rows", options->rows_per_scoring_pass)->check(CLI::PositiveNumber);
   return [options](const Network& network) { RunBenchmark(network, *options); };
 }

@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 #include "bench/engine/benchmark_main.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "traffic/traffic_generator.h"
 
 namespace neurocut {
@@ -128,8 +128,8 @@ class StepBenchmark {
     const uint32_t row_count = options_.rows_per_pass;
     std::string encoded_rows;
     TrainingInput training;
-    for (uint32_t row = 0; row < row_count; row += kRowsPerBatch) {
-      const uint32_t count = std::min(kRowsPerBatch, row_count - row);
+    for (uint32_t row = 0; row < row_count; row += kBenchmarkBatchRowCount) {
+      const uint32_t count = std::min(kBenchmarkBatchRowCount, row_count - row);
       LabelledRows batch;
       traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + count), count, batch);
       TimeCall(GetCost("encode rows"), [&] { encoded_rows += batch.rows.Encode(); });
@@ -222,7 +222,7 @@ class StepBenchmark {
   const ModelSettings& settings_;
   Options options_;
   TrafficGenerator traffic_;
-  LocalCluster cluster_;
+  EngineCluster cluster_;
   Version previous_version_;
   Version version_;
   GlobalParameters parameters_;

@@ -11,7 +11,7 @@
 #include "base/time.h"
 #include "bench/peers/matrix_scorer.h"
 #include "model/load_network.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "traffic/traffic_generator.h"
 
 namespace neurocut {
@@ -181,7 +181,7 @@ class Comparison {
   std::vector<float> logits_;
 };
 
-uint64_t CountVisitsPerRow(const ModelSettings& settings, LocalCluster& cluster) {
+uint64_t CountVisitsPerRow(const ModelSettings& settings, EngineCluster& cluster) {
   constexpr uint32_t kRowCount = 4096;
   RowBatch rows;
   TrafficGenerator(*settings.features, settings.input_count(), 1)
@@ -194,7 +194,7 @@ Status RunComparisons(const Options& options) {
   ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(options.model_path));
   ThreadPool load_threads(CountAvailableCores());
   ASSIGN_OR_RETURN(MatrixNetwork matrices, BuildMatrixNetwork(*network, load_threads));
-  LocalCluster cluster(*network, {}, load_threads.thread_count());
+  EngineCluster cluster(*network, {}, load_threads.thread_count());
   const Partition& partition = cluster.GetPartition(0, 0);
   fmt::print("{} connections, {} visits a row\n", partition.connection_count(),
              CountVisitsPerRow(network->settings(), cluster));

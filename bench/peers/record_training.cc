@@ -13,7 +13,7 @@
 #include "base/time.h"
 #include "bench/peers/matrix_network.h"
 #include "model/load_network.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "traffic/traffic_generator.h"
 
 namespace neurocut {
@@ -48,7 +48,7 @@ void AppendStep(std::span<const LabelledRows> batches, const LocalStepResult& re
 // Returns the elapsed seconds of each step.
 std::vector<double> RunSteps(const Network& network, const Options& options, std::string& output) {
   const TrafficGenerator traffic(*network.settings().features, network.settings().input_count(), 1);
-  LocalCluster cluster(network, {.thread_count = options.thread_count}, CountAvailableCores());
+  EngineCluster cluster(network, {.thread_count = options.thread_count}, CountAvailableCores());
   std::vector<double> step_seconds;
   uint64_t first_row = 0;
   for (uint32_t step = 0; step < options.step_count; ++step) {

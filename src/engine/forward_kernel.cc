@@ -27,8 +27,8 @@ constexpr size_t kTileCellCount = 600;
 // each phase, so each loop covers a tile or a group.
 class LayerKernel {
  public:
-  LayerKernel(PassState& pass, const LineReader& reader, RowRange& range, ForwardScratch& scratch,
-              uint32_t layer_index)
+  LayerKernel(PassState& pass, const CellLineReader& reader, RowRange& range,
+              ForwardScratch& scratch, uint32_t layer_index)
       : pass_(pass),
         reader_(reader),
         store_(reader.store()),
@@ -366,7 +366,7 @@ class LayerKernel {
   }
 
   PassState& pass_;
-  const LineReader& reader_;
+  const CellLineReader& reader_;
   const CellStore& store_;
   RowRange& range_;
   ForwardScratch& scratch_;
@@ -383,7 +383,7 @@ class LayerKernel {
 
 }  // namespace
 
-void ComputeForwardSlice(PassState& pass, const LineReader& reader, RowRange& range,
+void ComputeForwardSlice(PassState& pass, const CellLineReader& reader, RowRange& range,
                          ForwardScratch& scratch) {
   for (int64_t work_budget = kSliceWork; work_budget > 0 && !pass.IsStageComplete(range);) {
     const uint32_t layer_index = pass.layer_begin + range.finished_layer_count;

@@ -37,7 +37,7 @@ struct alignas(64) ForwardScratch {
 };
 
 // Does about kSliceWork of the present forward stage for `range`, and at least one row of a layer.
-void ComputeForwardSlice(PassState& pass, const LineReader& reader, RowRange& range,
+void ComputeForwardSlice(PassState& pass, const CellLineReader& reader, RowRange& range,
                          ForwardScratch& scratch);
 
 }  // namespace neurocut::engine

@@ -62,14 +62,14 @@ namespace neurocut {
 HWY_EXPORT(ComputeAddresses);
 HWY_EXPORT(FindPageLines);
 
-void LineReader::FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
+void CellLineReader::FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
   FindAddresses(indices, lines);
 #pragma GCC unroll 4
   for (const CellLine* line : lines.addresses) PrefetchLine(line);
   if (searched_step_count() > 0) ReconstructLines(indices, lines);
 }
 
-void LineReader::OpenRuns(std::span<const LineIndex> indices, FetchedLines& lines) const {
+void CellLineReader::OpenRuns(std::span<const LineIndex> indices, FetchedLines& lines) const {
   const CellLine* const first_line = store().lines();
   constexpr size_t kMinLinesPerPage = 4;
   if (is_newest()) HWY_DYNAMIC_DISPATCH(FindPageLines)(indices, lines.page_lines);
@@ -87,7 +87,7 @@ void LineReader::OpenRuns(std::span<const LineIndex> indices, FetchedLines& line
   std::fill_n(&lines.addresses[indices.size()], kPrefetchDistance, first_line);
 }
 
-void LineReader::FindAddresses(std::span<const LineIndex> indices, FetchedLines& lines) const {
+void CellLineReader::FindAddresses(std::span<const LineIndex> indices, FetchedLines& lines) const {
   lines.addresses.resize(indices.size());
   HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines(), lines.addresses.data());
   for (size_t step = old_lines_.size(); step-- > 0;) {
@@ -95,7 +95,8 @@ void LineReader::FindAddresses(std::span<const LineIndex> indices, FetchedLines&
   }
 }
 
-void LineReader::ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
+void CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
+                                      FetchedLines& lines) const {
   ScratchArray<ParameterIndex> first_cells;
   first_cells.resize(indices.size());
   std::ranges::transform(indices, first_cells.begin(),

@@ -18,11 +18,11 @@ struct FetchedLines {
 };
 
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
-class LineReader {
+class CellLineReader {
  public:
   // `old_lines` belong to the last steps, oldest first, and `values` has only the steps before
   // them.
-  LineReader(ParameterReader values, std::span<const OldLines> old_lines)
+  CellLineReader(ParameterReader values, std::span<const OldLines> old_lines)
       : values_(values), old_lines_(old_lines) {}
 
   const CellStore& store() const { return values_.store(); }

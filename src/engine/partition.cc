@@ -177,7 +177,7 @@ ParameterReader Partition::OpenVersion(Version version) const {
   return {store_, GetStepsAfter(version)};
 }
 
-LineReader Partition::OpenLines(Version version) const {
+CellLineReader Partition::OpenLines(Version version) const {
   const std::span steps = GetStepsAfter(version);
   const size_t copied_count = std::min(steps.size(), old_lines_.size());
   return {{store_, steps.first(steps.size() - copied_count)},

@@ -98,7 +98,7 @@ class Partition {
   const BiasBounds& bias_bounds() const { return bias_bounds_; }
   // `version` must be readable.
   ParameterReader OpenVersion(Version version) const;
-  LineReader OpenLines(Version version) const;
+  CellLineReader OpenLines(Version version) const;
 
  private:
   using Steps = std::vector<std::unique_ptr<ChangeSet>>;

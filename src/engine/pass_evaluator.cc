@@ -266,7 +266,7 @@ bool PassEvaluator::ComputeSlice(Workspace& workspace) {
       ComputeBackwardSlice(pass, pass.ranges[index], tables[index]);
     });
   } else {
-    const LineReader reader = pass.partition.OpenLines(pass.version);
+    const CellLineReader reader = pass.partition.OpenLines(pass.version);
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
       ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
       engine::ReserveRestOfLayer(pass, pass.ranges[index]);

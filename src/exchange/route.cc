@@ -10,7 +10,7 @@ Route::Route(uint32_t partition_count, uint32_t group_count, bool uses_relays, u
       uses_relays_(uses_relays),
       rotation_(rotation) {
   NEUROCUT_CHECK(group_count >= 1 && group_count <= partition_count);
-  NEUROCUT_CHECK(partition_count <= kMaxPartitionCount);
+  NEUROCUT_CHECK(partition_count <= kMaxRoutedPartitionCount);
 }
 
 uint32_t Route::GetGroupSize(uint32_t group) const {

@@ -8,7 +8,7 @@
 
 namespace neurocut {
 
-inline constexpr uint32_t kMaxPartitionCount = 65'535;
+inline constexpr uint32_t kMaxRoutedPartitionCount = 65'535;
 
 // One partition's part in one hop of an exchange.
 struct Hop {
@@ -26,7 +26,7 @@ struct Hop {
 // With a group for each partition, both are direct sending.
 class Route {
  public:
-  // Requires 1 <= group_count <= partition_count <= kMaxPartitionCount.
+  // Requires 1 <= group_count <= partition_count <= kMaxRoutedPartitionCount.
   Route(uint32_t partition_count, uint32_t group_count, bool uses_relays, uint32_t rotation);
 
   uint32_t partition_count() const { return partition_count_; }

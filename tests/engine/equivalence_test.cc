@@ -8,7 +8,7 @@
 
 #include "model/load_network.h"
 #include "reference/reference.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
@@ -56,13 +56,13 @@ struct BatchCounts {
   int rejected = 0;
 };
 
-class EquivalenceTest : public testing::TestWithParam<LocalClusterOptions> {
+class EquivalenceTest : public testing::TestWithParam<EngineClusterOptions> {
  protected:
   void TrainAndCompare(const Network& network, uint64_t seed, uint32_t max_row_count) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Random random(seed);
     Reference reference(network, reference_threads_);
-    LocalCluster cluster(network, GetParam());
+    EngineCluster cluster(network, GetParam());
     const Digest initial_digest = cluster.ComputePartitionsDigest(0);
     for (uint32_t step = 0; step < 4 && !HasFailure(); ++step) {
       const std::vector<LabelledRows> batches = MakeBatches(network, max_row_count, random);
@@ -133,7 +133,7 @@ TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheActiveNeuronLimit) {
   RowBatch rows;
   for (Input input : {Input{0, 1}, Input{1, 1}}) ASSERT_TRUE(rows.AppendRow({&input, 1}, 2).ok());
 
-  const std::vector<RowResult> results = LocalCluster(*network, GetParam()).ScoreRows(rows);
+  const std::vector<RowResult> results = EngineCluster(*network, GetParam()).ScoreRows(rows);
   ExpectSameRows(results, Reference(*network, reference_threads_).Score(rows));
   EXPECT_FALSE(results[0].is_over_work_limit);
   EXPECT_TRUE(results[1].is_over_work_limit);
@@ -146,7 +146,7 @@ TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
     const ModelSettings& settings = network->settings();
     Random random(seed);
     Reference reference(*network, reference_threads_);
-    LocalCluster cluster(*network, GetParam());
+    EngineCluster cluster(*network, GetParam());
     const std::vector<LabelledRows> batches = MakeBatches(*network, 10, random);
     reference.ApplyStep(batches);
     cluster.ApplyStep(batches);
@@ -206,20 +206,19 @@ TEST_P(EquivalenceTest, ActivatesNeuronsWhoseSumBarelyExceedsTheThreshold) {
     const ReferenceStepResult expected =
         Reference(*network, reference_threads_).ApplyStep({&batch, 1});
     EXPECT_GT(expected.totals.active_counts[1], 0);
-    ExpectSameStep(LocalCluster(*network, GetParam()).ApplyStep({&batch, 1}), expected);
+    ExpectSameStep(EngineCluster(*network, GetParam()).ApplyStep({&batch, 1}), expected);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Layouts, EquivalenceTest,
-                         testing::Values(LocalClusterOptions{1, 1, 1}, LocalClusterOptions{1, 3, 4},
-                                         LocalClusterOptions{7, 1, 1}, LocalClusterOptions{7, 3, 2},
-                                         LocalClusterOptions{24, 1, 1},
-                                         LocalClusterOptions{24, 3, 1}),
-                         [](const auto& layout) {
-                           return fmt::format(
-                               "Partitions{}Replicas{}Threads{}", layout.param.partition_count,
-                               layout.param.replica_count, layout.param.thread_count);
-                         });
+INSTANTIATE_TEST_SUITE_P(
+    Layouts, EquivalenceTest,
+    testing::Values(EngineClusterOptions{1, 1, 1}, EngineClusterOptions{1, 3, 4},
+                    EngineClusterOptions{7, 1, 1}, EngineClusterOptions{7, 3, 2},
+                    EngineClusterOptions{24, 1, 1}, EngineClusterOptions{24, 3, 1}),
+    [](const auto& layout) {
+      return fmt::format("Partitions{}Replicas{}Threads{}", layout.param.partition_count,
+                         layout.param.replica_count, layout.param.thread_count);
+    });
 
 }  // namespace
 }  // namespace neurocut

@@ -37,7 +37,7 @@ void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size)
   AppendLines(ranges, 0, range_count / 3, lines, buffer);
   AppendLines(ranges, range_count / 3, range_count, lines, buffer);
   FetchedLines fetched_lines;
-  LineReader({store, {}}, {}).OpenRuns(lines.indices, fetched_lines);
+  CellLineReader({store, {}}, {}).OpenRuns(lines.indices, fetched_lines);
   ASSERT_EQ(fetched_lines.addresses.size(), lines.size() + kPrefetchDistance);
   Visits visits;
   for (size_t line = 0; line < lines.size(); ++line) {

@@ -9,7 +9,7 @@
 #include <numeric>
 
 #include "base/bytes.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 

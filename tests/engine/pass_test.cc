@@ -7,7 +7,7 @@
 #include "engine/activation_codec.h"
 #include "engine/pass_codec.h"
 #include "model/slices.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
@@ -56,7 +56,7 @@ class ChainPassTest : public testing::Test {
   }
 
   std::unique_ptr<Network> network_ = CreateExplicitNetwork(MakeChainData()).value();
-  LocalCluster cluster_{*network_, {}};
+  EngineCluster cluster_{*network_, {}};
   Partition& partition_ = cluster_.GetPartition(0, 0);
   GradientAccumulator gradients_{partition_};
 };
@@ -80,7 +80,7 @@ TEST(PassTest, DoesNotBroadcastALayerWithoutOutgoingConnections) {
   ExplicitNetworkData data = MakeChainData();
   data.edges.back() = {0, 6, 1};
   const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
-  LocalCluster cluster(*network, {.partition_count = 2});
+  EngineCluster cluster(*network, {.partition_count = 2});
   LocalPass pass = cluster.StartScoring(MakeRows({{0, 1}}), Version(0), cluster.parameters());
   pass.Finish(cluster.workspace());
   EXPECT_THAT(pass.stage_kinds(), ElementsAre(kBroadcast, kResult));
@@ -89,14 +89,14 @@ TEST(PassTest, DoesNotBroadcastALayerWithoutOutgoingConnections) {
 TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) {
   const ParameterIndex bias = partition_.store().GetNeuronCell(7, kBiasField);
   ASSERT_TRUE(ApplyChanges(partition_, Version(1), std::array{Change{bias, 0.25}}).ok());
-  const auto restored = std::make_unique<LocalCluster>(*network_, LocalClusterOptions{});
+  const auto restored = std::make_unique<EngineCluster>(*network_, EngineClusterOptions{});
   const SnapshotChunk chunk =
       partition_.ReadSnapshotChunk(Version(1), SnapshotScope::kSinceLoad, 0);
   ASSERT_TRUE(restored->GetPartition(0, 0).RestoreSnapshotChunk(chunk.bytes).ok());
   restored->GetPartition(0, 0).FinishRestore(Version(1));
   ASSERT_TRUE(ApplyChanges(partition_, Version(2), std::array{Change{bias, -1}}).ok());
 
-  const auto compute_logit = [&](LocalCluster& cluster, uint64_t version, float threshold) {
+  const auto compute_logit = [&](EngineCluster& cluster, uint64_t version, float threshold) {
     LocalPass pass =
         cluster.StartScoring(MakeRows({{1, 1}}), Version(version), {{0, 0, 0, threshold}});
     pass.Finish(cluster.workspace());
@@ -176,7 +176,7 @@ TEST(PassTest, StopsABatchBeforeVisitingTheConnectionsOverTheLimit) {
   data.edges.insert(data.edges.end(), {{1, 2, 1}, {1, 3, 1}, {1, 4, 1}, {1, 5, 1}});
   data.settings.max_visits_per_row = 3;
   const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
-  LocalCluster cluster(*network, {});
+  EngineCluster cluster(*network, {});
   const LabelledRows batch = {MakeRows({{1, 1}, {0, 1}}), {0, 0}};
   const LocalStepResult step = cluster.ApplyStep({&batch, 1});
   EXPECT_TRUE(step.batches[0][0].is_over_work_limit);
@@ -187,7 +187,7 @@ TEST(PassTest, StopsABatchBeforeVisitingTheConnectionsOverTheLimit) {
 TEST(PassTest, SplitsALargeStageIntoSlices) {
   const auto network = MakeRandomNetwork(0, {.min_layer_count = 4, .max_layer_size = 400});
   Random random(0);
-  LocalCluster cluster(*network, {});
+  EngineCluster cluster(*network, {});
   LocalPass pass = cluster.StartScoring(MakeRandomRows(network->settings(), 1000, random).rows,
                                         cluster.version(), cluster.parameters());
   pass.Finish(cluster.workspace());
@@ -248,7 +248,7 @@ class HighIdNetwork : public Network {
 
 TEST(PassTest, TrainsWithTheHighestNeuronIds) {
   const HighIdNetwork network(2);
-  LocalCluster cluster(network, {});
+  EngineCluster cluster(network, {});
   const LabelledRows batch = {MakeRows({{HighIdNetwork::kNeurons[0], 1}}), {0}};
   EXPECT_EQ(cluster.ApplyStep({&batch, 1}).batches[0][0].logit, 1 + 0.5 + 0.25);
   // Both weights and both biases fell by the clip.

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "engine/export_chunk.h"
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut {

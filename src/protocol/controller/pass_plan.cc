@@ -41,7 +41,8 @@ std::vector<PassPlan> PlanPasses(std::span<const wire::Segment> segments,
       const std::vector<BatchSlice> slices = SplitBatch(whole_batch, input_neuron_count);
       if (slices.empty()) unsplit_batches.push_back(whole_batch);
       for (const BatchSlice& slice : slices) {
-        passes.push_back({segment_index, {slice}, RowRange{row_offset, batch.labels().size()}});
+        passes.push_back(
+            {segment_index, {slice}, SegmentRowRange{row_offset, batch.labels().size()}});
       }
       row_offset += batch.labels().size();
     }

@@ -13,7 +13,7 @@
 namespace neurocut {
 
 // A range in the concatenated rows of the batches of one segment.
-struct RowRange {
+struct SegmentRowRange {
   size_t offset = 0;
   size_t count = 0;
 };
@@ -29,7 +29,7 @@ struct PassPlan {
   size_t segment_index = 0;
   std::vector<BatchSlice> slices;
   // If the only slice is part of a split batch, the rows of that whole batch.
-  std::optional<RowRange> split_batch;
+  std::optional<SegmentRowRange> split_batch;
 };
 
 // Returns several passes for each large batch, and then one for the other batches of each segment.

@@ -55,7 +55,7 @@ class LocalPass {
   uint64_t payload_byte_count_ = 0;
 };
 
-struct LocalClusterOptions {
+struct EngineClusterOptions {
   uint32_t partition_count = 1;
   uint32_t replica_count = 1;
   uint32_t thread_count = 1;
@@ -68,11 +68,11 @@ struct LocalStepResult {
   uint64_t change_count = 0;
 };
 
-class LocalCluster {
+class EngineCluster {
  public:
   // `network` must outlive it. Loading uses `load_thread_count` threads.
-  LocalCluster(const Network& network, const LocalClusterOptions& options,
-               uint32_t load_thread_count = 2);
+  EngineCluster(const Network& network, const EngineClusterOptions& options,
+                uint32_t load_thread_count = 2);
 
   Version version() const { return version_; }
   const GlobalParameters& parameters() const { return parameters_; }
@@ -105,7 +105,7 @@ class LocalCluster {
                                          std::vector<std::vector<GradientAccumulator>>& gradients);
 
   const ModelSettings& settings_;
-  LocalClusterOptions options_;
+  EngineClusterOptions options_;
   ThreadPool threads_;
   Workspace workspace_;
   std::vector<std::vector<std::unique_ptr<Partition>>> replicas_;

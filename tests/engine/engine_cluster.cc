@@ -1,4 +1,4 @@
-#include "tests/engine/local_cluster.h"
+#include "tests/engine/engine_cluster.h"
 
 #include <algorithm>
 #include <utility>
@@ -104,8 +104,8 @@ void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs, Workspac
   }
 }
 
-LocalCluster::LocalCluster(const Network& network, const LocalClusterOptions& options,
-                           uint32_t load_thread_count)
+EngineCluster::EngineCluster(const Network& network, const EngineClusterOptions& options,
+                             uint32_t load_thread_count)
     : settings_(network.settings()),
       options_(options),
       threads_(options.thread_count),
@@ -123,14 +123,14 @@ LocalCluster::LocalCluster(const Network& network, const LocalClusterOptions& op
   }
 }
 
-Digest LocalCluster::ComputePartitionsDigest(uint32_t replica) {
+Digest EngineCluster::ComputePartitionsDigest(uint32_t replica) {
   Digest digest = 0;
   for (const auto& partition : replicas_[replica]) digest += partition->ComputeDigest(threads_);
   return digest;
 }
 
-LocalPass LocalCluster::StartScoring(const RowBatch& rows, Version version,
-                                     const GlobalParameters& parameters, uint32_t replica) {
+LocalPass EngineCluster::StartScoring(const RowBatch& rows, Version version,
+                                      const GlobalParameters& parameters, uint32_t replica) {
   std::vector<PassEvaluator> evaluators;
   for (const auto& partition : replicas_[replica]) {
     evaluators.emplace_back(*partition, version, parameters, rows);
@@ -138,7 +138,7 @@ LocalPass LocalCluster::StartScoring(const RowBatch& rows, Version version,
   return {std::move(evaluators), ++pass_count_};
 }
 
-std::vector<RowResult> LocalCluster::ScoreRows(const RowBatch& rows, uint32_t replica) {
+std::vector<RowResult> EngineCluster::ScoreRows(const RowBatch& rows, uint32_t replica) {
   LocalPass pass = StartScoring(rows, version_, parameters_, replica);
   pass.Finish(workspace_);
   return DecodeScoringResult(settings_, parameters_.output_bias.value, rows.row_count(),
@@ -146,8 +146,8 @@ std::vector<RowResult> LocalCluster::ScoreRows(const RowBatch& rows, uint32_t re
       .value();
 }
 
-LocalStepResult LocalCluster::ApplyStep(std::span<const LabelledRows> batches,
-                                        size_t batches_per_pass) {
+LocalStepResult EngineCluster::ApplyStep(std::span<const LabelledRows> batches,
+                                         size_t batches_per_pass) {
   std::vector<std::vector<GradientAccumulator>> gradients(replicas_.size());
   for (size_t replica = 0; replica < replicas_.size(); ++replica) {
     for (const auto& partition : replicas_[replica])
@@ -175,15 +175,15 @@ LocalStepResult LocalCluster::ApplyStep(std::span<const LabelledRows> batches,
   return step;
 }
 
-void LocalCluster::DropVersionsBefore(Version version) {
+void EngineCluster::DropVersionsBefore(Version version) {
   for (auto& replica : replicas_) {
     for (auto& partition : replica) partition->DropVersionsBefore(version);
   }
 }
 
-void LocalCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint32_t replica,
-                                   std::span<GradientAccumulator> gradients,
-                                   LocalStepResult& step) {
+void EngineCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint32_t replica,
+                                    std::span<GradientAccumulator> gradients,
+                                    LocalStepResult& step) {
   RowBatch rows;
   TrainingInput training;
   for (const LabelledRows& batch : batches) {
@@ -219,7 +219,7 @@ void LocalCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint32
   }
 }
 
-std::vector<std::string> LocalCluster::ComputeDeltas(
+std::vector<std::string> EngineCluster::ComputeDeltas(
     uint32_t partition, std::vector<std::vector<GradientAccumulator>>& gradients) {
   std::vector<ShardUpdater> updaters;
   updaters.reserve(replicas_.size());
