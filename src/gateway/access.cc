@@ -1,10 +1,14 @@
 #include "gateway/access.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
 #include <optional>
+
+#include "http/json_text.h"
+#include "transport/address.h"
 
 namespace neurocut {
 
@@ -42,6 +46,20 @@ Status CheckRight(Rights granted, Right required) {
   if (required == Right::kTrain) return check_grant(granted.can_train, "train");
   if (required == Right::kMonitor) return check_grant(granted.can_monitor, "monitor");
   return check_grant(granted.is_admin, "admin");
+}
+
+Status CheckLocalAuthority(std::string_view authority) {
+  std::string host(authority.starts_with('[') ? authority.substr(1, authority.find(']') - 1)
+                                              : authority.substr(0, authority.find(':')));
+  absl::AsciiStrToLower(&host);
+  if (authority.empty() || host == "localhost" || host.ends_with(".localhost") ||
+      IsIpAddress(host)) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kPermissionDenied,
+      "the Host header is {}, but a gateway without tokens accepts only localhost or an IP address",
+      QuoteExcerpt(authority));
 }
 
 }  // namespace neurocut

@@ -41,4 +41,8 @@ class AccessPolicy {
 // Fails with kPermissionDenied.
 Status CheckRight(Rights granted, Right required);
 
+// `authority` is a request's host with an optional port, or empty. Fails with kPermissionDenied for
+// a name that someone else's DNS could point at this machine.
+Status CheckLocalAuthority(std::string_view authority);
+
 }  // namespace neurocut

@@ -24,7 +24,8 @@ int SelectProtocol(SSL*, const unsigned char** selected, unsigned char* selected
 }  // namespace
 
 ClientConnection::ClientConnection(ThreadContext& thread, std::unique_ptr<Stream> stream,
-                                   Status refusal, std::move_only_function<void()> on_close)
+                                   Status refusal, std::move_only_function<void()> on_close,
+                                   std::move_only_function<void()> on_authenticated)
     : thread_(thread), stream_(std::move(stream)) {
   stream_->Start({.on_data = [this](std::string_view input) { return HandleInput(input); },
                   .on_input_end = [this] { session_->HandleInputEnd(); },
@@ -35,13 +36,23 @@ ClientConnection::ClientConnection(ThreadContext& thread, std::unique_ptr<Stream
     is_protocol_known_ = true;
     session->Refuse(std::move(refusal));
   }
+  session->usage().on_authenticated = std::move(on_authenticated);
   session_ = std::move(session);
+}
+
+bool ClientConnection::HasExpired(TimePoint now) {
+  // Unread responses of clients without a token must not cause refusals for clients with one.
+  const bool must_release_buffers = !session_->usage().is_authenticated &&
+                                    stream_->GetQueuedByteCount() > 0 &&
+                                    thread_.server.IsOverBufferLimit();
+  return must_release_buffers || session_->HasExpired(now);
 }
 
 size_t ClientConnection::HandleInput(std::string_view input) {
   if (!is_protocol_known_) {
     if (input.starts_with(kHttp2Prefix)) {
-      session_ = CreateGrpcSession(thread_, *stream_);
+      const auto unused_session = std::exchange(session_, CreateGrpcSession(thread_, *stream_));
+      session_->usage().on_authenticated = std::move(unused_session->usage().on_authenticated);
     } else if (kHttp2Prefix.starts_with(input)) {
       return 0;
     }

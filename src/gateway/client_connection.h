@@ -14,12 +14,13 @@ namespace neurocut {
 class ClientConnection {
  public:
   // `on_close` may destroy the connection, and is never called from one of its methods. Unless
-  // `refusal` is OK, it is the only response.
+  // `refusal` is OK, it is the only response. See ConnectionUsage for `on_authenticated`.
   ClientConnection(ThreadContext& thread, std::unique_ptr<Stream> stream, Status refusal,
-                   std::move_only_function<void()> on_close);
+                   std::move_only_function<void()> on_close,
+                   std::move_only_function<void()> on_authenticated = nullptr);
 
   // See Session::HasExpired.
-  bool HasExpired(TimePoint now) { return session_->HasExpired(now); }
+  bool HasExpired(TimePoint now);
 
  private:
   size_t HandleInput(std::string_view input);

@@ -12,7 +12,9 @@
 
 #include "gateway/body_parser.h"
 #include "gateway/http_server.h"
+#include "gateway/inference/inference.h"
 #include "gateway/reply_inbox.h"
+#include "gateway/shared_query.h"
 
 namespace neurocut {
 
@@ -21,11 +23,8 @@ class Session;
 
 // Shared by all threads of a server.
 struct ServerContext {
-  Status CheckBufferLimit() const {
-    const size_t limit = options.limits.max_buffered_bytes;
-    if (buffered_bytes.load(std::memory_order_relaxed) <= limit) return OkStatus();
-    return MakeError(StatusCode::kResourceExhausted,
-                     "the gateway's request buffers are at their limit of {} bytes", limit);
+  bool IsOverBufferLimit() const {
+    return buffered_bytes.load(std::memory_order_relaxed) > options.limits.max_buffered_bytes;
   }
 
   bool is_draining() const { return grace_end_time.load() != kDistantFuture; }
@@ -67,6 +66,14 @@ struct ThreadContext {
   absl::flat_hash_map<uint64_t, Recipient> recipients;
   uint64_t last_ticket = 0;
   uint64_t score_count = 0;
+  SharedQuery status_query{[this] {
+    server.service.GetStatus(inbox->MakeHandler<StatusReply>(++last_ticket));
+    return last_ticket;
+  }};
+  SharedQuery readiness_query{[this] {
+    server.service.Score(MakeReadinessProbe(), inbox->MakeHandler<ScoreReply>(++last_ticket));
+    return last_ticket;
+  }};
   // Scratch buffers.
   std::string body;
   std::string output;

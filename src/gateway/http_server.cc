@@ -1,6 +1,8 @@
 #include "gateway/http_server.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
@@ -8,6 +10,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <set>
 #include <thread>
 
 #include "gateway/client_connection.h"
@@ -20,11 +23,27 @@ namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 
-// This many connections beyond the limit get a 429 response. Any more are closed at once.
-constexpr size_t kMaxRefusedConnections = 256;
 // After a failed accept, which usually means that the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr Duration kDrainCheckInterval = 10ms;
+
+// Keeps file descriptors in reserve, so that clients cannot prevent links to other nodes.
+void FitLimitsToDescriptors(HttpServerOptions& options) {
+  rlimit descriptor_limit{};
+  NEUROCUT_CHECK(getrlimit(RLIMIT_NOFILE, &descriptor_limit) == 0);
+  const size_t total_count = descriptor_limit.rlim_cur;
+  // Files and unfinished handshakes; a link and its replacement for each node; each event loop.
+  const size_t reserved_count =
+      320 + 2 * size_t{options.topology.node_count()} + 3 * options.thread_count;
+  const size_t client_count = total_count - std::min(reserved_count, total_count / 4 * 3);
+  HttpLimits& limits = options.limits;
+  if (limits.max_connections + limits.max_refused_connections <= client_count) return;
+  limits.max_refused_connections = std::min(limits.max_refused_connections, client_count / 4);
+  limits.max_connections =
+      std::min(limits.max_connections, client_count - limits.max_refused_connections);
+  spdlog::warn("the limit of {} open files allows only {} client connections", total_count,
+               limits.max_connections);
+}
 
 // One thread, the connections that it serves, and a second thread that parses their large bodies.
 class Worker {
@@ -51,6 +70,7 @@ class Worker {
 
   asio::io_context& io_context() { return io_context_; }
   size_t session_count() const { return session_count_; }
+  size_t evictable_count() const { return evictable_count_; }
 
   void Start() {
     ScheduleExpiry();
@@ -66,21 +86,23 @@ class Worker {
   }
 
   // Thread-safe. `socket` belongs to io_context().
-  void AddConnection(Tcp::socket socket) {
+  void AddConnection(Tcp::socket socket, bool is_over_limit) {
     ++session_count_;
-    const bool is_over_limit =
-        ++context_.server.connection_count > context_.server.options.limits.max_connections;
+    ++context_.server.connection_count;
     asio::post(io_context_, [this, socket = std::move(socket), is_over_limit]() mutable {
       const uint64_t id = ++last_session_id_;
       Status refusal;
-      if (is_over_limit) {
+      if (!is_over_limit || EvictConnection()) {
+        evictable_ids_.insert(id);
+        ++evictable_count_;
+      } else {
         refusal = MakeError(StatusCode::kResourceExhausted,
                             "the gateway is at its limit of {} connections",
                             context_.server.options.limits.max_connections);
       }
       sessions_[id] = std::make_unique<ClientConnection>(
           context_, Stream::Adopt(io_context_, socket.release(), tls_), std::move(refusal),
-          [this, id] { RemoveSession(id); });
+          [this, id] { RemoveSession(id); }, [this, id] { ExemptFromEviction(id); });
     });
   }
 
@@ -98,7 +120,19 @@ class Worker {
     queued_scores_.clear();
   }
 
+  // Closes the oldest connection that is not authenticated. Returns false if there is none.
+  bool EvictConnection() {
+    if (evictable_ids_.empty()) return false;
+    RemoveSession(*evictable_ids_.begin());
+    return true;
+  }
+
+  void ExemptFromEviction(uint64_t id) {
+    if (evictable_ids_.erase(id) != 0) --evictable_count_;
+  }
+
   void RemoveSession(uint64_t id) {
+    ExemptFromEviction(id);
     --session_count_;
     --context_.server.connection_count;
     sessions_.erase(id);
@@ -127,6 +161,8 @@ class Worker {
   absl::flat_hash_map<uint64_t, std::unique_ptr<ClientConnection>> sessions_;
   uint64_t last_session_id_ = 0;
   std::atomic<size_t> session_count_ = 0;
+  std::set<uint64_t> evictable_ids_;
+  std::atomic<size_t> evictable_count_ = 0;
   std::jthread thread_;
 };
 
@@ -200,10 +236,15 @@ class ThreadedServer final : public HttpServer {
   }
 
   void AssignConnection(Tcp::socket socket) {
-    const size_t limit = context_.options.limits.max_connections + kMaxRefusedConnections;
-    if (context_.connection_count >= limit) return;
-    Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::session_count);
-    worker.AddConnection(Tcp::socket(worker.io_context(), endpoint_.protocol(), socket.release()));
+    const HttpLimits& limits = context_.options.limits;
+    const size_t connection_count = context_.connection_count;
+    if (connection_count >= limits.max_connections + limits.max_refused_connections) return;
+    const bool is_over_limit = connection_count >= limits.max_connections;
+    Worker& worker = is_over_limit
+                         ? **std::ranges::max_element(workers_, {}, &Worker::evictable_count)
+                         : **std::ranges::min_element(workers_, {}, &Worker::session_count);
+    worker.AddConnection(Tcp::socket(worker.io_context(), endpoint_.protocol(), socket.release()),
+                         is_over_limit);
   }
 
   // Closing the socket would reset the connections in its backlog, so they are accepted first.
@@ -250,6 +291,7 @@ StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions option
     ASSIGN_OR_RETURN(tls, TlsContext::CreateServer(*options.tls));
     EnableProtocolNegotiation(*tls);
   }
+  FitLimitsToDescriptors(options);
   auto server = std::make_unique<ThreadedServer>(std::move(options), service, tls);
   RETURN_IF_ERROR(server->Listen());
   return server;

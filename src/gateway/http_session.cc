@@ -20,7 +20,7 @@ void AppendErrorHeader(StatusCode code, Operation operation, std::string& output
   if (code == StatusCode::kResourceExhausted) output += "Retry-After: 1\r\n";
   if (code == StatusCode::kUnauthenticated) output += "WWW-Authenticate: Bearer\r\n";
   if (code == StatusCode::kUnimplemented) {
-    output += fmt::format("Allow: {}\r\n", GetRoute(operation).method);
+    output += GetRoute(operation).method == "GET" ? "Allow: GET, HEAD\r\n" : "Allow: POST\r\n";
   }
 }
 
@@ -45,7 +45,7 @@ size_t HttpSession::HandleInput(std::string_view input) {
       HandleMessage();
     } else {
       if (!parser_->message().body.empty()) {
-        if (Status status = server_.CheckBufferLimit(); !status.ok())
+        if (Status status = pipeline_.CheckBufferLimit(); !status.ok())
           RefuseMessage(std::move(status));
       }
       break;
@@ -69,8 +69,11 @@ void HttpSession::HandleHeader(bool has_buffered_input) {
   const HttpMessage& message = parser_->message();
   operation_ = FindOperation(message.target);
   has_inference_path_ = message.target.starts_with("/v2");
+  is_head_ = message.method == "HEAD";
   Status status = CheckAccess(message);
-  if (status.ok() && message.method == "POST") status = server_.CheckBufferLimit();
+  if (status.ok() && message.method == "POST") status = pipeline_.CheckBufferLimit();
+  // No other method uses a body, and some need no token.
+  if (message.method != "POST") parser_->DiscardBody();
   if (!status.ok()) {
     RefuseMessage(std::move(status));
     // The client may or may not send the body now, so the next request cannot be found.
@@ -88,18 +91,23 @@ void HttpSession::HandleMessage() {
   }
   operation_ = Operation::kNone;
   has_inference_path_ = false;
+  is_head_ = false;
   receive_deadline_ = kDistantFuture;
   has_last_request_ = !parser_->message().is_keep_alive || server_.HasGracePeriodEnded();
 }
 
-Status HttpSession::CheckAccess(const HttpMessage& message) const {
+Status HttpSession::CheckAccess(const HttpMessage& message) {
   const HttpRoute& route = GetRoute(operation_);
-  if (route.right == Right::kNone && message.method == route.method) return OkStatus();
-  ASSIGN_OR_RETURN(const Rights rights, server_.access.Authenticate(message.authorization));
+  // A web page whose own name is made to resolve to loopback could otherwise read responses.
+  if (server_.options.tokens.empty()) RETURN_IF_ERROR(CheckLocalAuthority(message.authority));
+  const StatusOr<Rights> rights = pipeline_.Authenticate(message.authorization);
+  const bool is_method_allowed = is_head_ ? route.method == "GET" : route.method == message.method;
+  if (route.right == Right::kNone && is_method_allowed) return OkStatus();
+  RETURN_IF_ERROR(rights.status());
   if (operation_ == Operation::kNone) {
     return MakeError(StatusCode::kNotFound, "unknown path {}", QuoteExcerpt(message.target));
   }
-  if (message.method != route.method) {
+  if (!is_method_allowed) {
     return MakeError(StatusCode::kUnimplemented, "{} takes {} requests", route.path, route.method);
   }
   // Any web page can make a browser on this machine POST to loopback, always with this field.
@@ -107,13 +115,11 @@ Status HttpSession::CheckAccess(const HttpMessage& message) const {
     return absl::PermissionDeniedError(
         "a gateway without tokens refuses a POST with an Origin header");
   }
-  return CheckRight(rights, route.right);
+  return CheckRight(*rights, route.right);
 }
 
 void HttpSession::RefuseMessage(Status error) {
-  PendingRequest& request = AddRequest();
-  request.reply = std::move(error);
-  request.is_head = parser_->message().method == "HEAD";
+  AddRequest().reply = std::move(error);
   parser_->DiscardBody();
   is_message_refused_ = true;
   if (!parser_->message().is_keep_alive) has_last_request_ = true;
@@ -129,6 +135,7 @@ void HttpSession::Refuse(Status error) {
 PendingRequest& HttpSession::AddRequest() {
   PendingRequest& request = pipeline_.AddRequest(operation_);
   request.has_inference_path = has_inference_path_;
+  request.is_head = is_head_;
   request.is_http_1_0 = parser_->message().is_http_1_0;
   return request;
 }
@@ -179,7 +186,7 @@ void HttpSession::WriteResponses() {
       pipeline_.RemoveWrittenRequest(now);
     }
     if (thread_.output.empty()) break;
-    stream_.Append(thread_.output);
+    stream_.Append(std::string_view(thread_.output).substr(std::exchange(sent_prefix_size_, 0)));
     stream_.Flush();
     written_at_ = now;
   }
@@ -247,23 +254,36 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
     AppendProducerReply(*producer, body);
   } else if (const auto* chunk = std::get_if<wire::ExportReply>(&request.reply)) {
     chunk->SerializeToString(&body);
-  } else if (request.operation == Operation::kStatus) {
-    AppendStatusReply(std::get<StatusReply>(request.reply), options.topology,
-                      server_.metrics.GetScoreLatencies(), now, body);
+  } else if (const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply)) {
+    body = GetStatusBody(**status, request.operation, now);
   } else if (request.operation == Operation::kPage) {
     body = GetStatusPage().html;
-  } else if (request.operation == Operation::kMetrics) {
+  } else {
+    AppendModelReply(options.settings, options.model_text, options.model_fingerprint, body);
+  }
+}
+
+const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation operation,
+                                              TimePoint now) const {
+  const HttpServerOptions& options = server_.options;
+  SharedStatus::Body& body =
+      operation == Operation::kStatus ? status.status_body : status.metrics_body;
+  // A body states ages, so a response that had to wait gets a new one.
+  if (now < body.formatted_at + kExpiryInterval) return body.text;
+  body = {.formatted_at = now};
+  if (operation == Operation::kStatus) {
+    AppendStatusReply(status.reply, options.topology, server_.metrics.GetScoreLatencies(), now,
+                      body.text);
+  } else {
     std::vector<MetricSample> samples;
     if (options.collect_extra_metrics) samples = options.collect_extra_metrics();
     samples.push_back({"neurocut_http_connections", "Open client connections.",
                        static_cast<double>(server_.connection_count)});
     samples.push_back({"neurocut_http_buffered_bytes", "Bytes held for requests and responses.",
                        static_cast<double>(server_.buffered_bytes)});
-    body = server_.metrics.Serialize(std::get<StatusReply>(request.reply), options.topology, now,
-                                     samples);
-  } else {
-    AppendModelReply(options.settings, options.model_text, options.model_fingerprint, body);
+    body.text = server_.metrics.Serialize(status.reply, options.topology, now, samples);
   }
+  return body.text;
 }
 
 void HttpSession::UpdateFlowControl() {
@@ -284,12 +304,28 @@ void HttpSession::UpdateFlowControl() {
   }
 }
 
+// A client that has only shut down its sending side must get its responses. So the bytes that start
+// every response are sent early, and a client that has closed answers them with a reset.
+bool HttpSession::DetectDisconnect(TimePoint now) {
+  constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
+  const PeerState state = stream_.GetPeerState();
+  if (state == PeerState::kHalfClosed && sent_prefix_size_ == 0) {
+    sent_prefix_size_ = kResponsePrefix.size();
+    stream_.Append(kResponsePrefix);
+    stream_.Flush();
+    written_at_ = now;
+    output_stale_at_ = kDistantFuture;
+  }
+  return state == PeerState::kClosed;
+}
+
 bool HttpSession::HasExpired(TimePoint now) {
   if (stream_.GetQueuedByteCount() > 0) {
     // Bytes cannot be withdrawn from a response, so the connection ends before they are stale.
     return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
   }
   if (is_closing_) return now >= written_at_ + kLingerTimeout;
+  if (is_paused_ && !pipeline_.empty() && DetectDisconnect(now)) return true;
   if (parser_->IsInMessage() && !is_paused_) {
     receive_deadline_ = std::min(receive_deadline_, now + limits_.receive_timeout);
   }

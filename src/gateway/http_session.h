@@ -28,7 +28,7 @@ class HttpSession final : public Session {
  private:
   void HandleHeader(bool has_buffered_input);
   void HandleMessage();
-  Status CheckAccess(const HttpMessage& message) const;
+  Status CheckAccess(const HttpMessage& message);
   // Responds to the request that is being received, and ignores the rest of it.
   void RefuseMessage(Status error);
 
@@ -37,7 +37,10 @@ class HttpSession final : public Session {
 
   void AppendResponse(const PendingRequest& request, bool is_last, TimePoint now);
   void AppendBody(const PendingRequest& request, TimePoint now);
+  const std::string& GetStatusBody(SharedStatus& status, Operation operation, TimePoint now) const;
   void UpdateFlowControl();
+  // Call it only while a response is due and no output is queued.
+  bool DetectDisconnect(TimePoint now);
 
   ThreadContext& thread_;
   ServerContext& server_;
@@ -49,11 +52,13 @@ class HttpSession final : public Session {
   // The request that is being received.
   Operation operation_ = Operation::kNone;
   bool has_inference_path_ = false;
+  bool is_head_ = false;
   bool is_message_refused_ = false;
 
   bool is_paused_ = false;
   bool has_last_request_ = false;
   bool is_closing_ = false;
+  size_t sent_prefix_size_ = 0;  // The bytes of the next response that DetectDisconnect has sent.
 
   TimePoint receive_deadline_ = kDistantFuture;  // kDistantFuture between requests.
   TimePoint written_at_ = BootClock::now();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -14,8 +15,20 @@
 
 namespace neurocut {
 
-using ServiceReply = std::variant<Status, ScoreReply, TrainReply, StatusReply, ProducerReply,
-                                  wire::ExportReply, ParsedBody>;
+// One StatusReply for many requests, and the response bodies that were last formatted from it.
+struct SharedStatus {
+  struct Body {
+    std::string text;
+    TimePoint formatted_at = kDistantPast;
+  };
+
+  StatusReply reply;
+  Body status_body;
+  Body metrics_body;
+};
+
+using ServiceReply = std::variant<Status, ScoreReply, TrainReply, std::shared_ptr<SharedStatus>,
+                                  ProducerReply, wire::ExportReply, ParsedBody>;
 
 // Thread-safe. Handlers share ownership of the inbox, so they may outlive the serving thread.
 class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
@@ -35,7 +48,7 @@ class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
   template <typename Reply>
   ReplyHandler<Reply> MakeHandler(uint64_t ticket) {
     return [inbox = shared_from_this(), ticket](StatusOr<Reply> reply) {
-      inbox->Deliver(ticket, reply.ok() ? ServiceReply(*std::move(reply)) : reply.status());
+      inbox->Deliver(ticket, reply.ok() ? ConvertReply(*std::move(reply)) : reply.status());
     };
   }
 
@@ -53,6 +66,11 @@ class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
   }
 
  private:
+  static ServiceReply ConvertReply(auto reply) { return reply; }
+  static ServiceReply ConvertReply(StatusReply reply) {
+    return std::make_shared<SharedStatus>(SharedStatus{std::move(reply)});
+  }
+
   void Deliver(uint64_t ticket, ServiceReply reply) {
     std::unique_lock lock(mutex_);
     if (!wake_) return;

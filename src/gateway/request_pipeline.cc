@@ -19,6 +19,20 @@ bool IsScore(Operation operation) {
   return operation == Operation::kScore || operation == Operation::kInfer;
 }
 
+bool HasRows(Operation operation) { return IsScore(operation) || operation == Operation::kTrain; }
+
+// Moves from `reply` and returns true if a request awaits `ticket`.
+bool DeliverReply(ThreadContext& thread, uint64_t ticket, ServiceReply& reply) {
+  const auto found = thread.recipients.find(ticket);
+  if (found == thread.recipients.end()) return false;
+  const auto [pipeline, request_number] = found->second;
+  thread.recipients.erase(found);
+  if (pipeline->AcceptReply(request_number, std::move(reply))) {
+    thread.writable_sessions.push_back(&pipeline->session());
+  }
+  return true;
+}
+
 }  // namespace
 
 Status PendingRequest::GetStatus() const {
@@ -29,18 +43,51 @@ Status PendingRequest::GetStatus() const {
 RequestPipeline::~RequestPipeline() {
   for (const PendingRequest& request : requests_) thread_.recipients.erase(request.ticket);
   server_.buffered_bytes -= reported_byte_count_;
+  session_.usage().buffered_bytes -= reported_byte_count_;
+  cancellation_.request_stop();
 }
 
 bool RequestPipeline::IsFull() const {
   const HttpLimits& limits = server_.options.limits;
   return is_parsing_ || requests_.size() >= limits.max_pipelined_requests ||
-         row_count_ >= limits.max_pipelined_rows;
+         row_count_ >= limits.max_pipelined_rows || query_count_ >= limits.max_pipelined_queries ||
+         byte_count_ >= limits.max_connection_bytes / 2;
+}
+
+Status RequestPipeline::CheckBufferLimit() const {
+  const HttpLimits& limits = server_.options.limits;
+  const ConnectionUsage& usage = session_.usage();
+  const auto make_error = [](std::string_view owner, size_t limit) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the {}'s request buffers are at their limit of {} bytes", owner, limit);
+  };
+  // byte_count_ includes the requests since the last UpdateBufferedBytes.
+  const size_t byte_count = std::max(usage.buffered_bytes, byte_count_);
+  if (byte_count > limits.max_connection_bytes) {
+    return make_error("connection", limits.max_connection_bytes);
+  }
+  if (usage.is_authenticated && !server_.IsOverBufferLimit()) return OkStatus();
+  if (byte_count <= limits.GetReservedBytes()) return OkStatus();
+  return usage.is_authenticated
+             ? make_error("gateway", limits.max_buffered_bytes)
+             : make_error("unauthenticated connection", limits.GetReservedBytes());
+}
+
+StatusOr<Rights> RequestPipeline::Authenticate(std::string_view authorization) {
+  StatusOr<Rights> rights = server_.access.Authenticate(authorization);
+  ConnectionUsage& usage = session_.usage();
+  if (rights.ok() && !std::exchange(usage.is_authenticated, true) && usage.on_authenticated) {
+    usage.on_authenticated();
+  }
+  return rights;
 }
 
 PendingRequest& RequestPipeline::AddRequest(Operation operation) {
   PendingRequest& request = requests_.emplace_back();
   request.operation = operation;
   request.received_at = BootClock::now();
+  request.is_query = !HasRows(operation) || !session_.usage().is_authenticated;
+  query_count_ += request.is_query ? 1 : 0;
   byte_count_ += kRequestOverheadBytes;
   return request;
 }
@@ -70,14 +117,12 @@ void RequestPipeline::StartReadinessProbe() {
     requests_.back().reply = std::move(status);
     return;
   }
-  server_.service.Score(MakeReadinessProbe(), MakeHandler<ScoreReply>(requests_.size() - 1));
+  thread_.readiness_query.AddRequest(IssueTicket(requests_.size() - 1));
 }
 
 void RequestPipeline::StartStatusQuery() {
-  // A status reply grows with the cluster, so each node counts as a row.
-  const size_t node_count = server_.options.topology.node_count();
-  SetSize(requests_.back(), node_count, sizeof(wire::NodeReport) * node_count);
-  server_.service.GetStatus(MakeHandler<StatusReply>(requests_.size() - 1));
+  SetSize(requests_.back(), 0, sizeof(wire::NodeReport) * server_.options.topology.node_count());
+  thread_.status_query.AddRequest(IssueTicket(requests_.size() - 1));
 }
 
 void RequestPipeline::StartProducerQuery(std::string producer_id) {
@@ -86,8 +131,7 @@ void RequestPipeline::StartProducerQuery(std::string producer_id) {
 }
 
 void RequestPipeline::StartExport(wire::ExportRequest request) {
-  // Charged for its reply, so that one connection has at most 16 chunks in memory.
-  SetSize(requests_.back(), server_.options.limits.max_pipelined_rows / 16, size_t{256} << 10);
+  SetSize(requests_.back(), 0, size_t{256} << 10);  // The size of the reply.
   server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));
 }
 
@@ -101,14 +145,17 @@ void RequestPipeline::SetSize(PendingRequest& request, size_t row_count, size_t 
   byte_count_ += byte_count - std::exchange(request.byte_count, byte_count);
 }
 
-// Supersedes the request's outstanding call, if any.
-template <typename Reply>
-ReplyHandler<Reply> RequestPipeline::MakeHandler(size_t request_index) {
+uint64_t RequestPipeline::IssueTicket(size_t request_index) {
   uint64_t& ticket = requests_[request_index].ticket;
   if (ticket != 0) thread_.recipients.erase(ticket);
   ticket = ++thread_.last_ticket;
   thread_.recipients[ticket] = {this, first_request_number_ + request_index};
-  return thread_.inbox->MakeHandler<Reply>(ticket);
+  return ticket;
+}
+
+template <typename Reply>
+ReplyHandler<Reply> RequestPipeline::MakeHandler(size_t request_index) {
+  return thread_.inbox->MakeHandler<Reply>(IssueTicket(request_index));
 }
 
 void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoint now) {
@@ -136,6 +183,7 @@ void RequestPipeline::SubmitScore(size_t request_index, Version min_version, Tim
   ScoreRequest score = request.score;
   score.min_version = std::max(score.min_version, min_version);
   score.timeout -= now - request.received_at;
+  score.cancellation = cancellation_.get_token();
   thread_.submit_score(std::move(score), MakeHandler<ScoreReply>(request_index));
 }
 
@@ -196,15 +244,15 @@ bool RequestPipeline::CheckFirstScore(TimePoint now) {
 void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
   const PendingRequest& request = requests_.front();
   if (!request.is_interim) {
-    const bool has_rows = IsScore(request.operation) || request.operation == Operation::kTrain;
-    server_.metrics.RecordResponse(request.operation, request.GetStatus().code(),
-                                   has_rows ? request.row_count : 0, now - request.received_at);
+    server_.metrics.RecordResponse(request.operation, request.GetStatus().code(), request.row_count,
+                                   now - request.received_at);
   }
   if (const auto* score = std::get_if<ScoreReply>(&request.reply);
       score != nullptr && request.parse_end_time) {
     server_.metrics.RecordScoreStages(request.received_at, *request.parse_end_time,
                                       score->stage_times, now);
   }
+  query_count_ -= request.is_query ? 1 : 0;
   row_count_ -= request.row_count;
   byte_count_ -= request.byte_count + kRequestOverheadBytes;
   requests_.pop_front();
@@ -214,6 +262,7 @@ void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
 void RequestPipeline::UpdateBufferedBytes(size_t buffer_bytes) {
   const size_t byte_count = byte_count_ + buffer_bytes;
   if (byte_count != reported_byte_count_) {
+    session_.usage().buffered_bytes += byte_count - reported_byte_count_;
     server_.buffered_bytes += byte_count - std::exchange(reported_byte_count_, byte_count);
   }
 }
@@ -223,12 +272,12 @@ void DeliverReplies(ThreadContext& thread) {
   std::vector<Session*>& sessions = thread.writable_sessions;
   sessions.clear();
   for (auto& [ticket, reply] : thread.deliveries) {
-    const auto found = thread.recipients.find(ticket);
-    if (found == thread.recipients.end()) continue;
-    const auto [pipeline, request_number] = found->second;
-    thread.recipients.erase(found);
-    if (pipeline->AcceptReply(request_number, std::move(reply))) {
-      sessions.push_back(&pipeline->session());
+    if (DeliverReply(thread, ticket, reply)) continue;
+    for (SharedQuery* query : {&thread.status_query, &thread.readiness_query}) {
+      for (const uint64_t request_ticket : query->FinishCall(ticket)) {
+        ServiceReply reply_copy = reply;
+        DeliverReply(thread, request_ticket, reply_copy);
+      }
     }
   }
   std::ranges::sort(sessions);

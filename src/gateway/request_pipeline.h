@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,7 @@ struct PendingRequest {
   bool is_interim = false;  // Stands for "100 Continue".
   bool is_http_1_0 = false;
   bool is_head = false;
+  bool is_query = false;            // Counts toward HttpLimits::max_pipelined_queries.
   bool has_inference_path = false;  // Under /v2, whether or not the path is known.
   TimePoint received_at;
   std::optional<TimePoint> parse_end_time;  // Set only for a score whose stages are recorded.
@@ -43,6 +45,7 @@ class RequestPipeline {
   RequestPipeline(ThreadContext& thread, Session& session) : thread_(thread), session_(session) {}
   RequestPipeline(const RequestPipeline&) = delete;
   RequestPipeline& operator=(const RequestPipeline&) = delete;
+  // Cancels the scores in progress.
   ~RequestPipeline();
 
   Session& session() { return session_; }
@@ -50,6 +53,10 @@ class RequestPipeline {
   bool empty() const { return requests_.empty(); }
   // While this holds, the session must take no more requests from its client.
   bool IsFull() const;
+  // Fails with kResourceExhausted if the connection may buffer no more input.
+  Status CheckBufferLimit() const;
+  // Calls AccessPolicy::Authenticate, and records a success in the session's usage.
+  StatusOr<Rights> Authenticate(std::string_view authorization);
 
   // The new request's reply is OK, unless the caller sets it or calls a Start method.
   PendingRequest& AddRequest(Operation operation);
@@ -71,11 +78,13 @@ class RequestPipeline {
   // Also records the response in the metrics.
   void RemoveWrittenRequest(TimePoint now);
 
-  // Charges the requests and the session's `buffer_bytes` to the gateway's buffer limit.
+  // Charges the requests and the session's `buffer_bytes` to the buffer limits.
   void UpdateBufferedBytes(size_t buffer_bytes);
 
  private:
   void SetSize(PendingRequest& request, size_t row_count, size_t byte_count);
+  // Supersedes the request's outstanding call, if any.
+  uint64_t IssueTicket(size_t request_index);
   template <typename Reply>
   ReplyHandler<Reply> MakeHandler(size_t request_index);
   void SubmitBody(size_t request_index, ParsedBody body, TimePoint now);
@@ -90,11 +99,13 @@ class RequestPipeline {
   // Requests without a written response, oldest first, and their totals.
   std::deque<PendingRequest> requests_;
   uint64_t first_request_number_ = 0;
+  size_t query_count_ = 0;
   size_t row_count_ = 0;
   size_t byte_count_ = 0;
   size_t reported_byte_count_ = 0;  // This pipeline's part of ServerContext::buffered_bytes.
   bool is_parsing_ = false;         // In the background.
   VersionFloor version_floor_;
+  std::stop_source cancellation_;
 };
 
 // Empties the thread's inbox. Stores all replies first, so that each connection gets one write.

@@ -1,11 +1,18 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string_view>
 
 #include "base/time.h"
 
 namespace neurocut {
+
+struct ConnectionUsage {
+  size_t buffered_bytes = 0;      // This connection's part of ServerContext::buffered_bytes.
+  bool is_authenticated = false;  // Some request has passed AccessPolicy::Authenticate.
+  std::move_only_function<void()> on_authenticated;  // Optional. Called when that first holds.
+};
 
 // The protocol of one client connection. One thread makes all calls.
 class Session {
@@ -20,6 +27,8 @@ class Session {
 
   virtual ~Session() = default;
 
+  ConnectionUsage& usage() { return usage_; }
+
   // See StreamHandlers.
   virtual size_t HandleInput(std::string_view input) = 0;
   virtual void HandleInputEnd() = 0;
@@ -27,6 +36,9 @@ class Session {
   virtual void WriteResponses() = 0;
   // Applies the timeouts. Returns true if the caller must destroy the session.
   virtual bool HasExpired(TimePoint now) = 0;
+
+ private:
+  ConnectionUsage usage_;
 };
 
 }  // namespace neurocut

@@ -17,6 +17,18 @@ constexpr size_t kRetainedBodyBytes = 4 << 10;
 // Spare capacity, so that the JSON parser need not copy a body to pad it.
 constexpr size_t kBodyPaddingBytes = 64;
 
+// RFC 9112, section 3.2.2: a server must accept "http://authority/path" as a target.
+void SetTarget(std::string_view target, HttpMessage& message) {
+  message.target = target;
+  if (target.starts_with('/')) return;
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!beast::iequals(target.substr(0, scheme.size()), scheme)) continue;
+    const size_t path_offset = std::min(target.find_first_of("/?", scheme.size()), target.size());
+    message.authority = target.substr(scheme.size(), path_offset - scheme.size());
+    message.target.replace(0, path_offset, target.substr(path_offset).starts_with('/') ? "" : "/");
+  }
+}
+
 // Parses one message into an HttpMessage.
 template <bool kIsRequest>
 class MessageReader final : public http::basic_parser<kIsRequest> {
@@ -31,7 +43,7 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
 
   void on_request_impl(http::verb, Text method, Text target, int version, Error&) override {
     message_.method.assign(method.data(), method.size());
-    message_.target.assign(target.data(), target.size());
+    SetTarget({target.data(), target.size()}, message_);
     message_.is_http_1_0 = version == 10;
   }
   void on_response_impl(int status_code, Text, int, Error&) override {
@@ -41,6 +53,8 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
     if (this->is_header_done()) return;  // A trailer field.
     if (name == http::field::authorization) {
       message_.authorization.assign(value.data(), value.size());
+    } else if (name == http::field::host) {
+      if (message_.authority.empty()) message_.authority.assign(value.data(), value.size());
     } else if (name == http::field::origin) {
       message_.has_origin = true;
     } else if (name == http::field::expect) {
@@ -114,6 +128,7 @@ class BeastParser final : public HttpParser {
 
  private:
   void StartMessage() {
+    message_.authority.clear();
     message_.authorization.clear();
     message_.inference_header_length.clear();
     message_.expects_continue = false;

@@ -14,7 +14,8 @@ namespace neurocut {
 // The parts of a message that neurocut uses. The strings keep their capacity between messages.
 struct HttpMessage {
   std::string method;
-  std::string target;
+  std::string target;     // Without the scheme and authority of an absolute target.
+  std::string authority;  // Of an absolute target, or else the Host field.
   std::string authorization;
   std::string inference_header_length;  // The Inference-Header-Content-Length field.
   int status_code = 0;

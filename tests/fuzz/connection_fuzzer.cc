@@ -73,6 +73,7 @@ void TestInput(std::string_view input) {
                         .limits = {.max_header_bytes = 512,
                                    .max_body_bytes = 512,
                                    .max_inline_body_bytes = 64,
+                                   .max_connections = 2,
                                    .max_buffered_bytes = 16 << 10,
                                    .max_pipelined_requests = 2}},
                        service};

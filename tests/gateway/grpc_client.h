@@ -68,7 +68,7 @@ class GrpcClient {
         {":method", "POST"},
         {":scheme", "http"},
         {":authority", "gateway"},
-        {":path", "/inference.GRPCInferenceService/" + method},
+        {":path", method.starts_with('/') ? method : "/inference.GRPCInferenceService/" + method},
         {"content-type", "application/grpc"},
         {"authorization", authorization}};
     std::vector<nghttp2_nv> fields;
@@ -107,6 +107,11 @@ class GrpcClient {
   int ReceiveStatusCode(Call& call) {
     RunUntil([&] { return call.close_code.has_value(); });
     return call.fields.contains("grpc-status") ? std::stoi(call.fields["grpc-status"]) : -1;
+  }
+
+  void CancelCall(Call& call) {
+    nghttp2_submit_rst_stream(session_, 0, call.id, NGHTTP2_CANCEL);
+    RunUntil([&] { return call.close_code.has_value(); });
   }
 
   void WaitForGoaway() {

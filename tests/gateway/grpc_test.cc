@@ -138,7 +138,7 @@ TEST_F(GrpcTest, ResetsACallWhoseScoreBecomesStaleBehindFlowControl) {
 
 TEST_F(GrpcTest, ChecksTheTokenBeforeItReadsAMessage) {
   options.tokens = {{"s", {.can_score = true}}, {"t", {.can_train = true}}};
-  for (const char* method : {"ModelInfer", "ModelStreamInfer", "ServerLive", "Unknown"}) {
+  for (const char* method : {"ModelInfer", "ModelStreamInfer", "ServerMetadata", "Unknown"}) {
     EXPECT_EQ(Call(method, "", false, "Bearer x"), kUnauthenticated) << method;
   }
   EXPECT_EQ(Call("ModelInfer", "", false, "Bearer t"), kPermissionDenied);

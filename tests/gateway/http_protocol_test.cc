@@ -164,8 +164,7 @@ TEST_F(HttpProtocolTest, EnforcesRights) {
     for (const char* path : {"/v1/status", "/metrics"}) EXPECT_EQ(get(path), monitor_code) << path;
     EXPECT_EQ(client.Exchange(FormatPost("/v1/export", "{}", field)).status_code,
               admin_code == 200 ? 400 : admin_code);
-    for (const char* path :
-         {"/v1/model", "/v2", "/v2/health/live", "/v2/health/ready", "/v2/models/fraud"}) {
+    for (const char* path : {"/v1/model", "/v2", "/v2/models/fraud/ready", "/v2/models/fraud"}) {
       EXPECT_EQ(get(path), admin_code == 401 ? 401 : 200) << path;
     }
     EXPECT_EQ(client.Exchange(FormatPost("/v2/models/fraud/infer", "{}", field)).status_code,

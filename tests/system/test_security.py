@@ -33,8 +33,6 @@ HTTP_ROUTES = {
     "/metrics": (None, ("monitor", "admin")),
     "/v1/model": (None, ALL_RIGHTS),
     "/v2": (None, ALL_RIGHTS),
-    "/v2/health/live": (None, ALL_RIGHTS),
-    "/v2/health/ready": (None, ALL_RIGHTS),
     "/v2/models/fraud": (None, ALL_RIGHTS),
     "/v2/models/fraud/ready": (None, ALL_RIGHTS),
     "/v2/models/fraud/infer": ({}, ("score", "admin")),
@@ -43,8 +41,6 @@ HTTP_ROUTES = {
 GRPC_METHODS = {
     "inference.GRPCInferenceService/ModelInfer": ("score", "admin"),
     "inference.GRPCInferenceService/ModelStreamInfer": ("score", "admin"),
-    "inference.GRPCInferenceService/ServerLive": ALL_RIGHTS,
-    "inference.GRPCInferenceService/ServerReady": ALL_RIGHTS,
     "inference.GRPCInferenceService/ServerMetadata": ALL_RIGHTS,
     "inference.GRPCInferenceService/ModelReady": ALL_RIGHTS,
     "inference.GRPCInferenceService/ModelMetadata": ALL_RIGHTS,

@@ -16,6 +16,7 @@ from harness.workload import make_batch, make_transactions
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"))
 PROGRAM_DIRECTORY = CACHE_DIRECTORY / "neurocut/standard-clients/bin"
 SERVICE = "inference.GRPCInferenceService"
+HEALTH_SERVICE = "grpc.health.v1.Health"
 
 requires_standard_clients = pytest.mark.skipif(
     not (PROGRAM_DIRECTORY / "grpcurl").exists(),
@@ -73,7 +74,9 @@ def test_standard_clients_get_the_scores_of_the_http_interface(start_cluster, is
         assert ("Bearer TOKEN" in (observed["token_error"] or "")) == is_secure
     assert observations["grpc"]["streamed_scores"] == scores[:40]
 
-    assert run_grpcurl(gateway, "list").stdout == SERVICE + "\n"
+    assert run_grpcurl(gateway, "list").stdout.split() == [HEALTH_SERVICE, SERVICE]
+    health = run_grpcurl(gateway, HEALTH_SERVICE + "/Check", request={"service": SERVICE})
+    assert json.loads(health.stdout) == {"status": "SERVING"}
     assert "rpc ModelInfer" in run_grpcurl(gateway, "describe", SERVICE).stdout
     customer = base64.b64encode(b"c1").decode()
     tensor = {"name": "customer", "datatype": "BYTES", "shape": [1]}

@@ -12,17 +12,24 @@ namespace {
 constexpr size_t kPrefixBytes = 5;
 constexpr size_t kCallOverheadBytes = 2048;
 constexpr size_t kMaxQueryBytes = 4096;
+constexpr Duration kWatchInterval = 1s;
 
 }  // namespace
 
 void GrpcCall::Start(std::string_view path, std::string_view authorization) {
   const auto check_access = [&]() -> Status {
-    ASSIGN_OR_RETURN(const Rights rights, server_.access.Authenticate(authorization));
-    ASSIGN_OR_RETURN(method_, FindGrpcMethod(path));
-    RETURN_IF_ERROR(CheckRight(rights, GetRoute(method_.operation).right));
-    return server_.CheckBufferLimit();
+    const StatusOr<Rights> rights = pipeline_.Authenticate(authorization);
+    const StatusOr<GrpcMethod> method = FindGrpcMethod(path);
+    method_ = method.value_or(GrpcMethod());
+    if (const Right right = GetRoute(method_.operation).right; right != Right::kNone) {
+      RETURN_IF_ERROR(rights.status());
+      RETURN_IF_ERROR(method.status());
+      RETURN_IF_ERROR(CheckRight(*rights, right));
+    }
+    return pipeline_.CheckBufferLimit();
   };
   if (Status status = check_access(); !status.ok()) Fail(std::move(status));
+  pipeline_.UpdateBufferedBytes(kCallOverheadBytes);
 }
 
 void GrpcCall::Fail(Status error) {
@@ -35,7 +42,7 @@ void GrpcCall::Fail(Status error) {
 
 void GrpcCall::AppendInput(std::string_view bytes) {
   if (final_status_) return;
-  if (Status status = server_.CheckBufferLimit(); !status.ok()) return Fail(std::move(status));
+  if (Status status = pipeline_.CheckBufferLimit(); !status.ok()) return Fail(std::move(status));
   input_.Append(bytes);
   unacknowledged_byte_count_ += bytes.size();
 }
@@ -102,6 +109,11 @@ Status GrpcCall::ReadMessages() {
 }
 
 Status GrpcCall::StartRequest(std::string& message) {
+  if (method_.health != HealthMethod::kNone) {
+    const StatusOr<Operation> probe = ParseHealthRequest(message);
+    method_.operation = probe.value_or(Operation::kNone);
+    RETURN_IF_ERROR(probe.status());
+  }
   const Operation operation = method_.operation;
   if (operation == Operation::kModelReady || operation == Operation::kModelMetadata) {
     RETURN_IF_ERROR(CheckGrpcModelName(message, server_.options.model_name));
@@ -118,7 +130,9 @@ void GrpcCall::AppendResponse(const PendingRequest& request, TimePoint now) {
   const HttpServerOptions& options = server_.options;
   const Operation operation = method_.operation;
   const Status status = request.GetStatus();
-  if (operation == Operation::kInfer && (status.ok() || method_.is_streaming)) {
+  if (method_.health != HealthMethod::kNone) {
+    AppendHealthResponse(status);
+  } else if (operation == Operation::kInfer && (status.ok() || method_.is_streaming)) {
     inference::ModelStreamInferResponse response;
     if (const auto* score = std::get_if<ScoreReply>(&request.reply)) {
       output_stale_at_ =
@@ -148,6 +162,34 @@ void GrpcCall::AppendResponse(const PendingRequest& request, TimePoint now) {
   }
 }
 
+void GrpcCall::AppendHealthResponse(const Status& status) {
+  using Response = grpc::health::v1::HealthCheckResponse;
+  const bool is_watch = method_.health == HealthMethod::kWatch;
+  Response response;
+  if (method_.operation != Operation::kNone) {
+    response.set_status(status.ok() ? Response::SERVING : Response::NOT_SERVING);
+  } else if (is_watch && absl::IsNotFound(status)) {
+    response.set_status(Response::SERVICE_UNKNOWN);
+  } else {
+    final_status_ = status;
+    return;
+  }
+  if (watched_status_ != response.status()) AppendMessage(response.SerializeAsString());
+  if (is_watch) watched_status_ = response.status();
+}
+
+void GrpcCall::ContinueWatch(TimePoint now) {
+  if (!watched_status_ || !pipeline_.empty()) return;
+  if (server_.HasGracePeriodEnded()) {
+    watched_status_.reset();
+    final_status_ = server_.CheckNotDraining();
+  } else if (method_.operation == Operation::kReady &&
+             (server_.is_draining() || now >= written_at_ + kWatchInterval)) {
+    pipeline_.AddRequest(Operation::kReady);
+    pipeline_.StartReadinessProbe();
+  }
+}
+
 void GrpcCall::AppendMessage(std::string_view message) {
   std::string prefix(1, '\0');
   AppendValue(prefix, std::byteswap(static_cast<uint32_t>(message.size())));
@@ -156,13 +198,14 @@ void GrpcCall::AppendMessage(std::string_view message) {
 }
 
 std::optional<Status> GrpcCall::GetFinalStatus() const {
-  return pipeline_.empty() ? final_status_ : std::nullopt;
+  return pipeline_.empty() && !watched_status_ ? final_status_ : std::nullopt;
 }
 
 bool GrpcCall::HasExpired(TimePoint now) {
   const HttpLimits& limits = server_.options.limits;
   if (method_.is_streaming && server_.HasGracePeriodEnded()) Fail(server_.CheckNotDraining());
   if (!output_.empty()) return now >= std::min(output_stale_at_, written_at_ + limits.send_timeout);
+  ContinueWatch(now);
   const bool is_receiving = !method_.is_streaming || message_size_ || !input_.empty();
   receive_deadline_ = is_receiving && !pipeline_.IsFull()
                           ? std::min(receive_deadline_, now + limits.receive_timeout)

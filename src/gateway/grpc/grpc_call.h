@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "gateway/grpc/grpc_codec.h"
+#include "gateway/grpc/health.pb.h"
 #include "gateway/request_pipeline.h"
 #include "transport/byte_queue.h"
 
@@ -41,6 +42,8 @@ class GrpcCall {
   Status ReadMessages();
   Status StartRequest(std::string& message);
   void AppendResponse(const PendingRequest& request, TimePoint now);
+  void AppendHealthResponse(const Status& status);
+  void ContinueWatch(TimePoint now);
   void AppendMessage(std::string_view message);
 
   ThreadContext& thread_;
@@ -56,6 +59,8 @@ class GrpcCall {
   bool is_input_ended_ = false;
   // Present once the call takes no more input.
   std::optional<Status> final_status_;
+  // The last status that a health watch has sent. Absent once the watch must end.
+  std::optional<grpc::health::v1::HealthCheckResponse::ServingStatus> watched_status_;
 
   ByteQueue output_;
   TimePoint output_stale_at_ = kDistantFuture;

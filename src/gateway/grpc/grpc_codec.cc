@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "gateway/grpc/health.pb.h"
 #include "gateway/grpc/reflection.pb.h"
 #include "gateway/inference/tensor.h"
 #include "gateway/json_replies.h"
@@ -27,6 +28,8 @@ constexpr auto kMethods = std::to_array<GrpcMethod>({
     {"/inference.GRPCInferenceService/ServerMetadata", Operation::kServerMetadata},
     {"/inference.GRPCInferenceService/ModelReady", Operation::kModelReady},
     {"/inference.GRPCInferenceService/ModelMetadata", Operation::kModelMetadata},
+    {"/grpc.health.v1.Health/Check", Operation::kReady, false, HealthMethod::kCheck},
+    {"/grpc.health.v1.Health/Watch", Operation::kReady, false, HealthMethod::kWatch},
     {"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Operation::kReflection, true},
     {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", Operation::kReflection,
      true},
@@ -165,17 +168,33 @@ Status CheckGrpcModelName(std::string_view message, std::string_view model_name)
   return CheckModelName(request.name(), request.version(), model_name);
 }
 
+StatusOr<Operation> ParseHealthRequest(std::string_view message) {
+  grpc::health::v1::HealthCheckRequest request;
+  RETURN_IF_ERROR(ParseMessage(message, request));
+  const std::string& service = request.service();
+  if (service.empty() || service == "inference.GRPCInferenceService") return Operation::kReady;
+  if (service == "liveness") return Operation::kLive;
+  return MakeError(StatusCode::kNotFound, "unknown service {}", QuoteExcerpt(service));
+}
+
 std::string AnswerReflectionRequest(std::string_view message) {
   reflection::Request request;
   if (!ParseMessage(message, request).ok()) request.Clear();
-  const protobuf::FileDescriptor& file = *ModelInferRequest::descriptor()->file();
+  const std::array files = {ModelInferRequest::descriptor()->file(),
+                            grpc::health::v1::HealthCheckRequest::descriptor()->file()};
+  const auto found = std::ranges::find_if(files, [&](const protobuf::FileDescriptor* file) {
+    return request.file_by_filename() == file->name() ||
+           file->pool()->FindFileContainingSymbol(request.file_containing_symbol()) == file;
+  });
   reflection::Response response;
   response.set_original_request(request.SerializeAsString());
   if (request.has_list_services()) {
-    response.mutable_list_services_response()->add_service()->set_name(
-        file.service(0)->full_name());
-  } else if (request.file_by_filename() == file.name() ||
-             file.pool()->FindFileContainingSymbol(request.file_containing_symbol()) == &file) {
+    for (const protobuf::FileDescriptor* file : files) {
+      response.mutable_list_services_response()->add_service()->set_name(
+          file->service(0)->full_name());
+    }
+  } else if (found != files.end()) {
+    const protobuf::FileDescriptor& file = **found;
     protobuf::FileDescriptorProto description;
     file.CopyTo(&description);
     file.CopyJsonNameTo(&description);

@@ -10,10 +10,14 @@
 
 namespace neurocut {
 
+// The methods of grpc.health.v1.Health.
+enum class HealthMethod { kNone, kCheck, kWatch };
+
 struct GrpcMethod {
   std::string_view path;
   Operation operation = Operation::kNone;
   bool is_streaming = false;  // In both directions.
+  HealthMethod health = HealthMethod::kNone;
 };
 
 // Fails with kUnimplemented.
@@ -24,6 +28,8 @@ StatusOr<ScoreRequest> ParseGrpcInference(std::string_view message, std::string_
                                           RequestBuilder& builder, InferenceFormat& format);
 // For the request of ModelReady or ModelMetadata.
 Status CheckGrpcModelName(std::string_view message, std::string_view model_name);
+// Returns kLive or kReady, by the service that a HealthCheckRequest names.
+StatusOr<Operation> ParseHealthRequest(std::string_view message);
 
 // Returns the encoded response to any bytes that a client sends to server reflection.
 std::string AnswerReflectionRequest(std::string_view message);
