@@ -119,15 +119,14 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
 }
 
 void Reporter::AddStepFigures(wire::ClusterReport& report) const {
-  if (samples_.empty()) return;
   const TimePoint now = environment_.GetTime();
+  if (samples_.empty() || samples_.back().time < now - kWindow) return;
   StepSummary sum;
   sum.totals.active_counts.resize(samples_.front().summary.totals.active_counts.size());
-  uint64_t recent_row_count = 0;
   Duration duration{};
   for (const StepSample& sample : samples_) {
+    if (sample.time < now - kWindow) continue;
     const StepTotals& totals = sample.summary.totals;
-    if (sample.time >= now - kWindow) recent_row_count += totals.row_count;
     duration += sample.duration;
     sum.totals.row_count += totals.row_count;
     sum.visit_count += sample.summary.visit_count;
@@ -138,7 +137,7 @@ void Reporter::AddStepFigures(wire::ClusterReport& report) const {
   }
   const auto row_count = static_cast<double>(std::max<uint64_t>(1, sum.totals.row_count));
   report.set_trained_rows_per_second(
-      recent_row_count / ToSeconds(std::clamp<Duration>(now - start_time_, 1ms, kWindow)));
+      sum.totals.row_count / ToSeconds(std::clamp<Duration>(now - start_time_, 1ms, kWindow)));
   report.set_step_seconds(ToSeconds(duration) / samples_.size());
   report.set_log_loss(sum.log_loss_sum / row_count);
   report.set_mean_visits_per_row(sum.visit_count / row_count);
