@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/lineage.h"
 #include "tests/protocol/fake_environment.h"
 
 namespace neurocut {
@@ -24,12 +25,19 @@ class VersionReaderTest : public testing::Test {
     return {ticket, messages.at(0).message.version_read(), environment_.GetTime()};
   }
 
+  wire::Record MakeRecord(uint64_t version) const {
+    wire::Record record;
+    AppendEpochStart(epoch_id_, record);
+    record.set_version(version);
+    return record;
+  }
+
   void Reply(const wire::VersionRead& read, uint32_t controller_index, uint64_t version,
              std::optional<Duration> age = std::nullopt) {
     wire::VersionReply reply;
     *reply.mutable_stamp() = read.stamp();
     reply.set_sequence(read.sequence());
-    reply.mutable_head()->set_version(version);
+    *reply.mutable_head() = MakeRecord(version);
     if (age) reply.set_age_ns(age->count());
     reader_.HandleReply(topology_.GetController(controller_index), reply);
   }
@@ -39,6 +47,7 @@ class VersionReaderTest : public testing::Test {
   const Topology topology_{.controller_count = 3};
   FakeEnvironment environment_{topology_, topology_.GetGateway(0)};
   VersionReader reader_{environment_};
+  uint64_t epoch_id_ = 1;
 };
 
 TEST_F(VersionReaderTest, NeedsAMajorityOfDistinctControllers) {
@@ -116,6 +125,34 @@ TEST_F(VersionReaderTest, ReorderedRepliesNeverLowerTheVersion) {
   for (uint32_t index = 0; index < 3; ++index) Reply(earlier.message, index, 5);
   EXPECT_TRUE(reader_.IsComplete(later.ticket));
   EXPECT_EQ(current().version, Version(6));
+}
+
+TEST_F(VersionReaderTest, OlderHeadNeitherRefreshesNorConfirmsANewerRecord) {
+  const Read earlier = SendRead();
+  for (uint32_t index = 0; index < 2; ++index) Reply(earlier.message, index, 65, 0ms);
+  environment_.AdvanceTime(6s);
+  const Read later = SendRead();
+  for (uint32_t index = 0; index < 3; ++index) Reply(later.message, index, 26, 5ms);
+  EXPECT_FALSE(reader_.IsComplete(later.ticket));
+  EXPECT_EQ(current().version, Version(65));
+  EXPECT_EQ(current().committed_after, earlier.send_time);
+}
+
+TEST_F(VersionReaderTest, IgnoresAnotherHistoryAndKeepsReportingItsOwn) {
+  const Read earlier = SendRead();
+  for (uint32_t index = 0; index < 3; ++index) Reply(earlier.message, index, 65, 0ms);
+  const uint64_t expected_hash = HashRecord(MakeRecord(65));
+  environment_.AdvanceTime(6s);
+  epoch_id_ = 2;
+  for (const uint64_t version : {65, 66}) {
+    const Read later = SendRead();
+    for (uint32_t index = 0; index < 3; ++index) Reply(later.message, index, version, 5ms);
+    reader_.HandleCommitNotice(MakeRecord(version));
+    EXPECT_FALSE(reader_.IsComplete(later.ticket));
+  }
+  EXPECT_EQ(reader_.GetPassVersion().current.version, Version(65));
+  EXPECT_EQ(current().committed_after, earlier.send_time);
+  EXPECT_EQ(SendRead().message.seen_record().hash(), expected_hash);
 }
 
 TEST_F(VersionReaderTest, RepeatsAReadThatWasLost) {

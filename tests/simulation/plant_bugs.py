@@ -80,7 +80,7 @@ MUTATIONS = [
     (
         "answer version reads before reading the register",
         "protocol/controller/controller_node.cc",
-        "if (!election_.is_caught_up()) return;",
+        "if (!history_.is_confirmed()) return;",
         "",
     ),
     (

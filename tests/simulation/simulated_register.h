@@ -24,6 +24,10 @@ class SimulatedRegister {
   // The share of calls that time out although the register is available.
   void set_timeout_probability(double probability) { timeout_probability_ = probability; }
 
+  const RegisterValue& value() const { return value_; }
+  // Models old disks on all members, which is beyond what the start gate protects against.
+  void RestoreValue(RegisterValue value) { value_ = std::move(value); }
+
   // Replaces the member of the controller that `process` runs. The result is valid for as long as
   // this object, and calls back through the newest process of that controller.
   ConsensusRegister& Connect(const std::shared_ptr<SimulatedProcess>& process);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/lineage.h"
+
 namespace neurocut {
 namespace {
 
@@ -19,12 +21,15 @@ ControllerNode::ControllerNode(Environment& environment, const ModelSettings& se
       log_(environment, log, std::move(initial_ledger).value_or(Ledger(settings.initial_version))),
       peers_(environment),
       repairer_(environment, log_, peers_),
-      election_(environment, consensus, log_, peers_, clock_.incarnation()) {}
+      election_(environment, consensus, log_, peers_, clock_.incarnation()),
+      history_(environment, consensus, log_) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (!log_.is_open()) return;
   UpdateRole();
   if (message.has_server_status()) election_.ObserveServerStatus(sender);
+  const bool is_in_history = CheckHistory(sender, message);
+  if (!history_.status().ok()) return SendHistoryError(sender, message);
   switch (message.body_case()) {
     case wire::Envelope::kHeartbeat:
       if (environment_.topology().GetRole(sender) != Role::kController) return;
@@ -45,8 +50,8 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
     default:
-      return coordinator_ ? coordinator_->HandleMessage(sender, message)
-                          : Redirect(sender, message);
+      return coordinator_ && is_in_history ? coordinator_->HandleMessage(sender, message)
+                                           : Redirect(sender, message);
   }
 }
 
@@ -54,12 +59,71 @@ void ControllerNode::HandleLinkFailure(NodeId peer) {
   if (coordinator_) coordinator_->HandleLinkFailure(peer);
 }
 
+// Returns false if the message shows that its sender has seen a commit that the log lacks.
+bool ControllerNode::CheckHistory(NodeId sender, const wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kServerStatus:
+      return history_.CheckServer(sender, message.server_status());
+    case wire::Envelope::kVersionRead:
+      return history_.CheckGateway(sender, message.version_read().seen_record());
+    case wire::Envelope::kSubmissions:
+      return history_.CheckGateway(sender, message.submissions().seen_record());
+    case wire::Envelope::kHeartbeat:
+      history_.CheckController(sender, message.heartbeat());
+      return history_.status().ok();
+    default:
+      return true;
+  }
+}
+
+// The process keeps running, so that clients and operators get the error instead of a timeout.
+void ControllerNode::SendHistoryError(NodeId sender, const wire::Envelope& request) {
+  const std::string error(GetMessage(history_.status()));
+  wire::Envelope message;
+  if (request.has_version_read()) {
+    *message.mutable_version_reply()->mutable_stamp() = request.version_read().stamp();
+    message.mutable_version_reply()->set_history_error(error);
+    return environment_.Send(sender, message);
+  }
+  if (!request.has_report_query()) return;
+  message.mutable_query_reply()->set_request_id(request.report_query().request_id());
+  wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
+  report.set_coordinator(election_.locator().coordinator().value());
+  report.set_epoch(election_.locator().epoch().value());
+  report.set_phase("blocked");
+  report.set_detail(error);
+  report.set_has_user_batches(log_.ledger().has_user_batches());
+  for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
+    wire::NodeReport& entry = *report.add_nodes();
+    entry.set_node(node.value());
+    if (node == environment_.self() || history_.IsReporting(node)) {
+      entry.set_health(wire::NodeReport::LOADING);
+    }
+  }
+  environment_.Send(sender, message);
+}
+
+// Returns kDistantPast unless the head is known to have been committed after this process started.
+TimePoint ControllerNode::UpdateHeadCommitTime() {
+  if (const wire::Record* head = log_.head()) {
+    for (const wire::Stamp& stamp : head->stamps()) {
+      head_committed_after_ = std::max(head_committed_after_, clock_.GetStampTime(stamp));
+    }
+  }
+  return head_committed_after_;
+}
+
 void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& read) {
   if (environment_.topology().GetRole(gateway) != Role::kGateway) return;
   peers_.ObserveGateway(gateway);
-  if (read.has_write_back()) log_.AddRecord(read.write_back());
-  // Before it has read the register, this controller may know less than it told gateways earlier.
-  if (!election_.is_caught_up()) return;
+  // A lost record must not enter the log, which lacks its segments. The successor of a head from
+  // before this process's start may be one.
+  if (read.has_write_back() && UpdateHeadCommitTime() != kDistantPast &&
+      !HaveDiverged(*log_.head(), read.write_back())) {
+    log_.AddRecord(read.write_back());
+  }
+  // Until then, this controller may know less than it told gateways before its restart.
+  if (!history_.is_confirmed()) return;
   wire::Envelope message;
   wire::VersionReply& reply = *message.mutable_version_reply();
   *reply.mutable_stamp() = read.stamp();
@@ -67,11 +131,8 @@ void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& 
   *reply.mutable_hint() = election_.locator().MakeHint();
   if (const wire::Record* head = log_.head()) {
     *reply.mutable_head() = *head;
-    for (const wire::Stamp& stamp : head->stamps()) {
-      head_committed_after_ = std::max(head_committed_after_, clock_.GetStampTime(stamp));
-    }
-    if (head_committed_after_ != kDistantPast) {
-      reply.set_age_ns((environment_.GetTime() - head_committed_after_).count());
+    if (const TimePoint commit_time = UpdateHeadCommitTime(); commit_time != kDistantPast) {
+      reply.set_age_ns((environment_.GetTime() - commit_time).count());
     }
   }
   environment_.Send(gateway, message);
@@ -114,6 +175,7 @@ void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {
 }
 
 void ControllerNode::UpdateRole() {
+  if (!history_.status().ok() && election_.is_coordinator()) election_.Resign();
   if (coordinator_ &&
       (!election_.is_coordinator() || coordinator_->epoch() != election_.locator().epoch())) {
     environment_.Log(Severity::kWarning,
@@ -139,7 +201,10 @@ void ControllerNode::UpdateRole() {
 void ControllerNode::SendHeartbeatIfDue() {
   wire::Heartbeat& heartbeat = *heartbeat_.mutable_heartbeat();
   const wire::Record* head = log_.head();
-  const std::optional<Version> durable_version = log_.durable_version();
+  // Elections need a majority's pre-votes, and commits and acknowledgements its durable versions.
+  // An unconfirmed controller withholds both.
+  const std::optional<Version> durable_version =
+      history_.is_confirmed() ? log_.durable_version() : std::nullopt;
   // A coordinator that hears no majority cannot commit, so it must not keep the others from trying.
   const bool is_coordinator = election_.is_coordinator() && peers_.IsMajorityAlive();
   const bool has_news =
@@ -156,6 +221,8 @@ void ControllerNode::SendHeartbeatIfDue() {
   heartbeat.set_is_coordinator(is_coordinator);
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
   election_.FillHeartbeat(heartbeat);
+  if (!history_.is_confirmed()) heartbeat.set_has_lost_coordinator(false);
+  heartbeat.mutable_history_error()->assign(GetMessage(history_.status()));
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
   peers_.ObserveHeartbeat(environment_.self(), heartbeat);
@@ -166,10 +233,14 @@ void ControllerNode::SendHeartbeatIfDue() {
 
 TimePoint ControllerNode::Advance() {
   if (!log_.is_open()) return kDistantFuture;
+  if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
   UpdateRole();
   log_.Advance();
   SendHeartbeatIfDue();
-  const TimePoint coordinator_time = coordinator_ ? coordinator_->Advance() : kDistantFuture;
+  // A coordinator whose log is behind another node awaits its own write, has been replaced, or has
+  // lost commits.
+  const TimePoint coordinator_time =
+      coordinator_ && !history_.has_pending_claims() ? coordinator_->Advance() : kDistantFuture;
   log_.Advance();
   return std::min(
       {coordinator_time, election_.Advance(), repairer_.Advance(), next_heartbeat_time_});

@@ -5,6 +5,7 @@
 #include "model/settings.h"
 #include "protocol/controller/coordinator.h"
 #include "protocol/controller/election.h"
+#include "protocol/controller/history_guard.h"
 #include "protocol/controller/log_repairer.h"
 #include "protocol/controller/log_replica.h"
 #include "protocol/controller/peer_tracker.h"
@@ -34,6 +35,9 @@ class ControllerNode final : public Node {
   TimePoint Advance() override;
 
  private:
+  bool CheckHistory(NodeId sender, const wire::Envelope& message);
+  void SendHistoryError(NodeId sender, const wire::Envelope& request);
+  TimePoint UpdateHeadCommitTime();
   void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
   void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
   void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
@@ -49,6 +53,7 @@ class ControllerNode final : public Node {
   PeerTracker peers_;
   LogRepairer repairer_;
   Election election_;
+  HistoryGuard history_;
   std::optional<Coordinator> coordinator_;
 
   wire::Envelope heartbeat_;  // The last one sent.

@@ -1,5 +1,7 @@
 #include "protocol/controller/directive_builder.h"
 
+#include "protocol/lineage.h"
+
 namespace neurocut {
 
 wire::Envelope DirectiveBuilder::BuildDirective(NodeId server, const wire::Stamp& stamp,
@@ -13,6 +15,7 @@ wire::Envelope DirectiveBuilder::BuildDirective(NodeId server, const wire::Stamp
   for (const NodeId peer : roster_planner_.ListPeers(server)) directive.add_peers(peer.value());
   for (const NodeId source : ChooseSources(server)) directive.add_sources(source.value());
   if (head != nullptr) {
+    *directive.mutable_head() = MakeRecordId(*head);
     directive.set_oldest_needed_version(head->previous_checkpoint().state().version());
   }
   recovery_.FillDirective(server, directive);

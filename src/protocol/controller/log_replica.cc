@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
+#include "protocol/lineage.h"
 
 namespace neurocut {
 namespace {
@@ -19,8 +19,6 @@ Status CheckArithmeticVersion(const wire::Record& record) {
 }
 
 }  // namespace
-
-uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
 
 LogReplica::LogReplica(Environment& environment, Directory& directory, Ledger initial_ledger)
     : environment_(environment),
@@ -67,6 +65,11 @@ const wire::Record* LogReplica::head() const {
 const wire::Record* LogReplica::FindRecord(Version version) const {
   const auto found = records_.find(version);
   return found == records_.end() ? nullptr : &found->second.record;
+}
+
+std::optional<uint64_t> LogReplica::FindHash(Version version) const {
+  const auto found = records_.find(version);
+  return found == records_.end() ? std::nullopt : std::optional(found->second.hash);
 }
 
 Version LogReplica::GetOldestNeededVersion() const {

@@ -8,13 +8,11 @@
 
 #include "protocol/controller/ledger.h"
 #include "protocol/identifiers.h"
+#include "protocol/lineage.h"
 #include "runtime/environment.h"
 #include "storage/log_files.h"
 
 namespace neurocut {
-
-// The hash that the next record carries.
-uint64_t HashRecord(const wire::Record& record);
 
 // One controller's copy of the training log, and the ledger that follows from it.
 //
@@ -32,6 +30,7 @@ class LogReplica {
   // The newest known record, or nullptr.
   const wire::Record* head() const;
   const wire::Record* FindRecord(Version version) const;
+  std::optional<uint64_t> FindHash(Version version) const;
   const Ledger& ledger() const { return ledger_; }
   // The disk alone suffices to recover the ledger and to replay up to this version.
   std::optional<Version> durable_version() const { return durable_version_; }

@@ -77,13 +77,18 @@ TimePoint BatchForwarder::Advance() {
       request.submit_time = now + kResubmitDelay;
     }
     if (message_bytes >= kMaxMessageBytes) {
-      environment_.Send(locator_.coordinator(), std::exchange(message, {}));
+      SendSubmissions(std::exchange(message, {}));
       message_bytes = 0;
     }
     next_scan_time_ = std::min({next_scan_time_, request.submit_time, request.deadline});
   }
-  if (message.has_submissions()) environment_.Send(locator_.coordinator(), message);
+  if (message.has_submissions()) SendSubmissions(std::move(message));
   return next_scan_time_;
+}
+
+void BatchForwarder::SendSubmissions(wire::Envelope message) {
+  *message.mutable_submissions()->mutable_seen_record() = versions_.seen_record_id();
+  environment_.Send(locator_.coordinator(), message);
 }
 
 void BatchForwarder::HandleOutcomes(const wire::Outcomes& outcomes) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/coordinator_locator.h"
+#include "protocol/gateway/version_reader.h"
 #include "runtime/environment.h"
 #include "runtime/gateway_service.h"
 
@@ -13,9 +14,11 @@ namespace neurocut {
 class BatchForwarder {
  public:
   // The arguments must outlive this object.
-  BatchForwarder(Environment& environment, const CoordinatorLocator& locator)
+  BatchForwarder(Environment& environment, const CoordinatorLocator& locator,
+                 const VersionReader& versions)
       : environment_(environment),
         locator_(locator),
+        versions_(versions),
         next_request_id_(environment.DrawRandomBits() >> 1) {}
 
   void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply);
@@ -35,12 +38,14 @@ class BatchForwarder {
   };
   using RequestMap = std::map<uint64_t, Request>;
 
+  void SendSubmissions(wire::Envelope message);
   void HandleOutcome(const wire::Outcome& outcome);
   void ScheduleSubmission(Request& request, TimePoint time);
   void Answer(RequestMap::iterator request, StatusOr<TrainReply> reply);
 
   Environment& environment_;
   const CoordinatorLocator& locator_;
+  const VersionReader& versions_;
   uint64_t next_request_id_;
   RequestMap requests_;  // By id, and so by age.
   uint64_t byte_count_ = 0;

@@ -25,7 +25,7 @@ GatewayNode::GatewayNode(Environment& environment, const ModelSettings& settings
       versions_(environment),
       dispatcher_(MakeDispatcher(environment, settings, versions_)),
       scores_(environment, settings, versions_, *dispatcher_),
-      batches_(environment, locator_),
+      batches_(environment, locator_, versions_),
       queries_(environment, versions_),
       exports_(environment, settings, versions_) {}
 

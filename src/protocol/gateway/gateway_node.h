@@ -27,18 +27,22 @@ class GatewayNode final : public Node, public GatewayService {
   TimePoint Advance() override;
 
   void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     scores_.Score(std::move(request), std::move(on_reply));
   }
   void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     batches_.Train(std::move(request), std::move(on_reply));
   }
   void GetStatus(ReplyHandler<StatusReply> on_reply) override {
     queries_.GetStatus(std::move(on_reply));
   }
   void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     queries_.GetProducer(std::move(producer_id), std::move(on_reply));
   }
   void Export(wire::ExportRequest request, ReplyHandler<wire::ExportReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     exports_.Export(std::move(request), std::move(on_reply));
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/lineage.h"
+
 namespace neurocut {
 namespace {
 
@@ -35,7 +37,19 @@ VersionSnapshot VersionReader::GetPassVersion() const {
 
 void VersionReader::HandleCommitNotice(wire::Record record) {
   if (noticed_record_ && noticed_record_->version() >= record.version()) return;
+  if (IsOfAnotherHistory(record)) return;
   noticed_record_ = std::make_shared<wire::Record>(std::move(record));
+  ObserveRecord(noticed_record_);
+}
+
+bool VersionReader::IsOfAnotherHistory(const wire::Record& record) const {
+  return seen_record_ && HaveDiverged(*seen_record_, record);
+}
+
+void VersionReader::ObserveRecord(const std::shared_ptr<const wire::Record>& record) {
+  if (seen_record_ && seen_record_->version() >= record->version()) return;
+  seen_record_ = record;
+  seen_record_id_ = MakeRecordId(*record);
 }
 
 TimePoint VersionReader::Advance() {
@@ -69,6 +83,7 @@ void VersionReader::SendRead(ReadTicket ticket, const std::vector<NodeId>& recei
   wire::VersionRead& read = *message.mutable_version_read();
   *read.mutable_stamp() = clock_.TakeStamp();
   read.set_sequence(ticket.value());
+  *read.mutable_seen_record() = seen_record_id_;
   if (write_back != nullptr) *read.mutable_write_back() = *write_back;
   environment_.Multicast(receivers, message);
 }
@@ -76,8 +91,13 @@ void VersionReader::SendRead(ReadTicket ticket, const std::vector<NodeId>& recei
 void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
   const TimePoint send_time = clock_.GetStampTime(reply.stamp());
   const Topology& topology = environment_.topology();
-  if (send_time == kDistantPast || topology.GetRole(controller) != Role::kController ||
-      !reply.has_head()) {
+  if (send_time == kDistantPast || topology.GetRole(controller) != Role::kController) return;
+  history_status_ =
+      reply.history_error().empty() ? OkStatus() : absl::UnavailableError(reply.history_error());
+  Controller& entry = controllers_[topology.GetControllerIndex(controller)];
+  // An older head, from a reordered reply or an old disk, proves nothing about entry.record.
+  if (!reply.has_head() || (entry.record && reply.head().version() < entry.record->version()) ||
+      IsOfAnotherHistory(reply.head())) {
     return;
   }
   if (ReadTicket(reply.sequence()) == sent_ticket_ &&
@@ -85,10 +105,10 @@ void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
       std::ranges::count(first_responders_, controller) == 0) {
     first_responders_.push_back(controller);
   }
-  Controller& entry = controllers_[topology.GetControllerIndex(controller)];
   entry.ticket = std::max(entry.ticket, ReadTicket(reply.sequence()));
   if (!entry.record || entry.record->version() < reply.head().version()) {
     entry.record = std::make_shared<wire::Record>(std::move(*reply.mutable_head()));
+    ObserveRecord(entry.record);
   }
   // The controller measured the age after send_time, and later versions were committed later still.
   if (reply.has_age_ns()) {
@@ -115,6 +135,7 @@ void VersionReader::CompleteReads() {
   for (const Controller* controller : by_version) {
     if (controller->record->version() > held.record->version()) continue;
     tickets.push_back(controller->ticket);
+    if (controller->record->version() < held.record->version()) continue;
     committed_after = std::max(committed_after, controller->committed_after);
   }
   snapshot_ = {held.record, {Version(held.record->version()), committed_after}};

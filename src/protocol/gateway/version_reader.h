@@ -38,6 +38,10 @@ class VersionReader {
   // The version for a new pass: snapshot(), or a later commit that the next read will probably
   // find. No client may see it before snapshot() has reached it.
   VersionSnapshot GetPassVersion() const;
+  // The newest record that this process has seen. Empty before the first.
+  const wire::RecordId& seen_record_id() const { return seen_record_id_; }
+  // An error while the controllers report that they have lost commits.
+  const Status& history_status() const { return history_status_; }
 
   void HandleCommitNotice(wire::Record record);
   void HandleReply(NodeId controller, wire::VersionReply& reply);
@@ -51,6 +55,8 @@ class VersionReader {
     TimePoint committed_after = kDistantPast;
   };
 
+  bool IsOfAnotherHistory(const wire::Record& record) const;
+  void ObserveRecord(const std::shared_ptr<const wire::Record>& record);
   bool HasUnconfirmedCommit() const;
   void CompleteReads();
   void SendRead(ReadTicket ticket, const std::vector<NodeId>& receivers,
@@ -69,6 +75,9 @@ class VersionReader {
   Version written_back_version_;
   VersionSnapshot snapshot_;
   std::shared_ptr<const wire::Record> noticed_record_;
+  std::shared_ptr<const wire::Record> seen_record_;
+  wire::RecordId seen_record_id_;
+  Status history_status_;
 };
 
 }  // namespace neurocut
