@@ -54,5 +54,20 @@ TEST_F(NewerLedgerTest, QueryFailsIfNoMajorityConfirmsTheLedgerVersion) {
   EXPECT_EQ(result_.status().code(), StatusCode::kUnavailable);
 }
 
+TEST_F(NewerLedgerTest, FewOfManyProducerQueriesAreInFlightAndAllTimeOut) {
+  int failure_count = 0;
+  for (int count = 0; count < 4000; ++count) {
+    runner_.GetProducer("other", [&](const StatusOr<ProducerReply>& reply) {
+      failure_count += reply.ok() ? 0 : 1;
+    });
+  }
+  AnswerVersionRead(5);
+  EXPECT_LE(environment_.TakeMessages().size(), 8 * topology_.controller_count);
+  environment_.AdvanceTime(2s);
+  while (runner_.Advance() <= environment_.GetTime()) {
+  }
+  EXPECT_EQ(failure_count, 4000);
+}
+
 }  // namespace
 }  // namespace neurocut

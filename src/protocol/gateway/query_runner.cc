@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kProducerTimeout = 2s;
 constexpr Duration kResendInterval = 100ms;
+// Controllers answer on the thread that commits steps.
+constexpr ptrdiff_t kMaxProducerQueriesInFlight = 8;
 
 }  // namespace
 
@@ -31,11 +33,9 @@ void QueryRunner::GetStatus(ReplyHandler<StatusReply> on_reply) {
 }
 
 void QueryRunner::GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) {
-  const uint64_t request_id = environment_.DrawRandomBits();
-  Query& query = queries_[request_id];
-  query.message.mutable_producer_query()->set_request_id(request_id);
+  Query& query = queued_producer_queries_.emplace_back();
+  query.message.mutable_producer_query()->set_request_id(environment_.DrawRandomBits());
   query.message.mutable_producer_query()->set_producer_id(std::move(producer_id));
-  query.ticket = versions_.StartRead();
   query.deadline = environment_.GetTime() + kProducerTimeout;
   query.on_done = [on_reply = std::move(on_reply)](const std::optional<VersionSnapshot>& version,
                                                    std::optional<wire::QueryReply> answer) mutable {
@@ -45,6 +45,23 @@ void QueryRunner::GetProducer(std::string producer_id, ReplyHandler<ProducerRepl
     const auto& ranges = answer->producer().ranges();
     on_reply(ProducerReply{Version(answer->ledger_version()), {ranges.begin(), ranges.end()}});
   };
+  StartQueuedQueries();
+}
+
+bool QueryRunner::StartQueuedQueries() {
+  if (queued_producer_queries_.empty()) return false;
+  const ptrdiff_t in_flight_count = std::ranges::count_if(
+      queries_, [](const auto& entry) { return entry.second.message.has_producer_query(); });
+  const ptrdiff_t start_count =
+      std::min(kMaxProducerQueriesInFlight - in_flight_count, std::ssize(queued_producer_queries_));
+  for (ptrdiff_t index = 0; index < start_count; ++index) {
+    Query& query = queued_producer_queries_.front();
+    query.ticket = versions_.StartRead();
+    const uint64_t request_id = query.message.producer_query().request_id();
+    queries_.emplace(request_id, std::move(query));
+    queued_producer_queries_.pop_front();
+  }
+  return start_count > 0;
 }
 
 void QueryRunner::HandleReply(wire::QueryReply& reply) {
@@ -82,7 +99,7 @@ TimePoint QueryRunner::Advance() {
     }
     deadline = std::min(deadline, query.send_time + kResendInterval);
   }
-  return deadline;
+  return StartQueuedQueries() ? now : deadline;
 }
 
 }  // namespace neurocut

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,9 +36,13 @@ class QueryRunner {
         on_done;
   };
 
+  // Returns whether it has started any.
+  bool StartQueuedQueries();
+
   Environment& environment_;
   VersionReader& versions_;
-  std::map<uint64_t, Query> queries_;  // By request id.
+  std::map<uint64_t, Query> queries_;          // By request id.
+  std::deque<Query> queued_producer_queries_;  // Bounded by the limits of the client connections.
 };
 
 }  // namespace neurocut
