@@ -22,6 +22,7 @@ namespace {
 constexpr std::string_view kPath = "/v1/export";
 constexpr uint64_t kMaxChunksInFlight = 2;  // For each thread.
 constexpr uint64_t kChunksPerPart = 256;    // At most 48 MiB.
+constexpr uint64_t kCountsOnlyChunkIndex = UINT64_MAX;
 
 // The chunks [begin, end) of a partition, which become one part. They arrive sorted.
 struct ChunkRange {
@@ -41,6 +42,15 @@ std::vector<ChunkRange> SplitRange(ChunkRange range) {
     parts.push_back({range.partition, begin, std::min(begin + kChunksPerPart, range.end)});
   }
   return parts;
+}
+
+std::string EncodeRead(uint64_t export_id, uint32_t partition, uint64_t chunk_index) {
+  wire::ExportRequest request;
+  request.set_action(wire::ExportRequest::READ);
+  request.set_export_id(export_id);
+  request.set_partition(partition);
+  request.set_chunk_index(chunk_index);
+  return request.SerializeAsString();
 }
 
 Status MakeMalformedReplyError() {
@@ -98,7 +108,7 @@ class ChunkReader {
 
   // Writes the neurons of `partition`, and returns what reading its connections requires.
   StatusOr<PartitionIndex> CopyNeurons(uint32_t partition, NetworkWriter& writer) {
-    RequestChunk(partition, UINT64_MAX);  // The reply has only the counts.
+    RequestChunk(partition, kCountsOnlyChunkIndex);
     ASSIGN_OR_RETURN(const wire::ExportReply reply, ParseReply(client_.AwaitResponse()));
     PartitionIndex index{.connection_ranges = SplitRange(
                              {partition, reply.neuron_chunk_count(), reply.chunk_count()})};
@@ -131,12 +141,7 @@ class ChunkReader {
 
  private:
   void RequestChunk(uint32_t partition, uint64_t chunk_index) {
-    wire::ExportRequest request;
-    request.set_action(wire::ExportRequest::READ);
-    request.set_export_id(export_id_);
-    request.set_partition(partition);
-    request.set_chunk_index(chunk_index);
-    client_.EnqueuePost(kPath, request.SerializeAsString());
+    client_.EnqueuePost(kPath, EncodeRead(export_id_, partition, chunk_index));
   }
 
   BlockingClient client_;
@@ -188,10 +193,35 @@ void ReleaseLease(const std::vector<Endpoint>& endpoints, uint64_t export_id) {
   }
 }
 
-StatusOr<ModelFile> WriteExport(const std::vector<Endpoint>& endpoints,
+// Only the gateway that starts an export creates its lease, and that gateway may reach no server.
+// So this reads from every partition through it.
+StatusOr<wire::ExportReply> AcquireLease(const Endpoint& endpoint) {
+  BlockingClient client({endpoint});
+  ASSIGN_OR_RETURN(wire::ExportReply start, ParseReply(client.Post(kPath, /*json_body=*/"")));
+  for (uint32_t partition = 0; partition < start.partition_count(); ++partition) {
+    client.EnqueuePost(kPath, EncodeRead(start.export_id(), partition, kCountsOnlyChunkIndex));
+  }
+  for (uint32_t partition = 0; partition < start.partition_count(); ++partition) {
+    if (const Status status = client.AwaitResponse().status(); !status.ok()) {
+      ReleaseLease({endpoint}, start.export_id());
+      return AddContext(status, "cannot start the export through " + endpoint.url.ToString());
+    }
+  }
+  return start;
+}
+
+// Tries each endpoint once, and moves those that fail to the end.
+StatusOr<wire::ExportReply> StartExport(std::vector<Endpoint>& endpoints) {
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    StatusOr<wire::ExportReply> start = AcquireLease(endpoints.front());
+    if (start.ok() || attempt_count == endpoints.size()) return start;
+    std::ranges::rotate(endpoints, endpoints.begin() + 1);
+  }
+}
+
+StatusOr<ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                 const std::filesystem::path& directory, ExportLimits limits) {
-  ASSIGN_OR_RETURN(wire::ExportReply start,
-                   ParseReply(BlockingClient(endpoints).Post(kPath, /*json_body=*/"")));
+  ASSIGN_OR_RETURN(wire::ExportReply start, StartExport(endpoints));
   absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
   ASSIGN_OR_RETURN(ModelFile model, WriteLedger(start, directory));
   NetworkWriter writer(directory, std::move(model));
