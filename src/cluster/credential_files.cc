@@ -31,6 +31,14 @@ Status WriteCredential(const Credential& credential, const fs::path& certificate
   return WriteFileAtomically(certificate_path, credential.certificate_pem);
 }
 
+StatusOr<Credential> ReadAuthority(const fs::path& authority_directory) {
+  Credential authority;
+  ASSIGN_OR_RETURN(authority.certificate_pem,
+                   ReadWholeFile(authority_directory / kAuthorityFileName));
+  ASSIGN_OR_RETURN(authority.key_pem, ReadWholeFile(authority_directory / kAuthorityKeyFileName));
+  return authority;
+}
+
 Status CopyCredentialFile(const fs::path& source_directory, std::string_view name,
                           const fs::path& directory, FileAccess access) {
   ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(source_directory / name));
@@ -59,10 +67,7 @@ Status CreateAuthorityFiles(const fs::path& authority_directory, const std::stri
 
 Status WriteNodeCredentials(const fs::path& authority_directory, const NodeConfig& node,
                             const fs::path& directory) {
-  Credential authority;
-  ASSIGN_OR_RETURN(authority.certificate_pem,
-                   ReadWholeFile(authority_directory / kAuthorityFileName));
-  ASSIGN_OR_RETURN(authority.key_pem, ReadWholeFile(authority_directory / kAuthorityKeyFileName));
+  ASSIGN_OR_RETURN(const Credential authority, ReadAuthority(authority_directory));
   ASSIGN_OR_RETURN(const Credential credential,
                    IssueNodeCertificate(authority, node.name, {&node.host, 1}));
   const TlsFiles files = GetTlsFiles(directory, node.name);
@@ -78,6 +83,17 @@ Status WriteClientCredentials(const fs::path& authority_directory, const fs::pat
   }
   return CopyCredentialFile(authority_directory, kAuthorityFileName, directory,
                             FileAccess::kPublic);
+}
+
+Status WriteBrowserCertificate(const fs::path& authority_directory, const ClusterConfig& config,
+                               const fs::path& directory) {
+  ASSIGN_OR_RETURN(const Credential authority, ReadAuthority(authority_directory));
+  std::vector<std::string> hosts;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kGateway) hosts.push_back(node.host);
+  }
+  ASSIGN_OR_RETURN(const std::string certificate, CreateConstrainedAuthority(authority, hosts));
+  return WriteFileAtomically(directory / "browser.crt", certificate);
 }
 
 TlsFiles GetTlsFiles(const fs::path& directory, const std::string& node_name) {

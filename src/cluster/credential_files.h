@@ -1,6 +1,7 @@
 // The files of a credentials directory (docs/security.md):
 //   ca.crt                                  the authority's certificate
 //   ca.key                                  its key, in the operator's directory only
+//   browser.crt                             ca.crt, constrained to the gateways' hosts
 //   <node>.crt, <node>.key                  one node's certificate and key
 //   {score,train,monitor,admin}.token       bearer tokens, one on each line
 #pragma once
@@ -31,6 +32,11 @@ Status WriteNodeCredentials(const std::filesystem::path& authority_directory,
 // Writes the authority's certificate and the tokens into `directory`.
 Status WriteClientCredentials(const std::filesystem::path& authority_directory,
                               const std::filesystem::path& directory);
+
+// Writes browser.crt into `directory`. ca.crt itself has no name constraints, because it must stay
+// valid for the hosts that later replace others.
+Status WriteBrowserCertificate(const std::filesystem::path& authority_directory,
+                               const ClusterConfig& config, const std::filesystem::path& directory);
 
 TlsFiles GetTlsFiles(const std::filesystem::path& directory, const std::string& node_name);
 

@@ -63,6 +63,7 @@ Status WriteClusterFiles(const ClusterConfig& config, const fs::path& directory)
   }
   RETURN_IF_ERROR(WriteFileAtomically(directory / "client" / "urls",
                                       absl::StrJoin(config.ListUrls(), ",") + "\n"));
+  RETURN_IF_ERROR(WriteBrowserCertificate(directory / "authority", config, directory / "client"));
   return WriteFileAtomically(directory / kClusterFileName, text);
 }
 

@@ -6,7 +6,9 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -77,8 +79,8 @@ std::string CopyContent(const Bio& memory) {
 
 // The certificate is self-signed if `signer` is null.
 StatusOr<Credential> CreateCredential(const std::string& name, const Extensions& extensions,
-                                      const Signer* signer) {
-  const Key key(EVP_EC_gen("P-256"));
+                                      const Signer* signer,
+                                      const Key& key = Key(EVP_EC_gen("P-256"))) {
   const Certificate certificate(X509_new());
   const Bio certificate_pem(BIO_new(BIO_s_mem()));
   const Bio key_pem(BIO_new(BIO_s_mem()));
@@ -96,6 +98,38 @@ StatusOr<Credential> CreateCredential(const std::string& name, const Extensions&
                             fmt::format("cannot create a certificate for \"{}\"", name));
   }
   return Credential{CopyContent(certificate_pem), CopyContent(key_pem)};
+}
+
+Extensions MakeAuthorityExtensions() {
+  return {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+          {NID_key_usage, "critical,keyCertSign,cRLSign"},
+          {NID_subject_key_identifier, "hash"}};
+}
+
+StatusOr<std::set<std::string>> ListCertifiedHosts(std::span<const std::string> hosts) {
+  std::set<std::string> certified_hosts = {"localhost", "127.0.0.1"};
+  for (const std::string& host : hosts) {
+    RETURN_IF_ERROR(ValidateHost(host));
+    certified_hosts.insert(host);
+  }
+  return certified_hosts;
+}
+
+std::string FormatNameConstraints(const std::set<std::string>& hosts) {
+  std::string constraints = "critical";
+  for (const std::string& host : hosts) {
+    if (IsIpAddress(host)) {
+      constraints += fmt::format(
+          ",permitted;IP:{}/{}", host,
+          host.contains(':') ? "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff" : "255.255.255.255");
+      continue;
+    }
+    constraints += ",permitted;DNS:" + host;
+    // A permitted name includes its subdomains, and a host may be named like a top-level domain.
+    const auto is_subdomain = [&](const std::string& other) { return other.ends_with("." + host); };
+    if (std::ranges::none_of(hosts, is_subdomain)) constraints += ",excluded;DNS:." + host;
+  }
+  return constraints;
 }
 
 StatusOr<std::shared_ptr<SSL_CTX>> CreateContext(int verify_mode) {
@@ -138,19 +172,30 @@ Status LoadIdentity(SSL_CTX* context, const TlsFiles& files) {
 }  // namespace
 
 StatusOr<Credential> CreateCertificateAuthority(const std::string& name) {
-  return CreateCredential(name,
-                          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                           {NID_key_usage, "critical,keyCertSign,cRLSign"},
-                           {NID_subject_key_identifier, "hash"}},
-                          nullptr);
+  return CreateCredential(name, MakeAuthorityExtensions(), nullptr);
+}
+
+StatusOr<std::string> CreateConstrainedAuthority(const Credential& authority,
+                                                 std::span<const std::string> hosts) {
+  ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
+  ASSIGN_OR_RETURN(const std::set<std::string> certified_hosts, ListCertifiedHosts(hosts));
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(signer.certificate.get()), NID_commonName,
+                            name.data(), name.size());
+  Extensions extensions = MakeAuthorityExtensions();
+  extensions.emplace_back(NID_ext_key_usage, "serverAuth");
+  extensions.emplace_back(NID_name_constraints, FormatNameConstraints(certified_hosts));
+  ASSIGN_OR_RETURN(const Credential credential,
+                   CreateCredential(name.data(), extensions, nullptr, signer.key));
+  return credential.certificate_pem;
 }
 
 StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std::string& node_name,
                                           std::span<const std::string> hosts) {
   ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
-  std::string alternative_names = "DNS:localhost,IP:127.0.0.1";
-  for (const std::string& host : hosts) {
-    RETURN_IF_ERROR(ValidateHost(host));
+  ASSIGN_OR_RETURN(const std::set<std::string> certified_hosts, ListCertifiedHosts(hosts));
+  std::string alternative_names;
+  for (const std::string& host : certified_hosts) {
     alternative_names += (IsIpAddress(host) ? ",IP:" : ",DNS:") + host;
   }
   return CreateCredential(node_name,
@@ -159,7 +204,7 @@ StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std
                            {NID_ext_key_usage, "serverAuth,clientAuth"},
                            {NID_subject_key_identifier, "hash"},
                            {NID_authority_key_identifier, "keyid"},
-                           {NID_subject_alt_name, alternative_names}},
+                           {NID_subject_alt_name, alternative_names.substr(1)}},
                           &signer);
 }
 
@@ -180,6 +225,12 @@ StatusOr<TlsContext> TlsContext::CreateMutual(const TlsFiles& files) {
 
 StatusOr<TlsContext> TlsContext::CreateServer(const TlsFiles& files) {
   ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_NONE));
+  if (SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM+AES128:ECDHE+AESGCM:ECDHE+CHACHA20") !=
+          1) {
+    return TakeOpenSslError(StatusCode::kInternal, "cannot enable TLS 1.2");
+  }
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
   RETURN_IF_ERROR(LoadIdentity(context.get(), files));
   return TlsContext(std::move(context));
 }

@@ -27,6 +27,12 @@ StatusOr<Credential> CreateCertificateAuthority(const std::string& name);
 StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std::string& node_name,
                                           std::span<const std::string> hosts);
 
+// Returns a second certificate for the authority's name and key, in PEM format. A client that
+// trusts only this one accepts server certificates for `hosts`, "localhost" and 127.0.0.1, and no
+// others.
+StatusOr<std::string> CreateConstrainedAuthority(const Credential& authority,
+                                                 std::span<const std::string> hosts);
+
 // Returns 256 bits from the system's secure generator as 64 hexadecimal digits.
 StatusOr<std::string> GenerateBearerToken();
 
@@ -43,7 +49,8 @@ class TlsContext {
  public:
   // For either side. Presents the certificate, and requires one signed by `files.authority`.
   static StatusOr<TlsContext> CreateMutual(const TlsFiles& files);
-  // Presents the certificate and asks for none. Ignores `files.authority`.
+  // Presents the certificate and asks for none. Ignores `files.authority`. Also accepts TLS 1.2
+  // with ECDHE and AEAD ciphers, the newest version that some proxies offer by default.
   static StatusOr<TlsContext> CreateServer(const TlsFiles& files);
   // Presents no certificate. An empty `authority` selects the system's authorities.
   static StatusOr<TlsContext> CreateClient(const std::filesystem::path& authority);

@@ -11,9 +11,9 @@ import struct
 import subprocess
 from urllib.parse import urlsplit
 
-import h2.connection
 import pytest
-from harness.processes import TIMEOUT_SECONDS, get_error_output, list_descendants
+from harness.grpc_call import call_grpc_method
+from harness.processes import TIMEOUT_SECONDS, get_error_output, list_descendants, run_neurocut
 from harness.workload import PROBE_ROWS, make_batch
 
 VERSION_REQUEST = b"GET /version HTTP/1.0\r\n\r\n"
@@ -87,31 +87,6 @@ def list_listening_addresses(deployment):
             host, _, port = line.split()[4].rpartition(":")
             addresses.add((host, int(port)))
     return addresses
-
-
-def call_grpc_method(gateway, method):
-    """Sends one empty message, and returns the gRPC status code and the reply's bytes."""
-    url = urlsplit(gateway.url)
-    headers = {":method": "POST", ":scheme": "https", ":authority": url.netloc}
-    headers |= {":path": f"/{method}", "content-type": "application/grpc"}
-    if gateway.token:
-        headers["authorization"] = f"Bearer {gateway.token}"
-    session = h2.connection.H2Connection()
-    session.initiate_connection()
-    session.send_headers(1, headers.items())
-    session.send_data(1, bytes(5), end_stream=True)
-    context = ssl.create_default_context(cafile=gateway.ca_file)
-    context.set_alpn_protocols(["h2"])
-    connection = socket.create_connection((url.hostname, url.port), timeout=TIMEOUT_SECONDS)
-    reply = b""
-    with context.wrap_socket(connection, server_hostname=url.hostname) as stream:
-        stream.sendall(session.data_to_send())
-        while chunk := stream.recv(1 << 16):
-            for event in session.receive_data(chunk):
-                reply += getattr(event, "data", b"")
-                if status_code := dict(getattr(event, "headers", ())).get(b"grpc-status"):
-                    return int(status_code), reply
-    raise AssertionError(f"{method} ended without a grpc-status")
 
 
 def test_internal_ports_need_the_clusters_certificate(create_deployment):
@@ -189,6 +164,46 @@ def test_gateway_without_tokens_refuses_posts_from_web_pages(start_cluster):
         connection.request("POST", "/v1/train", json.dumps(make_batch(0)), headers)
         assert connection.getresponse().status == 403
     assert not gateway.train_batch(make_batch(0))["duplicate"]
+
+
+def fetch_status_code(address, method, path, body, headers):
+    connection = http.client.HTTPConnection(*address, timeout=TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        connection.request(method, path, body, headers)
+        return connection.getresponse().status
+
+
+def test_gateway_without_tokens_refuses_foreign_host_names(start_cluster):
+    node = start_cluster(servers=1).list_node_configs("gateway")[0]
+    address = node["host"], node["http_port"]
+    for host, expected_code in (("localhost", 200), ("example.com", 403)):
+        assert fetch_status_code(address, "GET", "/v1/model", None, {"Host": host}) == expected_code
+
+
+def test_browser_certificate_is_valid_only_for_the_gateways(create_deployment, tmp_path):
+    deployment = create_deployment()
+    old_host = deployment.list_node_configs("gateway")[0]["host"]
+    authority = deployment.output_directory / "authority"
+    browser_file = deployment.client_directory / "browser.crt"
+
+    def is_trusted(certificate, trusted_file=browser_file):
+        command = ["openssl", "verify", "-purpose", "sslserver", "-trusted", trusted_file]
+        return subprocess.run([*command, certificate], capture_output=True).returncode == 0
+
+    def issue_certificate(name):
+        command = ["openssl", "req", "-x509", "-subj", "/CN=test", "-key", authority / "ca.key"]
+        command += ["-CA", authority / "ca.crt", "-CAkey", authority / "ca.key"]
+        command += ["-addext", f"subjectAltName={name}", "-out", tmp_path / "issued.crt"]
+        subprocess.run(command, check=True)
+        assert is_trusted(tmp_path / "issued.crt", authority / "ca.crt")
+        return tmp_path / "issued.crt"
+
+    assert is_trusted(deployment.get_host_directory(old_host) / "credentials/gateway-0.crt")
+    # No node starts, so the name is never resolved.
+    run_neurocut("replace", deployment.output_directory, old_host=old_host, new_host="invalid")
+    assert is_trusted(deployment.get_host_directory("invalid") / "credentials/gateway-0.crt")
+    for name in ("DNS:example.com", "DNS:bank.invalid", f"IP:{old_host}", "IP:2001:db8::1"):
+        assert not is_trusted(issue_certificate(name)), name
 
 
 def test_node_without_credentials_stays_on_loopback(start_cluster):

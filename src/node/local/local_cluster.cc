@@ -146,6 +146,7 @@ Status WriteNewConfig(const fs::path& model, const Network& network, ClusterConf
     const fs::path authority = directory / "authority";
     RETURN_IF_ERROR(CreateAuthorityFiles(authority, config.cluster_id));
     RETURN_IF_ERROR(WriteClientCredentials(authority, directory / "client"));
+    RETURN_IF_ERROR(WriteBrowserCertificate(authority, config, directory / "client"));
     for (const NodeConfig& node : config.nodes) {
       RETURN_IF_ERROR(WriteNodeCredentials(authority, node, directory / config.credentials_path));
     }
