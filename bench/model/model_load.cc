@@ -1,4 +1,4 @@
-// Loads one partition as a server does, and prints the time and the memory.
+// Loads one partition as a server does, and prints the time, the memory and the cost of a scrub.
 //
 //   model_load examples/large.toml 48
 #include <sys/resource.h>
@@ -7,12 +7,31 @@
 #include <ctime>
 
 #include "engine/partition.h"
+#include "engine/range_digests.h"
 #include "model/load_network.h"
 
 namespace neurocut {
 namespace {
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+Status MeasureScrub(const Partition& partition) {
+  const double start_seconds = GetCpuSeconds();
+  const CellStore& store = partition.store();
+  uint64_t slice_count = 0;
+  IndexChecker checker(store);
+  for (bool is_complete = false; !is_complete; ++slice_count) {
+    ASSIGN_OR_RETURN(is_complete, checker.ComputeSlice());
+  }
+  for (size_t range_index = 0; range_index < store.range_count(); ++range_index, ++slice_count) {
+    RangeHasher hasher(store, range_index);
+    while (!hasher.ComputeSlice(partition.OpenVersion(partition.newest_version()))) ++slice_count;
+  }
+  const double seconds = GetCpuSeconds() - start_seconds;
+  fmt::print("scrub in {:.2f} CPU s: {} slices of {:.0f} us\n", seconds, slice_count,
+             1e6 * seconds / slice_count);
+  return OkStatus();
+}
 
 Status MeasureLoad(const std::string& model_path, PartitionId id, uint32_t partition_count) {
   ASSIGN_OR_RETURN(const auto network, LoadNetwork(model_path, ParameterAccess::kSlicesOnly));
@@ -27,7 +46,7 @@ Status MeasureLoad(const std::string& model_path, PartitionId id, uint32_t parti
       "MiB\n",
       partition->connection_count(), load_seconds, digest, GetCpuSeconds() - load_seconds,
       partition->GetMemoryBytes() >> 20, usage.ru_maxrss >> 10);
-  return OkStatus();
+  return MeasureScrub(*partition);
 }
 
 }  // namespace

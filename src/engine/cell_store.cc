@@ -1,12 +1,11 @@
 #include "engine/cell_store.h"
 
-#include <atomic>
 #include <bit>
 #include <cmath>
 #include <limits>
 #include <memory>
 
-#include "model/connection_digest.h"
+#include "base/bytes.h"
 
 namespace neurocut {
 namespace {
@@ -83,6 +82,9 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
         store.connection_count += task.rows.connection_counts[index];
         sources.Append(task.rows.sources[index]);
         source_offsets.Append(store.connection_count);
+        while (store.range_source_words.size() * kCellsPerRange < store.connection_count) {
+          store.range_source_words.push_back(task.rows.sources[index] / RankBitmap::kIdsPerWord);
+        }
       }
       NEUROCUT_CHECK(store.connection_count == store.cells.size());
     }
@@ -157,36 +159,6 @@ void LoadDestinations(const ModelSettings& settings, const NetworkSlice& slice, 
   }
 }
 
-// Hashes the connections from the words [begin, end) of the source index. The lookups of a block's
-// targets have a loop of their own, so that their cache misses overlap.
-Digest HashSourceWords(const CellStore& store, std::span<const NeuronId> hidden_ids, size_t begin,
-                       size_t end) {
-  constexpr size_t kBlockSize = 2048;
-  const LocalIndex first_hidden = store.layer_offsets[1];
-  Digest sum = 0;
-  std::vector<NeuronId> sources;  // One for each cell of the block, which ends at `block_end`.
-  ParameterIndex block_end = 0;
-  std::vector<Connection> connections;
-  const auto hash_block = [&] {
-    connections.resize(sources.size());
-    std::ranges::transform(
-        store.cells.span().first(block_end).last(sources.size()), connections.begin(),
-        [=](Cell cell) { return Connection{hidden_ids[cell.key - first_hidden], cell.value}; });
-    sum += HashConnections(sources, connections);
-    sources.clear();
-  };
-  const auto add_source = [&](NeuronId source, ParameterIndex first, ParameterIndex last) {
-    sources.insert(sources.end(), last - first, source);
-    block_end = last;
-    if (sources.size() >= kBlockSize) hash_block();
-  };
-  for (size_t word_index = begin; word_index < end; ++word_index) {
-    store.sources.VisitWord(word_index, add_source);
-  }
-  hash_block();
-  return sum;
-}
-
 }  // namespace
 
 StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partition,
@@ -210,6 +182,9 @@ StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partitio
   if (AreDestinationsUseful(*slice, partition_count, store)) {
     LoadDestinations(network.settings(), *slice, threads, store);
   }
+  for (const std::string_view block : store.ListIndexBlocks()) {
+    store.index_block_hashes.push_back(HashBytes(block));
+  }
   return store;
 }
 
@@ -228,24 +203,20 @@ Status CellStore::ValidateChanges(std::span<const Change> changes) const {
   return OkStatus();
 }
 
-Digest CellStore::ComputeDigest(ThreadPool& threads) const {
-  std::atomic<Digest> digest = 0;
-  // Targets are looked up at random, and this array is a sixth the size of their cells.
-  HugePageArray<NeuronId> hidden_ids(layer_offsets.back() - layer_offsets[1]);
-  for (size_t index = 0; index < hidden_ids.size(); ++index) {
-    hidden_ids[index] = cells[GetNeuronCell(layer_offsets[1] + index)].key;
-  }
-  VisitRanges(sources.word_count(), threads, [&](size_t begin, size_t end) {
-    digest += HashSourceWords(*this, hidden_ids.span(), begin, end);
-  });
-  VisitRanges(cells.size() - connection_count, threads, [&](size_t begin, size_t end) {
-    Digest sum = 0;
-    for (size_t index = connection_count + begin; index < connection_count + end; ++index) {
-      sum += HashNeuronCell(GetField(index), cells[index]);
+std::vector<std::string_view> CellStore::ListIndexBlocks() const {
+  constexpr size_t kBlockBytes = 256 << 10;
+  std::vector<std::string_view> blocks;
+  const auto add_array = [&](std::string_view bytes) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
+      blocks.push_back(bytes.substr(offset, kBlockBytes));
     }
-    digest += sum;
-  });
-  return digest;
+  };
+  std::ranges::for_each(sources.ListArrays(), add_array);
+  add_array(inputs.bytes());
+  add_array(ViewBytes(layer_offsets));
+  add_array(ViewBytes(destinations.span()));
+  add_array(ViewBytes(range_source_words));
+  return blocks;
 }
 
 uint64_t CellStore::GetMemoryBytes() const {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -43,6 +44,9 @@ inline constexpr uint32_t kFullLineMask = (1U << kCellsPerLine) - 1;
 using CellLine = std::array<Cell, kCellsPerLine>;
 using LineIndex = uint32_t;
 
+// Replicas keep a digest for each aligned range of this many cells; see range_digests.h.
+inline constexpr size_t kCellsPerRange = 1 << 22;
+
 // The offsets of one neuron's adjacent cells.
 enum NeuronField : uint32_t { kBiasField, kOutputWeightField, kSquareSumField, kNeuronFieldCount };
 
@@ -59,6 +63,9 @@ struct CellStore {
   static StatusOr<CellStore> Load(const Network& network, PartitionId partition,
                                   uint32_t partition_count, ThreadPool& threads);
 
+  size_t cell_count() const { return cells.size(); }
+  size_t range_count() const { return (cell_count() + kCellsPerRange - 1) / kCellsPerRange; }
+  Cell GetCell(ParameterIndex index) const { return cells[index]; }
   const CellLine* lines() const { return reinterpret_cast<const CellLine*>(cells.data()); }
   ParameterIndex GetNeuronCell(LocalIndex neuron, NeuronField field = kBiasField) const {
     return connection_count + neuron * kNeuronFieldCount + field;
@@ -96,7 +103,8 @@ struct CellStore {
   }
   // Fails with kDataLoss unless each change names a cell and its value is within that cell's range.
   Status ValidateChanges(std::span<const Change> changes) const;
-  Digest ComputeDigest(ThreadPool& threads) const;
+  // The memory of the arrays other than `cells`, in blocks of at most 256 KiB.
+  std::vector<std::string_view> ListIndexBlocks() const;
   uint64_t GetMemoryBytes() const;
 
   // The connections by source and then by target, followed by the neurons.
@@ -111,6 +119,10 @@ struct CellStore {
   // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It
   // is empty if there are so few partitions that nearly every neuron reaches all of them.
   HugePageArray<uint64_t> destinations;
+  // For each range that starts with a connection, the word of `sources` that has its source.
+  std::vector<uint32_t> range_source_words;
+  // HashBytes of each element of ListIndexBlocks().
+  std::vector<uint64_t> index_block_hashes;
 };
 
 // The digest term of a neuron cell.

@@ -107,6 +107,14 @@ class ParameterReader {
 
   Cell ReadCell(ParameterIndex index) const { return {store_.cells[index].key, ReadValue(index)}; }
 
+  // Fills `cells` with consecutive cells, from the index `begin` on.
+  void ReadCells(ParameterIndex begin, std::span<Cell> cells) const {
+    if (cells.empty()) return;
+    for (ParameterIndex index = begin; Cell & cell : cells) cell = store_.GetCell(index++);
+    VisitOldValues(begin, begin + cells.size(),
+                   [&](Change change) { cells[change.index - begin].value = change.value; });
+  }
+
   float ReadValue(ParameterIndex index) const {
     float value = store_.cells[index].value;
     for (size_t step = later_steps_.size(); step-- > 0;) {

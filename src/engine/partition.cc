@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/range_digests.h"
 #include "model/slices.h"
 
 namespace neurocut {
@@ -41,7 +42,7 @@ uint64_t Partition::GetMemoryBytes() const {
 
 Digest Partition::ComputeDigest(ThreadPool& threads) const {
   NEUROCUT_CHECK(!HasStagedVersion());
-  return store_.ComputeDigest(threads);
+  return SumDigests(ComputeRangeDigests(store_, threads));
 }
 
 void Partition::ReserveStagingMemory() {
@@ -73,7 +74,9 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
     std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
   }
   old_lines_.back().Clear();
-  step_writer_.emplace(*steps_.back(), store_, old_lines_.back(), dirty_cells_, bias_bounds_);
+  overwritten_hashes_.assign(store_.range_count(), 0);
+  step_writer_.emplace(*steps_.back(), store_, old_lines_.back(), dirty_cells_, bias_bounds_,
+                       overwritten_hashes_);
 }
 
 StatusOr<bool> Partition::ComputeStagingSlice(ThreadPool& threads) {

@@ -59,6 +59,9 @@ class Partition {
   // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Requires a
   // staged version, and discards it on a failure.
   StatusOr<bool> ComputeStagingSlice(ThreadPool& threads);
+  // By range, the sums from AddOverwrittenHashes of the cells that were written since StageDeltas.
+  // They outlast a failure.
+  std::span<const uint64_t> overwritten_hashes() const { return overwritten_hashes_; }
   // Does any remaining slices, and makes the staged version the newest.
   Status PromoteStagedVersion();
   // Does nothing if no version is staged.
@@ -128,6 +131,7 @@ class Partition {
   bool has_reserved_staging_memory_ = false;
   Version newest_version_;
   Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
+  std::vector<uint64_t> overwritten_hashes_;
   std::optional<StepWriter> step_writer_;  // Set until the staged version is completely written.
   bool is_restoring_ = false;
 };

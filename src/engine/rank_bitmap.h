@@ -3,7 +3,9 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
+#include "base/bytes.h"
 #include "engine/huge_page_array.h"
 #include "model/arithmetic.h"
 
@@ -25,6 +27,7 @@ class RankBitmap {
 
   size_t word_count() const { return words_.size(); }
   size_t size_bytes() const { return words_.size_bytes(); }
+  std::string_view bytes() const { return ViewBytes(words_.span()); }
 
   // `id` must exceed every member.
   void Append(NeuronId id) { Insert(id, member_count_++); }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "engine/index_ranges.h"
+#include "engine/range_digests.h"
 
 namespace neurocut {
 namespace {
@@ -33,8 +34,12 @@ StatusOr<bool> ShardUpdater::ComputeSlice(ThreadPool& threads) {
   if (ranges_.empty()) {
     ASSIGN_OR_RETURN(lists_, ParsedLists::Parse(encoded_shards_));
     const std::vector bounds = lists_.SplitIndices(ChooseRangeCount(lists_.record_count, threads));
+    overwritten_hashes_.resize(partition_->store().range_count());
     for (size_t range = 0; range + 1 < bounds.size(); ++range) {
-      ranges_.push_back({partition_, {lists_, bounds[range], bounds[range + 1]}});
+      ranges_.push_back({partition_,
+                         {lists_, bounds[range], bounds[range + 1]},
+                         overwritten_hashes_,
+                         std::vector<Digest>(overwritten_hashes_.size())});
     }
   }
   return ComputeRangeSlices(ranges_, threads);
@@ -46,10 +51,14 @@ std::string ShardUpdater::TakeDelta() {
   return delta;
 }
 
-Digest ShardUpdater::digest_change() const {
-  Digest sum = 0;
-  for (const Range& range : ranges_) sum += range.digest_change;
-  return sum;
+Digest ShardUpdater::digest_change() const { return SumDigests(SumDigestChanges()); }
+
+std::vector<Digest> ShardUpdater::SumDigestChanges() const {
+  std::vector<Digest> sums(partition_->store().range_count());
+  for (const Range& range : ranges_) {
+    std::ranges::transform(sums, range.digest_changes, sums.begin(), std::plus());
+  }
+  return sums;
 }
 
 Status ShardUpdater::Range::ComputeSlice() {
@@ -65,6 +74,7 @@ Status ShardUpdater::Range::ComputeSlice() {
     UpdateConnections(reader, sums.first(connection_count));
     RETURN_IF_ERROR(UpdateNeurons(reader, sums.subspan(connection_count)));
   }
+  AddOverwrittenHashes(reader, differences, overwritten_hashes);
   AppendRecords<CellDifference>(delta, differences);
   differences.clear();
   return OkStatus();
@@ -77,7 +87,6 @@ Status ShardUpdater::Range::ComputeSlice() {
   const Cell* const neuron_cells = cells + store.GetNeuronCell(0);
   const LayerSettings* const layers = partition->settings().layers.data();
   Appender appender(differences, gradients.size());
-  Digest digest_sum = 0;
   // Positions before the first wrap around.
   for (size_t position = 0; position < gradients.size() + 2 * kStageDistance; ++position) {
     if (position < gradients.size()) PrefetchLine(cells + gradients[position].index);
@@ -92,11 +101,10 @@ Status ShardUpdater::Range::ComputeSlice() {
     const LayerSettings& layer = layers[store.FindLayer(target)];
     const float new_weight = ApplyClippedSgd(weight, sum, layer.connection_rate, layer.clip);
     const NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
-    digest_sum +=
+    digest_changes[index / kCellsPerRange] +=
         HashConnection(source, target_id, new_weight) - HashConnection(source, target_id, weight);
     AppendDifference(appender, index, weight, new_weight);
   }
-  digest_change += digest_sum;
 }
 
 [[gnu::flatten]] Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
@@ -107,10 +115,10 @@ Status ShardUpdater::Range::ComputeSlice() {
   if (last_index >= store.cells.size()) return MakeInvalidIndexError(last_index);
   const Cell* const cells = store.cells.data();
   Appender appender(differences, 2 * gradients.size());
-  Digest digest_sum = 0;
   const auto set_cell = [&](NeuronField field, ParameterIndex index, Cell cell, float value) {
     AppendDifference(appender, index, cell.value, value);
-    digest_sum += HashNeuronCell(field, {cell.key, value}) - HashNeuronCell(field, cell);
+    digest_changes[index / kCellsPerRange] +=
+        HashNeuronCell(field, {cell.key, value}) - HashNeuronCell(field, cell);
   };
   uint32_t layer_index = store.FindLayer(store.GetNeuron(gradients.front().index));
   for (size_t position = 0; position < gradients.size() + kStageDistance; ++position) {
@@ -138,7 +146,6 @@ Status ShardUpdater::Range::ComputeSlice() {
       return MakeInvalidIndexError(index);
     }
   }
-  digest_change += digest_sum;
   return OkStatus();
 }
 

@@ -28,26 +28,32 @@ class ShardUpdater {
   std::string TakeDelta();
   // What the changes add to the digest.
   Digest digest_change() const;
+  // These two have an element for each range of kCellsPerRange cells: its part of digest_change(),
+  // and its sum from AddOverwrittenHashes.
+  std::vector<Digest> SumDigestChanges() const;
+  const std::vector<uint64_t>& overwritten_hashes() const { return overwritten_hashes_; }
 
  private:
   // Updates one range of indices.
   struct alignas(kCacheLineBytes) Range {
     bool is_complete() const { return merger.is_complete(); }
     Status ComputeSlice();
-    // These two take sums by ascending index, append to `differences` and add to `digest_change`.
+    // These two take sums by ascending index, append to `differences` and add to `digest_changes`.
     void UpdateConnections(ParameterReader reader, std::span<const Gradient> gradients);
     Status UpdateNeurons(ParameterReader reader, std::span<const Gradient> gradients);
 
     const Partition* partition;
     ListMerger<Gradient> merger;
+    std::span<uint64_t> overwritten_hashes;
+    std::vector<Digest> digest_changes;        // By index / kCellsPerRange.
     ScratchArray<CellDifference> differences;  // Those that are not yet in `delta`.
     std::string delta;
-    Digest digest_change = 0;
   };
 
   const Partition* partition_;
   std::vector<std::string> encoded_shards_;
   ParsedLists lists_;  // Refers to encoded_shards_.
+  std::vector<uint64_t> overwritten_hashes_;
   std::vector<Range> ranges_;
 };
 

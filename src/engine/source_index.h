@@ -26,6 +26,9 @@ class SourceIndex {
   size_t size_bytes() const {
     return ranks_.size_bytes() + blocks_.size_bytes() + wide_offsets_.size_bytes();
   }
+  std::array<std::string_view, 3> ListArrays() const {
+    return {ranks_.bytes(), ViewBytes(blocks_.span()), ViewBytes(wide_offsets_.span())};
+  }
   // Each word covers RankBitmap::kIdsPerWord ids.
   size_t word_count() const { return word_count_; }
 
@@ -36,14 +39,15 @@ class SourceIndex {
   // Calls visit(id, begin, end) for each source in the word, in ascending order.
   template <typename Visitor>
   void VisitWord(size_t word_index, Visitor visit) const {
-    const auto visit_key = [&](NeuronId id, uint32_t key) {
+    VisitKeys(word_index, [&](NeuronId id, uint32_t key) {
       if (GetOffset(key) != GetOffset(key + 1)) visit(id, GetOffset(key), GetOffset(key + 1));
-    };
-    if (is_keyed_by_rank()) return ranks_.VisitWord(word_index, visit_key);
-    for (NeuronId id = word_index * RankBitmap::kIdsPerWord;
-         id / RankBitmap::kIdsPerWord == word_index; ++id) {
-      visit_key(id, id);
-    }
+    });
+  }
+
+  // Calls visit(id, begin) likewise, but also for some ids without cells, which avoids a branch.
+  template <typename Visitor>
+  void VisitWordOffsets(size_t word_index, Visitor visit) const {
+    VisitKeys(word_index, [&](NeuronId id, uint32_t key) { visit(id, GetOffset(key)); });
   }
 
  private:
@@ -59,6 +63,14 @@ class SourceIndex {
     std::array<uint8_t, kKeysPerBlock + 1> offsets;
   };
 
+  template <typename Visitor>
+  void VisitKeys(size_t word_index, Visitor visit) const {
+    if (is_keyed_by_rank()) return ranks_.VisitWord(word_index, visit);
+    for (NeuronId id = word_index * RankBitmap::kIdsPerWord;
+         id / RankBitmap::kIdsPerWord == word_index; ++id) {
+      visit(id, id);
+    }
+  }
   bool is_keyed_by_rank() const { return ranks_.word_count() != 0; }
   // A flat index has only wide_offsets_, by id.
   bool is_flat() const { return blocks_.size() == 0; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/range_digests.h"
+
 namespace neurocut {
 namespace {
 
@@ -64,6 +66,7 @@ Status StepWriter::WriteDifferences(std::span<const CellDifference> differences,
   threads.RunTasks(chunks.size(), [&](size_t index, size_t) {
     Chunk& chunk = chunks[index];
     old_lines_.CopyLines(chunk.line_begin, chunk.line_end, store_);
+    AddOverwrittenHashes({store_, {}}, chunk.differences, overwritten_hashes_);
     chunk.is_valid = step_.WriteCells(chunk.differences, chunk.position, chunk.previous_index,
                                       store_, chunk.new_values);
     dirty_cells_.MarkCells({chunk.new_values, chunk.differences.size()});

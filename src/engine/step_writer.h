@@ -16,14 +16,15 @@ namespace neurocut {
 // failed one included, `step` and `old_lines` hold all that was overwritten. Not thread-safe.
 class StepWriter {
  public:
-  // The arguments must outlive this object.
+  // The arguments must outlive this object. `overwritten_hashes` is for AddOverwrittenHashes.
   StepWriter(ChangeSet& step, CellStore& store, OldLines& old_lines, DirtyCells& dirty_cells,
-             BiasBounds& bias_bounds)
+             BiasBounds& bias_bounds, std::span<uint64_t> overwritten_hashes)
       : step_(step),
         store_(store),
         old_lines_(old_lines),
         dirty_cells_(dirty_cells),
-        bias_bounds_(bias_bounds) {}
+        bias_bounds_(bias_bounds),
+        overwritten_hashes_(overwritten_hashes) {}
 
   // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Fails with
   // kDataLoss on invalid deltas; the caller must then restore the cells.
@@ -49,6 +50,7 @@ class StepWriter {
   OldLines& old_lines_;
   DirtyCells& dirty_cells_;
   BiasBounds& bias_bounds_;
+  std::span<uint64_t> overwritten_hashes_;
   std::optional<DeltaMerger> merger_;
   bool is_merged_ = false;
   ParameterIndex last_index_ = 0;    // Of the last planned chunk.

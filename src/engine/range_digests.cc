@@ -1,0 +1,141 @@
+#include "engine/range_digests.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+
+#include "base/bytes.h"
+#include "base/random.h"
+#include "model/connection_digest.h"
+
+namespace neurocut {
+namespace {
+
+constexpr uint32_t kCellsPerBlock = 2048;
+constexpr size_t kBlocksPerSlice = 16;
+// Bounds the time of a block where few neurons have connections into the partition.
+constexpr size_t kMaxWordsPerBlock = 2048;
+constexpr size_t kIndexBytesPerSlice = 1 << 20;
+
+}  // namespace
+
+std::vector<Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads) {
+  // Targets are looked up at random, and this array is a sixth the size of their cells.
+  HugePageArray<NeuronId> neuron_ids(store.layer_offsets.back());
+  for (LocalIndex neuron = 0; neuron < neuron_ids.size(); ++neuron) {
+    neuron_ids[neuron] = store.GetCell(store.GetNeuronCell(neuron)).key;
+  }
+  std::vector<Digest> digests(store.range_count());
+  threads.RunTasks(digests.size(), [&](size_t range_index, size_t) {
+    RangeHasher hasher(store, range_index, neuron_ids.span());
+    std::optional<Digest> digest;
+    while (!digest) digest = hasher.ComputeSlice({store, {}});
+    digests[range_index] = *digest;
+  });
+  return digests;
+}
+
+void AddOverwrittenHashes(const ParameterReader& reader,
+                          std::span<const CellDifference> differences,
+                          std::span<uint64_t> range_hashes) {
+  for (auto next = differences.begin(); next != differences.end();) {
+    const size_t range_index = next->index / kCellsPerRange;
+    uint64_t sum = 0;
+    for (; next != differences.end() && next->index / kCellsPerRange == range_index; ++next) {
+      sum += MixBits(std::bit_cast<uint64_t>(reader.ReadCell(next->index)) +
+                     next->index * kGoldenRatio64);
+    }
+    std::atomic_ref(range_hashes[range_index]).fetch_add(sum, std::memory_order_relaxed);
+  }
+}
+
+RangeHasher::RangeHasher(const CellStore& store, size_t range_index,
+                         std::span<const NeuronId> neuron_ids)
+    : neuron_ids_(neuron_ids),
+      next_index_(range_index * kCellsPerRange),
+      end_index_(std::min(store.cell_count(), (range_index + 1) * kCellsPerRange)),
+      word_index_(store.IsConnection(next_index_) ? store.range_source_words[range_index] : 0) {
+  NEUROCUT_CHECK(range_index < store.range_count());
+}
+
+std::optional<Digest> RangeHasher::ComputeSlice(const ParameterReader& reader) {
+  for (size_t count = 0; count < kBlocksPerSlice && next_index_ < end_index_; ++count) {
+    const ParameterIndex end = next_index_ + std::min(kCellsPerBlock, end_index_ - next_index_);
+    if (reader.store().IsConnection(next_index_)) {
+      HashConnectionBlock(reader, std::min(end, reader.store().connection_count));
+    } else {
+      HashNeuronBlock(reader, end);
+    }
+  }
+  return next_index_ == end_index_ ? std::optional(digest_) : std::nullopt;
+}
+
+// A loop over each source's cells would be mispredicted, so this marks each source's first cell and
+// then takes the running maximum of the marks.
+[[gnu::flatten]] void RangeHasher::FindSources(const SourceIndex& index, ParameterIndex end) {
+  const ParameterIndex begin = next_index_;
+  sources_.assign(end - begin + 1, 0);
+  NeuronId* const marks = sources_.data();
+  marks[0] = last_source_;
+  ParameterIndex marked_index = begin;
+  for (size_t count = 0; count < kMaxWordsPerBlock; ++count, ++word_index_) {
+    if (word_index_ >= index.word_count()) {
+      marked_index = end;
+    } else {
+      index.VisitWordOffsets(word_index_, [&](NeuronId source, ParameterIndex first_index) {
+        marked_index = std::clamp(first_index, begin, end);
+        marks[marked_index - begin] = source;
+      });
+    }
+    if (marked_index == end) break;
+  }
+  NeuronId source = 0;
+  for (NeuronId& mark : std::span(marks, marked_index - begin))
+    mark = source = std::max(source, mark);
+  // The mark at `end` may be of a source that starts later.
+  last_source_ = marked_index == end ? source : marks[marked_index - begin];
+  sources_.resize(marked_index - begin);
+}
+
+void RangeHasher::HashConnectionBlock(const ParameterReader& reader, ParameterIndex end) {
+  const CellStore& store = reader.store();
+  FindSources(store.sources, end);
+  cells_.resize(sources_.size());
+  connections_.resize(sources_.size());
+  reader.ReadCells(next_index_, cells_);
+  const LocalIndex neuron_count = store.layer_offsets.back();
+  // The lookups have a loop of their own, so that their cache misses overlap.
+  const auto find_targets = [&](auto get_id) {
+    std::ranges::transform(cells_, connections_.begin(), [=](Cell cell) {
+      return Connection{cell.key < neuron_count ? get_id(cell.key) : NeuronId{kMaxNeuronCount},
+                        cell.value};
+    });
+  };
+  if (neuron_ids_.empty()) {
+    find_targets([&](LocalIndex neuron) { return store.GetCell(store.GetNeuronCell(neuron)).key; });
+  } else {
+    find_targets([ids = neuron_ids_](LocalIndex neuron) { return ids[neuron]; });
+  }
+  digest_ += HashConnections(sources_, connections_);
+  next_index_ += cells_.size();
+}
+
+void RangeHasher::HashNeuronBlock(const ParameterReader& reader, ParameterIndex end) {
+  cells_.resize(end - next_index_);
+  reader.ReadCells(next_index_, cells_);
+  for (const Cell cell : cells_) {
+    digest_ += HashNeuronCell(reader.store().GetField(next_index_++), cell);
+  }
+}
+
+StatusOr<bool> IndexChecker::ComputeSlice() {
+  for (size_t byte_count = 0; block_index_ < blocks_.size() && byte_count < kIndexBytesPerSlice;
+       byte_count += blocks_[block_index_++].size()) {
+    if (HashBytes(blocks_[block_index_]) == expected_hashes_[block_index_]) continue;
+    return MakeError(StatusCode::kDataLoss, "index block {} has changed since it was loaded",
+                     block_index_);
+  }
+  return block_index_ == blocks_.size();
+}
+
+}  // namespace neurocut
