@@ -30,8 +30,8 @@ void AddValue(std::string_view name, std::string help, double value, Families& f
 
 void AddVersionMetrics(const StatusReply& status, TimePoint now, Families& families) {
   const auto& current = status.current;
-  AddValue("version_is_fresh", "1 if the newest version may be served.",
-           current && now - current->committed_after < kMaxVersionAge, families);
+  AddValue("version_is_fresh", "1 if this gateway can serve the newest version.",
+           status.CanScore(now), families);
   if (!current) return;
   AddValue("version", "The newest committed version.", current->version.value(), families);
   AddValue("applied_rows_total", "Rows applied up to that version.", status.applied_rows, families);

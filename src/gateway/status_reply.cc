@@ -66,7 +66,7 @@ void AppendStatusReply(const StatusReply& reply, const Topology& topology,
                {"version_age_ms", nullptr},
                {"digest", nullptr},
                {"applied_rows", nullptr},
-               {"is_fresh", false},
+               {"is_fresh", reply.CanScore(now)},
                {"partitions", topology.partition_count},
                {"replicas", topology.replica_count}};
   if (const auto& current = reply.current) {
@@ -74,7 +74,6 @@ void AppendStatusReply(const StatusReply& reply, const Topology& topology,
     if (current->committed_after > kDistantPast) json["version_age_ms"] = GetAgeMs(*current, now);
     json["digest"] = fmt::format("{:016x}", reply.digest);
     json["applied_rows"] = reply.applied_rows;
-    json["is_fresh"] = now - current->committed_after < kMaxVersionAge;
   }
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
@@ -82,6 +81,12 @@ void AppendStatusReply(const StatusReply& reply, const Topology& topology,
     json["phase"] = "unknown";
     json["detail"] = "no coordinator answers";
     json["nodes"] = Json::array();
+  }
+  if (reply.unreachable_partition && json["phase"] == "running") {
+    json["phase"] = "blocked";
+    json["detail"] =
+        fmt::format("this gateway reaches no server of partition {} that holds the newest version",
+                    reply.unreachable_partition->value());
   }
   Json& buckets = json["score_latency_buckets"] = Json::array();
   for (const LatencyBucket& bucket : score_latencies) {

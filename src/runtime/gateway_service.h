@@ -83,6 +83,12 @@ struct StatusReply {
   uint64_t applied_rows = 0;  // At `current`.
   // Absent while no coordinator answers.
   std::optional<wire::ClusterReport> report;
+  // A partition of which this gateway reaches no server that holds `current`.
+  std::optional<PartitionId> unreachable_partition;
+
+  bool CanScore(TimePoint now) const {
+    return current && now - current->committed_after < kMaxVersionAge && !unreachable_partition;
+  }
 };
 
 struct ProducerReply {
