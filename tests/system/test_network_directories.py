@@ -2,11 +2,13 @@
 
 import json
 import random
+import re
 import shutil
 import struct
 
 import pytest
-from harness.processes import get_error_output, run_neurocut
+from harness.processes import SOURCE_DIRECTORY, get_error_output, run_neurocut
+from test_standard_clients import requires_standard_clients, run_program
 
 WIDTH = 24
 LAYER_FILE_COUNT = 11
@@ -135,6 +137,23 @@ def test_cluster_serves_a_directory_of_another_tool(start_cluster, tmp_path):
     (tmp_path / "part-0.safetensors").write_bytes(struct.pack("<Q", len(text)) + text + data)
     (tmp_path / "model.toml").write_text("[network]\nlayer_sizes = [2, 1]\noutput_bias = 0.5\n")
     cluster = start_cluster(model=tmp_path, servers=2, replicas=1)
+    assert fetch_logits(cluster, [{"indices": [0, 1], "values": [1, 1]}]) == [1.25]
+
+
+@requires_standard_clients
+def test_documented_recipe_stores_a_strided_array(start_cluster, tmp_path, monkeypatch):
+    page = (SOURCE_DIRECTORY / "docs/networks.md").read_text()
+    (recipe,) = [
+        code for code in re.findall(r"(?s)```python\n(.*?)```", page) if "save_file" in code
+    ]
+    strided_weights = '"connection_weight": np.float32([[0.5, 9], [-0.125, 9]])[:, 0],'
+    recipe, count = re.subn(r'"connection_weight": .*', strided_weights, recipe)
+    assert count == 1
+    monkeypatch.chdir(tmp_path)
+    result = run_program("python", "-c", recipe)
+    monkeypatch.undo()
+    assert result.returncode == 0, result.stderr
+    cluster = start_cluster(model=tmp_path / "network", servers=1)
     assert fetch_logits(cluster, [{"indices": [0, 1], "values": [1, 1]}]) == [1.25]
 
 
