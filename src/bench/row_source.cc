@@ -46,7 +46,7 @@ class FileRows final : public RowSource {
   std::string labels_;
 };
 
-std::vector<Input> EncodeRow(const FeatureEncoder& encoder, const TableRow& row) {
+StatusOr<std::vector<Input>> EncodeRow(const FeatureEncoder& encoder, const TableRow& row) {
   std::vector<Input> inputs;
   for (const Field& field : encoder.fields()) {
     const std::string& text = row.values[field.index];
@@ -56,8 +56,8 @@ std::vector<Input> EncodeRow(const FeatureEncoder& encoder, const TableRow& row)
       NEUROCUT_CHECK(std::from_chars(text.data(), text.data() + text.size(), value).ec ==
                      std::errc());
       inputs.push_back({encoder.EncodeNumeric(field, value), 1});
-    } else {
-      inputs.push_back({encoder.EncodeCategorical(field, text), 1});
+    } else if (const Status status = encoder.AppendCategory(field, text, inputs); !status.ok()) {
+      return AddContext(status, fmt::format("line {}: field \"{}\"", row.line_number, field.name));
     }
   }
   return inputs;
@@ -85,7 +85,7 @@ StatusOr<std::unique_ptr<RowSource>> LoadFileRows(TableReader& table,
     ASSIGN_OR_RETURN(const bool has_row, table.ReadRow(row));
     if (!has_row) break;
     writer.AppendTransaction(row, transactions.emplace_back());
-    std::vector<Input> inputs = EncodeRow(encoder, row);
+    ASSIGN_OR_RETURN(std::vector<Input> inputs, EncodeRow(encoder, row));
     RowBatch encoded;
     RETURN_IF_ERROR(encoded.AppendRow(inputs, input_count));
     file.mutable_encoded_rows()->append(encoded.Encode());

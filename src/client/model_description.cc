@@ -14,6 +14,7 @@ StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
       description.features.emplace();
       features.at("categorical").get_to(description.features->categorical);
       features.at("numeric").get_to(description.features->numeric);
+      description.features->has_canonical_categories = json.value("canonical_categories", false);
     }
     return description;
   });

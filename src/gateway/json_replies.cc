@@ -76,12 +76,14 @@ void AppendModelReply(const ModelSettings& settings, std::string_view model_text
     features = {{"categorical", settings.features->categorical},
                 {"numeric", settings.features->numeric}};
   }
-  AppendJson({{"features", std::move(features)},
-              {"input_count", settings.input_count()},
-              {"neuron_count", settings.neuron_count()},
-              {"fingerprint", fmt::format("{:016x}", fingerprint)},
-              {"toml", model_text}},
-             output);
+  AppendJson(
+      {{"features", std::move(features)},
+       {"canonical_categories", settings.features && settings.features->has_canonical_categories},
+       {"input_count", settings.input_count()},
+       {"neuron_count", settings.neuron_count()},
+       {"fingerprint", fmt::format("{:016x}", fingerprint)},
+       {"toml", model_text}},
+      output);
 }
 
 void AppendErrorReply(const Status& error, std::string& output) {

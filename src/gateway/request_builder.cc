@@ -1,6 +1,7 @@
 #include "gateway/request_builder.h"
 
 #include "http/json_text.h"
+#include "model/categories.h"
 
 namespace neurocut {
 
@@ -29,6 +30,10 @@ StatusOr<const Field*> RequestBuilder::FindField(std::string_view name) const {
   return MakeError(StatusCode::kInvalidArgument, "unknown field {}", QuoteExcerpt(name));
 }
 
+Status AddFieldContext(const Status& status, const Field& field) {
+  return AddContext(status, "field " + QuoteExcerpt(field.name));
+}
+
 Status RequestBuilder::MakeRepeatedFieldError(const Field& field) {
   return MakeError(StatusCode::kInvalidArgument, "field {} is repeated", QuoteExcerpt(field.name));
 }
@@ -36,6 +41,7 @@ Status RequestBuilder::MakeRepeatedFieldError(const Field& field) {
 Status RequestBuilder::SetNumericField(const Field& field, std::string_view text) {
   const std::optional<double> value = ParseFiniteNumber(text);
   if (!value) {
+    if (IsMissingValue(text)) return OkStatus();
     return MakeError(StatusCode::kInvalidArgument,
                      "field {} is numeric, but its value is not a finite float64 number",
                      QuoteExcerpt(field.name));

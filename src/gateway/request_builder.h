@@ -29,6 +29,8 @@ struct TrainParameters {
   bool only_if_first = false;
 };
 
+Status AddFieldContext(const Status& status, const Field& field);
+
 // Collects the rows of one request at a time. Errors are kInvalidArgument or kOutOfRange; those of
 // a row name the field, and the caller adds the row. Not thread-safe.
 class RequestBuilder {
@@ -42,18 +44,19 @@ class RequestBuilder {
   // Fails for a network that takes raw inputs only.
   Status CheckAcceptsTransactions() const;
   const std::vector<Field>& fields() const { return encoder_.fields(); }
+  bool has_canonical_categories() const { return encoder_.has_canonical_categories(); }
   StatusOr<const Field*> FindField(std::string_view name) const;
 
-  // Sets a field of the present row. Empty `text` sets no input. A numeric field takes the text of
-  // a number.
+  // Sets a field of the present row. A missing value sets no input. A numeric field takes the text
+  // of a number.
   Status SetField(const Field& field, std::string_view text) {
     if (std::exchange(field_row_serials_[field.index], row_serial_) == row_serial_) {
       return MakeRepeatedFieldError(field);
     }
     if (text.empty()) return OkStatus();
     if (field.is_numeric) return SetNumericField(field, text);
-    inputs_.push_back({encoder_.EncodeCategorical(field, text), 1});
-    return OkStatus();
+    const Status status = encoder_.AppendCategory(field, text, inputs_);
+    return status.ok() ? OkStatus() : AddFieldContext(status, field);
   }
   Status FinishRow();
 

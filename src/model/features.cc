@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/bytes.h"
+#include "model/categories.h"
 
 namespace neurocut {
 namespace {
@@ -14,7 +15,7 @@ constexpr int kBucketMantissaBits = 2;
 }  // namespace
 
 FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_count)
-    : input_count_(input_count) {
+    : input_count_(input_count), has_canonical_categories_(features.has_canonical_categories) {
   const auto add_fields = [this](const std::vector<std::string>& names, bool is_numeric) {
     for (const std::string& name : names) {
       const auto index = static_cast<uint32_t>(fields_.size());
@@ -29,6 +30,16 @@ FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_c
 const Field* FeatureEncoder::FindField(std::string_view name) const {
   const auto found = field_indices_.find(absl::string_view(name.data(), name.size()));
   return found == field_indices_.end() ? nullptr : &fields_[found->second];
+}
+
+Status FeatureEncoder::AppendCategory(const Field& field, std::string_view text,
+                                      std::vector<Input>& inputs) const {
+  std::string buffer;
+  if (has_canonical_categories_) {
+    ASSIGN_OR_RETURN(text, CanonicalizeCategory(text, buffer));
+  }
+  if (!text.empty()) inputs.push_back({EncodeCategorical(field, text), 1});
+  return OkStatus();
 }
 
 NeuronId FeatureEncoder::EncodeCategorical(const Field& field, std::string_view text) const {

@@ -8,7 +8,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/status.h"
 #include "model/arithmetic.h"
+#include "model/rows.h"
 #include "model/settings.h"
 
 namespace neurocut {
@@ -30,7 +32,13 @@ class FeatureEncoder {
   // Returns nullptr for an unknown name.
   const Field* FindField(std::string_view name) const;
 
-  // `text` must not be empty: an empty value sets no input.
+  bool has_canonical_categories() const { return has_canonical_categories_; }
+
+  // Appends the input for a client's spelling of a category, or none for a missing value. Fails
+  // like CanonicalizeCategory.
+  Status AppendCategory(const Field& field, std::string_view text,
+                        std::vector<Input>& inputs) const;
+  // `text` is hashed as it is. It must be canonical, like an integer, and must not be empty.
   NeuronId EncodeCategorical(const Field& field, std::string_view text) const;
   // `value` must be finite.
   NeuronId EncodeNumeric(const Field& field, double value) const;
@@ -39,6 +47,7 @@ class FeatureEncoder {
   std::vector<Field> fields_;
   absl::flat_hash_map<std::string, uint32_t> field_indices_;
   uint32_t input_count_;
+  bool has_canonical_categories_;
 };
 
 }  // namespace neurocut

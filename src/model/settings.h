@@ -15,6 +15,8 @@ namespace neurocut {
 struct FeatureSettings {
   std::vector<std::string> categorical;
   std::vector<std::string> numeric;
+  // Whether a category is hashed in its canonical form (model/categories.h), or as it is spelled.
+  bool has_canonical_categories = true;
 };
 
 // Rates and clips apply to the layer's own neurons and their incoming connections.

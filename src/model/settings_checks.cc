@@ -93,6 +93,9 @@ uint64_t HashSettings(const ModelSettings& settings) {
   AppendValue(bytes, settings.initial_version);
   if (settings.initial_applied_rows != 0) AppendValue(bytes, settings.initial_applied_rows);
   if (settings.initial_ledger_hash) AppendValue(bytes, *settings.initial_ledger_hash);
+  // Settings added after defaults version 1 count only if they differ from its behaviour.
+  if (settings.features && settings.features->has_canonical_categories)
+    bytes += "canonical_categories";
   return HashBytes(bytes);
 }
 

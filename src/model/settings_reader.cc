@@ -69,7 +69,9 @@ uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSetti
     const std::vector<std::string> no_fields;
     settings.features = {
         .categorical = reader.ReadStrings("features.categorical").value_or(no_fields),
-        .numeric = reader.ReadStrings("features.numeric").value_or(no_fields)};
+        .numeric = reader.ReadStrings("features.numeric").value_or(no_fields),
+        .has_canonical_categories = reader.ReadBoolean("features.canonical_categories")
+                                        .value_or(settings.defaults_version >= 2)};
   }
   const uint32_t inputs_per_row =
       reader.ReadInteger("network.inputs_per_row", 1, kMaxInputsPerRow)

@@ -83,6 +83,7 @@ TEST_F(InferenceRestTest, AModelWithoutFeaturesTakesPaddedRawInputs) {
 }
 
 TEST_F(InferenceRestTest, ErrorsNameTheirCause) {
+  options.settings.features.value().has_canonical_categories = false;
   const std::tuple<std::string, int, std::string> cases[] = {
       {R"("amont","datatype":"FP32","shape":[1],"data":[1])", 400, "unknown field \"amont\""},
       {R"("amount","datatype":"FP16","shape":[1],"data":[1])", 400, "datatype \"FP16\""},

@@ -101,7 +101,7 @@ TEST_F(JsonRequestParserTest, ScoreErrorsNameTheCause) {
       {R"({"transactions":[{},{"custom":1}]})", R"(transactions[1]: unknown field "custom")"},
       {R"({"transactions":[{"amount":null,"amount":1}]})", R"(field "amount" is repeated)"},
       {R"({"transactions":[{"amount":1e999}]})", R"(field "amount" is numeric)"},
-      {R"({"transactions":[{"amount":"nan"}]})", R"(field "amount" is numeric)"},
+      {R"({"transactions":[{"amount":"inf"}]})", R"(field "amount" is numeric)"},
       {R"({"transactions":[{"amount":NaN}]})", R"(field "amount": malformed JSON)"},
       {R"({"transactions":[{"customer":01}]})", "malformed JSON"},
       {R"({"transactions":[{"customer":)" + std::string(100'000, '[') + "}", "object or an array"},

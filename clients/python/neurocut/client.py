@@ -85,6 +85,7 @@ class Client:
         ca_file = ca_file or os.environ.get("NEUROCUT_CA_FILE") or None
         self._pool = GatewayPool([Gateway(url.strip(), token, ca_file) for url in urls])
         self._retry_timeout = retry_timeout
+        self._canonical_categories: frozenset[str] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -100,7 +101,10 @@ class Client:
         self, rows: Rows, *, min_version: int = 0, timeout_ms: int = DEFAULT_SCORE_TIMEOUT_MS
     ) -> Scores:
         """Scores up to 10,000 rows at one version. `timeout_ms` applies to each attempt."""
-        body = encode_rows(rows) | {"min_version": min_version, "timeout_ms": timeout_ms}
+        body = encode_rows(rows, self._is_canonical_category) | {
+            "min_version": min_version,
+            "timeout_ms": timeout_ms,
+        }
         reply = self._send_request("/v1/score", encode_json(body), timeout_ms / 1000)
         scores, logits = (list(map(float, reply[key])) for key in ("scores", "logits"))
         return Scores(reply["version"], reply["version_age_ms"], scores, logits)
@@ -123,7 +127,7 @@ class Client:
         return_scores: bool = False,
     ) -> Acknowledgement:
         """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe."""
-        body = encode_rows(rows) | {
+        body = encode_rows(rows, self._is_canonical_category) | {
             "producer_id": producer_id,
             "sequence": convert_value("sequence", sequence),
             "labels": [convert_value("labels", label) for label in labels],
@@ -157,6 +161,14 @@ class Client:
                 raise
             return False
         return True
+
+    def _is_canonical_category(self, name: str) -> bool:
+        """Fetches the model on the first call."""
+        if self._canonical_categories is None:
+            model = self.get_model()
+            names = model["features"]["categorical"] if model.get("canonical_categories") else []
+            self._canonical_categories = frozenset(names)
+        return name in self._canonical_categories
 
     def _send_request(
         self, path: str, body: bytes | None = None, gateway_timeout: float = QUERY_TIMEOUT_SECONDS

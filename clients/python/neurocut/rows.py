@@ -1,11 +1,15 @@
 """Conversion of dicts and data frames to the rows of a request."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Literal, Protocol, runtime_checkable
 
-MAX_EXACT_INTEGER = 2**53
+from neurocut.errors import NeurocutError
+
+# From these magnitudes on, several integers round to one float.
+FLOAT64_INTEGER_LIMIT = 2**53
+NARROW_FLOAT_INTEGER_LIMITS = {"float16": 2**11, "float32": 2**24}
 
 
 @dataclass(frozen=True)
@@ -20,6 +24,9 @@ class SparseRow:
 class DataFrame(Protocol):
     """The part of `pandas.DataFrame` that the client uses."""
 
+    @property
+    def dtypes(self) -> Any: ...
+
     def to_dict(self, orient: Literal["records"], /) -> Any: ...
 
 
@@ -27,11 +34,23 @@ Row = Mapping[str, Any] | SparseRow
 Rows = Row | Iterable[Row] | DataFrame
 
 
+def convert_frame(frame: DataFrame) -> list[Row]:
+    records = frame.to_dict("records")
+    # to_dict widens every float to float64, which hides the precision of its column.
+    for name, dtype in frame.dtypes.items():
+        scalar_type = (dtype.categories.dtype if hasattr(dtype, "categories") else dtype).type
+        if scalar_type.__name__ in NARROW_FLOAT_INTEGER_LIMITS:
+            for record in records:
+                if isinstance(record[name], float):
+                    record[name] = scalar_type(record[name])
+    return list(records)
+
+
 def iterate_rows(rows: Rows) -> Iterator[Row]:
     if isinstance(rows, Mapping | SparseRow):
         return iter([rows])
     if isinstance(rows, DataFrame):
-        return iter(rows.to_dict("records"))
+        return iter(convert_frame(rows))
     return iter(rows)
 
 
@@ -42,8 +61,9 @@ def convert_value(name: str, value: object) -> str | int | float | None:
     if isinstance(value, float):
         if value != value:
             return None
-        # pandas turns an integer column with a gap into floats, and category 42.0 is not 42.
-        return int(value) if value.is_integer() and abs(value) <= MAX_EXACT_INTEGER else value
+        # pandas turns an integer column with a gap into floats, and 42.0 is not 42 for a model
+        # without canonical categories.
+        return int(value) if value.is_integer() and abs(value) < FLOAT64_INTEGER_LIMIT else value
     if isinstance(value, Decimal):
         return None if value.is_nan() else str(value)
     value_type = type(value)
@@ -55,7 +75,22 @@ def convert_value(name: str, value: object) -> str | int | float | None:
     raise TypeError(f"{name!r} has type {value_type.__name__}; expected a str, number or None")
 
 
-def encode_row(row: Row) -> dict[str, object]:
+def convert_field(name: str, value: Any, is_canonical_category: Callable[[str], bool]) -> object:
+    """Like convert_value, but treats a float32 category as the gateway treats an FP32 tensor."""
+    converted = convert_value(name, value)
+    limit = NARROW_FLOAT_INTEGER_LIMITS.get(type(value).__name__)
+    if limit is None or converted is None or not is_canonical_category(name):
+        return converted
+    if abs(float(value)) >= limit:
+        raise NeurocutError(
+            "invalid_argument",
+            f'field "{name}": the category is a {type(value).__name__} of magnitude {limit} or '
+            "more, so it may be an id that has lost digits; keep ids as strings or integers",
+        )
+    return str(value)
+
+
+def encode_row(row: Row, is_canonical_category: Callable[[str], bool]) -> dict[str, object]:
     if isinstance(row, SparseRow):
         return {
             "indices": [convert_value("indices", index) for index in row.indices],
@@ -63,13 +98,16 @@ def encode_row(row: Row) -> dict[str, object]:
         }
     if not isinstance(row, Mapping):
         raise TypeError(f"a row has type {type(row).__name__}; expected a mapping or SparseRow")
-    return {name: convert_value(name, value) for name, value in row.items()}
+    return {name: convert_field(name, value, is_canonical_category) for name, value in row.items()}
 
 
-def encode_rows(rows: Rows) -> dict[str, object]:
+def encode_rows(
+    rows: Rows, is_canonical_category: Callable[[str], bool] = lambda _name: False
+) -> dict[str, object]:
     """Returns the member of a request body that holds `rows`."""
     row_list = list(iterate_rows(rows))
     are_sparse = {isinstance(row, SparseRow) for row in row_list}
     if len(are_sparse) > 1:
         raise TypeError("rows must be all mappings or all SparseRow")
-    return {"inputs" if True in are_sparse else "transactions": list(map(encode_row, row_list))}
+    encoded_rows = [encode_row(row, is_canonical_category) for row in row_list]
+    return {"inputs" if True in are_sparse else "transactions": encoded_rows}

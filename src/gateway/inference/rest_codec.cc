@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "gateway/inference/json_elements.h"
 #include "gateway/inference/tensor.h"
 #include "gateway/json_replies.h"
 #include "http/error_codes.h"
@@ -33,18 +34,6 @@ Status SkipParameter(JsonValue& value) {
   return ReadScalarText(value, ignored);
 }
 
-Status ReadElements(JsonValue& value, size_t depth, Tensor& tensor) {
-  return ReadArray(value, depth == 1 ? "data" : "element", [&](JsonValue& element) -> Status {
-    if (depth < kMaxTensorRank && GetToken(element) == "[") {
-      return ReadElements(element, depth + 1, tensor);
-    }
-    std::string_view text;
-    RETURN_IF_ERROR(ReadScalarText(element, text));
-    tensor.AppendText(text);
-    return OkStatus();
-  });
-}
-
 Status ReadShape(JsonValue& value, std::vector<int64_t>& shape) {
   return ReadArray(value, "shape", [&](JsonValue& element) -> Status {
     if (shape.size() == kMaxTensorRank) {
@@ -62,7 +51,7 @@ Status ReadTensor(JsonValue& object, ByteReader& binary_data, Tensor& tensor) {
   std::string_view name;
   std::string_view datatype;
   std::optional<uint64_t> binary_size;
-  bool has_data = false;
+  std::optional<JsonElements> elements;
   const auto read_parameter = [&](std::string_view key, JsonValue& value) {
     return key == "binary_data_size" ? ReadInteger(value, key, binary_size.emplace())
                                      : SkipParameter(value);
@@ -73,16 +62,15 @@ Status ReadTensor(JsonValue& object, ByteReader& binary_data, Tensor& tensor) {
     if (key == "shape") return ReadShape(value, tensor.shape);
     if (key == "parameters") return ReadParameters(value, read_parameter);
     if (key != "data") return MakeUnknownKeyError(key);
-    has_data = true;
-    return ReadElements(value, 1, tensor);
+    return elements.emplace().ReadData(value, tensor);
   };
   RETURN_IF_ERROR(ReadObject(object, RequireDistinctKeys(read_value)));
   tensor.name = name;
   ASSIGN_OR_RETURN(tensor.datatype, FindDataType(datatype));
-  if (has_data == binary_size.has_value()) {
+  if (elements.has_value() == binary_size.has_value()) {
     return MakeError(kInvalid, R"(a tensor needs either "data" or the parameter binary_data_size)");
   }
-  if (has_data) return OkStatus();
+  if (elements) return elements->ValidateTensor(tensor);
   tensor.encoding = tensor.datatype;
   tensor.data = binary_data.ReadBytes(*binary_size);
   if (binary_data.ok()) return OkStatus();

@@ -6,9 +6,11 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <limits>
 
 #include "base/bytes.h"
 #include "http/json_text.h"
+#include "model/categories.h"
 
 namespace neurocut {
 namespace {
@@ -54,7 +56,23 @@ class ElementReader {
     return FormatNumber(static_cast<int64_t>(bits << shift) >> shift);
   }
 
+  // Like ReadText. Only the datatype tells whether a float has enough digits to be an id.
+  StatusOr<std::string_view> ReadCategory() {
+    const std::string_view text = ReadText();
+    if (tensor_.datatype.kind != kFloat || text.empty()) return text;
+    return tensor_.datatype.element_bytes == sizeof(float) ? FormatFloatCategory<float>(text)
+                                                           : FormatFloatCategory<double>(text);
+  }
+
  private:
+  template <typename Float>
+  StatusOr<std::string_view> FormatFloatCategory(std::string_view text) {
+    Float value = 0;  // `text` is a number of this datatype, so only an underflow can fail.
+    std::from_chars(text.begin(), text.end(), value);
+    RETURN_IF_ERROR(CheckCategoryPrecision(value, std::numeric_limits<Float>::digits));
+    return value == 0 ? "0" : FormatNumber(value);
+  }
+
   template <typename Number>
   std::string_view FormatNumber(Number value) {
     return {text_.data(), fmt::format_to(text_.data(), FMT_COMPILE("{}"), value)};
@@ -67,6 +85,12 @@ class ElementReader {
 
 Status AddTensorContext(const Status& status, const Tensor& tensor) {
   return status.ok() ? status : AddContext(status, "input " + QuoteExcerpt(tensor.name));
+}
+
+Status CheckBooleanBytes(const Tensor& tensor) {
+  if (tensor.encoding.kind != kBool) return OkStatus();
+  const size_t index = tensor.data.find_first_not_of(std::string_view("\0\1", 2));
+  return index == std::string::npos ? OkStatus() : tensor.MakeElementError(index);
 }
 
 // `column_count` is at most kMaxInputsPerRow.
@@ -94,14 +118,18 @@ Status CheckElementCount(const Tensor& tensor, int64_t row_count, int64_t column
                    reader.ok() ? "more" : "fewer", element_count);
 }
 
-Status CheckFieldTensor(const Tensor& tensor, const Field& field, const Tensor& first_tensor) {
+Status CheckFieldTensor(const Tensor& tensor, const Field& field, const Tensor& first_tensor,
+                        bool has_canonical_categories) {
   const std::vector<int64_t>& shape = tensor.shape;
   if (shape.size() != 1 && (shape.size() != 2 || shape[1] != 1)) {
     return MakeError(kInvalid, "its shape must be [rows] or [rows, 1]");
   }
-  // The category 42 differs from 42.0, and a float does not say which one it stands for.
-  if (!field.is_numeric && tensor.datatype.kind == kFloat) {
-    return MakeError(kInvalid, "a categorical field takes BYTES, BOOL or an integer, not {}",
+  // Without a canonical form 42 differs from 42.0, and a float does not say which one it stands
+  // for.
+  if (!field.is_numeric && !has_canonical_categories && tensor.datatype.kind == kFloat) {
+    return MakeError(kInvalid,
+                     "a categorical field takes BYTES, BOOL or an integer, not {}, because the "
+                     "model has features.canonical_categories = false",
                      tensor.datatype.name);
   }
   return CheckElementCount(tensor, first_tensor.shape.front(), 1);
@@ -111,13 +139,19 @@ Status ConvertFieldTensors(std::span<const Tensor> tensors, RequestBuilder& buil
   std::vector<std::pair<const Field*, ElementReader>> columns;
   for (const Tensor& tensor : tensors) {
     ASSIGN_OR_RETURN(const Field* field, builder.FindField(tensor.name));
-    RETURN_IF_ERROR(AddTensorContext(CheckFieldTensor(tensor, *field, tensors.front()), tensor));
+    RETURN_IF_ERROR(AddTensorContext(
+        CheckFieldTensor(tensor, *field, tensors.front(), builder.has_canonical_categories()),
+        tensor));
     columns.emplace_back(field, tensor);
   }
   for (int64_t row_index = 0; row_index < tensors.front().shape.front(); ++row_index) {
     Status status;
-    for (auto& [field, reader] : columns)
-      status.Update(builder.SetField(*field, reader.ReadText()));
+    for (auto& [field, reader] : columns) {
+      const StatusOr<std::string_view> text =
+          field->is_numeric ? reader.ReadText() : reader.ReadCategory();
+      status.Update(text.ok() ? builder.SetField(*field, *text)
+                              : AddFieldContext(text.status(), *field));
+    }
     if (status.ok()) status = builder.FinishRow();
     if (!status.ok()) return AddContext(status, fmt::format("row {}", row_index));
   }
@@ -181,6 +215,11 @@ void Tensor::AppendText(std::string_view text) {
   data += text;
 }
 
+Status Tensor::MakeElementError(size_t index) const {
+  return AddTensorContext(
+      MakeError(kInvalid, "element {} is not a value of datatype {}", index, datatype.name), *this);
+}
+
 size_t GetMaxTensorCount(const RequestBuilder& builder) {
   return std::max<size_t>(builder.fields().size(), 2);
 }
@@ -188,6 +227,7 @@ size_t GetMaxTensorCount(const RequestBuilder& builder) {
 Status ConvertTensors(std::span<const Tensor> tensors, RequestBuilder& builder) {
   builder.Reset();
   if (tensors.empty()) return MakeError(kInvalid, "the request needs at least one input tensor");
+  for (const Tensor& tensor : tensors) RETURN_IF_ERROR(CheckBooleanBytes(tensor));
   const auto is_raw = [&](const Tensor& tensor) {
     return (tensor.name == kIndicesTensorName || tensor.name == kValuesTensorName) &&
            !builder.FindField(tensor.name).ok();

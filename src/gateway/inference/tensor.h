@@ -1,6 +1,7 @@
 // Input tensors of the Open Inference Protocol, and their conversion to rows.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -15,6 +16,13 @@ namespace neurocut {
 struct DataType {
   enum class Kind { kBool, kSigned, kUnsigned, kFloat, kBytes };
 
+  // Requires kSigned for a signed `value`, and kUnsigned for an unsigned one.
+  bool IsInRange(std::integral auto value) const {
+    if (element_bytes >= sizeof(value)) return true;
+    const size_t shift = 8 * (sizeof(value) - element_bytes);
+    return value << shift >> shift == value;
+  }
+
   std::string_view name;
   Kind kind = Kind::kBytes;
   size_t element_bytes = 0;  // 0 for kBytes, where a 32-bit size precedes each element.
@@ -26,6 +34,8 @@ StatusOr<DataType> FindDataType(std::string_view name);
 struct Tensor {
   // Appends an element to a tensor whose `encoding` is kBytes.
   void AppendText(std::string_view text);
+  // Reports that the element at `index`, in row-major order, is not a value of `datatype`.
+  Status MakeElementError(size_t index) const;
 
   std::string name;
   DataType datatype;

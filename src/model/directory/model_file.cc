@@ -191,9 +191,10 @@ std::string FormatModelFile(const ModelFile& model) {
   const ModelSettings& settings = model.settings;
   std::string text = fmt::format("defaults_version = {}\n\n", settings.defaults_version);
   if (settings.features) {
-    text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\n\n",
+    text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\ncanonical_categories = {}\n\n",
                         FormatArray(settings.features->categorical, QuoteTomlString),
-                        FormatArray(settings.features->numeric, QuoteTomlString));
+                        FormatArray(settings.features->numeric, QuoteTomlString),
+                        settings.features->has_canonical_categories);
   }
   text += fmt::format(
       "[network]\nlayer_sizes = {}\nthresholds = {}\nactivation_cap = {}\noutput_bias = {}\n"

@@ -1,0 +1,108 @@
+#include "model/categories.h"
+
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "model/directory/model_file.h"
+#include "model/features.h"
+#include "model/load_network.h"
+
+namespace neurocut {
+namespace {
+
+std::string GetCanonicalForm(std::string_view text) {
+  std::string buffer;
+  const StatusOr<std::string_view> result = CanonicalizeCategory(text, buffer);
+  return result.ok() ? std::string(*result) : std::string(GetMessage(result.status()));
+}
+
+TEST(CategoriesTest, SpellingsOfOneValueAreEqual) {
+  const std::vector<std::vector<std::string>> groups = {
+      {"1002", "1002.0", "1002.000", "1.002e+03", "1.002E3", "10020e-1"},
+      {"0", "0.0", "-0.0", "0e+00"},
+      {"100000", "1e+05"},
+      {"-1.5", "-1.50", "-15e-1"},
+      {"0.00001", "1e-05", "1.000000000000000082e-05"},
+      {"123456789010", "1.2345678901E11", "1.234567890100000000e+11"},
+      {"9007199254740991", "9007199254740991.0"},
+      {"true", "True", "TRUE"},
+      {"false", "False", "FALSE"},
+      {"", "None", "nan", "NaN", "<NA>", "NaT", "null", "NULL", "\\N"}};
+  for (const std::vector<std::string>& group : groups) {
+    for (const std::string& text : group) EXPECT_EQ(GetCanonicalForm(text), group.front()) << text;
+  }
+}
+
+TEST(CategoriesTest, OtherTextIsUnchanged) {
+  for (const char* text : {"007",
+                           "007.0",
+                           "+4930",
+                           "12e45678",
+                           "1e5",
+                           "10.0.0.10",
+                           "1.",
+                           ".50",
+                           "-",
+                           "1.0e",
+                           " 1.0",
+                           "1.0x",
+                           "NA",
+                           "none",
+                           "Nan",
+                           "Bob",
+                           "é",
+                           "1e+999",
+                           "18446744073709551616001",
+                           "1234567890.1609459201"}) {
+    EXPECT_EQ(GetCanonicalForm(text), text);
+  }
+}
+
+TEST(CategoriesTest, IdWithLostDigitsIsRefused) {
+  for (const char* text : {"9007199254740992.0", "-9007199254740993.0", "1.2345678901234568e+17",
+                           "1e+16", "1.0E16", "1.23457E+15", "-1.2345679e+08"}) {
+    EXPECT_THAT(GetCanonicalForm(text), testing::HasSubstr("lost digits")) << text;
+  }
+}
+
+TEST(CategoriesTest, ExactFloatEqualsItsInteger) {
+  Random random(1);
+  for (int iteration = 0; iteration < 20'000; ++iteration) {
+    const uint64_t high_bits = random.DrawBelow(1 << 26);
+    const uint64_t id = (high_bits << 27 | random.DrawBelow(1 << 27)) >> (iteration % 53);
+    const auto value = static_cast<double>(id);
+    ASSERT_EQ(GetCanonicalForm(fmt::format("{:.1f}", value)), std::to_string(id));
+    ASSERT_EQ(GetCanonicalForm(fmt::format("{:.18e}", value)), std::to_string(id));
+  }
+}
+
+TEST(CategoriesTest, CanonicalizationIsIdempotent) {
+  constexpr std::string_view kAlphabet = "000139..eE+-";
+  Random random(2);
+  for (int iteration = 0; iteration < 200'000; ++iteration) {
+    std::string text(random.DrawBelow(9), ' ');
+    for (char& character : text) character = kAlphabet[random.DrawBelow(kAlphabet.size())];
+    const std::string canonical = GetCanonicalForm(text);
+    ASSERT_EQ(GetCanonicalForm(canonical), canonical) << text;
+  }
+}
+
+TEST(CategoriesTest, FirstDefaultsVersionHashesTheSpelling) {
+  const auto parse_network = [](uint32_t version) {
+    return ParseGeneratedNetwork("features.categorical = ['a']\nnetwork.neurons = 1000", version)
+        .value();
+  };
+  EXPECT_NE(parse_network(1)->GetFingerprint(), parse_network(2)->GetFingerprint());
+  for (const auto& [version, key] : {std::pair(1, "1002.0"), std::pair(2, "1002")}) {
+    const ModelFile exported =
+        ParseModelFile(FormatModelFile({parse_network(version)->settings()})).value();
+    const FeatureEncoder encoder(exported.settings.features.value(), 1 << 30);
+    const Field& field = encoder.fields().front();
+    std::vector<Input> inputs;
+    ASSERT_TRUE(encoder.AppendCategory(field, "1002.0", inputs).ok());
+    EXPECT_THAT(inputs, testing::ElementsAre(Input{encoder.EncodeCategorical(field, key), 1}));
+  }
+}
+
+}  // namespace
+}  // namespace neurocut
