@@ -1,5 +1,8 @@
 // A tensor's elements must match its datatype and shape, in every encoding.
+#include <google/protobuf/text_format.h>
+
 #include "base/bytes.h"
+#include "gateway/grpc/grpc_codec.h"
 #include "gateway/inference/rest_codec.h"
 #include "tests/gateway/fake_service.h"
 
@@ -92,6 +95,31 @@ TEST(TensorValidationTest, FloatCategoryMustBeExactInItsDatatype) {
         ParseRestInputs(FormatTensor("FP64", "[9007199254740993]"))}) {
     EXPECT_THAT(request.status(),
                 IsError(kInvalid, R"(field "customer": the category is a float)"));
+  }
+}
+
+TEST(TensorValidationTest, GrpcContentsMustHaveTheDatatype) {
+  const auto parse_contents = [](std::string_view datatype, std::string_view contents) {
+    inference::ModelInferRequest request;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        fmt::format("model_name: 'fraud' inputs {{ name: 'customer' shape: 1 datatype: '{}' "
+                    "contents {{ {} }} }}",
+                    datatype, contents),
+        &request));
+    RequestBuilder builder(MakeTestSettings());
+    InferenceFormat format;
+    return ParseGrpcInference(request.SerializeAsString(), "fraud", builder, format).status();
+  };
+  EXPECT_TRUE(parse_contents("INT8", "int_contents: -128").ok());
+  EXPECT_TRUE(parse_contents("UINT32", "uint_contents: 4294967295").ok());
+  const std::pair<const char*, const char*> cases[] = {
+      {"INT8", "int_contents: 128"},
+      {"INT16", "int_contents: -32769"},
+      {"UINT8", "uint_contents: 256"},
+      {"INT64", "fp64_contents: 42"},
+      {"BYTES", "bytes_contents: 'a' int_contents: 1"}};
+  for (const auto& [datatype, contents] : cases) {
+    EXPECT_THAT(parse_contents(datatype, contents), IsError(kInvalid, datatype)) << contents;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/bytes.h"
 #include "gateway/grpc/health.pb.h"
@@ -68,11 +69,34 @@ Status ParseMessage(std::string_view bytes, Message& message) {
   return MakeError(kInvalid, "the message is not a valid {}", message.GetTypeName());
 }
 
-void CopyContents(const inference::InferTensorContents& contents, Tensor& tensor) {
+int CountElements(const inference::InferTensorContents& contents) {
+  return contents.bool_contents_size() + contents.int_contents_size() +
+         contents.int64_contents_size() + contents.uint_contents_size() +
+         contents.uint64_contents_size() + contents.fp32_contents_size() +
+         contents.fp64_contents_size() + contents.bytes_contents_size();
+}
+
+Status CopyContents(const inference::InferTensorContents& contents, Tensor& tensor) {
   using enum DataType::Kind;
-  const auto copy_array = [&](const auto& elements) {
-    tensor.encoding = {.kind = tensor.datatype.kind, .element_bytes = sizeof(elements[0])};
-    tensor.data = ViewBytes(std::span(elements.data(), elements.size()));
+  const auto copy_array = [&]<typename Array>(const Array& elements) -> Status {
+    using Element = Array::value_type;
+    if (elements.size() != CountElements(contents)) {
+      return MakeError(kInvalid, "input {} has contents of another datatype than {}",
+                       QuoteExcerpt(tensor.name), tensor.datatype.name);
+    }
+    // The 8-bit and 16-bit datatypes share the fields of the 32-bit ones.
+    if constexpr (std::is_same_v<Element, int32_t> || std::is_same_v<Element, uint32_t>) {
+      for (int index = 0; index < elements.size(); ++index) {
+        if (!tensor.datatype.IsInRange(elements[index])) return tensor.MakeElementError(index);
+      }
+    }
+    if constexpr (std::is_same_v<Element, std::string>) {
+      for (const std::string& element : elements) tensor.AppendText(element);
+    } else {
+      tensor.encoding = {.kind = tensor.datatype.kind, .element_bytes = sizeof(Element)};
+      tensor.data = ViewBytes(std::span(elements.data(), elements.size()));
+    }
+    return OkStatus();
   };
   const bool is_wide = tensor.datatype.element_bytes == 8;
   switch (tensor.datatype.kind) {
@@ -86,8 +110,9 @@ void CopyContents(const inference::InferTensorContents& contents, Tensor& tensor
     case kFloat:
       return is_wide ? copy_array(contents.fp64_contents()) : copy_array(contents.fp32_contents());
     case kBytes:
-      for (const std::string& element : contents.bytes_contents()) tensor.AppendText(element);
+      return copy_array(contents.bytes_contents());
   }
+  std::unreachable();
 }
 
 StatusOr<std::vector<Tensor>> TakeTensors(ModelInferRequest& request) {
@@ -104,7 +129,7 @@ StatusOr<std::vector<Tensor>> TakeTensors(ModelInferRequest& request) {
     tensor.shape.assign(input.shape().begin(), input.shape().end());
     ASSIGN_OR_RETURN(tensor.datatype, FindDataType(input.datatype()));
     if (!is_raw) {
-      CopyContents(input.contents(), tensor);
+      RETURN_IF_ERROR(CopyContents(input.contents(), tensor));
     } else if (input.contents().ByteSizeLong() > 0) {
       return MakeError(kInvalid, "input {} has both contents and raw_input_contents",
                        QuoteExcerpt(tensor.name));
