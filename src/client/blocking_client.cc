@@ -6,12 +6,14 @@
 #include <thread>
 
 #include "client/http_connection.h"
+#include "client/json_response.h"
 
 namespace neurocut {
 namespace {
 
 constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
+constexpr Duration kStaleScoreAge = 2s;
 
 bool IsRetryable(const Status& error) {
   const StatusCode code = error.code();
@@ -43,6 +45,7 @@ class BlockingClient::State {
     for (size_t attempt_count = 1;; ++attempt_count) {
       SendRequests();
       WaitForOutcome(requests_.front());
+      if (const Status status = CheckScoreAge(requests_.front()); !status.ok()) outcome = status;
       if (outcome->ok() || !IsRetryable(outcome->status())) break;
       const TimePoint now = BootClock::now();
       retry_deadline = std::min(retry_deadline, now + policy_.retry_timeout);
@@ -65,7 +68,21 @@ class BlockingClient::State {
     std::optional<std::string> body;  // Absent for GET.
     bool is_sent = false;
     std::optional<StatusOr<std::string>> outcome;
+    // The gateway measured a score's version_age_ms at this time or later.
+    TimePoint age_measured_after;
   };
+
+  static Status CheckScoreAge(const Request& request) {
+    if (request.path != "/v1/score" || !request.outcome->ok()) return OkStatus();
+    const auto read_age = [](const nlohmann::json& json) {
+      return json.at("version_age_ms").get<uint32_t>();
+    };
+    ASSIGN_OR_RETURN(const uint32_t age_ms, ConvertResponse(*request.outcome, read_age));
+    const Duration age = age_ms * 1ms + (BootClock::now() - request.age_measured_after);
+    if (age < kStaleScoreAge) return OkStatus();
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "the response was delayed, so its version is up to {} ms old", age / 1ms);
+  }
 
   void SendRequests() {
     // Detects that the gateway has closed an idle connection, which would cost an attempt.
@@ -75,9 +92,11 @@ class BlockingClient::State {
       connection_ = HttpConnection::Create(io_context_, endpoints_[endpoint_index_]);
     for (Request& request : requests_) {
       if (request.outcome || std::exchange(request.is_sent, true)) continue;
+      request.age_measured_after = BootClock::now();
       // A request is removed only when it has an outcome, or after its connection is destroyed.
       auto on_response = [&request](StatusOr<HttpResponse> response) {
         const Status status = response.ok() ? ToStatus(*response) : response.status();
+        if (status.ok()) request.age_measured_after += response->gateway_elapsed_time;
         request.outcome = status.ok() ? StatusOr<std::string>(std::string(response->body)) : status;
       };
       if (request.body) {

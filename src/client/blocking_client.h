@@ -24,8 +24,9 @@ struct RetryPolicy {
   std::function<void(const Status&)> on_retry;
 };
 
-// Resends a request to the next endpoint after a lost connection, a timeout, 429, 503 or 504. Every
-// request of the HTTP interface is safe to resend. Not thread-safe.
+// Resends a request to the next endpoint after a lost connection, a timeout, 429, 503 or 504, and
+// if a score is stale by the time that it would be returned. Every request of the HTTP interface is
+// safe to resend. Not thread-safe.
 class BlockingClient {
  public:
   // `endpoints` must not be empty.

@@ -76,7 +76,7 @@ class PipelinedConnection final : public HttpConnection {
       // The stream is detached first, so that a request made by the handler opens a new one.
       std::optional<Failure> failure;
       if (!message.is_keep_alive) failure = DetachStream(StatusCode::kAborted, OkStatus());
-      handler(HttpResponse{message.status_code, message.body});
+      handler(HttpResponse{message.status_code, message.body, message.elapsed_ms * 1ms});
       if (failure) {
         failure->Report();
         break;

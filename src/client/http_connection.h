@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "base/time.h"
 #include "client/endpoint.h"
 #include "transport/stream.h"
 
@@ -14,7 +15,8 @@ namespace neurocut {
 
 struct HttpResponse {
   int status_code = 0;
-  std::string_view body;  // Valid only during the handler's call.
+  std::string_view body;            // Valid only during the handler's call.
+  Duration gateway_elapsed_time{};  // See kElapsedFieldName.
 };
 
 // OK for 200. Otherwise the error in the body, with the status code that base/status.h lists.

@@ -234,7 +234,12 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   std::string& body = thread_.body;
   if (const auto* score = std::get_if<ScoreReply>(&request.reply)) {
     output_stale_at_ = std::min(output_stale_at_, score->current.committed_after + kMaxVersionAge);
-    if (request.operation == Operation::kScore) return AppendScoreReply(*score, now, body);
+    if (request.operation == Operation::kScore) {
+      thread_.output.append(kElapsedFieldName).append(": ");
+      thread_.output.append(fmt::format_int((now - request.received_at) / 1ms).c_str())
+          .append("\r\n");
+      return AppendScoreReply(*score, now, body);
+    }
     if (const auto size =
             AppendRestInference(*score, request.format, options.model_name, now, body)) {
       thread_.output += fmt::format("Inference-Header-Content-Length: {}\r\n", *size);

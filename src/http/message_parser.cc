@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/basic_parser.hpp>
+#include <charconv>
 #include <optional>
 
 namespace neurocut {
@@ -63,6 +64,8 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
       error = http::error::bad_transfer_encoding;
     } else if (beast::iequals(name_text, "Inference-Header-Content-Length")) {
       message_.inference_header_length.assign(value.data(), value.size());
+    } else if (beast::iequals(name_text, kElapsedFieldName)) {
+      std::from_chars(value.begin(), value.end(), message_.elapsed_ms);
     }
   }
   void on_header_impl(Error&) override { message_.is_keep_alive = this->keep_alive(); }
@@ -131,6 +134,7 @@ class BeastParser final : public HttpParser {
     message_.authority.clear();
     message_.authorization.clear();
     message_.inference_header_length.clear();
+    message_.elapsed_ms = 0;
     message_.expects_continue = false;
     message_.has_origin = false;
     header_byte_count_ = 0;

@@ -11,6 +11,9 @@
 
 namespace neurocut {
 
+// The response field with the time from a score request's arrival to the measurement of its age.
+inline constexpr char kElapsedFieldName[] = "Neurocut-Elapsed-Ms";
+
 // The parts of a message that neurocut uses. The strings keep their capacity between messages.
 struct HttpMessage {
   std::string method;
@@ -19,6 +22,7 @@ struct HttpMessage {
   std::string authorization;
   std::string inference_header_length;  // The Inference-Header-Content-Length field.
   int status_code = 0;
+  uint32_t elapsed_ms = 0;  // The kElapsedFieldName field, or 0.
   bool is_http_1_0 = false;
   bool is_keep_alive = false;
   bool expects_continue = false;

@@ -3,6 +3,7 @@
 import http.client
 import ipaddress
 import json
+import math
 import os
 import random
 import selectors
@@ -19,6 +20,25 @@ INITIAL_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
 # Half of the gateway's idle timeout.
 MAX_IDLE_SECONDS = 60.0
+STALE_SCORE_AGE_MS = 2000
+
+
+def read_clock() -> float:
+    """Returns monotonic seconds that, on Linux, also advance while the machine is suspended."""
+    if hasattr(time, "CLOCK_BOOTTIME"):
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    return time.monotonic()
+
+
+def compute_score_age(reported_age_ms: int, elapsed_header: str, send_time: float) -> int:
+    """Adds the round trip, less the time that the gateway took before it measured the age."""
+    gateway_elapsed_ms = int(elapsed_header) if elapsed_header.isdecimal() else 0
+    round_trip_ms = math.ceil((read_clock() - send_time) * 1000)
+    age_ms = reported_age_ms + max(0, round_trip_ms - gateway_elapsed_ms)
+    if age_ms >= STALE_SCORE_AGE_MS:
+        message = f"the response was delayed, so its version is up to {age_ms} ms old"
+        raise NeurocutError("stale_version", message)
+    return age_ms
 
 
 def is_loopback(host: str) -> bool:
@@ -70,6 +90,7 @@ class Gateway:
             else:
                 connection.sock.settimeout(timeout)
             is_connected = True
+            send_time = read_clock()
             connection.request("GET" if body is None else "POST", path, body, self._headers)
             response = connection.getresponse()
             content = response.read()
@@ -80,7 +101,13 @@ class Gateway:
             code = "unauthenticated" if is_untrusted else "unavailable"
             raise NeurocutError(code, f"{self._url}: {error}", is_connected) from error
         self._idle_connections.append((connection, time.monotonic(), os.getpid()))
-        return self._parse_response(response.status, content)
+        document = self._parse_response(response.status, content)
+        if path == "/v1/score":
+            elapsed_header = response.getheader("Neurocut-Elapsed-Ms", "")
+            document["version_age_ms"] = compute_score_age(
+                document["version_age_ms"], elapsed_header, send_time
+            )
+        return document
 
     def close(self) -> None:
         """Closes the idle connections."""
