@@ -72,6 +72,22 @@ StatusOr<ExportChunk> ParseChunk(const wire::ExportReply& reply) {
   return ExportChunk{*std::move(neurons), *std::move(source_runs), *std::move(connections)};
 }
 
+// Pages never change, so any controller that has one can send it at a later version.
+Status FetchLedgerPages(const std::vector<Endpoint>& endpoints, wire::ExportReply& start) {
+  BlockingClient client(endpoints);
+  wire::ExportRequest request;
+  request.set_action(wire::ExportRequest::READ_LEDGER_PAGE);
+  request.set_export_id(start.export_id());
+  for (const uint64_t hash : start.ledger().page_hashes()) {
+    request.set_page_hash(hash);
+    ASSIGN_OR_RETURN(wire::ExportReply reply,
+                     ParseReply(client.Post(kPath, request.SerializeAsString())));
+    if (HashBytes(reply.ledger_page()) != hash) return MakeMalformedReplyError();
+    start.mutable_ledger()->add_pages(std::move(*reply.mutable_ledger_page()));
+  }
+  return OkStatus();
+}
+
 // Writes the ledger file, and returns the settings that continue from the exported version.
 StatusOr<ModelFile> WriteLedger(wire::ExportReply& start, const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(ModelFile model, ParseModelFile(start.model_text()));
@@ -223,6 +239,7 @@ StatusOr<ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                 const std::filesystem::path& directory, ExportLimits limits) {
   ASSIGN_OR_RETURN(wire::ExportReply start, StartExport(endpoints));
   absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
+  RETURN_IF_ERROR(FetchLedgerPages(endpoints, start));
   ASSIGN_OR_RETURN(ModelFile model, WriteLedger(start, directory));
   NetworkWriter writer(directory, std::move(model));
   RETURN_IF_ERROR(CopyPartitions(endpoints, start, limits, writer));

@@ -38,9 +38,11 @@ std::optional<BlockHeader> ParseBlockHeader(std::string_view bytes, uint64_t off
 
 }  // namespace
 
-StatusOr<BlockWriter> BlockWriter::Create(Directory& directory, std::string name) {
+StatusOr<BlockWriter> BlockWriter::Create(Directory& directory, std::string name,
+                                          uint32_t format_version) {
   ASSIGN_OR_RETURN(std::unique_ptr<WritableFile> file, directory.CreateFile(name));
-  RETURN_IF_ERROR(file->Append(ViewBytes(std::array{FileHeader{}})));
+  const FileHeader header{kMagic, format_version, ~format_version};
+  RETURN_IF_ERROR(file->Append(ViewBytes(std::array{header})));
   return BlockWriter(directory, std::move(name), std::move(file));
 }
 
@@ -61,7 +63,7 @@ Status BlockWriter::Publish(const std::string& final_name) {
   return directory_->Sync();
 }
 
-Status CheckFileHeader(Directory& directory, const std::string& name) {
+Status CheckFileHeader(Directory& directory, const std::string& name, uint32_t max_format_version) {
   ASSIGN_OR_RETURN(const std::string bytes, directory.ReadFile(name, 0, sizeof(FileHeader)));
   ByteReader reader(bytes);
   const auto header = reader.ReadValue<FileHeader>();
@@ -69,9 +71,9 @@ Status CheckFileHeader(Directory& directory, const std::string& name) {
       header.inverted_format_version != ~header.format_version) {
     return MakeError(StatusCode::kDataLoss, "{} has a damaged file header", name);
   }
-  if (header.format_version != kDiskFormatVersion) {
+  if (header.format_version == 0 || header.format_version > max_format_version) {
     return MakeError(StatusCode::kUnimplemented, "{} has format version {}; this build reads {}",
-                     name, header.format_version, kDiskFormatVersion);
+                     name, header.format_version, max_format_version);
   }
   return OkStatus();
 }

@@ -22,6 +22,7 @@ enum class BlockType : uint32_t {
   kCheckpointHeader = 4,
   kCheckpointChunk = 5,
   kLastCheckpointChunk = 6,
+  kLedgerPage = 7,
 };
 
 struct Block {
@@ -34,7 +35,8 @@ struct Block {
 class BlockWriter {
  public:
   // `directory` must outlive the writer.
-  static StatusOr<BlockWriter> Create(Directory& directory, std::string name);
+  static StatusOr<BlockWriter> Create(Directory& directory, std::string name,
+                                      uint32_t format_version = kDiskFormatVersion);
 
   const std::string& name() const { return name_; }
   uint64_t size() const { return size_; }
@@ -57,7 +59,8 @@ class BlockWriter {
 };
 
 // Fails with kDataLoss for a damaged header, and with kUnimplemented for a newer format.
-Status CheckFileHeader(Directory& directory, const std::string& name);
+Status CheckFileHeader(Directory& directory, const std::string& name,
+                       uint32_t max_format_version = kDiskFormatVersion);
 
 // Fails with kDataLoss if the block is cut short, damaged or was written for another offset.
 StatusOr<Block> ReadBlock(Directory& directory, const std::string& name, uint64_t offset);

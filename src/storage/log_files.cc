@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 namespace neurocut {
 namespace {
 
 constexpr std::string_view kLogPrefix = "log-";
+constexpr std::string_view kPagePrefix = "ledger-page-";
 constexpr const char* kLedgerName = "ledger";
 constexpr const char* kTemporaryLedgerName = "ledger.tmp";
 constexpr uint64_t kMaxFileSize = 64 << 20;
@@ -15,6 +18,8 @@ constexpr uint64_t kMaxFileSize = 64 << 20;
 std::string GetLogName(uint64_t file_number) {
   return fmt::format("{}{:012}", kLogPrefix, file_number);
 }
+
+std::string GetPageName(uint64_t hash) { return fmt::format("{}{:016x}", kPagePrefix, hash); }
 
 // Returns `status` unless it reports damage, which the controller repairs from its peers.
 Status TolerateDamage(const Status& status, LogContents& contents) {
@@ -31,7 +36,7 @@ StatusOr<LogContents> LogFiles::Open() {
   for (const std::string& name : names) {
     uint64_t file_number = 0;
     if (name == kLedgerName) {
-      RETURN_IF_ERROR(TolerateDamage(ReadLedger(contents), contents));
+      RETURN_IF_ERROR(TolerateDamage(ReadLedger(names, contents), contents));
     } else if (name.starts_with(kLogPrefix) &&
                absl::SimpleAtoi(name.substr(kLogPrefix.size()), &file_number)) {
       RETURN_IF_ERROR(ScanFile(file_number, contents));
@@ -42,12 +47,25 @@ StatusOr<LogContents> LogFiles::Open() {
   return contents;
 }
 
-Status LogFiles::ReadLedger(LogContents& contents) {
-  RETURN_IF_ERROR(TolerateDamage(CheckFileHeader(directory_, kLedgerName), contents));
+Status LogFiles::ReadLedger(std::span<const std::string> file_names, LogContents& contents) {
+  RETURN_IF_ERROR(
+      TolerateDamage(CheckFileHeader(directory_, kLedgerName, kLedgerFormatVersion), contents));
   ASSIGN_OR_RETURN(const Block block, ReadBlock(directory_, kLedgerName, kFirstBlockOffset));
   wire::LedgerSnapshot ledger;
   if (block.type != BlockType::kLedger || !ledger.ParseFromString(block.payload)) {
     return absl::DataLossError("the ledger file does not hold a ledger");
+  }
+  for (const uint64_t hash : ledger.page_hashes()) {
+    const std::string name = GetPageName(hash);
+    if (std::ranges::find(file_names, name) == file_names.end()) {
+      return MakeError(StatusCode::kDataLoss, "{} is missing", name);
+    }
+    ASSIGN_OR_RETURN(Block page, ReadBlock(directory_, name, kFirstBlockOffset));
+    if (HashBytes(page.payload) != hash) {
+      return MakeError(StatusCode::kDataLoss, "the content of {} has another hash", name);
+    }
+    ledger.add_pages(std::move(page.payload));
+    intact_page_names_.insert(name);
   }
   contents.ledger = std::move(ledger);
   return OkStatus();
@@ -100,10 +118,33 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
   return locations;
 }
 
+Status LogFiles::WriteLedgerFile(const std::string& name, BlockType type,
+                                 std::string_view payload) {
+  ASSIGN_OR_RETURN(BlockWriter writer,
+                   BlockWriter::Create(directory_, kTemporaryLedgerName, kLedgerFormatVersion));
+  RETURN_IF_ERROR(writer.Append(type, payload).status());
+  return writer.Publish(name);
+}
+
+Status LogFiles::StoreLedgerPage(std::string_view page) {
+  const std::string name = GetPageName(HashBytes(page));
+  if (!intact_page_names_.insert(name).second) return OkStatus();
+  return WriteLedgerFile(name, BlockType::kLedgerPage, page);
+}
+
 Status LogFiles::StoreLedger(const wire::LedgerSnapshot& ledger) {
-  ASSIGN_OR_RETURN(BlockWriter writer, BlockWriter::Create(directory_, kTemporaryLedgerName));
-  RETURN_IF_ERROR(writer.Append(BlockType::kLedger, ledger.SerializeAsString()).status());
-  return writer.Publish(kLedgerName);
+  std::set<std::string> page_names;
+  for (const uint64_t hash : ledger.page_hashes()) page_names.insert(GetPageName(hash));
+  NEUROCUT_CHECK(std::ranges::includes(intact_page_names_, page_names));
+  RETURN_IF_ERROR(WriteLedgerFile(kLedgerName, BlockType::kLedger, ledger.SerializeAsString()));
+  intact_page_names_ = std::move(page_names);
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListFiles());
+  for (const std::string& name : names) {
+    if (name.starts_with(kPagePrefix) && !intact_page_names_.contains(name)) {
+      RETURN_IF_ERROR(directory_.RemoveFile(name));
+    }
+  }
+  return OkStatus();
 }
 
 Status LogFiles::RemoveBefore(Version version) {
@@ -141,6 +182,9 @@ wire::Segment CopyWithoutRows(const wire::Segment& segment) {
     batch_copy.set_producer_id(batch.producer_id());
     batch_copy.set_sequence(batch.sequence());
     batch_copy.set_content_hash(batch.content_hash());
+    if (!batch.producer_metadata().empty()) {
+      batch_copy.set_producer_metadata(batch.producer_metadata());
+    }
   }
   return copy;
 }

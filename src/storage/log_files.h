@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,9 @@
 #include "wire/log.pb.h"
 
 namespace neurocut {
+
+// A reader of format 1 would ignore the pages, and so forget applied batches.
+inline constexpr uint32_t kLedgerFormatVersion = 2;
 
 struct LogLocation {
   uint64_t file_number = 0;
@@ -31,7 +35,7 @@ struct LogBlock {
 wire::Segment CopyWithoutRows(const wire::Segment& segment);
 
 struct LogContents {
-  std::optional<wire::LedgerSnapshot> ledger;
+  std::optional<wire::LedgerSnapshot> ledger;  // With all its pages.
   std::vector<wire::Record> records;
   // The batches have no rows or labels here; ReadSegment returns those.
   std::vector<std::pair<wire::Segment, LogLocation>> segments;
@@ -50,6 +54,9 @@ class LogFiles {
   StatusOr<LogContents> Open();
   // Returns once all `blocks` are durable.
   StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks);
+  // Writes nothing if the page is already stored.
+  Status StoreLedgerPage(std::string_view page);
+  // The pages that `ledger` names must be stored. Removes all others.
   Status StoreLedger(const wire::LedgerSnapshot& ledger);
   // Removes the files that hold nothing of `version` or later.
   Status RemoveBefore(Version version);
@@ -58,10 +65,12 @@ class LogFiles {
 
  private:
   Status ScanFile(uint64_t file_number, LogContents& contents);
-  Status ReadLedger(LogContents& contents);
+  Status ReadLedger(std::span<const std::string> file_names, LogContents& contents);
+  Status WriteLedgerFile(const std::string& name, BlockType type, std::string_view payload);
 
   Directory& directory_;
   std::map<uint64_t, Version> newest_versions_;  // By file number.
+  std::set<std::string> intact_page_names_;
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
 };

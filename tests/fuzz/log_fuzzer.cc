@@ -20,7 +20,9 @@ void TestLedger(const wire::LedgerSnapshot& snapshot) {
       NEUROCUT_CHECK(receipt == nullptr || receipt->sequence == range.last());
     }
   }
-  NEUROCUT_CHECK(Ledger::FromSnapshot(ledger->MakeSnapshot()).ok());
+  wire::LedgerSnapshot copy = ledger->MakeSnapshot();
+  *copy.mutable_pages() = snapshot.pages();
+  NEUROCUT_CHECK(Ledger::FromSnapshot(copy).ok());
 }
 
 }  // namespace

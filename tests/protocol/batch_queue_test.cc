@@ -39,5 +39,18 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
   EXPECT_EQ(FillQueue(), 20'000);
 }
 
+TEST_F(BatchQueueTest, StepStaysWithinTheRangeLimit) {
+  wire::Submissions submissions;
+  for (uint64_t index = 0; index < 6500; ++index) {
+    wire::Batch& batch = *submissions.add_submissions()->mutable_batch();
+    batch.set_producer_id("producer");
+    batch.set_sequence(2 * index);
+    batch.set_labels(std::string(1, '\0'));
+  }
+  queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
+  EXPECT_EQ(queue_.TakeBatches(10'000).size(), 4096);
+  EXPECT_EQ(queue_.waiting_row_count(), 6500 - 4096);
+}
+
 }  // namespace
 }  // namespace neurocut

@@ -21,8 +21,9 @@ inline void ReplaceContent(SimulatedDisk& disk, const std::string& name, std::st
 }
 
 // Gives the file the header that the next format version would write.
-inline void SetNewerFormat(SimulatedDisk& disk, const std::string& name) {
-  const std::array<uint32_t, 2> fields = {kDiskFormatVersion + 1, ~(kDiskFormatVersion + 1)};
+inline void SetNewerFormat(SimulatedDisk& disk, const std::string& name,
+                           uint32_t current_version = kDiskFormatVersion) {
+  const std::array<uint32_t, 2> fields = {current_version + 1, ~(current_version + 1)};
   ReplaceContent(disk, name, ReadContent(disk, name).replace(8, 8, ViewBytes(fields)));
 }
 

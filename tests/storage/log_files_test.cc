@@ -143,9 +143,10 @@ TEST_F(LogFilesTest, RemovesOnlyFilesWithNothingNeeded) {
 
 TEST_F(LogFilesTest, NewerFormatIsRefusedAndLeftAsItIs) {
   const SimulatedDisk::Image original = disk_.CopyImage();
-  for (const char* name : {kFirstLogName, "ledger"}) {
+  for (const auto& [name, version] :
+       {std::pair(kFirstLogName, kDiskFormatVersion), std::pair("ledger", kLedgerFormatVersion)}) {
     disk_.RestoreImage(original);
-    SetNewerFormat(disk_, name);
+    SetNewerFormat(disk_, name, version);
     const SimulatedDisk::Image image = disk_.CopyImage();
     EXPECT_TRUE(absl::IsUnimplemented(LogFiles(disk_).Open().status()));
     EXPECT_EQ(disk_.CopyImage(), image);
@@ -163,6 +164,46 @@ TEST_F(LogFilesTest, DamagedOrShortLedgerIsReportedAndNotUsed) {
     EXPECT_FALSE(Reopen().ledger.has_value());
     EXPECT_FALSE(Reopen().damage_reports.empty());
   }
+}
+
+Status StoreLedgerWithPage(LogFiles& files, uint64_t version) {
+  const std::string page = std::to_string(version);
+  RETURN_IF_ERROR(files.StoreLedgerPage(page));
+  wire::LedgerSnapshot ledger = MakeLedger(version);
+  ledger.add_page_hashes(HashBytes(page));
+  return files.StoreLedger(ledger);
+}
+
+TEST_F(LogFilesTest, LedgerWithADamagedOrMissingPageIsReportedAndNotUsed) {
+  const std::string page_name = fmt::format("ledger-page-{:016x}", HashBytes("2"));
+  for (const bool is_removed : {false, true}) {
+    LogFiles files(disk_);
+    ASSERT_TRUE(files.Open().ok());
+    ASSERT_TRUE(StoreLedgerWithPage(files, 2).ok());
+    EXPECT_THAT(Reopen().ledger.value().pages(), ElementsAre("2"));
+    disk_.FlipBit(page_name, disk_.GetFileSize(page_name).value() - 1);
+    ASSERT_TRUE(!is_removed || disk_.RemoveFile(page_name).ok());
+    EXPECT_FALSE(Reopen().ledger.has_value());
+    EXPECT_THAT(Reopen().damage_reports, ElementsAre(testing::HasSubstr(page_name)));
+  }
+}
+
+TEST_F(LogFilesTest, LedgerAndItsPagesAreReplacedAtomically) {
+  ASSERT_TRUE(StoreLedgerWithPage(files_, 2).ok());
+  VisitCrashes(
+      disk_.CopyImage(),
+      [](SimulatedDisk& disk) {
+        LogFiles files(disk);
+        return StoreLedgerWithPage(files, 3);
+      },
+      [](SimulatedDisk& disk, bool has_succeeded) {
+        const wire::LedgerSnapshot ledger = LogFiles(disk).Open().value().ledger.value();
+        EXPECT_GE(ledger.version(), has_succeeded ? 3 : 2);
+        EXPECT_THAT(ledger.pages(), ElementsAre(std::to_string(ledger.version())));
+      });
+  const size_t file_count = disk_.ListFiles()->size();
+  ASSERT_TRUE(StoreLedgerWithPage(files_, 3).ok());
+  EXPECT_EQ(disk_.ListFiles()->size(), file_count);
 }
 
 TEST_F(LogFilesTest, LedgerIsReplacedAtomically) {

@@ -5,7 +5,10 @@
 namespace neurocut {
 namespace {
 
-constexpr std::string_view kHeader = "neurocut applied batches, format 1\n";
+constexpr std::string_view kHeader = "neurocut applied batches, format 2\n";
+// Format 1 is format 2 without pages, producer indices and metadata.
+constexpr std::string_view kFormat1Header = "neurocut applied batches, format 1\n";
+static_assert(kFormat1Header.size() == kHeader.size());
 
 }  // namespace
 
@@ -25,8 +28,8 @@ StatusOr<std::string> ReadLedgerFile(const std::filesystem::path& directory,
   ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   std::string bytes(size, '\0');
   RETURN_IF_ERROR(file.ReadArray(0, std::span(bytes)));
-  if (!bytes.starts_with(kHeader)) {
-    return MakeError(StatusCode::kDataLoss, "{} does not have format 1", file.name());
+  if (!bytes.starts_with(kHeader) && !bytes.starts_with(kFormat1Header)) {
+    return MakeError(StatusCode::kDataLoss, "{} does not have format 1 or 2", file.name());
   }
   bytes.erase(0, kHeader.size());
   if (HashBytes(bytes) == settings.initial_ledger_hash) return bytes;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "model/rows.h"
+#include "protocol/controller/ledger_admission.h"
 
 namespace neurocut {
 namespace {
@@ -132,6 +133,7 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
   std::vector<wire::Batch> taken;
   std::vector<wire::Batch> postponed;
   absl::flat_hash_set<std::string> throttled_producers;
+  LedgerAdmission admission(ledger_);
   uint64_t row_count = 0;
   uint64_t byte_count = 0;
   const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
@@ -143,13 +145,16 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
     const auto waiters = waiters_.find(BatchKey(batch.producer_id(), batch.sequence()));
     if (AnswerFromLedger(batch, waiters->second)) {
       waiters_.erase(waiters);
-    } else if (const Status status = ledger_.CheckLimits(batch); !status.ok()) {
-      Reject(unassigned_answers_, batch, wire::Outcome::LIMIT_EXCEEDED, GetMessage(status));
     } else if (const auto found = quarantines_.find(batch.producer_id());
                found != quarantines_.end()) {
       Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
     } else if (IsThrottled(batch.producer_id()) &&
                !throttled_producers.insert(batch.producer_id()).second) {
+      postponed.push_back(std::move(batch));
+    } else if (const StatusOr<bool> is_admitted = admission.AdmitBatch(batch); !is_admitted.ok()) {
+      Reject(unassigned_answers_, batch, wire::Outcome::LIMIT_EXCEEDED,
+             GetMessage(is_admitted.status()));
+    } else if (!*is_admitted) {
       postponed.push_back(std::move(batch));
     } else {
       row_count += batch.labels().size();

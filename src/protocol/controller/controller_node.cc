@@ -46,6 +46,9 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kVersionRead:
       return HandleVersionRead(sender, message.version_read());
     case wire::Envelope::kExportRequest:
+      if (message.export_request().action() == wire::ExportRequest::READ_LEDGER_PAGE) {
+        return HandleLedgerPageRead(sender, message.export_request());
+      }
       return HandleExportStart(sender, message.export_request());
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
@@ -157,6 +160,16 @@ void ControllerNode::HandleExportStart(NodeId gateway, const wire::ExportRequest
   reply.set_request_id(request.request_id());
   *reply.mutable_record() = *record;
   *reply.mutable_ledger() = log_.ledger().MakeSnapshot();
+  environment_.Send(gateway, message);
+}
+
+void ControllerNode::HandleLedgerPageRead(NodeId gateway, const wire::ExportRequest& request) {
+  const auto& pages = log_.ledger().pages();
+  const auto page = std::ranges::find(pages, request.page_hash(), &LedgerPage::hash);
+  if (page == pages.end()) return;
+  wire::Envelope message;
+  message.mutable_export_reply()->set_request_id(request.request_id());
+  message.mutable_export_reply()->mutable_ledger_page()->assign((*page)->bytes());
   environment_.Send(gateway, message);
 }
 

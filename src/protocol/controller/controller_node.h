@@ -40,6 +40,7 @@ class ControllerNode final : public Node {
   TimePoint UpdateHeadCommitTime();
   void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
   void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
+  void HandleLedgerPageRead(NodeId gateway, const wire::ExportRequest& request);
   void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();

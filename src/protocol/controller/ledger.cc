@@ -18,20 +18,29 @@ auto FindNearestRange(auto& ranges, uint64_t sequence) {
                                   [](const auto& range) { return range.last + 1; });
 }
 
+ProducerMetadata ParseMetadata(std::string_view bytes) {
+  return ByteReader(bytes).ReadValue<ProducerMetadata>();
+}
+
 }  // namespace
 
-StatusOr<Ledger> Ledger::FromSnapshot(const wire::LedgerSnapshot& snapshot) {
+StatusOr<Ledger> Ledger::FromSnapshot(const wire::LedgerSnapshot& snapshot,
+                                      LedgerPagesByHash known_pages) {
   Ledger ledger{Version(snapshot.version())};
-  for (const wire::ProducerState& state : snapshot.producers()) {
-    std::vector<Range>& ranges = ledger.producers_[ledger.AddProducer(state.producer_id())].ranges;
-    for (const wire::SequenceRange& range : state.ranges()) {
-      if (range.first() > range.last() ||
-          (!ranges.empty() && range.first() <= ranges.back().last + 1)) {
-        return absl::DataLossError("a ledger snapshot has sequence ranges out of order");
-      }
-      ranges.push_back({range.first(), range.last()});
-      ++ledger.range_count_;
+  ledger.has_user_batches_ = snapshot.has_user_batches();
+  for (const std::string& bytes : snapshot.pages()) {
+    ASSIGN_OR_RETURN(const auto page, LedgerPage::FromBytes(bytes));
+    known_pages.emplace(page->hash(), page);
+  }
+  for (const uint64_t hash : snapshot.page_hashes()) {
+    const auto found = known_pages.find(hash);
+    if (found == known_pages.end()) {
+      return MakeError(StatusCode::kDataLoss, "a ledger snapshot lacks its page {:016x}", hash);
     }
+    ledger.pages_.push_back(found->second);
+  }
+  for (const wire::ProducerState& state : snapshot.producers()) {
+    RETURN_IF_ERROR(ledger.RestoreProducer(state));
   }
   const auto receipts = CopyArray<Receipt>(snapshot.receipts());
   if (!receipts) return absl::DataLossError("a ledger snapshot has an incomplete receipt");
@@ -39,39 +48,101 @@ StatusOr<Ledger> Ledger::FromSnapshot(const wire::LedgerSnapshot& snapshot) {
   return ledger;
 }
 
+Status Ledger::RestoreProducer(const wire::ProducerState& state) {
+  Producer producer{state.has_index() ? state.index() : static_cast<uint32_t>(residents_.size()),
+                    ParseMetadata(state.metadata())};
+  for (const wire::SequenceRange& range : state.ranges()) {
+    if (range.first() > range.last() ||
+        (!producer.ranges.empty() && range.first() <= producer.ranges.back().last + 1)) {
+      return absl::DataLossError("a ledger snapshot has sequence ranges out of order");
+    }
+    producer.ranges.push_back({range.first(), range.last()});
+  }
+  // The newest producer is always resident.
+  producer_count_ = std::max(producer_count_, size_t{producer.index} + 1);
+  resident_range_count_ += producer.ranges.size();
+  has_user_batches_ |= !state.producer_id().starts_with(kBenchProducerPrefix);
+  if (residents_.emplace(state.producer_id(), std::move(producer)).second) return OkStatus();
+  return absl::DataLossError("a ledger snapshot lists a producer twice");
+}
+
 wire::LedgerSnapshot Ledger::MakeSnapshot() const {
   wire::LedgerSnapshot snapshot;
   snapshot.set_version(version_.value());
-  for (const Producer& producer : producers_) *snapshot.add_producers() = GetProducer(producer.id);
+  snapshot.set_has_user_batches(has_user_batches_);
+  for (const auto& page : pages_) snapshot.add_page_hashes(page->hash());
+  for (const auto& [producer_id, producer] : residents_) {
+    wire::ProducerState& state = *snapshot.add_producers();
+    state.set_producer_id(producer_id);
+    FillState(producer, state);
+  }
   std::string& bytes = *snapshot.mutable_receipts();
   bytes.reserve(receipts_.size() * sizeof(Receipt));
   for (const Receipt& receipt : receipts_) AppendValue(bytes, receipt);
   return snapshot;
 }
 
-const Ledger::Producer* Ledger::FindProducer(const std::string& producer_id) const {
-  const auto found = producer_indices_.find(producer_id);
-  return found == producer_indices_.end() ? nullptr : &producers_[found->second];
+void Ledger::FillState(const Producer& producer, wire::ProducerState& state) {
+  state.set_index(producer.index);
+  if (producer.metadata != ProducerMetadata{}) {
+    state.mutable_metadata()->assign(ViewBytes(producer.metadata));
+  }
+  for (const Range& range : producer.ranges) {
+    wire::SequenceRange& output = *state.add_ranges();
+    output.set_first(range.first);
+    output.set_last(range.last);
+  }
 }
 
-uint32_t Ledger::AddProducer(const std::string& producer_id) {
-  const auto [entry, is_new] = producer_indices_.try_emplace(producer_id, producers_.size());
-  if (is_new) producers_.push_back({producer_id});
-  has_user_batches_ |= !producer_id.starts_with(kBenchProducerPrefix);
-  return entry->second;
+const Ledger::Producer* Ledger::FindProducer(const std::string& producer_id,
+                                             Producer& buffer) const {
+  if (const auto found = residents_.find(producer_id); found != residents_.end()) {
+    return &found->second;
+  }
+  const Hash128 id_hash = HashBytes128(producer_id);
+  for (const auto& page : pages_) {
+    if (const ArchivedProducer* archived = page->FindProducer(id_hash)) {
+      const uint64_t first = archived->first_sequence;
+      buffer = {
+          archived->index, archived->metadata, {{first, first + archived->last_sequence_offset}}};
+      return &buffer;
+    }
+  }
+  return nullptr;
+}
+
+Ledger::Producer& Ledger::MakeResident(const wire::Batch& batch) {
+  const std::string& producer_id = batch.producer_id();
+  if (const auto found = residents_.find(producer_id); found != residents_.end()) {
+    return found->second;
+  }
+  Producer producer;
+  if (FindProducer(producer_id, producer) == nullptr) {
+    producer = {static_cast<uint32_t>(producer_count_++), ParseMetadata(batch.producer_metadata())};
+    has_user_batches_ |= !producer_id.starts_with(kBenchProducerPrefix);
+  }
+  resident_range_count_ += producer.ranges.size();
+  return residents_[producer_id] = std::move(producer);
+}
+
+bool Ledger::HasProducer(const std::string& producer_id) const {
+  Producer buffer;
+  return FindProducer(producer_id, buffer) != nullptr;
 }
 
 bool Ledger::IsApplied(const wire::Batch& batch) const {
-  const Producer* producer = FindProducer(batch.producer_id());
+  Producer buffer;
+  const Producer* producer = FindProducer(batch.producer_id(), buffer);
   if (producer == nullptr) return false;
   const auto range = std::ranges::lower_bound(producer->ranges, batch.sequence(), {}, &Range::last);
   return range != producer->ranges.end() && range->first <= batch.sequence();
 }
 
 const Ledger::Receipt* Ledger::FindReceipt(const wire::Batch& batch) const {
-  const auto producer = producer_indices_.find(batch.producer_id());
-  if (producer == producer_indices_.end()) return nullptr;
-  const auto number = receipt_numbers_.find(std::pair(producer->second, batch.sequence()));
+  Producer buffer;
+  const Producer* producer = FindProducer(batch.producer_id(), buffer);
+  if (producer == nullptr) return nullptr;
+  const auto number = receipt_numbers_.find(std::pair(producer->index, batch.sequence()));
   if (number == receipt_numbers_.end()) return nullptr;
   return &receipts_[number->second - expired_receipt_count_];
 }
@@ -79,39 +150,19 @@ const Ledger::Receipt* Ledger::FindReceipt(const wire::Batch& batch) const {
 wire::ProducerState Ledger::GetProducer(const std::string& producer_id) const {
   wire::ProducerState state;
   state.set_producer_id(producer_id);
-  if (const Producer* producer = FindProducer(producer_id)) {
-    for (const Range& range : producer->ranges) {
-      wire::SequenceRange& output = *state.add_ranges();
-      output.set_first(range.first);
-      output.set_last(range.last);
-    }
-  }
+  Producer buffer;
+  if (const Producer* producer = FindProducer(producer_id, buffer)) FillState(*producer, state);
   return state;
 }
 
-Status Ledger::CheckLimits(const wire::Batch& batch) const {
-  const Producer* producer = FindProducer(batch.producer_id());
-  if (producer == nullptr) {
-    if (producers_.size() < kMaxProducerCount) return OkStatus();
-    return MakeError(StatusCode::kOutOfRange,
-                     "the cluster has reached its limit of {} producers; reuse a producer_id",
-                     kMaxProducerCount);
-  }
+Ledger::BatchEffect Ledger::PredictEffect(const wire::Batch& batch) const {
+  Producer buffer;
+  const Producer* producer = FindProducer(batch.producer_id(), buffer);
+  if (producer == nullptr) return {};
   const auto range = FindNearestRange(producer->ranges, batch.sequence());
-  const bool opens_gap = range == producer->ranges.end() || range->first > batch.sequence() + 1;
-  if (!opens_gap) return OkStatus();
-  if (range_count_ >= kMaxTotalRangeCount &&
-      producer->ranges.size() >= kReservedRangesPerProducer) {
-    return MakeError(StatusCode::kOutOfRange,
-                     "sequence {} would exceed the limit of {} open gaps for all producers; send "
-                     "the missing sequences first",
-                     batch.sequence(), kMaxTotalRangeCount);
-  }
-  if (producer->ranges.size() < kMaxRangesPerProducer) return OkStatus();
-  return MakeError(StatusCode::kOutOfRange,
-                   "sequence {} would exceed the limit of {} open gaps for one producer; send the "
-                   "missing sequences first",
-                   batch.sequence(), kMaxRangesPerProducer);
+  return {.range_count = producer->ranges.size(),
+          .is_resident = producer != &buffer,
+          .adds_range = range == producer->ranges.end() || range->first > batch.sequence() + 1};
 }
 
 void Ledger::ApplyRecord(const wire::Record& record,
@@ -124,20 +175,40 @@ void Ledger::ApplyRecord(const wire::Record& record,
     for (int index = 0; index < batches.size(); ++index) {
       if (std::ranges::binary_search(rejected, static_cast<uint32_t>(index))) continue;
       const wire::Batch& batch = batches[index];
-      const uint32_t producer_index = AddProducer(batch.producer_id());
-      AddSequence(producers_[producer_index].ranges, batch.sequence());
-      AddReceipt({batch.sequence(), batch.content_hash(), record.version(), producer_index,
+      Producer& producer = MakeResident(batch);
+      AddSequence(producer.ranges, batch.sequence());
+      AddReceipt({batch.sequence(), batch.content_hash(), record.version(), producer.index,
                   elapsed_seconds});
     }
   }
   ExpireReceipts(elapsed_seconds);
+  // One page for each record bounds the pause.
+  if (producer_count_ >= (pages_.size() + 2) * kProducersPerPage) ArchiveProducers();
+}
+
+void Ledger::ArchiveProducers() {
+  std::vector<ArchivedProducer> archived;
+  archived.reserve(kProducersPerPage);
+  for (auto entry = residents_.begin(); entry != residents_.end();) {
+    const auto& [index, metadata, ranges] = entry->second;
+    if (index / kProducersPerPage != pages_.size() || ranges.size() != 1 ||
+        ranges[0].last - ranges[0].first > UINT32_MAX) {
+      ++entry;
+      continue;
+    }
+    archived.push_back({HashBytes128(entry->first), ranges[0].first,
+                        static_cast<uint32_t>(ranges[0].last - ranges[0].first), index, metadata});
+    entry = residents_.erase(entry);
+  }
+  resident_range_count_ -= archived.size();
+  pages_.push_back(std::make_shared<const LedgerPage>(std::move(archived)));
 }
 
 void Ledger::AddSequence(std::vector<Range>& ranges, uint64_t sequence) {
   const auto range = FindNearestRange(ranges, sequence);
   if (range == ranges.end() || range->first > sequence + 1) {
     ranges.insert(range, {sequence, sequence});
-    ++range_count_;
+    ++resident_range_count_;
     return;
   }
   range->first = std::min(range->first, sequence);
@@ -145,7 +216,7 @@ void Ledger::AddSequence(std::vector<Range>& ranges, uint64_t sequence) {
   if (const auto next = range + 1; next != ranges.end() && next->first == range->last + 1) {
     range->last = next->last;
     ranges.erase(next);
-    --range_count_;
+    --resident_range_count_;
   }
 }
 

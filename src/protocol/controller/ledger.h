@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,23 +14,20 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "protocol/controller/ledger_page.h"
 #include "wire/log.pb.h"
 
 namespace neurocut {
 
-inline constexpr size_t kMaxProducerCount = 100'000;
-inline constexpr size_t kMaxRangesPerProducer = 4096;
-// Keeps a snapshot, which is sent as one message, well under the frame size limit.
-inline constexpr size_t kMaxTotalRangeCount = 1'000'000;
-// Exempt from kMaxTotalRangeCount, so that others' gaps do not refuse a producer's reordered
-// batches.
-inline constexpr size_t kReservedRangesPerProducer = 64;
-
-// Which batches have been applied. It is a pure function of the committed records, so every
-// controller holds the same ledger at the same version.
+// Which batches have been applied. It is a function of the committed records, so every controller
+// gives the same answers at the same version. LedgerAdmission bounds its size.
 //
 // Applied ids are kept for ever, as ranges. The content hash and version of a batch, its receipt,
 // are kept for at least 5 minutes or 2 million batches, whichever ends first.
+//
+// A producer is resident or archived. Page n takes those of the n-th kProducersPerPage producers
+// that have one range, once as many newer ones exist. Another batch makes an archived producer
+// resident for good, so no producer is in two pages. Snapshots hold only the hashes of the pages.
 class Ledger {
  public:
   // Part of the disk format.
@@ -39,23 +38,33 @@ class Ledger {
     uint32_t producer_index = 0;
     uint32_t elapsed_seconds = 0;
   };
+  // What LedgerAdmission needs to know of a batch that is not applied.
+  struct BatchEffect {
+    size_t range_count = 0;  // Of its producer; 0 for a new one.
+    bool is_resident = false;
+    bool adds_range = true;
+  };
 
   explicit Ledger(Version version) : version_(version) {}
-  static StatusOr<Ledger> FromSnapshot(const wire::LedgerSnapshot& snapshot);
+  // Each page that `snapshot` names must be in snapshot.pages() or in `known_pages`.
+  static StatusOr<Ledger> FromSnapshot(const wire::LedgerSnapshot& snapshot,
+                                       LedgerPagesByHash known_pages = {});
   wire::LedgerSnapshot MakeSnapshot() const;
 
   Version version() const { return version_; }
   // Whether a producer other than those of `neurocut bench` has an applied batch.
   bool has_user_batches() const { return has_user_batches_; }
-  bool HasProducer(const std::string& producer_id) const {
-    return FindProducer(producer_id) != nullptr;
-  }
+  size_t producer_count() const { return producer_count_; }
+  size_t resident_producer_count() const { return residents_.size(); }
+  size_t resident_range_count() const { return resident_range_count_; }
+  const std::vector<std::shared_ptr<const LedgerPage>>& pages() const { return pages_; }
+
+  bool HasProducer(const std::string& producer_id) const;
   bool IsApplied(const wire::Batch& batch) const;
   // Returns nullptr if the batch is not applied or its receipt has expired.
   const Receipt* FindReceipt(const wire::Batch& batch) const;
   wire::ProducerState GetProducer(const std::string& producer_id) const;
-  // Fails with kOutOfRange if applying `batch` would exceed the limit on producers or on ranges.
-  Status CheckLimits(const wire::Batch& batch) const;
+  BatchEffect PredictEffect(const wire::Batch& batch) const;
 
   // `record` is the next version, and `segments` are those that it names, in order.
   void ApplyRecord(const wire::Record& record, std::span<const wire::Segment* const> segments);
@@ -66,21 +75,27 @@ class Ledger {
     uint64_t last = 0;
   };
   struct Producer {
-    std::string id;
+    uint32_t index = 0;
+    ProducerMetadata metadata{};
     std::vector<Range> ranges;  // Ascending, and neither overlapping nor adjacent.
   };
 
-  const Producer* FindProducer(const std::string& producer_id) const;
-  uint32_t AddProducer(const std::string& producer_id);
+  static void FillState(const Producer& producer, wire::ProducerState& state);
+  // Copies an archived producer to `buffer`. Returns nullptr for an unknown id.
+  const Producer* FindProducer(const std::string& producer_id, Producer& buffer) const;
+  Producer& MakeResident(const wire::Batch& batch);
+  Status RestoreProducer(const wire::ProducerState& state);
   void AddSequence(std::vector<Range>& ranges, uint64_t sequence);
   void AddReceipt(const Receipt& receipt);
   void ExpireReceipts(uint32_t elapsed_seconds);
+  void ArchiveProducers();
 
   Version version_;
-  std::vector<Producer> producers_;
-  size_t range_count_ = 0;  // Of all producers.
+  size_t producer_count_ = 0;
+  absl::btree_map<std::string, Producer> residents_;  // By id.
+  size_t resident_range_count_ = 0;
+  std::vector<std::shared_ptr<const LedgerPage>> pages_;
   bool has_user_batches_ = false;
-  absl::flat_hash_map<std::string, uint32_t> producer_indices_;
   std::deque<Receipt> receipts_;  // Oldest first.
   uint64_t expired_receipt_count_ = 0;
   // From (producer index, sequence) to expired_receipt_count_ plus the index in receipts_.

@@ -120,11 +120,26 @@ void LogReplica::AddSegment(const wire::Segment& segment, std::optional<NodeId> 
   AdvanceLedger();
 }
 
+void LogReplica::AddLedgerPage(std::string_view bytes) {
+  if (ledger_.version() >= GetOldestNeededVersion()) return;
+  const auto page = LedgerPage::FromBytes(bytes);
+  if (!page.ok()) return environment_.Log(Severity::kWarning, GetMessage(page.status()));
+  received_pages_.emplace((*page)->hash(), *page);
+}
+
+LedgerPagesByHash LogReplica::ListKnownPages() const {
+  LedgerPagesByHash pages = received_pages_;
+  for (const auto& page : ledger_.pages()) pages.emplace(page->hash(), page);
+  return pages;
+}
+
 void LogReplica::InstallLedger(const wire::LedgerSnapshot& snapshot) {
   if (Version(snapshot.version()) <= ledger_.version()) return;
-  StatusOr<Ledger> ledger = Ledger::FromSnapshot(snapshot);
+  StatusOr<Ledger> ledger = Ledger::FromSnapshot(snapshot, ListKnownPages());
   if (!ledger.ok()) return environment_.Log(Severity::kWarning, GetMessage(ledger.status()));
   ledger_ = *std::move(ledger);
+  received_pages_.clear();
+  stored_page_count_ = 0;
   AdvanceLedger();
 }
 
@@ -209,19 +224,30 @@ void LogReplica::AdvanceDurableVersion() {
   }
 }
 
-void LogReplica::StoreLedgerAndTrim() {
-  const Version needed = GetOldestNeededVersion();
-  if (stored_ledger_version_ < needed && needed <= ledger_.version() && !is_storing_ledger_) {
+void LogReplica::StoreNextLedgerFile() {
+  const auto start_write = [this](auto write, auto on_stored) {
     is_storing_ledger_ = true;
-    RunJobWithResult(
-        environment_, JobQueue::kDiskWrite,
-        [this, snapshot = ledger_.MakeSnapshot()] { return files_.StoreLedger(snapshot); },
-        [this, version = ledger_.version()](const Status& status) {
-          if (!status.ok()) return environment_.Halt(AddContext(status, "cannot store the ledger"));
-          is_storing_ledger_ = false;
-          stored_ledger_version_ = version;
-        });
+    RunJobWithResult(environment_, JobQueue::kDiskWrite, std::move(write),
+                     [this, on_stored](const Status& status) {
+                       if (!status.ok())
+                         return environment_.Halt(AddContext(status, "cannot store the ledger"));
+                       is_storing_ledger_ = false;
+                       on_stored();
+                     });
+  };
+  if (stored_page_count_ < ledger_.pages().size()) {
+    const auto& page = ledger_.pages()[stored_page_count_++];
+    return start_write([this, page] { return files_.StoreLedgerPage(page->bytes()); }, [] {});
   }
+  const Version needed = GetOldestNeededVersion();
+  if (stored_ledger_version_ < needed && needed <= ledger_.version()) {
+    start_write([this, snapshot = ledger_.MakeSnapshot()] { return files_.StoreLedger(snapshot); },
+                [this, version = ledger_.version()] { stored_ledger_version_ = version; });
+  }
+}
+
+void LogReplica::StoreLedgerAndTrim() {
+  if (!is_storing_ledger_) StoreNextLedgerFile();
   // The record that permits the trim must be on this disk first, or a restart would not know of it.
   const Version oldest = GetOldestKeptVersion();
   if (oldest <= trimmed_version_ || !durable_version_) return;
@@ -282,7 +308,10 @@ wire::LogRequest LogReplica::ListMissing() const {
   if (records_.empty()) return request;
   // Peers may have trimmed what lies before `needed`, so a ledger that is older is replaced.
   const Version needed = GetOldestNeededVersion();
-  if (ledger_.version() < needed) request.set_min_ledger_version(needed.value());
+  if (ledger_.version() < needed) {
+    request.set_min_ledger_version(needed.value());
+    for (const auto& [hash, page] : ListKnownPages()) request.add_known_page_hashes(hash);
+  }
   for (Version version = std::max(needed, durable_version_.value_or(needed));
        version <= records_.rbegin()->first && request.versions_size() < kMaxRequestedRecords &&
        request.segments_size() < kMaxRequestedSegments;

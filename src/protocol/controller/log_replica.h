@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "protocol/controller/ledger.h"
@@ -39,6 +40,8 @@ class LogReplica {
   void AddRecord(const wire::Record& record);
   // Tells `proposer`, if any, once the segment is durable. May drop it while the disk lags.
   void AddSegment(const wire::Segment& segment, std::optional<NodeId> proposer);
+  // Keeps the page for a later InstallLedger.
+  void AddLedgerPage(std::string_view bytes);
   void InstallLedger(const wire::LedgerSnapshot& snapshot);
 
   // Passes on, in order, those of `keys` that are on the disk and intact. A damaged one becomes a
@@ -73,6 +76,9 @@ class LogReplica {
   void ReportStored(SegmentKey key, NodeId proposer);
   void AdvanceLedger();
   void AdvanceDurableVersion();
+  LedgerPagesByHash ListKnownPages() const;
+  // Writes one file, so that log blocks do not wait long: a page, or else a due snapshot.
+  void StoreNextLedgerFile();
   void StoreLedgerAndTrim();
 
   Environment& environment_;
@@ -83,6 +89,8 @@ class LogReplica {
   std::map<SegmentKey, SegmentEntry> segments_;
   Ledger ledger_;
   Version stored_ledger_version_;
+  size_t stored_page_count_ = 0;  // The first pages of ledger_; the last may be in progress.
+  LedgerPagesByHash received_pages_;
   bool is_storing_ledger_ = false;
   Version trimmed_version_;
   std::optional<Version> durable_version_;

@@ -38,6 +38,9 @@ void ExportRelay::Export(wire::ExportRequest request, ReplyHandler<wire::ExportR
   if (request.action() == wire::ExportRequest::START) {
     call.ticket = versions_.StartRead();
     call.candidates = topology.ListControllers();
+  } else if (request.action() == wire::ExportRequest::READ_LEDGER_PAGE) {
+    ExtendSession(request.export_id());
+    call.candidates = topology.ListControllers();
   } else {
     ExtendSession(request.export_id());
     call.candidates = topology.ListGroupMembers(PartitionId(request.partition()));
@@ -131,7 +134,7 @@ TimePoint ExportRelay::Advance() {
       ++entry;
       continue;
     }
-    call.on_reply(call.request.action() == wire::ExportRequest::START
+    call.on_reply(call.request.action() != wire::ExportRequest::READ
                       ? absl::UnavailableError("no majority of controllers answered in time")
                       : MakeError(StatusCode::kUnavailable,
                                   "no server of partition {} sent the exported version in time",
