@@ -92,16 +92,14 @@ TEST_F(IsolationTest, TheCallsOfAGrpcConnectionShareOneBufferLimit) {
   options.limits.max_connection_bytes = 100'000;
   GrpcClient client(GetEndpoint());
   const std::string partial_message =
-      GrpcClient::FrameMessage(std::string(70'000, ' ')).substr(0, 60'000);
+      GrpcClient::FrameMessage(std::string(99'000, ' ')).substr(0, 97'000);
   const auto call_metadata = [&](GrpcClient& caller) {
     auto& call = caller.StartCall("ServerMetadata", GrpcClient::FrameMessage(""));
     caller.ReceiveStatusCode(call);
     return call.fields["grpc-message"];
   };
-  for (int count = 0; count < 2; ++count) {
-    client.StartCall("ModelInfer", partial_message, /*ends_input=*/false);
-    call_metadata(client);  // After this round trip, the partial message has been charged.
-  }
+  client.StartCall("ModelInfer", partial_message, /*ends_input=*/false);
+  call_metadata(client);  // After this round trip, the partial message has been charged.
   EXPECT_THAT(call_metadata(client), HasSubstr("connection's request buffers"));
   GrpcClient other_client(GetEndpoint());
   EXPECT_EQ(call_metadata(other_client), "");

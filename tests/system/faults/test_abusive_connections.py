@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
+from harness.gateway import Response
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.workload import BENCH_SCORE_REQUEST, PROBE_ROWS
 
@@ -21,15 +22,18 @@ def open_connection(gateway):
     return socket.create_connection((url.hostname, url.port), timeout=TIMEOUT_SECONDS)
 
 
-def read_metric(gateway, series):
-    text = gateway.send_request("/metrics").text
+def parse_metric(text, series):
     return float(re.search(f"^neurocut_{re.escape(series)} (.*)", text, re.MULTILINE)[1])
 
 
-def read_status_code(reader):
+def read_metric(gateway, series):
+    return parse_metric(gateway.send_request("/metrics").text, series)
+
+
+def read_response(reader):
     status_code = int(reader.readline().split()[1])
-    reader.read(int(http.client.parse_headers(reader)["Content-Length"]))
-    return status_code
+    body = reader.read(int(http.client.parse_headers(reader)["Content-Length"]))
+    return Response(status_code, body.decode())
 
 
 def test_unread_pipelined_pages(start_cluster):
@@ -94,9 +98,10 @@ def test_flood_of_queries(start_cluster, path):
     gateway = start_cluster(servers=1).get_gateway()
     with open_connection(gateway) as connection, ThreadPoolExecutor() as pool:
         reader = connection.makefile("rb")
-        status_codes = pool.submit(lambda: {read_status_code(reader) for _ in range(4000)})
-        pool.submit(connection.sendall, f"GET {path} HTTP/1.1\r\n\r\n".encode() * 4000)
+        requests = [f"GET {target} HTTP/1.1\r\n\r\n" for target in ["/metrics"] + [path] * 4000]
+        pool.submit(connection.sendall, "".join(requests).encode())
+        assert parse_metric(read_response(reader).text, "http_buffered_bytes") < 64 << 10
+        status_codes = pool.submit(lambda: {read_response(reader).status_code for _ in range(4000)})
         while not status_codes.done():
-            assert read_metric(gateway, "http_buffered_bytes") < 256 << 10
             assert gateway.send_request("/v1/score", SCORE_REQUEST).status_code == 200
         assert status_codes.result() == {200}
