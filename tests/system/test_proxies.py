@@ -1,0 +1,103 @@
+"""The configurations in examples/proxies, with unmodified nginx and HAProxy."""
+
+import dataclasses
+import os
+import re
+import shutil
+import socket
+import subprocess
+
+import pytest
+from harness.grpc_call import call_grpc_method
+from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from harness.workload import make_batch, make_transactions
+
+SERVING_MESSAGE = b"\0\0\0\0\x02\x08\x01"
+
+
+def build_nginx_arguments(directory, config):
+    kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    paths = "".join(f"{kind}_temp_path {directory}/{kind};\n" for kind in kinds)
+    user = "user root;" if os.geteuid() == 0 else ""
+    (directory / "nginx.conf").write_text(
+        f"{user} daemon off; pid {directory}/pid; events {{}}\n"
+        f"http {{ access_log off; {paths} {config} }}\n"
+    )
+    return ["-e", "stderr", "-c", directory / "nginx.conf"]
+
+
+def build_haproxy_arguments(directory, config):
+    # The global section needs root and a high limit of open files.
+    (directory / "haproxy.cfg").write_text(re.sub(r"global\n(    .*\n)+", "", config))
+    return ["-db", "-n", "100", "-f", directory / "haproxy.cfg"]
+
+
+PROXIES = {
+    "nginx": ("nginx.conf", build_nginx_arguments),
+    "haproxy": ("haproxy.cfg", build_haproxy_arguments),
+}
+
+
+@pytest.fixture
+def start_proxy(tmp_path):
+    """Starts a proxy on the first gateway's host, with that gateway's certificate."""
+    processes = []
+
+    def start_new_proxy(name, deployment):
+        file_name, build_arguments = PROXIES[name]
+        nodes = deployment.list_node_configs("gateway")
+        host = nodes[0]["host"]
+        credentials = deployment.get_host_directory(host) / "credentials"
+        shutil.copy(credentials / "ca.crt", tmp_path)
+        identity = [(credentials / f"gateway-0.{suffix}").read_text() for suffix in ("crt", "key")]
+        (tmp_path / "proxy.pem").write_text("".join(identity))
+        config = (SOURCE_DIRECTORY / "examples/proxies" / file_name).read_text()
+        config = config.replace("/etc/neurocut/proxy", str(tmp_path)).replace("0.0.0.0", host)
+        for node in nodes:
+            config = config.replace(f"{node['name']}.example.com", node["host"])
+        assert "example.com" not in config
+        program = shutil.which(name) or f"/usr/sbin/{name}"
+        process = subprocess.Popen([program, *build_arguments(tmp_path, config)])
+        processes.append(process)
+
+        def is_listening():
+            assert process.poll() is None
+            with socket.create_connection((host, 8443)):
+                return True
+
+        wait_until(is_listening, f"{name} listens")
+        return host
+
+    yield start_new_proxy
+    for process in processes:
+        process.terminate()
+        process.wait(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize(("name", "grpc_port"), [("nginx", 8444), ("haproxy", 8443)])
+def test_proxy_serves_http_and_grpc_and_fails_over(create_deployment, start_proxy, name, grpc_port):
+    deployment = create_deployment()
+    deployment.start()
+    gateway = deployment.get_gateway(1)
+    gateway.wait_until_healthy()
+    host = start_proxy(name, deployment)
+    proxy = dataclasses.replace(gateway, url=f"https://{host}:8443")
+    grpc_proxy = dataclasses.replace(gateway, url=f"https://{host}:{grpc_port}")
+    rows = make_transactions("proxy", 1000)
+
+    def check_service(sequence):
+        assert not proxy.train_batch(make_batch(sequence))["duplicate"]
+        assert proxy.score_rows(rows)["logits"] == gateway.score_rows(rows)["logits"]
+        anonymous_proxy = dataclasses.replace(proxy, token=None)
+        assert anonymous_proxy.send_request("/v1/status").status_code == 401
+        assert anonymous_proxy.send_until_decided("/v2/health/ready").status_code == 200
+        assert call_grpc_method(grpc_proxy, "inference.GRPCInferenceService/ServerMetadata")[0] == 0
+        anonymous_proxy = dataclasses.replace(grpc_proxy, token=None)
+        health = call_grpc_method(anonymous_proxy, "grpc.health.v1.Health/Check")
+        assert health == (0, SERVING_MESSAGE)
+
+    check_service(0)
+    deployment.stop_node("gateway-0")
+    for _ in range(4):
+        assert proxy.send_request("/v1/model").status_code == 200
+    check_service(1)
