@@ -1,6 +1,6 @@
 #include "import/number_table.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,6 +11,7 @@
 #include "base/text_lines.h"
 #include "client/line_reader.h"
 #include "http/json_text.h"
+#include "import/matrix_market.h"
 #include "import/table_header.h"
 #include "model/arithmetic.h"
 
@@ -65,8 +66,6 @@ std::optional<float> ParseValue(std::string_view cell) {
   return std::abs(value) <= kMaxParameter ? std::optional<float>(value) : std::nullopt;
 }
 
-std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
-
 // A spreadsheet's error values, such as #N/A and #REF!, are invalid cells and not comments.
 bool IsComment(std::string_view first_cell) {
   constexpr auto kErrorValues = std::to_array<std::string_view>(
@@ -77,16 +76,27 @@ bool IsComment(std::string_view first_cell) {
 
 class TableParser {
  public:
-  TableParser(const NumberTableOptions& options,
+  TableParser(const NumberTableOptions& options, bool is_matrix,
               absl::FunctionRef<Status(const NumberRow&)> visit_row)
-      : columns_(options.columns), visit_row_(visit_row) {}
+      : columns_(options.columns), visit_row_(visit_row), is_matrix_(is_matrix) {}
 
   const std::optional<MatrixShape>& shape() const { return shape_; }
 
   Status ParseLine(std::string_view line, bool is_terminated) {
     RETURN_IF_ERROR(CheckLineEnding(line));
+    if (std::exchange(is_at_first_line_, false) && (is_matrix_ || ResemblesMatrixBanner(line))) {
+      return ParseBanner(line);
+    }
     SplitCells(line, cells_);
+    if (cells_.empty()) return OkStatus();
+    if (is_matrix_) {
+      if (is_at_first_row_ && cells_[0].starts_with('%')) return OkStatus();
+      RETURN_IF_ERROR(CheckMatrixLine(line, is_at_first_row_ ? MatrixField::kInteger : field_));
+    }
     if (std::ranges::all_of(cells_, &std::string_view::empty)) return OkStatus();
+    if ((is_at_first_row_ || IsComment(cells_[0])) && ResemblesMatrixBanner(line)) {
+      return MakeError(kInvalid, "a Matrix Market header must be the file's first line");
+    }
     if (IsComment(cells_[0])) return ParseComment(line);
     if (!is_terminated) {
       return MakeError(kInvalid,
@@ -120,11 +130,7 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    // If a misspelled banner were a comment, the size line would be read as a connection.
-    if (ToLower(cells_[0]).contains(is_matrix_ ? "%%matrixmarket" : "%matrixmarket")) {
-      return ParseBanner();
-    }
-    if (!is_at_first_row_ || is_matrix_) return OkStatus();
+    if (!is_at_first_row_) return OkStatus();
     const auto header = ParseTableHeader(line.substr(line.find_first_of("#%") + 1), columns_);
     if (header.ok() && header->cell_count == columns_.size() && header->named_column_count >= 2 &&
         !line.contains('>')) {
@@ -133,16 +139,11 @@ class TableParser {
     return OkStatus();
   }
 
-  Status ParseBanner() {
-    const std::string type =
-        ToLower(fmt::to_string(fmt::join(cells_.begin() + 1, cells_.end(), " ")));
-    is_pattern_ = type == "matrix coordinate pattern general";
-    is_matrix_ = is_pattern_ || type == "matrix coordinate real general" ||
-                 type == "matrix coordinate integer general";
-    if (is_matrix_ && is_at_first_row_ && columns_.size() == 3) return OkStatus();
-    return MakeError(kInvalid,
-                     "unsupported Matrix Market header; a file may hold one \"matrix coordinate\" "
-                     "of real, integer or pattern values with \"general\" symmetry");
+  Status ParseBanner(std::string_view line) {
+    is_matrix_ = true;
+    ASSIGN_OR_RETURN(field_, ParseMatrixBanner(line));
+    if (columns_.size() == 3) return OkStatus();
+    return MakeError(kInvalid, "expected rows of {}, not a matrix", fmt::join(columns_, " and "));
   }
 
   Status ParseShape() {
@@ -156,13 +157,14 @@ class TableParser {
   }
 
   Status ParseRow() {
+    const bool is_pattern = field_ == MatrixField::kPattern;
     const size_t id_count = columns_.size() - 1;
-    const size_t cell_count = is_pattern_ ? id_count : header_.cell_count;
+    const size_t cell_count = is_pattern ? id_count : header_.cell_count;
     if (cells_.size() != cell_count) {
       return MakeError(
           kInvalid, "the row has {} values; expected {}, with {}, and a point as the decimal mark",
           cells_.size(), cell_count,
-          fmt::join(columns_.begin(), columns_.end() - (is_pattern_ ? 1 : 0), ", "));
+          fmt::join(columns_.begin(), columns_.end() - (is_pattern ? 1 : 0), ", "));
     }
     NumberRow row;
     for (size_t column = 0; column < id_count; ++column) {
@@ -174,7 +176,7 @@ class TableParser {
       }
       row.ids[column] = *id;
     }
-    const std::string_view cell = is_pattern_ ? "1" : cells_[header_.cell_indices[id_count]];
+    const std::string_view cell = is_pattern ? "1" : cells_[header_.cell_indices[id_count]];
     const std::optional<float> value = ParseValue(cell);
     if (!value) {
       return MakeError(kInvalid, "{} {} is not a finite number from {} to {}", columns_.back(),
@@ -202,10 +204,11 @@ class TableParser {
   absl::FunctionRef<Status(const NumberRow&)> visit_row_;
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
+  bool is_at_first_line_ = true;
   bool is_at_first_row_ = true;
   uint64_t row_count_ = 0;
-  bool is_matrix_ = false;
-  bool is_pattern_ = false;
+  bool is_matrix_;
+  MatrixField field_ = MatrixField::kReal;
   std::optional<MatrixShape> shape_;
   uint64_t entry_count_ = 0;
 };
@@ -216,7 +219,7 @@ StatusOr<std::optional<MatrixShape>> ReadNumberTable(
     const std::string& path, const NumberTableOptions& options,
     absl::FunctionRef<Status(const NumberRow&)> visit_row) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
-  TableParser parser(options, visit_row);
+  TableParser parser(options, /*is_matrix=*/absl::EndsWithIgnoreCase(path, ".mtx"), visit_row);
   for (bool has_line = true; has_line;) {
     ASSIGN_OR_RETURN(has_line, lines.ReadLine());
     const Status status = has_line

@@ -34,6 +34,7 @@ struct MatrixShape {
 // Reads a Matrix Market coordinate file, or rows separated by commas, semicolons, tabs or spaces.
 // Skips blank lines, comments that start with '#' or '%', and a header, which may reorder the
 // columns. Values must be finite and within kMaxParameter. Returns a Matrix Market file's shape.
+// A `path` that ends in .mtx must be Matrix Market.
 //
 // Stops at the first error, its own or one of `visit_row`, and adds the file and line to it.
 StatusOr<std::optional<MatrixShape>> ReadNumberTable(

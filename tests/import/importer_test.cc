@@ -164,6 +164,31 @@ TEST_F(ImporterTest, NamesTheLineOrTheNeuronsOfAnError) {
   }
 }
 
+// SciPy's mmread rejects these files too, except that it truncates the fraction of an integer.
+TEST_F(ImporterTest, RejectsMalformedMatrixMarket) {
+  const std::string type = " matrix coordinate real general\n";
+  const std::string body = "2 3 1\n1 3 0.5\n";
+  ASSERT_EQ(ImportFiles({kBanner + body}, {.has_layer_files = true}), "");
+  for (const char* start :
+       {"%%Matrix Market", "%% MatrixMarket", "%%MatrixMarkt", "%%matrixmarket", "##MatrixMarket",
+        "MatrixMarket", "% x\n%%Matrix Market", "\n%%MatrixMarket"}) {
+    EXPECT_THAT(ImportFiles({fmt::format("{}{}{}", start, type, body)}, {.has_layer_files = true}),
+                HasSubstr("a Matrix Market"))
+        << start;
+  }
+  for (const char* rows :
+       {"2.0 3 1\n1 3 1\n", "# x\n2 3 1\n1 3 1\n", "2 3 1\n1,3,1\n", "2 3 1\n1.0 3 1\n",
+        "2 3 1\n1 3 \"1\"\n", "2 3 1\n1 3 +1\n", "2 3 1\n% x\n1 3 1\n"}) {
+    EXPECT_THAT(ImportFiles({std::string(kBanner) + rows}, {.has_layer_files = true}),
+                HasSubstr("is not a Matrix Market"))
+        << rows;
+  }
+  EXPECT_THAT(ImportFiles({"%%MatrixMarket matrix coordinate integer general\n" + body}),
+              HasSubstr("\"0.5\" is not a Matrix Market integer"));
+  EXPECT_THAT(ImportFiles({}, {.edge_files = {input.WriteFile("layer.mtx", body)}}),
+              HasSubstr("must start with the word %%MatrixMarket"));
+}
+
 TEST(LayerFileOrderTest, SortsLayerIndicesAndKeepsOtherNumbersInTheGivenOrder) {
   using Paths = std::vector<std::string>;
   for (const auto& [first_index, step] : {std::pair(0, 2), std::pair(1, 1)}) {
