@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <map>
 #include <random>
 
 #include "client/cell_text.h"
 #include "client/prediction_metrics.h"
+#include "inspect/column_type.h"
 #include "model/features.h"
 #include "model/settings_checks.h"
 
@@ -24,6 +27,7 @@ constexpr uint32_t kAbsentKey = UINT32_MAX;
 struct CellKeys {
   uint32_t exact = kAbsentKey;
   uint32_t bucketed = kAbsentKey;
+  double number = 0;  // Valid unless `bucketed` is absent.
 };
 
 struct SampleRow {
@@ -70,6 +74,19 @@ KeyStatistics ComputeKeyStatistics(const std::vector<SampleRow>& sample, size_t 
   return statistics;
 }
 
+std::map<double, LabelCounts> CountLabelsByValue(const std::vector<SampleRow>& sample,
+                                                 size_t column_index) {
+  std::map<double, LabelCounts> counts_by_value;
+  for (const SampleRow& row : sample) {
+    if (column_index < row.cells.size() && row.cells[column_index].bucketed != kAbsentKey) {
+      LabelCounts& counts = counts_by_value[row.cells[column_index].number];
+      ++counts.row_count;
+      counts.positive_count += row.label;
+    }
+  }
+  return counts_by_value;
+}
+
 class Profiler {
  public:
   explicit Profiler(bool has_decimal_comma) : has_decimal_comma_(has_decimal_comma) {}
@@ -103,6 +120,9 @@ class Profiler {
     for (size_t index = 0; index < states_.size(); ++index) {
       profile_.columns[index].exact = ComputeKeyStatistics(sample_, index, &CellKeys::exact);
       profile_.columns[index].bucketed = ComputeKeyStatistics(sample_, index, &CellKeys::bucketed);
+      if (!profile_.columns[index].has_only_integers) continue;
+      profile_.columns[index].integers =
+          ComputeIntegerStatistics(CountLabelsByValue(sample_, index));
     }
     return std::move(profile_);
   }
@@ -130,6 +150,7 @@ class Profiler {
         std::exchange(state.last_row_number, profile_.row_count) == profile_.row_count;
     const StatusOr<std::optional<double>> number = ParseNumericCell(text, has_decimal_comma_);
     if (number.ok() && !*number) return {};
+    column.has_only_dates = column.has_only_dates && IsDateText(text);
     const Field& field = encoder_.fields().front();
     CellKeys keys{.exact = encoder_.EncodeCategorical(field, text)};
     if (!number.ok()) {
@@ -140,13 +161,15 @@ class Profiler {
     }
     const double value = **number;
     ++column.number_count;
-    column.has_only_integers &= text.find_first_not_of("-0123456789") == std::string_view::npos;
+    column.has_only_integers &= value == std::floor(value);
+    column.has_only_multiples_of_60 = column.has_only_multiples_of_60 && std::fmod(value, 60) == 0;
     column.has_leading_zero |= text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
     column.has_rise |= value > state.last_number.value_or(value);
     column.has_fall |= value < state.last_number.value_or(value);
     state.last_number = value;
     column.min_number = std::min(column.min_number, value);
     column.max_number = std::max(column.max_number, value);
+    keys.number = value;
     keys.bucketed = encoder_.EncodeNumeric(field, value);
     return keys;
   }

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "client/table_reader.h"
+#include "inspect/integer_statistics.h"
 
 namespace neurocut {
 
@@ -30,14 +31,17 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  bool has_only_integers = true;  // Each number is spelled with digits and a sign only.
+  bool has_only_dates = true;
+  bool has_only_multiples_of_60 = true;
+  bool has_only_integers = true;  // In any spelling, such as 1002.0.
   bool has_leading_zero = false;  // Such as 01234.
   bool has_rise = false;          // A number is above the one before it.
   bool has_fall = false;
   double min_number = std::numeric_limits<double>::infinity();
   double max_number = -std::numeric_limits<double>::infinity();
-  KeyStatistics exact;     // As a categorical field.
-  KeyStatistics bucketed;  // As a numeric field.
+  IntegerStatistics integers;  // Of the sample, if has_only_integers.
+  KeyStatistics exact;         // As a categorical field.
+  KeyStatistics bucketed;      // As a numeric field.
 };
 
 struct TableProfile {

@@ -1,13 +1,11 @@
 #include "inspect/model_draft.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 
 #include "http/json_text.h"
+#include "inspect/column_type.h"
 #include "model/toml_string.h"
 
 namespace neurocut {
@@ -17,36 +15,13 @@ constexpr double kMinLeakAuc = 0.99;
 constexpr double kMinRowIdDistinctShare = 0.95;
 // In fewer rows, repeats and disorder can be absent by chance.
 constexpr uint64_t kMinRowIdRowCount = 100;
-constexpr uint64_t kMaxCodeDistinctCount = 32;
 constexpr uint64_t kMinDraftNeuronCount = 200'000;
 constexpr uint64_t kMaxDraftNeuronCount = 1'000'000;
 constexpr uint64_t kNeuronsPerValue = 5;
-// An integer column whose name ends in one of these words holds codes, not quantities.
-constexpr auto kIdentifierWords = std::to_array<std::string_view>(
-    {"account", "bin",      "card",     "code", "customer", "device",   "id",
-     "key",     "mcc",      "merchant", "no",   "number",   "postcode", "product",
-     "store",   "terminal", "type",     "user", "zip",      "zipcode"});
 
-// Takes customer_id, "Customer ID" and customerId.
-bool HasIdentifierName(std::string_view name) {
-  std::string words;
-  for (size_t index = 0; index < name.size(); ++index) {
-    if (index > 0 && absl::ascii_islower(name[index - 1]) && absl::ascii_isupper(name[index])) {
-      words += ' ';
-    }
-    words += absl::ascii_isalpha(name[index]) ? absl::ascii_tolower(name[index]) : ' ';
-  }
-  const std::vector<std::string> parts = absl::StrSplit(words, ' ', absl::SkipEmpty());
-  return !parts.empty() &&
-         std::ranges::find(kIdentifierWords, parts.back()) != kIdentifierWords.end();
-}
-
-bool IsNumeric(const ColumnProfile& column) {
-  if (column.text_count > 0 || column.number_count == 0) return false;
-  return !column.has_only_integers ||
-         !(column.has_leading_zero || HasIdentifierName(column.name) ||
-           (column.exact.distinct_count <= kMaxCodeDistinctCount &&
-            column.exact.present_count >= 4 * column.exact.distinct_count));
+bool HasMostlyNumbers(const ColumnProfile& column) {
+  return 2 * (column.number_count + column.formatted_number_count) >
+         column.number_count + column.text_count;
 }
 
 // Returns an empty text for a usable column.
@@ -63,16 +38,23 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
     return fmt::format("it alone predicts the label (AUC {:.3f}), so it is probably a label leak",
                        auc);
   }
+  if (IsTimestampColumn(column)) return "it holds timestamps, which later rows do not repeat";
   if (exact.present_count < kMinRowIdRowCount) return "";
-  const bool is_numeric = IsNumeric(column);
+  const bool is_numeric = ChooseColumnType(column).is_numeric;
   if (!is_numeric && exact.distinct_count >= kMinRowIdDistinctShare * exact.present_count) {
-    return "nearly every row has its own value, like a row id or a timestamp";
+    return column.text_count > 0 && HasMostlyNumbers(column)
+               ? "it is not numeric, and as text nearly every row has its own value"
+               : "nearly every row has its own value, like a row id or a timestamp";
   }
-  if (is_numeric && column.has_rise != column.has_fall) {
+  // A file may also be sorted by a code or an id that predicts the label.
+  if (column.text_count == 0 && column.has_rise != column.has_fall && !column.has_leading_zero &&
+      !IsSmallCodeSet(column) && !IsPredictiveId(column)) {
     return "it follows the order of the rows, like a row id or a timestamp";
   }
-  // Shuffled row numbers. Quantities that fill their range this densely repeat.
-  if (is_numeric && column.has_only_integers && exact.distinct_count == exact.present_count &&
+  // Shuffled row numbers. Quantities that fill their range this densely repeat. The sample
+  // holds 32-bit hashes, of which a few collide.
+  if (is_numeric && column.has_only_integers &&
+      exact.distinct_count >= 0.999 * exact.present_count &&
       column.max_number - column.min_number < 10.0 * column.number_count) {
     return "every row has its own integer, like a row id";
   }
@@ -107,20 +89,26 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
   std::string numeric_lines;
   uint64_t value_count = 0;
   for (const ColumnProfile& column : profile.columns) {
-    const bool is_numeric = IsNumeric(column);
+    const auto [is_numeric, is_uncertain] = ChooseColumnType(column);
     std::string& lines = is_numeric ? numeric_lines : categorical_lines;
     const std::string name = QuoteTomlString(column.name);
-    if (column.text_count > 0 && 2 * (column.number_count + column.formatted_number_count) >
-                                     column.number_count + column.text_count) {
+    if (column.text_count > 0 && HasMostlyNumbers(column)) {
       draft.warnings.push_back(fmt::format(
-          "{} looks numeric, but {} cells are not plain numbers, the first on line {}; remove "
-          "units and separators, or it stays categorical",
-          name, column.text_count, column.first_text_line_number));
+          "{} looks numeric, but {} cells are not plain numbers, the first on line {}; {}", name,
+          column.text_count, column.first_text_line_number,
+          is_numeric ? "correct or empty them, or train refuses the file"
+                     : "remove units and separators, or it stays categorical"));
     }
     if (const std::string reason = FindReasonToOmit(column, profile.row_count); !reason.empty()) {
       lines += fmt::format("  # {},  # Left out: {}.\n", name, reason);
       draft.warnings.push_back(fmt::format("leaving out {}: {}", name, reason));
       continue;
+    }
+    if (is_uncertain) {
+      draft.warnings.push_back(
+          fmt::format("{} has integers that look like {}; if they are {}", name,
+                      is_numeric ? "quantities" : "ids",
+                      is_numeric ? "ids, make it categorical" : "quantities, make it numeric"));
     }
     const uint64_t distinct_count = (is_numeric ? column.bucketed : column.exact).distinct_count;
     value_count += std::max<uint64_t>(1, distinct_count);

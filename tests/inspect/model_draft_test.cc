@@ -5,6 +5,7 @@
 #include <functional>
 #include <random>
 
+#include "base/random.h"
 #include "model/load_network.h"
 #include "tests/client/temporary_file.h"
 
@@ -54,7 +55,57 @@ TEST(ModelDraftTest, TellsCodesFromQuantities) {
       DraftFromText("city,customerId,area,hour,amount,cents,Y\n" + rows).value();
   EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("city", "customerId", "area", "hour"));
   EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre("amount", "cents"));
-  EXPECT_THAT(draft.warnings, ElementsAre());
+  EXPECT_THAT(draft.warnings,
+              ElementsAre(HasSubstr("\"customerId\" has integers that look like ids")));
+}
+
+TEST(ModelDraftTest, ChoosesTheTypeOfIntegersFromTheDataAlone) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    // The names of the two quantities suggest ids.
+    std::string text = "department,app,cc_num,shop,unit_number,age_code,y\n";
+    for (int index = 0; index < 5000; ++index) {
+      const uint64_t department = 1000 + random.DrawBelow(343);
+      // Ids in the order of their frequency have a density as smooth as a quantity's.
+      const auto app = static_cast<uint64_t>(300 * random.DrawFraction() * random.DrawFraction());
+      const uint64_t card =
+          4'000'000'000'000'000 + MixBits(random.DrawBelow(4000)) % 1'000'000'000'000;
+      const std::string shop = index == 7 ? "" : fmt::format("{}.0", random.DrawBelow(200));
+      const auto unit_count = static_cast<uint64_t>(std::exp(7 * random.DrawFraction()));
+      const uint64_t age = 18 + random.DrawBelow(30) + random.DrawBelow(30);
+      const bool is_risky = CombineHashes(seed, app) % 6 == 0 || unit_count > 400;
+      text += fmt::format("{},{},{},{},{},{},{:d}\n", department, app, card, shop, unit_count, age,
+                          random.DrawBool(is_risky ? 0.5 : 0.02));
+    }
+    const FeatureSettings features = GetFeatures(DraftFromText(text).value());
+    EXPECT_THAT(features.categorical, ElementsAre("department", "app", "cc_num", "shop")) << seed;
+    EXPECT_THAT(features.numeric, ElementsAre("unit_number", "age_code")) << seed;
+  }
+}
+
+TEST(ModelDraftTest, LeavesOutUnsortedTimestamps) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    const uint64_t seconds = 1'700'000'000 + random;
+    return fmt::format("2024-03-{0:02},{0}/3/2024 10:00,202403{0:02},{1},{2},{3},{4},{5:d}",
+                       random % 28 + 1, seconds, seconds * 1000, seconds - seconds % 3600,
+                       1'500'000'000 + random % 97 * 1001, IsPositive(index));
+  });
+  const ModelDraft draft = DraftFromText("a,b,c,d,e,f,account,y\n" + rows).value();
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("account"));
+  EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre());
+  EXPECT_THAT(draft.warnings, testing::Each(HasSubstr("holds timestamps")));
+}
+
+TEST(ModelDraftTest, OneAbsentOrDamagedCellKeepsAColumnNumeric) {
+  for (const auto& [cell, warning_count] : {std::pair("NaN", 0), std::pair("inf", 1)}) {
+    const std::string rows = MakeRows([&](int index, uint32_t random) {
+      return fmt::format("{},{:d}", index == 5 ? cell : fmt::format("{}", random / 100.0),
+                         IsPositive(index));
+    });
+    const ModelDraft draft = DraftFromText("amount,y\n" + rows).value();
+    EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre("amount"));
+    EXPECT_EQ(draft.warnings.size(), warning_count);
+  }
 }
 
 TEST(ModelDraftTest, LeavesOutRowIdsAndLabelLeaks) {
@@ -73,6 +124,14 @@ TEST(ModelDraftTest, LeavesOutRowIdsAndLabelLeaks) {
               ElementsAre(HasSubstr("no name"), HasSubstr("own value"), HasSubstr("own integer"),
                           HasSubstr("order of the rows"), HasSubstr("label leak"),
                           HasSubstr("label leak"), HasSubstr("one value")));
+}
+
+TEST(ModelDraftTest, LeavesOutShuffledRowNumbersOfALargeFile) {
+  std::string text = "n,a,y\n";
+  for (int index = 0; index < 200'000; ++index) {
+    text += fmt::format("{},c{},{:d}\n", index * 11 % 200'000, index % 2, IsPositive(index));
+  }
+  EXPECT_THAT(DraftFromText(text).value().warnings, ElementsAre(HasSubstr("own integer")));
 }
 
 TEST(ModelDraftTest, GivesTheSameDraftForEachFormat) {
