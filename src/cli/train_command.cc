@@ -102,6 +102,15 @@ void AddTrainCommand(CLI::App& app) {
   const auto file = std::make_shared<FileOptions>();
   const auto options = std::make_shared<TrainFileOptions>();
   AddLabelOptions(command, file->table);
+  file->table.row_order = RowOrder::kFileUnlessGrouped;
+  CLI::Option* shuffle = command.add_flag_callback(
+      "--shuffle", [file] { file->table.row_order = RowOrder::kShuffled; },
+      "Train in a fixed pseudorandom order");
+  command
+      .add_flag_callback(
+          "--keep-order", [file] { file->table.row_order = RowOrder::kFile; },
+          "Train in file order even if the rows are grouped by label")
+      ->excludes(shuffle);
   command.add_option("--producer-id", options->producer_id,
                      "Producer id (default: a hash of the rows)");
   command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")

@@ -4,6 +4,7 @@
 #include "client/column_map.h"
 #include "client/csv_reader.h"
 #include "client/line_reader.h"
+#include "client/row_order.h"
 #include "http/json_reader.h"
 
 namespace neurocut {
@@ -78,10 +79,8 @@ class JsonLinesReader final : public TableReader {
   bool is_at_first_row_ = true;
 };
 
-}  // namespace
-
-StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::string& path,
-                                                         TableOptions options) {
+StatusOr<std::unique_ptr<TableReader>> OpenInFileOrder(const std::string& path,
+                                                       TableOptions options) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
   ASSIGN_OR_RETURN(const bool has_line, lines.ReadNonBlankLine());
   if (!has_line) return MakeError(StatusCode::kInvalidArgument, "{} is empty", lines.name());
@@ -95,6 +94,15 @@ StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::string& path
                      lines.name());
   }
   return OpenCsvReader(std::move(lines), std::move(options));
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::string& path,
+                                                         TableOptions options) {
+  const RowOrder order = options.row_order;
+  ASSIGN_OR_RETURN(auto table, OpenInFileOrder(path, std::move(options)));
+  return ApplyRowOrder(std::move(table), order);
 }
 
 TransactionWriter::TransactionWriter(const FeatureSettings& features)

@@ -18,6 +18,12 @@ namespace neurocut {
 // Gets remarks for the user, such as which columns are left out.
 using NoteHandler = std::function<void(const std::string&)>;
 
+enum class RowOrder {
+  kFile,
+  kFileUnlessGrouped,  // The last ReadRow fails if the rows are grouped by label.
+  kShuffled,           // The same permutation in every run.
+};
+
 struct TableOptions {
   FeatureSettings features;
   // If empty, no label is read.
@@ -36,6 +42,7 @@ struct TableOptions {
   bool has_array_values = false;
   // Fill TableRow::other_cells.
   bool keeps_other_cells = false;
+  RowOrder row_order = RowOrder::kFile;
 };
 
 struct TableRow {
