@@ -2,7 +2,10 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <chrono>
+
+#include "base/cgroup_limits.h"
 
 namespace neurocut {
 namespace {
@@ -83,8 +86,10 @@ Status RunFallibleTasks(ThreadPool& threads, size_t task_count,
 
 size_t CountAvailableCores() {
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cores);
+  const size_t core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0
+                                ? CPU_COUNT(&cores)
+                                : std::thread::hardware_concurrency();
+  return std::min(core_count, ReadCgroupLimits().core_count);
 }
 
 }  // namespace neurocut

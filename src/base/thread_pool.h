@@ -49,7 +49,7 @@ class ThreadPool {
 Status RunFallibleTasks(ThreadPool& threads, size_t task_count,
                         absl::FunctionRef<Status(size_t task_index, size_t thread_index)> task);
 
-// The number of cores that this process may run on.
+// The number of cores that this process may use, given its affinity mask and its CPU quota.
 size_t CountAvailableCores();
 
 }  // namespace neurocut

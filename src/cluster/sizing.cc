@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/cgroup_limits.h"
 #include "cluster/cluster_config.h"
 #include "cluster/files.h"
 
@@ -137,8 +138,7 @@ StatusOr<ServerLayout> ChooseLocalLayout(ModelSize model, std::optional<uint32_t
 StatusOr<uint64_t> GetAvailableMemoryBytes() {
   const std::optional<uint64_t> kibibytes = ReadNumber("/proc/meminfo", "MemAvailable:");
   if (!kibibytes) return MakeError(StatusCode::kInternal, "/proc/meminfo has no MemAvailable");
-  return std::min(*kibibytes << 10,
-                  ReadNumber("/sys/fs/cgroup/memory.max", "").value_or(UINT64_MAX));
+  return std::min(*kibibytes << 10, ReadCgroupLimits().memory_bytes);
 }
 
 std::string FormatBytes(uint64_t bytes) {
