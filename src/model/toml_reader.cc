@@ -3,12 +3,52 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
 #include "model/settings_checks.h"
 
 namespace neurocut {
+namespace {
+
+constexpr size_t kMaxKeyDotCount = 8;
+
+// Returns the index of the last character of the string that starts at `start_index`.
+size_t FindStringEnd(std::string_view text, size_t start_index) {
+  const char quote = text[start_index];
+  std::string delimiter(3, quote);
+  if (!text.substr(start_index).starts_with(delimiter)) delimiter.resize(1);
+  size_t index = start_index + delimiter.size();
+  while (index < text.size() && !text.substr(index).starts_with(delimiter)) {
+    index += quote == '"' && text[index] == '\\' ? 2 : 1;
+  }
+  // The content of a multi-line string may end with quotes.
+  return std::min(text.find_first_not_of(quote, index), text.size()) - 1;
+}
+
+// toml++ limits the nesting of values but not of keys, and recurses once for each level.
+Status CheckKeyDepth(std::string_view text) {
+  size_t dot_count = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"' || character == '\'') {
+      index = FindStringEnd(text, index);
+    } else if (character == '#') {
+      index = std::min(text.find('\n', index), text.size()) - 1;
+    } else if (character == '\n' || character == ',' || character == '=') {
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxKeyDotCount) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "invalid TOML at line {}: a key or value has more than {} dots outside quotes",
+          std::ranges::count(text.substr(0, index), '\n') + 1, kMaxKeyDotCount);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
 
 class TomlReader::Document {
  public:
@@ -93,6 +133,7 @@ class TomlReader::Document {
 };
 
 StatusOr<TomlReader> TomlReader::Parse(std::string_view text) {
+  RETURN_IF_ERROR(CheckKeyDepth(text));
   try {
     return TomlReader(std::make_unique<Document>(toml::parse(text)));
   } catch (const toml::parse_error& error) {
