@@ -1,35 +1,37 @@
-"""`neurocut up` obeys the limits of a control group above its own."""
+"""Commands obey the limits of a control group above their own."""
 
-import pytest
-from harness.cluster import Cluster
+import subprocess
+
 from harness.mounts import require_namespaces, write_binary_wrapper
+from harness.processes import build_command, get_error_output, wait_until
 
 
-@pytest.fixture
-def create_limited_cluster(tmp_path, manage_cluster):
+def write_limited_binary(directory, file_name, limit):
     require_namespaces()
-
-    def create_cluster(file_name, limit):
-        (tmp_path / "cgroup/parent/child").mkdir(parents=True)
-        (tmp_path / "cgroup/parent" / file_name).write_text(limit)
-        files = {
-            "/proc/$$/cgroup": "0::/parent/child\n",
-            "/proc/$$/mountinfo": f"35 24 0:30 / {tmp_path}/cgroup rw - cgroup2 cgroup2 rw\n",
-        }
-        binary = write_binary_wrapper(tmp_path / "mounts", files)
-        return manage_cluster(Cluster(tmp_path / "data", binary))
-
-    return create_cluster
+    (directory / "cgroup/parent/child").mkdir(parents=True)
+    (directory / "cgroup/parent" / file_name).write_text(limit)
+    files = {
+        "/proc/$$/cgroup": "0::/parent/child\n",
+        "/proc/$$/mountinfo": f"35 24 0:30 / {directory}/cgroup rw - cgroup2 cgroup2 rw\n",
+    }
+    return write_binary_wrapper(directory / "mounts", files)
 
 
-def test_cpu_quota_limits_thread_count(create_limited_cluster, payment_model):
-    cluster = create_limited_cluster("cpu.max", "150000 100000\n")
-    cluster.start(model=payment_model, servers=1, port=0)
-    assert "with 1 threads" in (cluster.directory / "logs/server-0.log").read_text()
+def test_cpu_quota_limits_thread_count(tmp_path, payment_model):
+    binary = write_limited_binary(tmp_path, "cpu.max", "150000 100000\n")
+    options = {"model": payment_model, "servers": 1, "port": 0, "data_dir": tmp_path / "data"}
+    log_file = tmp_path / "data/logs/server-0.log"
+    with subprocess.Popen(build_command("up", binary=binary, **options)) as process:
+        try:
+            wait_until(lambda: log_file.exists() and log_file.read_text(), "the server has started")
+        finally:
+            process.terminate()
+    assert "with 1 threads" in log_file.read_text()
 
 
-def test_memory_limit_refuses_large_cluster(create_limited_cluster, payment_model):
-    cluster = create_limited_cluster("memory.max", "20000000\n")
-    result = cluster.start(model=payment_model, servers=6, port=0, check=False)
-    assert result.returncode > 0
-    assert "20 MB is available" in result.stderr
+def test_memory_limit_bounds_sizing(tmp_path, payment_model):
+    binary = write_limited_binary(tmp_path, "memory.max", "5000000\n")
+    hosts_file = tmp_path / "hosts.txt"
+    hosts_file.write_text("".join(f"127.0.0.{index + 1} zone-{index}\n" for index in range(3)))
+    options = {"model": payment_model, "hosts": hosts_file, "output": tmp_path / "deployment"}
+    assert " 5 MB" in get_error_output("init", binary=binary, **options)
