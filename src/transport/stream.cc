@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "transport/byte_queue.h"
+#include "transport/name_resolver.h"
 #include "transport/tls_session.h"
 
 namespace neurocut {
@@ -41,7 +42,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     tcp::endpoint peer;
     auto size = static_cast<socklen_t>(peer.capacity());
     getpeername(descriptor, peer.data(), &size);
-    peer_address_ = {peer.address().to_string(), peer.port()};
+    asio::ip::address host = peer.address();
+    if (host.is_v6() && host.to_v6().is_v4_mapped()) {
+      host = asio::ip::make_address_v4(asio::ip::v4_mapped, host.to_v6());
+    }
+    peer_address_ = {host.to_string(), peer.port()};
     RegisterDescriptor(descriptor, peer.protocol());
   }
 
@@ -110,8 +115,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct Dialer {
-    explicit Dialer(asio::io_context& io_context) : resolver(io_context), timer(io_context) {}
-    tcp::resolver resolver;
+    explicit Dialer(asio::io_context& io_context) : timer(io_context) {}
+    std::shared_ptr<LookupHandler> on_resolved;
     asio::steady_timer timer;
   };
 
@@ -133,22 +138,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
     dialer_ = std::make_unique<Dialer>(io_context_);
     dialer_->timer.expires_after(options_.timeout);
     dialer_->timer.async_wait(Guard([this](error_code) {
-      if (dialer_) Close(MakeSocketError("connect", ETIMEDOUT));
+      if (!dialer_) return;
+      Close(MakeSocketError(dialer_->on_resolved ? "resolve " + peer_address_.host : "connect",
+                            ETIMEDOUT));
     }));
     error_code is_name;
     const auto ip_address = asio::ip::make_address(peer_address_.host, is_name);
     if (!is_name) return ConnectToAny(std::vector{tcp::endpoint(ip_address, peer_address_.port)});
-    dialer_->resolver.async_resolve(
-        peer_address_.host, std::to_string(peer_address_.port), tcp::resolver::numeric_service,
-        Guard([this](error_code error, const tcp::resolver::results_type& endpoints) {
-          if (!error) return ConnectToAny(endpoints);
-          Close(MakeError(StatusCode::kUnavailable, "cannot resolve {}: {}", peer_address_.host,
-                          error.message()));
-        }));
+    // dialer_ owns the handler, so the handler cannot own this object.
+    dialer_->on_resolved = std::make_shared<LookupHandler>([this](const LookupResult& endpoints) {
+      endpoints.ok() ? ConnectToAny(*endpoints) : Close(endpoints.status());
+    });
+    ResolveAddress(io_context_, peer_address_, dialer_->on_resolved);
   }
 
-  template <typename Endpoints>
-  void ConnectToAny(const Endpoints& endpoints) {
+  void ConnectToAny(const std::vector<tcp::endpoint>& endpoints) {
+    dialer_->on_resolved.reset();
     asio::async_connect(socket_, endpoints,
                         Guard([this](error_code error, const tcp::endpoint& peer) {
                           dialer_.reset();
