@@ -30,6 +30,13 @@ A key that names the only removable member closes the race.
 Removing before adding keeps the peer URL free, so a member needs two ports instead of the
 prototype's changing peer port.
 
+A learner first joined through etcd's `--initial-cluster`. etcd then resolves every member's name and
+retries a failure for 30 s, so one deleted DNS record blocked every rejoin. A longer stall timeout
+would not help, because etcd exits after those 30 s. IP addresses in the peer URLs do not match the
+issued certificates. Removing the dead member first would leave too few voters. So the gate writes the
+learner's WAL too, with its ids and no entry. etcd treats that as a restart, and learns the leader's
+URL from the leader's first request.
+
 ## Measurements
 
 A shared 32-core virtual machine with load averages of 30 to 100, loopback, one disk.

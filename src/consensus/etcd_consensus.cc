@@ -188,13 +188,11 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
                    const std::optional<gate::Admission>& admission) override {
     RunJobWithResult(
         loop_, JobQueue::kDiskRead,
-        [this, generation, founder_index = admission ? std::nullopt : std::optional(self_index_)] {
-          return storage_->ReplaceMember(generation, founder_index);
+        [this, generation, learner_id = admission.transform(&gate::Admission::member_id)] {
+          return storage_->ReplaceMember(generation, self_index_, learner_id);
         },
-        [this, initial_cluster = admission ? admission->initial_cluster()
-                                           : ""](StatusOr<MemberStorage::PreparedMember> member) {
-          const Status status =
-              member.ok() ? StartProcess(*member, initial_cluster) : member.status();
+        [this](StatusOr<MemberStorage::PreparedMember> member) {
+          const Status status = member.ok() ? StartProcess(*member) : member.status();
           if (!status.ok()) return Fail(status);
           gate_.HandleStarted();
           is_gate_due_ = true;
@@ -202,15 +200,13 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   }
 
   // Runs on the node's thread, because the child is killed when the thread that forked it ends.
-  Status StartProcess(const MemberStorage::PreparedMember& member,
-                      const std::string& initial_cluster) {
+  Status StartProcess(const MemberStorage::PreparedMember& member) {
     const TimePoint now = loop_.GetTime();
     election_timeout_ =
         std::clamp(kElectionTimeoutFactor * (member.sync_latency + gate_.GetRoundTripTime(now)),
                    kMinElectionTimeout, kMaxElectionTimeout);
     const MemberLaunch launch{.controller_index = self_index_,
                               .directory = member.directory,
-                              .initial_cluster = initial_cluster,
                               .election_timeout = election_timeout_,
                               .inherited_descriptor = storage_->lock_descriptor()};
     ASSIGN_OR_RETURN(process_, MemberProcess::Start(options_, launch));

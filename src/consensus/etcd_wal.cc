@@ -73,6 +73,18 @@ class WalEncoder {
   std::string content_;
 };
 
+WalEncoder StartWal(std::string_view cluster_id, const gate::Generation& generation,
+                    uint64_t member_id) {
+  WalEncoder encoder;
+  encoder.AppendRecord(kInitialCrc, "");
+  etcd::WalMetadata metadata;
+  metadata.set_member_id(member_id);
+  metadata.set_cluster_id(HashBytes(cluster_id, generation.number()));
+  encoder.AppendRecord(kMetadata, metadata.SerializeAsString());
+  encoder.AppendRecord(kSnapshot, etcd::WalSnapshot().SerializeAsString());
+  return encoder;
+}
+
 }  // namespace
 
 Status ParseWalFile(std::string_view content, const WalVisitor& visitor) {
@@ -96,14 +108,8 @@ Status ParseWalFile(std::string_view content, const WalVisitor& visitor) {
 
 std::string EncodeFounderWal(std::string_view cluster_id, const gate::Generation& generation,
                              uint32_t controller_index) {
-  WalEncoder encoder;
-  encoder.AppendRecord(kInitialCrc, "");
-  etcd::WalMetadata metadata;
-  metadata.set_member_id(GetFounderId(generation.number(), controller_index));
-  metadata.set_cluster_id(HashBytes(cluster_id, generation.number()));
-  encoder.AppendRecord(kMetadata, metadata.SerializeAsString());
-  encoder.AppendRecord(kSnapshot, etcd::WalSnapshot().SerializeAsString());
-
+  WalEncoder encoder =
+      StartWal(cluster_id, generation, GetFounderId(generation.number(), controller_index));
   for (int index = 0; index < generation.peer_urls_size(); ++index) {
     etcd::ConfigurationChange change;
     change.set_member_id(GetFounderId(generation.number(), index));
@@ -123,6 +129,11 @@ std::string EncodeFounderWal(std::string_view cluster_id, const gate::Generation
   state.set_commit(generation.peer_urls_size());
   encoder.AppendRecord(kHardState, state.SerializeAsString());
   return encoder.content();
+}
+
+std::string EncodeLearnerWal(std::string_view cluster_id, const gate::Generation& generation,
+                             uint64_t member_id) {
+  return StartWal(cluster_id, generation, member_id).content();
 }
 
 }  // namespace neurocut

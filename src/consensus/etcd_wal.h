@@ -29,4 +29,9 @@ Status ParseWalFile(std::string_view content, const WalVisitor& visitor);
 std::string EncodeFounderWal(std::string_view cluster_id, const gate::Generation& generation,
                              uint32_t controller_index);
 
+// Returns the first WAL file of a learner of `generation`, whose log is empty. Without a WAL, etcd
+// first resolves the name of every member, and fails if one of them has no address.
+std::string EncodeLearnerWal(std::string_view cluster_id, const gate::Generation& generation,
+                             uint64_t member_id);
+
 }  // namespace neurocut

@@ -1,11 +1,8 @@
 #include "consensus/member_monitor.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <charconv>
 
-#include "consensus/naming.h"
 #include "runtime/consensus_register.h"
 
 namespace neurocut {
@@ -18,20 +15,6 @@ constexpr Duration kProgressCheckInterval = 2s;
 // A request is lost if the leader changes, so the timeout starts low, and grows for slow disks.
 constexpr Duration kMinRequestTimeout = 1s;
 constexpr int kMaxTimeoutFactor = 8;
-
-std::string FormatInitialCluster(const EtcdReply& reply, uint32_t controller_index) {
-  std::vector<std::string> entries;
-  entries.reserve(reply.members.size());
-  for (const EtcdMember& member : reply.members) {
-    // Only the new member's own name matters; etcd matches the others by URL.
-    entries.push_back(fmt::format("{}={}",
-                                  member.id == reply.added_member_id
-                                      ? GetMemberName(controller_index)
-                                      : std::to_string(member.id),
-                                  member.peer_url));
-  }
-  return fmt::to_string(fmt::join(entries, ","));
-}
 
 }  // namespace
 
@@ -132,7 +115,6 @@ void MemberMonitor::AddLearner(const Candidate& candidate) {
          gate::Admission& admission = status_.admission.emplace();
          admission.set_token(candidate.token);
          admission.set_member_id(reply.added_member_id);
-         admission.set_initial_cluster(FormatInitialCluster(reply, candidate.controller_index));
        });
 }
 

@@ -44,9 +44,7 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, const Member
       "--listen-client-urls=" + FormatUrl(options, options.listen_host, address.port),
       "--listen-peer-urls=" + FormatUrl(options, options.listen_host, address.port + 1),
       "--advertise-client-urls=" + FormatUrl(options, address.host, address.port),
-      "--initial-advertise-peer-urls=" + peer_url,
-      "--initial-cluster=" +
-          (launch.initial_cluster.empty() ? name + "=" + peer_url : launch.initial_cluster),
+      "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=" + name + "=" + peer_url,
       "--initial-cluster-state=existing",
       fmt::format("--heartbeat-interval={}", kHeartbeatInterval / 1ms),
       fmt::format("--election-timeout={}", launch.election_timeout / 1ms), "--pre-vote=true",

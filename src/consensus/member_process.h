@@ -15,8 +15,7 @@ namespace neurocut {
 
 struct MemberLaunch {
   uint32_t controller_index = 0;
-  std::filesystem::path directory;
-  std::string initial_cluster;  // Empty if `directory` has a WAL.
+  std::filesystem::path directory;  // Must have a WAL.
   Duration election_timeout{};
   int inherited_descriptor = -1;
 };

@@ -140,7 +140,8 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
 }
 
 StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
-    const gate::Generation& generation, std::optional<uint32_t> founder_index) {
+    const gate::Generation& generation, uint32_t controller_index,
+    std::optional<uint64_t> learner_id) {
   copy_.reset();
   RETURN_IF_ERROR(RemoveUnusedMembers());
   gate::StateFile state;
@@ -152,10 +153,10 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
 
   PreparedMember member{.directory = path_ / state.member_directory()};
   RETURN_IF_ERROR(OpenPosixDirectory(member.directory).status());
-  if (founder_index) {
-    RETURN_IF_ERROR(WriteFirstWalFile(member.directory / "member/wal",
-                                      EncodeFounderWal(cluster_id_, generation, *founder_index)));
-  }
+  RETURN_IF_ERROR(
+      WriteFirstWalFile(member.directory / "member/wal",
+                        learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
+                                   : EncodeFounderWal(cluster_id_, generation, controller_index)));
   ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
   RETURN_IF_ERROR(StoreState(state));
   RETURN_IF_ERROR(RemoveUnusedMembers());

@@ -31,10 +31,11 @@ class MemberStorage {
   // another process holds the lock. damage() has the cause if the result is marked as damaged.
   StatusOr<gate::DiskState> Promise(uint64_t ballot);
 
-  // Atomically replaces the stored member with a new one of `generation`: the initial voter
-  // `founder_index` if that is given, else a member without data. Call Promise first.
+  // Atomically replaces the stored member with a new one of `generation`: the learner
+  // `learner_id` if that is given, else the initial voter `controller_index`. Call Promise first.
   StatusOr<PreparedMember> ReplaceMember(const gate::Generation& generation,
-                                         std::optional<uint32_t> founder_index);
+                                         uint32_t controller_index,
+                                         std::optional<uint64_t> learner_id = std::nullopt);
 
   const Status& damage() const { return damage_; }
   // The member process inherits it, so that the directory stays locked until that process is gone.
