@@ -19,7 +19,7 @@ void AddNodeCommand(CLI::App& app) {
       ->required();
   command.add_option("--listen", options->listen_host,
                      "The IP address to listen on (default: the node's host if it is an IP "
-                     "address, else 0.0.0.0)");
+                     "address, else every IPv4 and IPv6 address)");
   command
       .add_option("--threads", options->thread_count,
                   "Threads (default: from the cluster file, else this node's share of the cores)")

@@ -201,6 +201,7 @@ class ThreadedServer final : public HttpServer {
                                         Tcp::resolver::numeric_service, error);
     if (!error) error = acceptor_.open(endpoints.begin()->endpoint().protocol(), error);
     if (!error) error = acceptor_.set_option(Tcp::acceptor::reuse_address(true), error);
+    if (!error) EnableDualStack(acceptor_.native_handle());
     if (!error) error = acceptor_.bind(endpoints.begin()->endpoint(), error);
     if (!error) error = acceptor_.listen(Tcp::acceptor::max_listen_connections, error);
     if (error) {

@@ -77,7 +77,7 @@ void TouchHeap(size_t byte_count) {
 // A machine's own name often resolves to a loopback address there, so names listen everywhere.
 std::string ChooseListenHost(const NodeOptions& options, const NodeConfig& node) {
   if (!options.listen_host.empty()) return options.listen_host;
-  return IsIpAddress(node.host) || Address{node.host}.IsLoopback() ? node.host : "0.0.0.0";
+  return IsIpAddress(node.host) || Address{node.host}.IsLoopback() ? node.host : GetWildcardHost();
 }
 
 Status RunLoop(const NodeContext& context, Node& node, EtcdConsensus* consensus = nullptr) {

@@ -12,7 +12,7 @@ struct NodeOptions {
   std::filesystem::path cluster_file;
   std::string name;
   std::filesystem::path data_directory;
-  // If empty: the node's host if it is an IP address or loopback, else 0.0.0.0.
+  // If empty: the node's host if it is an IP address or loopback, else GetWildcardHost().
   std::string listen_host;
   uint32_t thread_count = 0;          // 0 selects the cluster file's value.
   bool accept_bare_majority = false;  // See EtcdOptions.

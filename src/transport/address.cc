@@ -6,12 +6,24 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/files.h"
+
 namespace neurocut {
 
 bool IsIpAddress(const std::string& host) {
   in6_addr parsed{};
   return !host.contains('\0') && (inet_pton(AF_INET, host.c_str(), &parsed) == 1 ||
                                   inet_pton(AF_INET6, host.c_str(), &parsed) == 1);
+}
+
+std::string GetWildcardHost() {
+  const FileDescriptor probe(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return probe.is_open() ? "::" : "0.0.0.0";
+}
+
+void EnableDualStack(int socket_descriptor) {
+  const int is_v6_only = 0;
+  setsockopt(socket_descriptor, IPPROTO_IPV6, IPV6_V6ONLY, &is_v6_only, sizeof(is_v6_only));
 }
 
 Status ValidateHost(const std::string& host) {

@@ -24,6 +24,13 @@ struct Address {
 
 bool IsIpAddress(const std::string& host);
 
+// Returns the host that listens on every interface: "::", or "0.0.0.0" if the kernel has no IPv6.
+std::string GetWildcardHost();
+
+// Lets a socket that is bound to "::" accept IPv4 too, whatever net.ipv6.bindv6only is. Call it
+// before bind. Has no effect on an IPv4 socket.
+void EnableDualStack(int socket_descriptor);
+
 // Succeeds for an IP address, and for a name of letters, digits, '.', '-' and '_'.
 Status ValidateHost(const std::string& host);
 

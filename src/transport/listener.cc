@@ -94,6 +94,7 @@ StatusOr<std::unique_ptr<Listener>> Listener::Open(asio::io_context& io_context,
     socket.open(endpoint.protocol());
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     socket.set_option(tcp::acceptor::reuse_address(true));
+    EnableDualStack(socket.native_handle());
     socket.non_blocking(true);
     socket.bind(endpoint);
     socket.listen();
