@@ -48,9 +48,10 @@ class QueueModel {
       result.refused_count += offered_count - row_count;
       idle_time_ = std::max(idle_time_, cluster_time_) +
                    std::chrono::duration_cast<Duration>(1s * (row_count / conditions.capacity));
+      const Duration stall = random_.DrawBool(conditions.stall_probability) ? 60ms : 0ms;
       const TimePoint answer_time = idle_time_ + conditions.delay +
                                     Duration(random_.DrawBelow(conditions.delay.count() * 3 / 10)) +
-                                    (random_.DrawBool(conditions.stall_probability) ? 60ms : 0ms);
+                                    stall;
       passes_.emplace(answer_time, Pass{now_, row_count});
       admitted_count += row_count;
       if (answer_time - cluster_time_ >= 50ms) miss_count += row_count;

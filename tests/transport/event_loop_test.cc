@@ -39,6 +39,9 @@ class LinkTest : public testing::TestWithParam<bool> {
       acceptor.Start();
       dialer.Start();
       EXPECT_EQ(dialer.WaitForEvents(1).failure_count, 1);
+      // The handler that sends a TLS alert posts the handler that logs the refusal.
+      acceptor.WaitForQueuedHandlers();
+      acceptor.WaitForQueuedHandlers();
       EXPECT_TRUE(acceptor.WaitForEvents(0).payloads.empty());
     }
     EXPECT_THAT(testing::internal::GetCapturedStderr(),

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
@@ -69,6 +72,10 @@ class TestNode : public Node {
     loop_->Post([this, peer, payloads = std::move(payloads)] {
       for (const std::string& payload : payloads) loop_->Send(NodeId(peer), MakeEnvelope(payload));
     });
+  }
+
+  void WaitForQueuedHandlers() {
+    boost::asio::post(loop_->io_context(), boost::asio::use_future).wait();
   }
 
   // Returns the events once there are this many of either kind, or after `timeout`.
