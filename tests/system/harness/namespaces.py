@@ -60,7 +60,11 @@ class NamespaceCluster(FaultCluster):
     def __init__(self, directory):
         super().__init__(directory)
         self.subnet = CLIENT_ADDRESS.rpartition(".")[0]
+        self.client_address = CLIENT_ADDRESS
         self.resources = contextlib.ExitStack()
+
+    def format_address_command(self, host, device):
+        return f"address add {host}/24 dev {device}\n"
 
     def configure(self, model, **options):
         super().configure(model, **options)
@@ -69,7 +73,7 @@ class NamespaceCluster(FaultCluster):
             ["ip", "-batch", "-"],
             "link set lo up\n"
             "link add name bridge0 address 02:00:00:00:00:01 up type bridge\n"
-            f"address add {CLIENT_ADDRESS}/24 dev bridge0\n",
+            + self.format_address_command(self.client_address, "bridge0"),
         )
         for index, (name, node) in enumerate(self.nodes.items()):
             with enter_new_namespace():
@@ -84,7 +88,8 @@ class NamespaceCluster(FaultCluster):
             )
             run_script(
                 [*prefix, "ip", "-batch", "-"],
-                f"link set lo up\nlink set eth0 up\naddress add {node['host']}/24 dev eth0\n",
+                "link set lo up\nlink set eth0 up\n"
+                + self.format_address_command(node["host"], "eth0"),
             )
             run_script([*prefix, "nft", "-f", "-"], FILTER_TABLE)
 
