@@ -33,11 +33,8 @@ class AsioEventLoop final : public EventLoop {
  public:
   AsioEventLoop(EventLoopOptions options, std::optional<TlsContext> tls)
       : context_(io_context_, std::move(options), std::move(tls), DrawSystemRandomBits()) {
-    context_.on_frame = [this](NodeId sender, std::string_view payload) {
-      wire::Envelope message;
-      if (!message.ParseFromArray(payload.data(), payload.size())) return false;
+    context_.on_message = [this](NodeId sender, wire::Envelope& message) {
       if (!is_halted_) node_->HandleMessage(sender, message);
-      return true;
     };
   }
 
@@ -117,9 +114,8 @@ class AsioEventLoop final : public EventLoop {
         continue;
       }
       if (!frame) {
-        auto encoded = EncodeFrame(message, context_.has_checksums());
-        if (!encoded.ok()) return Halt(encoded.status());
-        frame = std::make_shared<const std::string>(*std::move(encoded));
+        frame = std::make_shared<const std::string>(
+            EncodeMessageFrames(message, context_.has_checksums()));
       }
       links_->GetLink(peer).Enqueue(frame);
     }

@@ -3,9 +3,12 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "transport/fragments.h"
 
 namespace neurocut {
 namespace {
+
+constexpr size_t kFragmentDataBytes = 1 << 20;
 
 uint32_t ComputeChecksum(std::string_view payload) {
   return static_cast<uint32_t>(HashBytes(payload));
@@ -27,6 +30,16 @@ StatusOr<std::string> EncodeFrame(const google::protobuf::MessageLite& message, 
                                           has_checksum ? ComputeChecksum({payload, size}) : 0};
   std::memcpy(frame.data(), header.data(), header_bytes);
   return frame;
+}
+
+std::string EncodeMessageFrames(const wire::Envelope& message, bool has_checksum) {
+  if (auto frame = EncodeFrame(message, has_checksum); frame.ok()) return *std::move(frame);
+  std::string frames;
+  frames.reserve(message.ByteSizeLong() / 100 * 101);  // With space for the fragments' headers.
+  SplitMessage(message, kFragmentDataBytes, [&](const wire::Envelope& fragment) {
+    frames += EncodeFrame(fragment, has_checksum).value();
+  });
+  return frames;
 }
 
 StatusOr<std::optional<std::string_view>> ParseFrame(std::string_view& input,

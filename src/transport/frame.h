@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "wire/messages.pb.h"
 
 namespace neurocut {
 
@@ -17,6 +18,9 @@ inline constexpr size_t kMaxHandshakeBytes = 1 << 10;
 
 // Fails if `message` exceeds kMaxFrameBytes.
 StatusOr<std::string> EncodeFrame(const google::protobuf::MessageLite& message, bool has_checksum);
+
+// Returns one frame or, if `message` exceeds kMaxFrameBytes, the frames of its fragments.
+std::string EncodeMessageFrames(const wire::Envelope& message, bool has_checksum);
 
 // Removes the first frame from `input` and returns its payload, which points into the same bytes.
 // Returns nullopt while the frame is incomplete. An excessive size fails without the payload.

@@ -17,10 +17,10 @@ constexpr Duration kKeepaliveJitter = 5s;
 // CPU on each peer that was recently sent to.
 constexpr Duration kUnneededKeepaliveDelay = 280s;
 
-// A peer that takes nothing for kQueueStallTimeout may have kStalledQueueBytes waiting.
-constexpr Duration kQueueStallTimeout = 500ms;
+// A peer that takes nothing for more than kMaxStalledCheckCount health checks may have
+// kStalledQueueBytes waiting. Unlike a timeout, the count does not grow while this thread is busy.
+constexpr int kMaxStalledCheckCount = 2;
 constexpr size_t kStalledQueueBytes = 64 << 20;
-constexpr size_t kMaxQueueBytes = kStalledQueueBytes + kMaxFrameBytes;
 // Bounds the copy in the stream, and the time that one Flush takes.
 constexpr size_t kMaxFlushBytes = 1 << 20;
 constexpr size_t kWarmUpBytes = 256 << 10;
@@ -30,12 +30,16 @@ constexpr size_t kWarmUpBytes = 256 << 10;
 Link::Link(LinkContext& context, NodeId peer)
     : context_(context), peer_(peer), backoff_timer_(context.io_context), backoff_(kMinBackoff) {}
 
+size_t Link::GetQueueLimit() const {
+  if (stalled_check_count_ > kMaxStalledCheckCount) return kStalledQueueBytes;
+  return kStalledQueueBytes + std::max(kMaxFrameBytes, 2 * largest_frame_bytes_);
+}
+
 void Link::Enqueue(std::shared_ptr<const std::string> frame) {
-  if (queued_bytes_ >= kMaxQueueBytes || (queued_bytes_ >= kStalledQueueBytes &&
-                                          BootClock::now() - progress_time_ > kQueueStallTimeout)) {
+  if (queued_bytes_ >= GetQueueLimit()) {
     Fail(MakeError(StatusCode::kResourceExhausted, "{} bytes are queued", queued_bytes_));
   }
-  if (frames_.empty()) progress_time_ = BootClock::now();
+  largest_frame_bytes_ = std::max(frames_.empty() ? 0 : largest_frame_bytes_, frame->size());
   queued_bytes_ += frame->size();
   frames_.push_back(std::move(frame));
   if (state_ == State::kIdle) Dial();
@@ -64,8 +68,8 @@ void Link::Flush() {
   stream_->Flush();
   is_congested_ = stream_->GetQueuedByteCount() > 0;
   may_have_pending_bytes_ = true;
-  progress_time_ = BootClock::now();
-  keepalive_time_ = progress_time_ + kMinKeepaliveInterval +
+  stalled_check_count_ = 0;
+  keepalive_time_ = BootClock::now() + kMinKeepaliveInterval +
                     Duration(context_.random.DrawBelow(kKeepaliveJitter.count()));
   ScheduleFlush();
 }
@@ -158,10 +162,22 @@ Status Link::ConsumeFrames(std::string_view& input) {
                      ParseFrame(input, kMaxFrameBytes, context_.has_checksums()));
     if (!payload) break;
     ++context_.counters.received_frames;
-    if (!payload->empty() && !context_.on_frame(peer_, *payload)) {
-      return Status(StatusCode::kDataLoss, "a message is malformed");
-    }
+    if (!payload->empty()) RETURN_IF_ERROR(HandlePayload(*payload));
   }
+  return OkStatus();
+}
+
+Status Link::HandlePayload(std::string_view payload) {
+  wire::Envelope message;
+  if (!message.ParseFromArray(payload.data(), payload.size())) {
+    return Status(StatusCode::kDataLoss, "a message is malformed");
+  }
+  if (message.has_fragment()) {
+    ASSIGN_OR_RETURN(auto assembled, assembler_.AddFragment(message.fragment()));
+    if (!assembled) return OkStatus();
+    message = *std::move(assembled);
+  }
+  context_.on_message(peer_, message);
   return OkStatus();
 }
 
@@ -169,6 +185,8 @@ void Link::DropFrames() {
   frames_.clear();
   front_offset_ = 0;
   queued_bytes_ = 0;
+  stalled_check_count_ = 0;
+  assembler_ = MessageAssembler();
   ++context_.counters.link_failures;
   context_.failed_peers.push_back(peer_);
 }
@@ -206,6 +224,7 @@ bool Link::IsStalled(TimePoint now) {
 }
 
 void Link::CheckHealth(TimePoint now) {
+  if (!frames_.empty()) ++stalled_check_count_;
   if (!stream_) return;
   if (IsStalled(now)) {
     Fail(Status(StatusCode::kUnavailable, "the peer acknowledges no TCP segment"));

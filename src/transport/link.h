@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "transport/fragments.h"
 #include "transport/link_context.h"
 
 namespace neurocut {
@@ -15,6 +16,7 @@ class Link {
  public:
   Link(LinkContext& context, NodeId peer);
 
+  // `frame` may also hold all frames of a fragmented message.
   void Enqueue(std::shared_ptr<const std::string> frame);
   void Flush();
 
@@ -46,6 +48,8 @@ class Link {
   void DropFrames();
   void ScheduleFlush();
   Status ConsumeFrames(std::string_view& input);
+  Status HandlePayload(std::string_view payload);
+  size_t GetQueueLimit() const;
   bool IsStalled(TimePoint now);
 
   LinkContext& context_;
@@ -58,9 +62,11 @@ class Link {
   bool is_congested_ = false;  // Output waits for on_drained.
 
   std::deque<std::shared_ptr<const std::string>> frames_;
-  size_t front_offset_ = 0;  // Bytes of the first frame that stream_ has.
-  size_t queued_bytes_ = 0;  // Bytes of frames_ that stream_ does not have.
-  TimePoint progress_time_;  // When frames_ last became non-empty or fed stream_.
+  size_t front_offset_ = 0;         // Bytes of the first frame that stream_ has.
+  size_t queued_bytes_ = 0;         // Bytes of frames_ that stream_ does not have.
+  size_t largest_frame_bytes_ = 0;  // Since frames_ was last empty.
+  int stalled_check_count_ = 0;     // Health checks since frames_ became non-empty or fed stream_.
+  MessageAssembler assembler_;
 
   // From the handshake that last opened the link.
   uint64_t peer_incarnation_ = 0;

@@ -41,8 +41,7 @@ struct LinkContext {
   uint64_t handshake_count = 0;
   TimePoint warning_quota_time = kDistantPast;
 
-  // Returns false if the payload is malformed.
-  std::move_only_function<bool(NodeId sender, std::string_view payload)> on_frame;
+  std::move_only_function<void(NodeId sender, wire::Envelope& message)> on_message;
   std::vector<NodeId> failed_peers;     // Not reported to the node yet.
   std::vector<NodeId> unflushed_peers;  // Their links have new output.
 };

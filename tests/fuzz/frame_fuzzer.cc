@@ -1,5 +1,6 @@
 // Frames on links between nodes, and the messages in them.
 #include "tests/fuzz/fuzzer.h"
+#include "transport/fragments.h"
 #include "transport/frame.h"
 #include "transport/handshake.pb.h"
 #include "wire/messages.pb.h"
@@ -20,6 +21,7 @@ void TestInput(std::string_view input) {
   std::ignore = wire::Handshake().ParseFromString(bytes);
   wire::Envelope message;
   if (!message.ParseFromString(bytes)) return;
+  std::ignore = MessageAssembler(1 << 20).AddFragment(message.fragment());
   const std::string frame = EncodeFrame(message, true).value();
   std::string_view remainder = frame;
   NEUROCUT_CHECK(ParseFrame(remainder, kMaxFrameBytes, true).value() ==

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/bytes.h"
 #include "base/random.h"
 #include "tests/transport/test_node.h"
 #include "transport/frame.h"
@@ -142,6 +143,23 @@ TEST_P(LinkTest, RefusesMismatchedHandshakes) {
 
 class TlsLinkTest : public LinkTest {};
 INSTANTIATE_TEST_SUITE_P(Tls, TlsLinkTest, testing::Values(true));
+
+TEST_P(TlsLinkTest, DeliversMessageAboveFrameLimit) {
+  constexpr size_t kPayloadBytes = 600 << 20;
+  TestNode sender(MakeOptions(0));
+  TestNode receiver(MakeOptions(1));
+  Introduce(sender, receiver);
+  std::vector<std::string> payloads = {"before", "", "after"};
+  payloads[1].resize(kPayloadBytes, 'x');
+  const uint64_t expected_hash = HashBytes(payloads[1]);
+  sender.Send(1, std::move(payloads));
+  sender.Start();
+  receiver.Start();
+  const TestNode::Events events = receiver.WaitForEvents(3);
+  ASSERT_EQ(events.payloads.size(), 3);
+  EXPECT_EQ(HashBytes(events.payloads[1]), expected_hash);
+  EXPECT_TRUE(events.payloads[2] == "after");
+}
 
 TEST_P(TlsLinkTest, RefusesWrongOrMissingCertificate) {
   EventLoopOptions options = MakeLoopOptions(0);
