@@ -25,6 +25,7 @@ using ErrorCode = boost::system::error_code;
 
 // After a failed accept, which usually means that the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr int kMaxAcceptsPerEvent = 64;
 constexpr Duration kDrainCheckInterval = 10ms;
 
 // Keeps file descriptors in reserve, so that clients cannot prevent links to other nodes.
@@ -208,6 +209,7 @@ class ThreadedServer final : public HttpServer {
       return MakeError(StatusCode::kUnavailable, "cannot listen on {}: {}", address_.ToString(),
                        error.message());
     }
+    acceptor_.non_blocking(true);
     endpoint_ = acceptor_.local_endpoint();
     address_.port = endpoint_.port();
     AcceptConnection();
@@ -232,6 +234,12 @@ class ThreadedServer final : public HttpServer {
         return;
       }
       AssignConnection(std::move(socket));
+      // With one accept for each turn of a busy event loop, a burst would wait in the backlog.
+      for (int count = 1; count < kMaxAcceptsPerEvent; ++count) {
+        if (context_.connection_count >= context_.options.limits.max_connections ||
+            !AcceptFromBacklog())
+          break;
+      }
       AcceptConnection();
     });
   }
@@ -248,14 +256,20 @@ class ThreadedServer final : public HttpServer {
                          is_over_limit);
   }
 
+  // Returns false if no connection could be accepted without waiting.
+  bool AcceptFromBacklog() {
+    ErrorCode error;
+    Tcp::socket socket = acceptor_.accept(error);
+    if (!error) AssignConnection(std::move(socket));
+    return !error;
+  }
+
   // Closing the socket would reset the connections in its backlog, so they are accepted first.
   void StopListening() {
-    ErrorCode error;
-    std::ignore = acceptor_.non_blocking(true, error);
-    for (int count = 0; !error && count < Tcp::acceptor::max_listen_connections; ++count) {
-      Tcp::socket socket = acceptor_.accept(error);
-      if (!error) AssignConnection(std::move(socket));
+    for (int count = 0; count < Tcp::acceptor::max_listen_connections; ++count) {
+      if (!AcceptFromBacklog()) break;
     }
+    ErrorCode error;
     std::ignore = acceptor_.close(error);
   }
 
