@@ -124,7 +124,7 @@ void EtcdClient::Send(const EtcdRequest& request, TimePoint deadline, Handler on
   connection.parser.emplace().eager(true);
   connection.stream->Append(
       fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n", request.path,
-                  address_.ToString(), request.body.size()));
+                  kEtcdHostField, request.body.size()));
   connection.stream->Append(request.body);
   connection.stream->Flush();
 }

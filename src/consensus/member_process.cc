@@ -62,6 +62,8 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, const Member
     }
     // The authority's signature identifies a peer; its source address may be translated.
     arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+  } else {
+    arguments.push_back(fmt::format("--host-whitelist={}", kEtcdHostField));
   }
   return arguments;
 }

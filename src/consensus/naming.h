@@ -11,6 +11,10 @@
 
 namespace neurocut {
 
+// The only Host that etcd's client port accepts without TLS. No URL's host can contain '%', so no
+// web page can send it. etcd's CORS option is not enough, because it does not stop a simple POST.
+inline constexpr std::string_view kEtcdHostField = "neurocut%controller";
+
 inline std::string GetMemberName(uint32_t controller_index) {
   return fmt::format("controller-{}", controller_index);
 }

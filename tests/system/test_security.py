@@ -180,6 +180,18 @@ def test_gateway_without_tokens_refuses_foreign_host_names(start_cluster):
         assert fetch_status_code(address, "GET", "/v1/model", None, {"Host": host}) == expected_code
 
 
+def test_etcd_without_tls_refuses_posts_from_web_pages(start_cluster):
+    node = start_cluster(servers=1).list_node_configs("controller")[0]
+
+    def put_key(headers):
+        address = node["host"], node["etcd_port"]
+        return fetch_status_code(address, "POST", "/v3/kv/put", '{"key":"AA=="}', headers)
+
+    for host in (f"{node['host']}:{node['etcd_port']}", "localhost", "example.com"):
+        assert put_key({"Host": host, "Origin": "https://example.com"}) == 421
+    assert put_key({"Host": "neurocut%controller"}) == 200
+
+
 def test_browser_certificate_is_valid_only_for_the_gateways(create_deployment, tmp_path):
     deployment = create_deployment()
     old_host = deployment.list_node_configs("gateway")[0]["host"]
