@@ -6,13 +6,15 @@
 #include <array>
 
 #include "http/json_text.h"
+#include "model/categories.h"
 
 namespace neurocut {
 namespace {
 
-// How R, pandas, spreadsheets and databases write an absent value, in lower case.
-constexpr auto kAbsentMarkers = std::to_array<std::string_view>(
-    {"", "na", "n/a", "#n/a", "null", "\\n", "nan", "none", "<na>", "nat"});
+// Markers that may be real categories, so that IsMissingValue lacks them, but that are never a
+// number or a label. In lower case.
+constexpr auto kAbsentMarkers =
+    std::to_array<std::string_view>({"na", "n/a", "#n/a", "none", "<na>", "\\n"});
 
 }  // namespace
 
@@ -21,7 +23,9 @@ std::string NormalizeText(std::string_view text) {
 }
 
 bool IsAbsentCell(std::string_view text) {
-  return std::ranges::find(kAbsentMarkers, NormalizeText(text)) != kAbsentMarkers.end();
+  const std::string normalized = NormalizeText(text);
+  return IsMissingValue(text) || IsMissingValue(normalized) ||
+         std::ranges::find(kAbsentMarkers, normalized) != kAbsentMarkers.end();
 }
 
 StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma) {

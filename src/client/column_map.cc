@@ -7,6 +7,7 @@
 
 #include "client/cell_text.h"
 #include "http/json_text.h"
+#include "model/categories.h"
 
 namespace neurocut {
 namespace {
@@ -151,6 +152,10 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
                      ParseNumericCell(text, options_.has_decimal_comma));
     row.values[slot] = value ? fmt::to_string(*value) : "";
   } else {
+    // A gateway would reject the category too, but only after earlier rows were applied.
+    if (std::string buffer; options_.features.has_canonical_categories) {
+      RETURN_IF_ERROR(CanonicalizeCategory(text, buffer).status());
+    }
     row.values[slot] = text;
   }
   return OkStatus();

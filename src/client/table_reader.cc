@@ -22,6 +22,13 @@ Status ReadNumberArray(JsonValue& value, std::string_view name, std::string& spe
   return OkStatus();
 }
 
+// Python's json module writes a missing float as NaN.
+Status ReadCellText(JsonValue& value, std::string_view key, std::string_view& text) {
+  text = {};
+  const Status status = GetToken(value) == "NaN" ? OkStatus() : ReadScalarText(value, text);
+  return status.ok() ? status : AddContext(status, "column " + QuoteExcerpt(key));
+}
+
 class JsonLinesReader final : public TableReader {
  public:
   // `lines` is at the first row.
@@ -58,7 +65,9 @@ class JsonLinesReader final : public TableReader {
     ASSIGN_OR_RETURN(const ColumnUse use, columns_.AddColumn(key));
     std::string_view text;
     if (!use.slot && !use.id_index) {
-      if (columns_.options().keeps_other_cells && ReadScalarText(member.value(), text).ok()) {
+      const std::string_view token = GetToken(member.value());
+      if (columns_.options().keeps_other_cells && token != "{" && token != "[") {
+        RETURN_IF_ERROR(ReadCellText(member.value(), key, text));
         row.other_cells.emplace_back(key, text);
       }
       return OkStatus();
@@ -66,9 +75,7 @@ class JsonLinesReader final : public TableReader {
     if (columns_.options().has_array_values && use.slot && columns_.IsNumeric(*use.slot)) {
       return ReadNumberArray(member.value(), key, row.values[*use.slot]);
     }
-    if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
-      return AddContext(status, "column " + QuoteExcerpt(key));
-    }
+    RETURN_IF_ERROR(ReadCellText(member.value(), key, text));
     if (use.id_index) row.ids[*use.id_index] = text;
     return use.slot ? columns_.SetCell(*use.slot, text, row) : OkStatus();
   }
@@ -84,7 +91,14 @@ StatusOr<std::unique_ptr<TableReader>> OpenInFileOrder(const std::string& path,
   ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
   ASSIGN_OR_RETURN(const bool has_line, lines.ReadNonBlankLine());
   if (!has_line) return MakeError(StatusCode::kInvalidArgument, "{} is empty", lines.name());
-  if (lines.line()[lines.line().find_first_not_of(" \t\r")] == '{') {
+  const std::string_view start =
+      std::string_view(lines.line()).substr(lines.line().find_first_not_of(" \t\r"), 2);
+  if (start == "[" || start == "[\r" || start == "[{") {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} is a JSON array; write JSON Lines, with one object on each line",
+                     lines.name());
+  }
+  if (start.starts_with('{')) {
     return std::make_unique<JsonLinesReader>(std::move(lines), std::move(options));
   }
   if (options.has_array_values) {

@@ -12,6 +12,7 @@
 #include "client/cell_text.h"
 #include "client/prediction_metrics.h"
 #include "inspect/column_type.h"
+#include "model/categories.h"
 #include "model/features.h"
 #include "model/settings_checks.h"
 
@@ -152,7 +153,9 @@ class Profiler {
     if (number.ok() && !*number) return {};
     column.has_only_dates = column.has_only_dates && IsDateText(text);
     const Field& field = encoder_.fields().front();
-    CellKeys keys{.exact = encoder_.EncodeCategorical(field, text)};
+    std::string buffer;
+    CellKeys keys{.exact = encoder_.EncodeCategorical(
+                      field, CanonicalizeCategory(text, buffer).value_or(text))};
     if (!number.ok()) {
       if (column.text_count++ == 0) column.first_text_line_number = line_number;
       column.decimal_comma_count += text.contains(',') && ParseNumericCell(text, true).ok();

@@ -26,7 +26,16 @@ bool HasRepeatedValues(const ColumnProfile& column) {
   return column.exact.present_count >= 1.25 * column.exact.distinct_count;
 }
 
+bool HasFrequentValues(const ColumnProfile& column) {
+  return column.exact.present_count >= 4 * column.exact.distinct_count;
+}
+
 }  // namespace
+
+bool HasMostlyNumbers(const ColumnProfile& column) {
+  return 2 * (column.number_count + column.formatted_number_count) >
+         column.number_count + column.text_count;
+}
 
 bool IsPredictiveId(const ColumnProfile& column) {
   return HasRepeatedValues(column) &&
@@ -35,12 +44,14 @@ bool IsPredictiveId(const ColumnProfile& column) {
 
 bool IsSmallCodeSet(const ColumnProfile& column) {
   return column.has_only_integers && column.exact.distinct_count <= kMaxCodeDistinctCount &&
-         column.exact.present_count >= 4 * column.exact.distinct_count;
+         HasFrequentValues(column);
 }
 
 ColumnType ChooseColumnType(const ColumnProfile& column) {
   if (column.number_count == 0 || column.text_count > kMaxStrayTextShare * column.number_count) {
-    return {.is_numeric = false};
+    // Amounts such as $5.20 or (5.20) rarely repeat, unlike codes such as 250.01 and V57.
+    return {.is_numeric = HasMostlyNumbers(column) && !HasFrequentValues(column) &&
+                          (!column.has_only_integers || column.formatted_number_count > 0)};
   }
   if (!column.has_only_integers) return {.is_numeric = true};
   if (column.has_leading_zero || IsSmallCodeSet(column) || IsPredictiveId(column) ||

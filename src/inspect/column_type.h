@@ -16,6 +16,9 @@ struct ColumnType {
 
 ColumnType ChooseColumnType(const ColumnProfile& column);
 
+// Whether most cells are numbers, also with a unit or separators.
+bool HasMostlyNumbers(const ColumnProfile& column);
+
 // Whether the label depends on the value, and adjacent values are unrelated.
 bool IsPredictiveId(const ColumnProfile& column);
 

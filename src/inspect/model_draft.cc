@@ -19,11 +19,6 @@ constexpr uint64_t kMinDraftNeuronCount = 200'000;
 constexpr uint64_t kMaxDraftNeuronCount = 1'000'000;
 constexpr uint64_t kNeuronsPerValue = 5;
 
-bool HasMostlyNumbers(const ColumnProfile& column) {
-  return 2 * (column.number_count + column.formatted_number_count) >
-         column.number_count + column.text_count;
-}
-
 // Returns an empty text for a usable column.
 std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   const KeyStatistics& exact = column.exact;
@@ -53,7 +48,7 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   }
   // Shuffled row numbers. Quantities that fill their range this densely repeat. The sample
   // holds 32-bit hashes, of which a few collide.
-  if (is_numeric && column.has_only_integers &&
+  if (is_numeric && column.text_count == 0 && column.has_only_integers &&
       exact.distinct_count >= 0.999 * exact.present_count &&
       column.max_number - column.min_number < 10.0 * column.number_count) {
     return "every row has its own integer, like a row id";
@@ -96,7 +91,7 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
       draft.warnings.push_back(fmt::format(
           "{} looks numeric, but {} cells are not plain numbers, the first on line {}; {}", name,
           column.text_count, column.first_text_line_number,
-          is_numeric ? "correct or empty them, or train refuses the file"
+          is_numeric ? "correct them and remove units and separators, or train refuses the file"
                      : "remove units and separators, or it stays categorical"));
     }
     if (const std::string reason = FindReasonToOmit(column, profile.row_count); !reason.empty()) {

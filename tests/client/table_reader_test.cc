@@ -45,6 +45,8 @@ TEST_F(TableReaderTest, EveryFormOfAFileGivesTheSameRows) {
   for (const char* content : {
            "customer,amount,fraud\nc1,12.5,0\n42,,1\n",
            "\xef\xbb\xbf\"customer\",\"amount\",\"fraud\"\r\n\"c1\",\"12.5\",\"0\"\r\n42,\"\",1",
+           "{\"customer\":\"c1\",\"amount\":12.5,\"fraud\":0}\n"
+           "{\"customer\":42,\"terminal\":NaN,\"amount\": NaN ,\"fraud\":1}",
            "customer,amount,fraud\rc1,12.5,0\r42,,1\r",
            "\n Fraud ; AMOUNT;note,more;Customer\n\nFALSE; 1.25E+01 "
            ";\"a\nb\";c1\n;;;\ntrue;NA;;42\n\n",
@@ -101,6 +103,14 @@ TEST_F(TableReaderTest, RejectsAbsentAndStrayLabels) {
       Contains(R"x(Labels: 1 "fraud" (positive), 2 "ok" (negative), 1 "none" (negative))x"));
 }
 
+TEST_F(TableReaderTest, RejectsAnIdWithLostDigitsIfTheModelDoes) {
+  const std::string content = "customer,fraud\n1,0\n1.23457E+15,1\n";
+  options.features.has_canonical_categories = true;
+  ExpectError(content, "line 3: column \"customer\"");
+  options.features.has_canonical_categories = false;
+  EXPECT_TRUE(ReadTable(content).ok());
+}
+
 TEST_F(TableReaderTest, RejectsRenamedKeys) {
   const std::string original = "{\"customer\":\"a\",\"amount\":1,\"fraud\":0}\n";
   const std::string renamed = "{\"customer\":\"a\",\"total\":1,\"fraud\":0}\n";
@@ -150,6 +160,7 @@ TEST_F(TableReaderTest, DecimalPointResolvesAnAmbiguousNumber) {
 TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
   const std::pair<std::string, std::string> cases[] = {
       {" \n", "is empty"},
+      {"[{\"fraud\":0}]", "is a JSON array"},
       {"c1,12.5,0\n", "the fields are customer, terminal, amount"},
       {"customer,label\n", R"(line 1: the label column "fraud" is missing)"},
       {"amount,Amount,fraud\n", R"(two columns match the name "amount")"},

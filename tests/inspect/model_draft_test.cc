@@ -108,6 +108,16 @@ TEST(ModelDraftTest, OneAbsentOrDamagedCellKeepsAColumnNumeric) {
   }
 }
 
+TEST(ModelDraftTest, FormattedAmountsStayNumericAndMixedCodesCategorical) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    return fmt::format("${0},{0}{1},{2}.5{1},{3:d}", random / 100.0, index % 10 == 0 ? "-" : "",
+                       random % 50, IsPositive(index));
+  });
+  const ModelDraft draft = DraftFromText("price,balance,code,y\n" + rows).value();
+  EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre("price", "balance"));
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("code"));
+}
+
 TEST(ModelDraftTest, LeavesOutRowIdsAndLabelLeaks) {
   const std::string rows = MakeRows([](int index, uint32_t random) {
     const bool label = IsPositive(index);
@@ -167,6 +177,7 @@ TEST(ModelDraftTest, WarnsAboutTextAmongNumbersAndRepeatedNames) {
 
 TEST(ModelDraftTest, ErrorsNameTheCause) {
   EXPECT_THAT(GetDraftError("a,b\n1,0\n"), HasSubstr("no header with the label column \"y\""));
+  EXPECT_THAT(GetDraftError(R"({"a":Infinity,"y":0})"), HasSubstr("line 1: column \"a\""));
   EXPECT_THAT(GetDraftError("a,y\n"), HasSubstr("has no rows"));
   EXPECT_THAT(GetDraftError("a,y\n1,0\n2,0\n"), HasSubstr("0 of the 2 rows are positive"));
   EXPECT_THAT(GetDraftError("a,y\n1,0\n1,1\n"), HasSubstr("no usable column"));
