@@ -11,7 +11,10 @@ namespace neurocut {
 // A score that takes longer is too stale to be returned.
 inline constexpr Duration kScoringPassTimeout = 2s;
 
-// How often each server reports. It grows with the cluster, which keeps the coordinator's share at
+// A peer that answers no ping for this long is unreachable. It covers a TCP retransmission timeout.
+inline constexpr Duration kPingTimeout = 500ms;
+
+// How often each server reports. It grows with the cluster, which keeps a controller's share at
 // about a thousand messages a second. Stalls are found by probes, not by missing reports.
 inline Duration GetStatusInterval(const Topology& topology) {
   return std::max<Duration>(100ms, topology.server_count() * 1ms);

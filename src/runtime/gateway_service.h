@@ -87,7 +87,8 @@ struct StatusReply {
   std::optional<PartitionId> unreachable_partition;
 
   bool CanScore(TimePoint now) const {
-    return current && now - current->committed_after < kMaxVersionAge && !unreachable_partition;
+    return current && now - current->committed_after < kMaxVersionAge && !unreachable_partition &&
+           (!report || report->phase() == "running");
   }
 };
 

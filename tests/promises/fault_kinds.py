@@ -79,7 +79,10 @@ class FaultInjector:
         """Cuts each target off from a random half of the hosts."""
         for host in targets:
             peers = self._generator.sample(self._get_other_hosts([host]), len(self._hosts) // 2)
-            self._drop_packets(peers, [host], stack, 100)
+            self.cut_links(host, peers, stack)
+
+    def cut_links(self, host, peers, stack):
+        self._drop_packets(peers, [host], stack, 100)
 
     def add_packet_loss(self, targets, stack):
         self.partition_hosts(targets, stack, self._generator.choice([3, 10, 30]))

@@ -3,6 +3,7 @@
 Rounds alternate. One confines its faults to a zone, and requires that service continues meanwhile.
 The next may stop service, and adds a fault during the recovery. After each, every node must become
 healthy unaided. The client is never cut off, so it also hears from the minority side.
+Link rounds come last. They break some links of the coordinator's zone, for longer than any timeout.
 """
 
 import contextlib
@@ -11,6 +12,8 @@ import time
 
 from fault_kinds import ALL_FAULTS, DISK_FAULTS, FaultInjector
 from virtual_cluster import ZONES
+
+LINK_FAULT_SECONDS = 8
 
 
 class FaultSchedule:
@@ -24,7 +27,7 @@ class FaultSchedule:
         self._coordinator = None
         self._replaceable_hosts = []  # Those whose disks may be lost in the current round.
 
-    def run_rounds(self, round_count):
+    def run_rounds(self, round_count, link_round_count):
         self._coordinator = self._cluster.wait_until_healthy()
         for host in self._cluster.hosts:
             host.save_disk_snapshot()
@@ -37,6 +40,9 @@ class FaultSchedule:
                 self._run_zone_round(zone)
             else:
                 self._run_outage_round()
+        for round_index in range(link_round_count):
+            self._coordinator = self._cluster.wait_until_healthy()
+            self._run_link_round(isolates_replica=round_index % 2 == 0)
         self._cluster.wait_until_healthy()
         for gateway in self._cluster.get_hosts("gateway"):
             self._cluster.wait_until_serving(gateway)
@@ -62,6 +68,36 @@ class FaultSchedule:
                 if gateway.zone != zone:
                     self._cluster.wait_until_serving(gateway)
             self._log_event(f"service continues without zone {zone}; end of all faults")
+
+    def _run_link_round(self, isolates_replica):
+        """Every gateway keeps its links to the two healthy zones, so every gateway must serve."""
+        hosts, zone = self._cluster.hosts, self._coordinator.zone
+        with contextlib.ExitStack() as stack:
+            if isolates_replica:
+                cuts = self._choose_replica_cuts()
+            else:
+                cuts = {
+                    host: self._generator.sample(hosts, len(hosts) // 2)
+                    for host in hosts
+                    if host.zone == zone and host.role != "gateway"
+                }
+            for host, peers in cuts.items():
+                self._log_event(f"cut {host.name} from {' '.join(peer.name for peer in peers)}")
+                self._injector.cut_links(host, peers, stack)
+            time.sleep(LINK_FAULT_SECONDS)
+            for gateway in self._cluster.get_hosts("gateway"):
+                self._cluster.wait_until_serving(gateway)
+            self._log_event("every gateway serves; end of all faults")
+
+    def _choose_replica_cuts(self):
+        """Leaves the coordinator one server of a group, which the other zones cannot use."""
+        zone, partition_count = self._coordinator.zone, self._cluster.partition_count
+        partition = self._generator.randrange(partition_count)
+        group = self._cluster.get_hosts("server")[partition::partition_count]
+        remote_servers = [host for host in group if host.zone != zone]
+        remote_gateways = [host for host in self._cluster.get_hosts("gateway") if host.zone != zone]
+        cuts = {host: remote_servers + remote_gateways for host in group if host.zone == zone}
+        return {self._coordinator: remote_servers} | cuts
 
     def _run_outage_round(self):
         for host in self._generator.sample(self._cluster.hosts, 3):

@@ -32,6 +32,7 @@ def parse_arguments():
     )
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--rounds", type=int, default=40)
+    parser.add_argument("--link-rounds", type=int, default=0, help="needs 3 or more replicas")
     parser.add_argument("--max-fault-seconds", type=float, default=6)
     parser.add_argument("--partitions", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=3)
@@ -65,7 +66,7 @@ def record_under_faults(arguments):
         try:
             cluster.wait_until_serving(cluster.get_hosts("gateway")[0])
             schedule = FaultSchedule(cluster, arguments.seed, arguments.max_fault_seconds)
-            schedule.run_rounds(arguments.rounds)
+            schedule.run_rounds(arguments.rounds, arguments.link_rounds)
         finally:
             client.terminate()
     return client.returncode

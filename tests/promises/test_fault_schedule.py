@@ -1,4 +1,4 @@
-"""Checks every rule on a cluster that goes through each kind of fault once."""
+"""Checks every rule on clusters that go through each kind of fault."""
 
 import os
 import shutil
@@ -14,12 +14,16 @@ BINARY = os.environ.get("NEUROCUT_BINARY", "build/bin/neurocut")
 ROUND_COUNT = 5  # These rounds start 14 faults, one of each kind.
 
 
-def test_promises_hold_under_every_kind_of_fault(tmp_path):
+@pytest.mark.parametrize(
+    ("seed", "round_count", "link_round_count"), [(1, ROUND_COUNT, 0), (2, 2, 1), (3, 1, 2)]
+)
+def test_promises_hold_under_faults(tmp_path, seed, round_count, link_round_count):
     if subprocess.call([*UNSHARE_COMMAND, "--time", "/usr/sbin/nft", "add table ip probe"]) != 0:
         pytest.skip("needs nftables and network, mount, PID and time namespaces")
     directory = tmp_path / "run"
-    command = [sys.executable, SOURCE_DIRECTORY / "run_local.py", f"--binary={BINARY}", "--seed=1"]
-    command += [f"--rounds={ROUND_COUNT}", "--max-fault-seconds=4"]
+    command = [sys.executable, SOURCE_DIRECTORY / "run_local.py", f"--binary={BINARY}"]
+    command += [f"--seed={seed}", f"--rounds={round_count}", "--max-fault-seconds=4"]
+    command += [f"--link-rounds={link_round_count}"]
     exit_code = subprocess.call([*command, f"--output-directory={directory}"])
     shutil.rmtree(directory / "disks", ignore_errors=True)
     assert exit_code == 0, f"the nodes' logs are in {directory}"

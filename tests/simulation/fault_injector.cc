@@ -20,7 +20,6 @@ constexpr std::array kStageMessages = {
     Envelope::kCheckpointAck,   Envelope::kLogRequest,     Envelope::kLogReply,
     Envelope::kVersionReply,    Envelope::kDirective,      Envelope::kHeartbeat};
 
-constexpr Duration kMaxFaultDuration = 8s;
 constexpr std::array kCutKinds = {CutKind::kDelay, CutKind::kDrop, CutKind::kReset};
 
 }  // namespace

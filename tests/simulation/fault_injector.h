@@ -15,6 +15,8 @@ namespace neurocut::simulation {
 // every node has been HEALTHY, and never one that holds the only copy.
 class FaultInjector final : public Observer {
  public:
+  static constexpr Duration kMaxFaultDuration = 8s;
+
   // `simulation` must outlive this object, and this object every run of its scheduler.
   FaultInjector(Simulation& simulation, Duration duration);
 

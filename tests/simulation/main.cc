@@ -25,7 +25,8 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
   std::mutex mutex;
   uint64_t failure_count = 0;
   RunResult total;
-  std::pair<Duration, uint64_t> slowest_recovery;  // With its seed.
+  std::pair<Duration, uint64_t> slowest_recovery;      // With its seed.
+  std::vector<std::pair<Duration, uint64_t>> outages;  // Under partial faults, with their seeds.
   BranchCounts seed_counts = {};
   ThreadPool threads(thread_count);
   threads.RunTasks(seed_count, [&](size_t index, size_t /*thread_index*/) {
@@ -39,6 +40,7 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
       std::fflush(stdout);
     }
     slowest_recovery = std::max(slowest_recovery, {result.recovery_time, seed});
+    if (result.partial_fault_outage) outages.emplace_back(*result.partial_fault_outage, seed);
     total.run_hash += result.run_hash;
     total.event_count += result.event_count;
     total.simulated_time += result.simulated_time;
@@ -51,6 +53,15 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
   }
   fmt::print("the slowest return to health took {:.1f} s, in seed {}\n",
              ToSeconds(slowest_recovery.first), slowest_recovery.second);
+  if (!outages.empty()) {
+    std::ranges::sort(outages);
+    fmt::print(
+        "{} seeds had partial faults; outages without replay: p90 {:.1f} s, p99 {:.1f} s, "
+        "longest {:.1f} s in seed {}\n",
+        outages.size(), ToSeconds(outages[outages.size() * 9 / 10].first),
+        ToSeconds(outages[outages.size() * 99 / 100].first), ToSeconds(outages.back().first),
+        outages.back().second);
+  }
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} events, hash {:016x}\n",
              failure_count, seed_count, ToSeconds(total.simulated_time), total.event_count,
              total.run_hash);

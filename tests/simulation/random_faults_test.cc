@@ -17,7 +17,8 @@ TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
        first_seed <= (std::ranges::min(counts) == 0 ? kMaxSeedCount : kMinSeedCount);
        first_seed += results.size()) {
     threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
-      results[index] = RunSeed(first_seed + index);
+      // The partial faults cost more than the rest of a run.
+      results[index] = RunSeed(first_seed + index, {.has_partial_faults = index % 5 == 0});
     });
     for (size_t index = 0; index < results.size(); ++index) {
       EXPECT_EQ(results[index].failure, "") << "simulate --trace --seed " << first_seed + index;
@@ -30,7 +31,7 @@ TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
 }
 
 TEST(RandomFaultsTest, ThousandServersKeepThePromises) {
-  EXPECT_EQ(RunSeed(1, {.shape = std::pair(100, 10)}).failure, "");
+  EXPECT_EQ(RunSeed(1, {.shape = std::pair(100, 10), .has_partial_faults = false}).failure, "");
 }
 
 TEST(RandomFaultsTest, SeedReplaysIdenticallyWithAndWithoutTrace) {

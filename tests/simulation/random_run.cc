@@ -1,6 +1,7 @@
 #include "tests/simulation/random_run.h"
 
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/partial_faults.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -164,13 +165,22 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   simulation.LoseAllPower(100ms);
   simulation.ExpectProgress();
   if (scheduler.random().DrawBool(0.25)) ExpectTrimmedLogs(simulation);
+  std::optional<Duration> partial_fault_outage;
+  if (options.has_partial_faults && !faults.has_latent_damage()) {
+    const TimePoint fault_end_time(fault_duration + FaultInjector::kMaxFaultDuration);
+    scheduler.RunFor(std::max<Duration>(0s, fault_end_time - scheduler.now()));
+    simulation.ExpectHealth();
+    partial_fault_outage = ExpectServiceUnderPartialFaults(simulation);
+    simulation.ExpectProgress();
+  }
   return {scheduler.failure(),
           description,
           scheduler.GetRunHash(),
           scheduler.event_count(),
           scheduler.now().time_since_epoch(),
           recovery_time,
-          simulation.coverage.counts()};
+          simulation.coverage.counts(),
+          partial_fault_outage};
 }
 
 }  // namespace neurocut::simulation

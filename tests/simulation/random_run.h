@@ -16,6 +16,7 @@ struct RunOptions {
   bool traces_messages = false;
   // Replaces the topology that the seed would draw, as (partition_count, replica_count).
   std::optional<std::pair<uint32_t, uint32_t>> shape;
+  bool has_partial_faults = true;
   // Called before the first event.
   std::function<void(Simulation&)> plant_bug;
 };
@@ -28,10 +29,12 @@ struct RunResult {
   Duration simulated_time{};
   Duration recovery_time{};  // From the start of the last fault at the latest, to full health.
   BranchCounts branch_counts = {};
+  std::optional<Duration> partial_fault_outage;  // Absent if the run had no partial faults.
 };
 
 // Runs clients under random faults, and expects progress once the faults stop. Then it may keep
-// some nodes down, and finally it cuts all power and expects progress and bounded disk use again.
+// some nodes down, and it cuts all power and expects progress and bounded disk use again. Last, it
+// expects service under partial faults, unless a disk has damage that no node has noticed.
 RunResult RunSeed(uint64_t seed, const RunOptions& options = {});
 
 }  // namespace neurocut::simulation

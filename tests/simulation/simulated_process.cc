@@ -93,7 +93,10 @@ void SimulatedProcess::ScheduleJob(JobQueue queue) {
       queue == JobQueue::kCompute
           ? scheduler_.DrawDuration(1ms, 300ms)
           : scheduler_.DrawDuration(100us, machine_.max_disk_job_duration) * machine_.disk_slowdown;
-  ScheduleWhileAlive(std::max(scheduler_.now(), resume_time_) + duration,
+  TimePoint start_time = std::max(scheduler_.now(), resume_time_);
+  if (queue == JobQueue::kDiskWrite) start_time = std::max(start_time, machine_.write_resume_time);
+  if (queue == JobQueue::kDiskRead) start_time = std::max(start_time, machine_.read_resume_time);
+  ScheduleWhileAlive(start_time + duration,
                      [queue](SimulatedProcess& process) { process.FinishJob(queue); });
 }
 

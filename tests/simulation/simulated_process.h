@@ -19,6 +19,9 @@ struct Machine {
   Duration max_disk_job_duration = 4ms;
   int cpu_slowdown = 1;
   int disk_slowdown = 1;
+  // Disk jobs hang until these times.
+  TimePoint write_resume_time = kDistantPast;
+  TimePoint read_resume_time = kDistantPast;
 };
 
 // The effects of a process that reach beyond its machine.

@@ -1,7 +1,9 @@
 #include "protocol/controller/connectivity_monitor.h"
 
 #include <algorithm>
+#include <tuple>
 
+#include "protocol/identifiers.h"
 #include "protocol/timing.h"
 
 namespace neurocut {
@@ -9,93 +11,125 @@ namespace {
 
 // Controllers notice a node's failure or return at slightly different times.
 constexpr Duration kPoorConnectivityTimeout = 1s;
-// Servers report only to the coordinator, so a former one cannot see that its links have returned.
-constexpr Duration kDemotionDuration = 30s;
+
+auto GetSortKey(const wire::Connectivity& connectivity) {
+  return std::tuple(connectivity.has_log_majority(), connectivity.has_stable_log_majority(),
+                    connectivity.covers_every_partition(), connectivity.gateway_count(),
+                    connectivity.reaches_half_of_each_group());
+}
 
 }  // namespace
 
-ConnectivityMonitor::ConnectivityMonitor(Environment& environment, const PeerTracker& peers)
-    : environment_(environment),
-      peers_(peers),
-      status_times_(environment.topology().server_count(), kDistantPast) {}
-
-void ConnectivityMonitor::ObserveServerStatus(NodeId server) {
-  if (environment_.topology().GetRole(server) != Role::kServer) return;
-  status_times_[server.value()] = environment_.GetTime();
-}
-
-void ConnectivityMonitor::FillHeartbeat(wire::Heartbeat& heartbeat) const {
-  heartbeat.set_connectivity(GetConnectivity());
-  heartbeat.set_reporting_servers(GetReportingServers().bytes());
-}
-
-// Links beyond a majority do not count. So every healthy controller has the highest value, whatever
-// happens to its links into one faulty zone.
-uint32_t ConnectivityMonitor::GetConnectivity() const {
-  if (!peers_.HasStableMajority() || environment_.GetTime() < demotion_end_time_) return 0;
-  const uint32_t gateway_majority = environment_.topology().gateway_count / 2 + 1;
-  return 1 + std::min(peers_.CountReachableGateways(), gateway_majority);
-}
-
-ServerSet ConnectivityMonitor::GetReportingServers() const {
-  const TimePoint min_time = environment_.GetTime() - GetStatusTimeout(environment_.topology());
-  ServerSet servers;
-  for (NodeId server; server.value() < status_times_.size(); server = server.GetNext()) {
-    if (status_times_[server.value()] > min_time) servers.Insert(server);
-  }
-  return servers;
-}
-
-std::vector<const wire::Heartbeat*> ConnectivityMonitor::ListCandidateHeartbeats(
-    NodeId coordinator) const {
-  std::vector<const wire::Heartbeat*> heartbeats;
-  for (const NodeId peer : environment_.topology().ListControllers()) {
-    if (peer != environment_.self() && peer != coordinator && peers_.IsAlive(peer) &&
-        peers_.IsCaughtUp(peer)) {
-      heartbeats.push_back(&peers_.GetHeartbeat(peer));
+ViewCandidates ConnectivityMonitor::ListCandidates(const wire::Record& head,
+                                                   const wire::StateId& state,
+                                                   const ServerSet& view) const {
+  const Topology& topology = environment_.topology();
+  const LinkGraph& links = reports_.links();
+  const std::vector<NodeId> controllers = topology.ListControllers();
+  ViewCandidates candidates;
+  ServerSet view_members;
+  std::vector<std::vector<NodeId>> state_holders(topology.partition_count);
+  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    if (reports_.HoldsState(node, state, view)) {
+      state_holders[topology.GetPartition(node).value()].push_back(node);
+      if (view.Contains(node)) view_members.Insert(node);
+    }
+    if (!reports_.IsReporting(node) || !links.AreConnected(environment_.self(), node)) continue;
+    if (topology.GetRole(node) == Role::kServer) {
+      candidates.servers.push_back(node);
+    } else if (topology.GetRole(node) == Role::kGateway &&
+               links.CountConnected(node, controllers) >= topology.majority()) {
+      candidates.gateways.push_back(node);
     }
   }
-  return heartbeats;
+  // `sources` has a list for each partition.
+  const auto add_tier = [&](const std::vector<std::vector<NodeId>>& sources, bool needs_source) {
+    ServerSet& tier = candidates.tiers.emplace_back();
+    for (const NodeId server : candidates.servers) {
+      if (!needs_source ||
+          links.CountConnected(server, sources[topology.GetPartition(server).value()]) != 0) {
+        tier.Insert(server);
+      }
+    }
+  };
+  candidates.tiers.push_back(std::move(view_members));
+  add_tier(state_holders, /*needs_source=*/true);
+  for (const wire::Checkpoint* checkpoint : {&head.checkpoint(), &head.previous_checkpoint()}) {
+    add_tier(reports_.ListCheckpointReplicas(checkpoint->state()),
+             !IsInitialState(checkpoint->state()));
+  }
+  return candidates;
 }
 
-bool ConnectivityMonitor::HasBetterConnectedPeer(NodeId coordinator) const {
-  return std::ranges::any_of(ListCandidateHeartbeats(coordinator),
-                             [connectivity = GetConnectivity()](const wire::Heartbeat* heartbeat) {
-                               return heartbeat->connectivity() > connectivity;
-                             });
-}
-
-// A server that gets no answer from the coordinator reports to every controller. Returns whether,
-// in some group, more members report only to one other controller than report to this one.
-bool ConnectivityMonitor::IsCutOffFromGroup() const {
+TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::StateId& state,
+                                       const ServerSet& view) {
+  if (environment_.GetTime() < next_update_time_) return next_update_time_;
   const Topology& topology = environment_.topology();
-  const ServerSet own_servers = GetReportingServers();
-  for (const wire::Heartbeat* heartbeat : ListCandidateHeartbeats(environment_.self())) {
-    std::vector<size_t> unreachable_counts(topology.partition_count);
-    for (const NodeId server : ServerSet(heartbeat->reporting_servers()).ListServers()) {
-      if (own_servers.Contains(server)) continue;
-      const PartitionId partition = topology.GetPartition(server);
-      if (++unreachable_counts[partition.value()] >
-          own_servers.ListGroupMembers(topology, partition).size()) {
-        return true;
+  next_update_time_ = environment_.GetTime() + GetStatusInterval(topology);
+  const ViewCandidates candidates = ListCandidates(head, state, view);
+  const std::optional<ViewChoice> choice = ChooseView(topology, reports_.links(), candidates);
+
+  disconnected_servers_ = {};
+  connectivity_.set_covers_every_partition(choice.has_value());
+  connectivity_.set_gateway_count(choice ? choice->gateways.size() : 0);
+  connectivity_.set_reaches_half_of_each_group(true);
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    const std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(index));
+    size_t candidate_count = 0;
+    for (const NodeId server : members) {
+      candidate_count += std::ranges::binary_search(candidates.servers, server) ? 1 : 0;
+      if (choice && !choice->servers.Contains(server) && reports_.IsReporting(server)) {
+        disconnected_servers_.Insert(server);
+      }
+    }
+    if (2 * candidate_count < members.size()) connectivity_.set_reaches_half_of_each_group(false);
+  }
+  RequestLinkScans();
+  return next_update_time_;
+}
+
+// The policy takes an untested link to work. A node with one broken link probably has more, and
+// finding them one view after another would take too long.
+void ConnectivityMonitor::RequestLinkScans() {
+  ServerSet nodes;
+  for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
+    if (!reports_.IsReportingSteadily(node)) continue;
+    for (const NodeId peer : reports_.links().GetUnreachableNodes(node).ListServers()) {
+      if (peer.value() < environment_.topology().node_count() &&
+          reports_.IsReportingSteadily(peer)) {
+        nodes.Insert(node);
+        nodes.Insert(peer);
       }
     }
   }
-  return false;
+  if (nodes.bytes().empty()) return;
+  wire::Envelope message;
+  message.mutable_link_scan_request();
+  environment_.Multicast(nodes.ListServers(), message);
+}
+
+// Links to controllers beyond a majority do not count. So all healthy controllers are equal in
+// them, whatever happens to their links into one faulty zone.
+wire::Connectivity ConnectivityMonitor::GetConnectivity() const {
+  wire::Connectivity connectivity = connectivity_;
+  connectivity.set_has_log_majority(peers_.HasLogMajority());
+  connectivity.set_has_stable_log_majority(peers_.HasStableLogMajority());
+  return connectivity;
+}
+
+bool ConnectivityMonitor::HasBetterConnectedPeer(NodeId coordinator) const {
+  const auto own_key = GetSortKey(GetConnectivity());
+  return std::ranges::any_of(environment_.topology().ListControllers(), [&](NodeId peer) {
+    return peer != environment_.self() && peer != coordinator && peers_.IsAlive(peer) &&
+           peers_.IsCaughtUp(peer) &&
+           GetSortKey(peers_.GetHeartbeat(peer).connectivity()) > own_key;
+  });
 }
 
 bool ConnectivityMonitor::DecideResignation(TimePoint takeover_time) {
   const TimePoint now = environment_.GetTime();
-  const bool is_cut_off_from_group =
-      now - takeover_time > GetStatusInterval(environment_.topology()) && IsCutOffFromGroup();
-  if (!is_cut_off_from_group && !HasBetterConnectedPeer(environment_.self())) {
-    last_well_connected_time_ = now;
-  }
-  if (now - std::max(takeover_time, last_well_connected_time_) <= kPoorConnectivityTimeout) {
-    return false;
-  }
-  if (is_cut_off_from_group) demotion_end_time_ = now + kDemotionDuration;
-  return true;
+  if (!HasBetterConnectedPeer(environment_.self())) last_well_connected_time_ = now;
+  return now - std::max(takeover_time, last_well_connected_time_) > kPoorConnectivityTimeout;
 }
 
 }  // namespace neurocut

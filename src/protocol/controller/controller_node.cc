@@ -17,17 +17,20 @@ ControllerNode::ControllerNode(Environment& environment, const ModelSettings& se
     : environment_(environment),
       settings_(settings),
       options_(options),
-      clock_(environment),
-      log_(environment, log, std::move(initial_ledger).value_or(Ledger(settings.initial_version))),
-      peers_(environment),
-      repairer_(environment, log_, peers_),
-      election_(environment, consensus, log_, peers_, clock_.incarnation()),
-      history_(environment, consensus, log_) {}
+      clock_(environment_),
+      log_(environment_, log, std::move(initial_ledger).value_or(Ledger(settings.initial_version))),
+      peers_(environment_),
+      reports_(environment_),
+      connectivity_(environment_, peers_, reports_),
+      repairer_(environment_, log_, peers_),
+      election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
+      history_(environment_, consensus, log_) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
-  if (!log_.is_open()) return;
+  if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
   UpdateRole();
-  if (message.has_server_status()) election_.ObserveServerStatus(sender);
+  if (message.has_server_status()) reports_.ObserveServerStatus(sender, message.server_status());
+  if (message.has_version_read()) reports_.ObserveVersionRead(sender, message.version_read());
   const bool is_in_history = CheckHistory(sender, message);
   if (!history_.status().ok()) return SendHistoryError(sender, message);
   switch (message.body_case()) {
@@ -196,7 +199,7 @@ void ControllerNode::UpdateRole() {
     coordinator_.reset();
   }
   if (coordinator_ || !election_.is_coordinator()) return;
-  coordinator_.emplace(environment_, settings_, log_, election_, peers_,
+  coordinator_.emplace(environment_, settings_, log_, election_, peers_, connectivity_,
                        options_.checkpoint_interval);
   const Topology& topology = environment_.topology();
   std::vector<NodeId> nodes;
@@ -234,6 +237,7 @@ void ControllerNode::SendHeartbeatIfDue() {
   heartbeat.set_is_coordinator(is_coordinator);
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
   election_.FillHeartbeat(heartbeat);
+  *heartbeat.mutable_failures() = environment_.MakeReport();
   if (!history_.is_confirmed()) heartbeat.set_has_lost_coordinator(false);
   heartbeat.mutable_history_error()->assign(GetMessage(history_.status()));
   if (head != nullptr) *heartbeat.mutable_head() = *head;
@@ -244,19 +248,28 @@ void ControllerNode::SendHeartbeatIfDue() {
   environment_.Multicast(others, heartbeat_);
 }
 
+TimePoint ControllerNode::AdvanceConnectivity() {
+  const wire::Record& head =
+      log_.head() == nullptr ? wire::Record::default_instance() : *log_.head();
+  if (!coordinator_) return connectivity_.Advance(head, head.state(), ServerSet(head.view()));
+  const Membership& membership = coordinator_->membership();
+  return connectivity_.Advance(head, membership.state(), membership.view());
+}
+
 TimePoint ControllerNode::Advance() {
   if (!log_.is_open()) return kDistantFuture;
   if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
   UpdateRole();
   log_.Advance();
+  const TimePoint connectivity_time = AdvanceConnectivity();
   SendHeartbeatIfDue();
   // A coordinator whose log is behind another node awaits its own write, has been replaced, or has
   // lost commits.
   const TimePoint coordinator_time =
       coordinator_ && !history_.has_pending_claims() ? coordinator_->Advance() : kDistantFuture;
   log_.Advance();
-  return std::min(
-      {coordinator_time, election_.Advance(), repairer_.Advance(), next_heartbeat_time_});
+  return std::min({coordinator_time, election_.Advance(), repairer_.Advance(),
+                   environment_.Advance(), connectivity_time, next_heartbeat_time_});
 }
 
 }  // namespace neurocut

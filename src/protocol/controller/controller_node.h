@@ -9,6 +9,7 @@
 #include "protocol/controller/log_repairer.h"
 #include "protocol/controller/log_replica.h"
 #include "protocol/controller/peer_tracker.h"
+#include "protocol/failure_detector.h"
 #include "protocol/stamp_clock.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
@@ -44,14 +45,17 @@ class ControllerNode final : public Node {
   void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();
+  TimePoint AdvanceConnectivity();
   void SendHeartbeatIfDue();
 
-  Environment& environment_;
+  FailureDetector environment_;  // Every part must use it, and not the base environment.
   const ModelSettings& settings_;
   const ControllerOptions options_;
   StampClock clock_;
   LogReplica log_;
   PeerTracker peers_;
+  ReportTable reports_;
+  ConnectivityMonitor connectivity_;
   LogRepairer repairer_;
   Election election_;
   HistoryGuard history_;

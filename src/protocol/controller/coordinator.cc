@@ -7,8 +7,6 @@
 namespace neurocut {
 namespace {
 
-// Keeps suspects out of the view for the several attempts that it takes to find the others.
-constexpr Duration kRepeatedLinkFailureDelay = 5s;
 // An idle cluster commits empty steps, which prove that its version is still the newest.
 constexpr Duration kIdleCommitInterval = 100ms;
 // Supervision reads every server's status, so a large cluster's slower reports also slow it.
@@ -40,7 +38,8 @@ void NotifyGateways(Environment& environment, const wire::Record& record) {
 }  // namespace
 
 Coordinator::Coordinator(Environment& environment, const ModelSettings& settings, LogReplica& log,
-                         Election& election, const PeerTracker& peers, Duration checkpoint_interval)
+                         Election& election, const PeerTracker& peers,
+                         const ConnectivityMonitor& connectivity, Duration checkpoint_interval)
     : environment_(environment),
       settings_(settings),
       log_(log),
@@ -48,21 +47,20 @@ Coordinator::Coordinator(Environment& environment, const ModelSettings& settings
       peers_(peers),
       epoch_(election.locator().epoch()),
       start_time_(environment.GetTime()),
-      membership_(environment),
+      membership_(environment, connectivity),
       queue_(environment, log.ledger()),
       pacer_(environment.topology()),
       failure_classifier_(environment),
-      broken_links_(environment),
       roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
       checkpoints_(environment, membership_, roster_planner_.roster(), checkpoint_interval),
-      recovery_(environment, log, membership_),
+      recovery_(environment, log, membership_, connectivity),
       directives_(environment.topology(), epoch_, membership_, roster_planner_, checkpoints_,
                   recovery_),
       reporter_(environment, membership_, checkpoints_, recovery_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       timing_(environment.topology()),
       next_segment_key_(epoch_.value(), 0),
-      last_covered_time_(start_time_) {
+      last_uncovered_time_(start_time_) {
   if (log.head() == nullptr) {
     membership_.Reset(MakeInitialState(settings), {});
   } else {
@@ -131,7 +129,7 @@ void Coordinator::Supervise() {
   next_supervision_time_ =
       now + std::max(kMinSupervisionInterval,
                      GetStatusInterval(topology) / kSupervisionsPerStatusInterval);
-  membership_.ExcludeSilentServers();
+  membership_.ExcludeUnreachableServers();
   if (!attempt_) membership_.AdmitServers();
   history_status_ =
       membership_.CheckHistory(head_ ? head_->version() : settings_.initial_version.value());
@@ -140,16 +138,8 @@ void Coordinator::Supervise() {
   if (!history_status_.ok()) return;
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
-  if (membership_.is_every_partition_covered()) {
-    last_covered_time_ = now;
-    if (!recovery_.is_active()) checkpoints_.Advance(*head_);
-    return;
-  }
-  // If most servers are silent, the fault may be this controller's connection to them. With a live
-  // server in each partition a recovery will follow, which a new coordinator would only postpone.
-  if (membership_.AreMostServersAndAWholeGroupSilent() && topology.controller_count > 1 &&
-      !recovery_.is_active() && now - last_covered_time_ > GetStatusTimeout(topology)) {
-    election_.Resign();
+  if (membership_.is_every_partition_covered() && !recovery_.is_active()) {
+    checkpoints_.Advance(*head_);
   }
 }
 
@@ -157,11 +147,11 @@ void Coordinator::CommitFirstRecordIfReady() {
   const Topology& topology = environment_.topology();
   const TimePoint now = environment_.GetTime();
   if (!membership_.is_every_partition_covered()) {
-    last_covered_time_ = now;
+    last_uncovered_time_ = now;
     return;
   }
   if (membership_.view().ListServers().size() < topology.server_count() &&
-      now - last_covered_time_ < kStartupTimeout) {
+      now - last_uncovered_time_ < kStartupTimeout) {
     return;
   }
   Digest digest = 0;
@@ -204,12 +194,7 @@ TimePoint Coordinator::AdvanceAttempt() {
 }
 
 void Coordinator::ExcludeSuspects(const StallVerdict& failure) {
-  if (!failure.broken_links.empty() && broken_links_.AddLinks(failure.broken_links)) {
-    membership_.Exclude(broken_links_.ChooseSuspects(membership_.GetNextView()), failure.reason,
-                        kRepeatedLinkFailureDelay);
-  } else {
-    membership_.Exclude(failure.suspects, failure.reason);
-  }
+  membership_.Exclude(failure.suspects, failure.reason);
   last_exclusion_time_ = environment_.GetTime();
 }
 

@@ -6,7 +6,6 @@
 
 #include "protocol/controller/attempt_driver.h"
 #include "protocol/controller/batch_queue.h"
-#include "protocol/controller/broken_link_history.h"
 #include "protocol/controller/checkpoint_planner.h"
 #include "protocol/controller/directive_builder.h"
 #include "protocol/controller/election.h"
@@ -33,9 +32,11 @@ class Coordinator {
   // The reference arguments must outlive this object, and election.is_coordinator() must hold for
   // as long as it is used.
   Coordinator(Environment& environment, const ModelSettings& settings, LogReplica& log,
-              Election& election, const PeerTracker& peers, Duration checkpoint_interval);
+              Election& election, const PeerTracker& peers, const ConnectivityMonitor& connectivity,
+              Duration checkpoint_interval);
 
   Epoch epoch() const { return epoch_; }
+  const Membership& membership() const { return membership_; }
 
   void HandleMessage(NodeId sender, wire::Envelope& message);
   void HandleLinkFailure(NodeId peer);
@@ -73,7 +74,6 @@ class Coordinator {
   BatchQueue queue_;
   StepPacer pacer_;
   FailureClassifier failure_classifier_;
-  BrokenLinkHistory broken_links_;
   RosterPlanner roster_planner_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
@@ -97,7 +97,7 @@ class Coordinator {
   TimePoint step_start_time_ = kDistantPast;
   TimePoint last_commit_time_ = kDistantPast;
   TimePoint next_supervision_time_ = kDistantPast;
-  TimePoint last_covered_time_;
+  TimePoint last_uncovered_time_;  // Before the first record.
 };
 
 }  // namespace neurocut

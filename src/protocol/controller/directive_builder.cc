@@ -25,9 +25,7 @@ wire::Envelope DirectiveBuilder::BuildDirective(NodeId server, const wire::Stamp
 
 // Serving a copy delays passes, so scorers are spared while two trainers can do it.
 std::vector<NodeId> DirectiveBuilder::ChooseSources(NodeId server) const {
-  std::vector<NodeId> members =
-      membership_.view().ListGroupMembers(topology_, topology_.GetPartition(server));
-  std::erase(members, server);
+  std::vector<NodeId> members = membership_.ListSources(server);
   if (recovery_.is_active()) return members;
   std::vector<NodeId> trainers = members;
   std::erase_if(trainers,

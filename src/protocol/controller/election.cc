@@ -25,14 +25,15 @@ constexpr Duration kRetryDelay = 10ms;
 }  // namespace
 
 Election::Election(Environment& environment, ConsensusRegister& consensus, LogReplica& log,
-                   const PeerTracker& peers, uint64_t incarnation)
+                   const PeerTracker& peers, ConnectivityMonitor& connectivity,
+                   uint64_t incarnation)
     : environment_(environment),
       consensus_(consensus),
       log_(log),
       peers_(peers),
       incarnation_(incarnation),
       locator_(environment.topology()),
-      connectivity_(environment, peers),
+      connectivity_(connectivity),
       last_coordinator_activity_time_(environment.GetTime()) {}
 
 void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
@@ -49,7 +50,7 @@ void Election::FillHeartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_has_lost_coordinator(!is_coordinator_ &&
                                      environment_.GetTime() - last_coordinator_activity_time_ >=
                                          kPreVoteTimeout);
-  connectivity_.FillHeartbeat(heartbeat);
+  *heartbeat.mutable_connectivity() = connectivity_.GetConnectivity();
 }
 
 bool Election::ObserveEpoch(Epoch epoch, NodeId coordinator) {
@@ -81,8 +82,7 @@ void Election::ResignIfPoorlyConnected() {
   next_connectivity_check_time_ = environment_.GetTime() + kConnectivityCheckInterval;
   if (!connectivity_.DecideResignation(epoch_start_times_.back())) return;
   environment_.Log(Severity::kWarning,
-                   "resigning: another controller has better links to the controllers, the "
-                   "gateways or a replica group");
+                   "resigning: another controller has better links or a more responsive disk");
   Resign();
 }
 
@@ -112,9 +112,14 @@ TimePoint Election::GetCandidacyTime() const {
       log_.head() != nullptr && log_.ledger().version().GetNext() < Version(log_.head()->version());
   const bool is_fallback =
       is_lagging || connectivity_.HasBetterConnectedPeer(locator_.coordinator());
-  const Duration delay = GetCoordinatorTimeout() + rank * kCandidacyStagger +
-                         (is_fallback ? kFallbackCandidateDelay : 0ms);
-  return std::max(earliest_candidacy_time_, last_coordinator_activity_time_ + delay);
+  // A fallback that has long been cut off from the coordinator must still let the others go first.
+  const TimePoint start_time = is_fallback
+                                   ? std::max(last_coordinator_activity_time_,
+                                              last_failed_pre_vote_time_ - kPreVoteTimeout) +
+                                         kFallbackCandidateDelay
+                                   : last_coordinator_activity_time_;
+  return std::max(earliest_candidacy_time_,
+                  start_time + GetCoordinatorTimeout() + rank * kCandidacyStagger);
 }
 
 bool Election::HasPreVoteMajority() const {
@@ -129,6 +134,7 @@ bool Election::HasPreVoteMajority() const {
 TimePoint Election::Advance() {
   const TimePoint now = environment_.GetTime();
   if (is_coordinator_) ResignIfPoorlyConnected();
+  if (!is_coordinator_ && !HasPreVoteMajority()) last_failed_pre_vote_time_ = now;
   // Waiting for a majority's heartbeats makes known_version cover every published record.
   if (!operation_ && !is_coordinator_ && peers_.IsMajorityAlive()) {
     if (is_caught_up_ && now < GetCandidacyTime()) return GetCandidacyTime();

@@ -22,7 +22,7 @@ class Election {
  public:
   // The reference arguments must outlive this object.
   Election(Environment& environment, ConsensusRegister& consensus, LogReplica& log,
-           const PeerTracker& peers, uint64_t incarnation);
+           const PeerTracker& peers, ConnectivityMonitor& connectivity, uint64_t incarnation);
 
   // True once the log's head is at least every record that was committed before this process began.
   bool is_caught_up() const { return is_caught_up_; }
@@ -33,7 +33,6 @@ class Election {
   bool is_committing() const { return is_coordinator_ && operation_.has_value(); }
 
   void ObserveHeartbeat(const wire::Heartbeat& heartbeat);
-  void ObserveServerStatus(NodeId server) { connectivity_.ObserveServerStatus(server); }
   // Sets the pre-vote and the connectivity fields.
   void FillHeartbeat(wire::Heartbeat& heartbeat) const;
   // Requires is_coordinator() and not is_committing(). The write is repeated until its outcome is
@@ -68,11 +67,12 @@ class Election {
   const PeerTracker& peers_;
   const uint64_t incarnation_;
   CoordinatorLocator locator_;
-  ConnectivityMonitor connectivity_;
+  ConnectivityMonitor& connectivity_;
   bool is_caught_up_ = false;
   bool is_coordinator_ = false;
   int64_t revision_ = 0;
   TimePoint last_coordinator_activity_time_;
+  TimePoint last_failed_pre_vote_time_ = kDistantPast;
   TimePoint earliest_candidacy_time_ = kDistantPast;
   TimePoint next_connectivity_check_time_ = kDistantPast;
   std::deque<TimePoint> epoch_start_times_;

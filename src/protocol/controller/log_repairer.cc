@@ -56,7 +56,7 @@ TimePoint LogRepairer::Advance() {
   if (!is_source_useful_) ++source_index_;
   for (uint32_t count = 0; count < topology.controller_count; ++count, ++source_index_) {
     const NodeId source = topology.GetController(source_index_ % topology.controller_count);
-    if (source == environment_.self() || !peers_.IsAlive(source)) continue;
+    if (source == environment_.self() || !peers_.IsLogAvailable(source)) continue;
     environment_.Send(source, message);
     is_source_useful_ = false;
     next_check_time_ = now + kReplyTimeout;

@@ -21,9 +21,9 @@ size_t CountRequiredDomains(const Topology& topology) {
 
 }  // namespace
 
-Membership::Membership(Environment& environment)
+Membership::Membership(Environment& environment, const ConnectivityMonitor& connectivity)
     : environment_(environment),
-      start_time_(environment.GetTime()),
+      connectivity_(connectivity),
       required_domain_count_(CountRequiredDomains(environment.topology())),
       servers_(environment.topology().server_count()),
       member_counts_(environment.topology().partition_count),
@@ -43,13 +43,20 @@ const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
   return age < GetStatusTimeout(environment_.topology()) ? &entry.status : nullptr;
 }
 
-bool Membership::AreMostServersAndAWholeGroupSilent() const {
-  ServerSet reporting_servers;
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    if (FindStatus(server) != nullptr) reporting_servers.Insert(server);
+std::vector<NodeId> Membership::ListSources(NodeId server) const {
+  const Topology& topology = environment_.topology();
+  std::vector<NodeId> view_members;
+  std::vector<NodeId> other_members;
+  for (const NodeId member : topology.ListGroupMembers(topology.GetPartition(server))) {
+    if (member == server || !connectivity_.reports().links().AreConnected(server, member)) continue;
+    const wire::ServerStatus* status = FindStatus(member);
+    if (view_.Contains(member)) {
+      view_members.push_back(member);
+    } else if (status != nullptr && status->has_state() && status->state() == state_) {
+      other_members.push_back(member);
+    }
   }
-  return 2 * reporting_servers.ListServers().size() < servers_.size() &&
-         reporting_servers.CountSmallestGroup(environment_.topology()) == 0;
+  return view_members.empty() ? other_members : view_members;
 }
 
 bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
@@ -61,8 +68,7 @@ bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
          });
 }
 
-std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state,
-                                                         size_t min_domain_count) const {
+std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
   if (IsInitialState(state)) return {};
   const Topology& topology = environment_.topology();
   std::vector<std::set<uint32_t>> domains(topology.partition_count);
@@ -77,7 +83,7 @@ std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& st
   }
   std::vector<PartitionId> partitions;
   for (uint32_t index = 0; index < domains.size(); ++index) {
-    if (domains[index].size() < min_domain_count) partitions.emplace_back(index);
+    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
   }
   return partitions;
 }
@@ -138,8 +144,7 @@ void Membership::Insert(NodeId server) {
   }
 }
 
-void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason,
-                         Duration min_delay) {
+void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason) {
   const TimePoint now = environment_.GetTime();
   std::vector<NodeId> excluded;
   for (const NodeId server : servers) {
@@ -155,7 +160,6 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
     entry.admission_delay =
         is_flapping ? std::min(2 * entry.admission_delay, kMaxAdmissionDelay) : kMinAdmissionDelay;
-    entry.admission_delay = std::max(entry.admission_delay, min_delay);
     entry.exclusion_time = now;
     entry.is_excluded_since_commit = true;
     // Only a later report can show that it is back.
@@ -170,15 +174,20 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
                                DescribeNodes(environment_.topology(), excluded), reason));
 }
 
-void Membership::ExcludeSilentServers() {
-  if (environment_.GetTime() - start_time_ < GetStatusTimeout(environment_.topology())) return;
+void Membership::ExcludeUnreachableServers() {
   std::vector<NodeId> servers = view_.ListServers();
-  std::erase_if(servers, [this](NodeId server) { return FindStatus(server) != nullptr; });
+  std::erase_if(servers,
+                [this](NodeId server) { return connectivity_.reports().IsReporting(server); });
   Exclude(servers, "it has stopped reporting");
+  Exclude(connectivity_.disconnected_servers().ListServers(),
+          "it has a broken link to the coordinator or to another server");
 }
 
 bool Membership::IsAdmissible(NodeId server) const {
-  if (view_.Contains(server) || FindStatus(server) == nullptr) return false;
+  if (view_.Contains(server) || FindStatus(server) == nullptr ||
+      connectivity_.disconnected_servers().Contains(server)) {
+    return false;
+  }
   const Server& entry = servers_[server.value()];
   return (!entry.is_excluded_since_commit &&
           environment_.GetTime() >= entry.exclusion_time + entry.admission_delay) ||

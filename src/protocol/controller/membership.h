@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/controller/connectivity_monitor.h"
 #include "protocol/identifiers.h"
 #include "protocol/participants.h"
 #include "runtime/environment.h"
@@ -17,7 +18,8 @@ namespace neurocut {
 // state that it does not hold.
 class Membership {
  public:
-  explicit Membership(Environment& environment);
+  // The arguments must outlive this object.
+  Membership(Environment& environment, const ConnectivityMonitor& connectivity);
 
   // The state that the servers in the view hold or have staged.
   const wire::StateId& state() const { return state_; }
@@ -33,28 +35,24 @@ class Membership {
 
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
-  bool AreMostServersAndAWholeGroupSilent() const;
+  // The members of its group that `server` is connected to and can copy the state from: those in
+  // the view, or else those outside it.
+  std::vector<NodeId> ListSources(NodeId server) const;
   bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
   // How many failure domains must hold each partition of a checkpoint: two, or the only one.
   size_t required_domain_count() const { return required_domain_count_; }
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
-  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state,
-                                               size_t min_domain_count) const;
-  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const {
-    return ListUnderReplicated(state, required_domain_count_);
-  }
+  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
   // Fails if a server holds a state or a checkpoint that is newer than `head_version`.
   Status CheckHistory(uint64_t head_version) const;
 
   void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.
   void Reset(const wire::StateId& state, const ServerSet& view);
-  // Removes `servers` from the view and from the present attempt, and delays their return by at
-  // least `min_delay`.
-  void Exclude(const std::vector<NodeId>& servers, std::string_view reason,
-               Duration min_delay = {});
-  // Excludes the servers that have stopped reporting.
-  void ExcludeSilentServers();
+  // Removes `servers` from the view and from the present attempt, and delays their return.
+  void Exclude(const std::vector<NodeId>& servers, std::string_view reason);
+  // Excludes the servers that have stopped reporting, and those that the view policy omits.
+  void ExcludeUnreachableServers();
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
   // Called after each commit or replayed step. If excluded servers returned sooner, those of a
@@ -83,7 +81,7 @@ class Membership {
   void Insert(NodeId server);
 
   Environment& environment_;
-  const TimePoint start_time_;
+  const ConnectivityMonitor& connectivity_;
   const size_t required_domain_count_;
   std::vector<Server> servers_;
   wire::StateId state_;

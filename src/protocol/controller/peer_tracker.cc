@@ -1,15 +1,14 @@
 #include "protocol/controller/peer_tracker.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "protocol/server_set.h"
 
 namespace neurocut {
 namespace {
 
 constexpr Duration kPeerTimeout = 500ms;
 constexpr Duration kStabilityWindow = 10s;
-// Longer than three TCP retransmission timeouts, so that a lossy gateway seldom moves the role.
-constexpr Duration kGatewayReachabilityTimeout = 2s;
 
 }  // namespace
 
@@ -24,6 +23,7 @@ void PeerTracker::ObserveHeartbeat(NodeId controller, const wire::Heartbeat& hea
     if (peer.heartbeat.stamp().time_ns() > heartbeat.stamp().time_ns()) return;
     if (!IsAlive(controller)) peer.last_timeout_end_time = environment_.GetTime();
   }
+  if (heartbeat.failures().is_disk_stalled()) peer.last_timeout_end_time = environment_.GetTime();
   peer.last_message_time = environment_.GetTime();
   peer.heartbeat = heartbeat;
 }
@@ -47,21 +47,23 @@ bool PeerTracker::HasHeardMajorityAfter(TimePoint time) const {
          }) >= topology.majority();
 }
 
-bool PeerTracker::HasStableMajority() const {
-  const Topology& topology = environment_.topology();
-  const TimePoint window_start = environment_.GetTime() - kStabilityWindow;
-  return std::ranges::count_if(topology.ListControllers(), [&](NodeId controller) {
-           return IsAlive(controller) &&
-                  peers_[GetIndex(controller)].last_timeout_end_time < window_start;
-         }) >= topology.majority();
+bool PeerTracker::IsLogAvailable(NodeId controller) const {
+  const wire::FailureReport& failures = GetHeartbeat(controller).failures();
+  return IsAlive(controller) && !failures.is_disk_stalled() &&
+         !ServerSet(failures.unreachable_nodes()).Contains(environment_.self());
 }
 
-uint32_t PeerTracker::CountReachableGateways() const {
-  return std::ranges::count_if(peers_ | std::views::drop(environment_.topology().controller_count),
-                               [this](const Peer& peer) {
-                                 return environment_.GetTime() - peer.last_message_time <
-                                        kGatewayReachabilityTimeout;
-                               });
+bool PeerTracker::HasLogMajoritySince(TimePoint time) const {
+  const Topology& topology = environment_.topology();
+  const auto is_available = [&](NodeId controller) {
+    return IsLogAvailable(controller) && peers_[GetIndex(controller)].last_timeout_end_time < time;
+  };
+  return is_available(environment_.self()) &&
+         std::ranges::count_if(topology.ListControllers(), is_available) >= topology.majority();
+}
+
+bool PeerTracker::HasStableLogMajority() const {
+  return HasLogMajoritySince(environment_.GetTime() - kStabilityWindow);
 }
 
 std::optional<Version> PeerTracker::GetDurableVersion(NodeId controller) const {

@@ -19,9 +19,12 @@ class PeerTracker {
   bool IsAlive(NodeId node) const;
   bool IsMajorityAlive() const;
   bool HasHeardMajorityAfter(TimePoint time) const;
-  // Whether the links to a majority, with this controller, have had no timeout for 10 s.
-  bool HasStableMajority() const;
-  uint32_t CountReachableGateways() const;
+  // Whether the link to `controller` works in both directions, and its disk is not stalled.
+  bool IsLogAvailable(NodeId controller) const;
+  // Whether the logs of this controller and of a majority are available.
+  bool HasLogMajority() const { return HasLogMajoritySince(kDistantFuture); }
+  // Also requires that their links and disks have had no timeout for 10 s.
+  bool HasStableLogMajority() const;
   // The latest one. Empty before the first.
   const wire::Heartbeat& GetHeartbeat(NodeId controller) const {
     return peers_[GetIndex(controller)].heartbeat;
@@ -39,6 +42,7 @@ class PeerTracker {
     wire::Heartbeat heartbeat;
   };
 
+  bool HasLogMajoritySince(TimePoint time) const;
   size_t GetIndex(NodeId node) const { return environment_.topology().GetControllerIndex(node); }
 
   Environment& environment_;

@@ -8,7 +8,7 @@ namespace neurocut {
 namespace {
 
 // A silent server may be only paused, and still hold the state. Waiting for it is cheaper than a
-// recovery, up to this long.
+// recovery, up to this long after the status timeout.
 constexpr Duration kSilentServerTimeout = 3s;
 // Replay is faster with every model replica, so it waits this long for the last servers to load.
 constexpr Duration kRestoreStragglerTimeout = 3s;
@@ -18,13 +18,11 @@ constexpr Duration kRestoreStragglerTimeout = 3s;
 bool Recovery::Supervise(const wire::Record& head) {
   const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
   if (uncovered.empty()) {
-    uncovered_time_.reset();
     detail_.clear();
     if (is_restoring_) FinishRestoreIfReady(head);
     return false;
   }
   covered_time_.reset();
-  if (!uncovered_time_) uncovered_time_ = environment_.GetTime();
   if (is_restoring_) {
     wire::Checkpoint checkpoint;
     checkpoint.set_version(position_->version());
@@ -36,40 +34,48 @@ bool Recovery::Supervise(const wire::Record& head) {
   return StartRestore(head);
 }
 
+bool Recovery::MaySupplyState(NodeId server) const {
+  const ReportTable& reports = connectivity_.reports();
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  if (status == nullptr) {
+    return reports.GetSilenceDuration(server) <
+           GetStatusTimeout(environment_.topology()) + kSilentServerTimeout;
+  }
+  if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
+      (is_active() && status->state().version() > membership_.state().version())) {
+    return false;
+  }
+  if (!reports.IsReportingSteadily(server)) return true;
+  // A server that gets no directive never reports a missing state.
+  return (status->state() == membership_.state() ||
+          reports.links().AreConnected(environment_.self(), server)) &&
+         HasConnectedMember(environment_.topology().GetPartition(server), {&server, 1});
+}
+
+bool Recovery::HasConnectedMember(PartitionId partition, std::span<const NodeId> sources) const {
+  return std::ranges::any_of(
+      environment_.topology().ListGroupMembers(partition), [&](NodeId member) {
+        return connectivity_.reports().IsReporting(member) &&
+               !connectivity_.disconnected_servers().Contains(member) &&
+               connectivity_.reports().links().CountConnected(member, sources) != 0;
+      });
+}
+
 bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
   const Topology& topology = environment_.topology();
-  const bool has_waited = environment_.GetTime() - *uncovered_time_ >
-                          kSilentServerTimeout + GetStatusInterval(topology);
-  const uint64_t version = membership_.state().version();
   bool is_lost = false;
   for (const PartitionId partition : partitions) {
     const std::vector<NodeId> members = topology.ListGroupMembers(partition);
-    size_t live_count = 0;
-    size_t lacking_count = 0;
-    for (const NodeId member : members) {
-      const wire::ServerStatus* status = membership_.FindStatus(member);
-      if (status == nullptr) continue;
-      ++live_count;
-      if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
-          (is_active() && status->state().version() > version)) {
-        ++lacking_count;
-      }
-    }
     detail_ = fmt::format("no server of partition {} ({}) holds version {}", partition.value(),
-                          DescribeNodes(topology, members), version);
-    if (live_count == 0) return false;
-    is_lost |= lacking_count == members.size() || (has_waited && lacking_count == live_count);
+                          DescribeNodes(topology, members), membership_.state().version());
+    if (std::ranges::all_of(
+            members, [this](NodeId member) { return membership_.FindStatus(member) == nullptr; })) {
+      return false;
+    }
+    is_lost |=
+        std::ranges::none_of(members, [this](NodeId member) { return MaySupplyState(member); });
   }
   return is_lost;
-}
-
-std::vector<NodeId> Recovery::ListHolders(PartitionId partition, const wire::StateId& state) const {
-  std::vector<NodeId> holders;
-  for (NodeId server; server.value() < environment_.topology().server_count();
-       server = server.GetNext()) {
-    if (membership_.HoldsCheckpoint(server, partition, state)) holders.push_back(server);
-  }
-  return holders;
 }
 
 bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
@@ -78,9 +84,10 @@ bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
     detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
     return false;
   }
-  for (const PartitionId partition :
-       membership_.ListUnderReplicated(checkpoint.state(), /*min_domain_count=*/1)) {
-    if (std::ranges::count(partitions, partition) == 0) continue;
+  if (IsInitialState(checkpoint.state())) return true;
+  const auto replicas = connectivity_.reports().ListCheckpointReplicas(checkpoint.state());
+  for (const PartitionId partition : partitions) {
+    if (HasConnectedMember(partition, replicas[partition.value()])) continue;
     detail_ = fmt::format("no running server has a checkpoint of partition {} at version {}",
                           partition.value(), checkpoint.version());
     return false;
@@ -113,7 +120,10 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
   if (now - *covered_time_ < kRestoreStragglerTimeout) {
     for (NodeId server; server.value() < environment_.topology().server_count();
          server = server.GetNext()) {
-      if (!membership_.view().Contains(server) && membership_.FindStatus(server) != nullptr) return;
+      if (!membership_.view().Contains(server) && membership_.FindStatus(server) != nullptr &&
+          !connectivity_.disconnected_servers().Contains(server)) {
+        return;
+      }
     }
   }
   is_restoring_ = false;
@@ -125,8 +135,10 @@ void Recovery::FillDirective(NodeId server, wire::Directive& directive) const {
   if (!is_restoring_) return;
   directive.set_is_restoring(true);
   if (directive.is_in_view()) return;
-  for (const NodeId holder :
-       ListHolders(environment_.topology().GetPartition(server), position_->state())) {
+  const ReportTable& reports = connectivity_.reports();
+  const PartitionId partition = environment_.topology().GetPartition(server);
+  for (const NodeId holder : reports.links().SelectConnected(
+           server, reports.ListCheckpointReplicas(position_->state())[partition.value()])) {
     directive.add_checkpoint_holders(holder.value());
   }
 }

@@ -11,14 +11,18 @@
 
 namespace neurocut {
 
-// Rebuilds the committed state when some partition has lost it from every server's memory: all
-// servers return to a checkpoint, and the coordinator replays the log on them. Steps are
-// deterministic, so this is always safe; it only costs time.
+// Rebuilds the committed state when some partition has lost it from the memory of every connected
+// server: all servers return to a checkpoint, and the coordinator replays the log on them. Steps
+// are deterministic, so this is always safe; it only costs time.
 class Recovery {
  public:
   // The arguments must outlive this object.
-  Recovery(Environment& environment, LogReplica& log, Membership& membership)
-      : environment_(environment), log_(log), membership_(membership) {}
+  Recovery(Environment& environment, LogReplica& log, Membership& membership,
+           const ConnectivityMonitor& connectivity)
+      : environment_(environment),
+        log_(log),
+        membership_(membership),
+        connectivity_(connectivity) {}
 
   // Whether the servers are at an older state than the log's head.
   bool is_active() const { return position_.has_value(); }
@@ -45,7 +49,10 @@ class Recovery {
 
  private:
   bool IsStateLost(const std::vector<PartitionId>& partitions);
-  std::vector<NodeId> ListHolders(PartitionId partition, const wire::StateId& state) const;
+  // Whether waiting may bring `server` into the view, or make it a source of the state.
+  bool MaySupplyState(NodeId server) const;
+  // Whether a server of `partition` that may join the view is connected to one of `sources`.
+  bool HasConnectedMember(PartitionId partition, std::span<const NodeId> sources) const;
   bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
   bool StartRestore(const wire::Record& head);
   void FinishRestoreIfReady(const wire::Record& head);
@@ -55,10 +62,10 @@ class Recovery {
   Environment& environment_;
   LogReplica& log_;
   Membership& membership_;
+  const ConnectivityMonitor& connectivity_;
   std::optional<wire::Record> position_;
   bool is_restoring_ = false;
-  std::optional<TimePoint> uncovered_time_;  // Since when some partition has had no server.
-  std::optional<TimePoint> covered_time_;    // Since when the restore has had enough servers.
+  std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
   std::shared_ptr<ReplayStep> next_step_;
   std::shared_ptr<ReplayStep> prefetched_step_;
   std::string detail_;

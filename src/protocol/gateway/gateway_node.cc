@@ -21,15 +21,18 @@ std::unique_ptr<ScoreDispatcher> MakeDispatcher(Environment& environment,
 }  // namespace
 
 GatewayNode::GatewayNode(Environment& environment, const ModelSettings& settings)
-    : locator_(environment.topology()),
-      versions_(environment),
-      dispatcher_(MakeDispatcher(environment, settings, versions_)),
-      scores_(environment, settings, versions_, *dispatcher_),
-      batches_(environment, locator_, versions_),
-      queries_(environment, versions_),
-      exports_(environment, settings, versions_) {}
+    : environment_(environment),
+      locator_(environment_.topology()),
+      versions_(environment_),
+      partitions_(environment_, versions_),
+      dispatcher_(MakeDispatcher(environment_, settings, versions_)),
+      scores_(environment_, settings, versions_, *dispatcher_),
+      batches_(environment_, locator_, versions_),
+      queries_(environment_, versions_),
+      exports_(environment_, settings, versions_) {}
 
 void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (environment_.ConsumeMessage(sender, message)) return;
   switch (message.body_case()) {
     case wire::Envelope::kPassResult:
     case wire::Envelope::kRoundReply:
@@ -65,10 +68,24 @@ void GatewayNode::HandleLinkFailure(NodeId peer) {
   if (peer == locator_.coordinator()) batches_.ResubmitAll();
 }
 
+void GatewayNode::GetStatus(ReplyHandler<StatusReply> on_reply) {
+  queries_.GetStatus([this, on_reply = std::move(on_reply)](StatusOr<StatusReply> reply) mutable {
+    if (reply.ok() && reply->current) {
+      reply->unreachable_partition = partitions_.FindUnreachablePartition();
+    }
+    on_reply(std::move(reply));
+  });
+}
+
 TimePoint GatewayNode::Advance() {
+  if (environment_.GetTime() >= next_detection_time_) {
+    partitions_.WatchView();
+    next_detection_time_ = environment_.Advance();
+    versions_.set_failures(environment_.MakeReport());
+  }
   // In this order, what one part starts is sent by a later part in the same call.
   return std::min({scores_.Advance(), queries_.Advance(), exports_.Advance(), versions_.Advance(),
-                   dispatcher_->Advance(), batches_.Advance()});
+                   dispatcher_->Advance(), batches_.Advance(), next_detection_time_});
 }
 
 }  // namespace neurocut

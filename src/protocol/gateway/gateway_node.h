@@ -7,6 +7,7 @@
 #include "protocol/coordinator_locator.h"
 #include "protocol/gateway/batch_forwarder.h"
 #include "protocol/gateway/export_relay.h"
+#include "protocol/gateway/partition_monitor.h"
 #include "protocol/gateway/query_runner.h"
 #include "protocol/gateway/score_batcher.h"
 #include "protocol/gateway/version_reader.h"
@@ -34,9 +35,7 @@ class GatewayNode final : public Node, public GatewayService {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     batches_.Train(std::move(request), std::move(on_reply));
   }
-  void GetStatus(ReplyHandler<StatusReply> on_reply) override {
-    queries_.GetStatus(std::move(on_reply));
-  }
+  void GetStatus(ReplyHandler<StatusReply> on_reply) override;
   void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     queries_.GetProducer(std::move(producer_id), std::move(on_reply));
@@ -49,13 +48,16 @@ class GatewayNode final : public Node, public GatewayService {
  private:
   void ObserveHint(const wire::CoordinatorHint& hint);
 
+  FailureDetector environment_;  // Every part must use it, and not the base environment.
   CoordinatorLocator locator_;
   VersionReader versions_;
+  PartitionMonitor partitions_;
   std::unique_ptr<ScoreDispatcher> dispatcher_;
   ScoreBatcher scores_;
   BatchForwarder batches_;
   QueryRunner queries_;
   ExportRelay exports_;
+  TimePoint next_detection_time_ = kDistantPast;
 };
 
 }  // namespace neurocut

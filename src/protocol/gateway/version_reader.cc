@@ -83,6 +83,7 @@ void VersionReader::SendRead(ReadTicket ticket, const std::vector<NodeId>& recei
   wire::VersionRead& read = *message.mutable_version_read();
   *read.mutable_stamp() = clock_.TakeStamp();
   read.set_sequence(ticket.value());
+  *read.mutable_failures() = failures_;
   *read.mutable_seen_record() = seen_record_id_;
   if (write_back != nullptr) *read.mutable_write_back() = *write_back;
   environment_.Multicast(receivers, message);

@@ -46,6 +46,8 @@ class VersionReader {
   void HandleCommitNotice(wire::Record record);
   void HandleReply(NodeId controller, wire::VersionReply& reply);
   // Also reads while the gateway is idle, to follow the view and the coordinator.
+  // Later reads carry `failures` to the controllers.
+  void set_failures(wire::FailureReport failures) { failures_ = std::move(failures); }
   TimePoint Advance();
 
  private:
@@ -64,6 +66,7 @@ class VersionReader {
 
   Environment& environment_;
   StampClock clock_;
+  wire::FailureReport failures_;
   std::vector<Controller> controllers_;
   ReadTicket sent_ticket_;
   ReadTicket completed_ticket_;

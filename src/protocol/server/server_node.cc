@@ -18,25 +18,26 @@ constexpr Duration kMaxDirectiveAge = 2s;
 ServerNode::ServerNode(Environment& environment, const Network& network, Directory& checkpoints,
                        size_t thread_count, std::function<void()> on_loaded)
     : environment_(environment),
-      clock_(environment),
+      clock_(environment_),
       threads_(thread_count),
-      replica_(environment),
-      attempts_(environment, replica_, threads_),
-      passes_(environment, network.settings(), replica_, threads_),
-      state_source_(environment, replica_),
-      export_source_(environment, replica_),
+      replica_(environment_),
+      attempts_(environment_, replica_, threads_),
+      passes_(environment_, network.settings(), replica_, threads_),
+      state_source_(environment_, replica_),
+      export_source_(environment_, replica_),
       synchronizer_(
-          environment, network, replica_, thread_count, [this] { ReleaseReplica(); },
+          environment_, network, replica_, thread_count, [this] { ReleaseReplica(); },
           [this] { RequestStatus(); }, std::move(on_loaded)),
-      checkpoint_store_(environment, checkpoints, [this] { RequestStatus(); }),
-      checkpoint_writer_(environment, replica_, checkpoint_store_),
-      peer_checker_(environment),
-      locator_(environment.topology()),
-      load_{environment.GetTime()} {
-  environment.KeepConnected(environment.topology().ListControllers());
+      checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
+      checkpoint_writer_(environment_, replica_, checkpoint_store_),
+      peer_checker_(environment_),
+      locator_(environment_.topology()),
+      load_{environment_.GetTime()} {
+  environment_.KeepConnected(environment_.topology().ListControllers());
 }
 
 void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (environment_.ConsumeMessage(sender, message)) return;
   switch (message.body_case()) {
     case wire::Envelope::kPassStart:
       return HandlePassStart(sender, message);
@@ -45,8 +46,8 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kRoundRequest:
       return passes_.HandleRoundRequest(sender, *message.mutable_round_request());
     case wire::Envelope::kPrepare:
-      ObserveCoordinator(Epoch(message.prepare().attempt().epoch()),
-                         NodeId(message.prepare().coordinator()));
+      locator_.Observe(Epoch(message.prepare().attempt().epoch()),
+                       NodeId(message.prepare().coordinator()));
       slice_scheduler_.set_last_commit_time(environment_.GetTime() -
                                             message.prepare().version_age_ms() * 1ms);
       return attempts_.HandlePrepare(message);
@@ -64,8 +65,8 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kDirective:
       return HandleDirective(sender, message.directive());
     case wire::Envelope::kCoordinatorHint:
-      return ObserveCoordinator(Epoch(message.coordinator_hint().epoch()),
-                                NodeId(message.coordinator_hint().coordinator()));
+      locator_.Observe(message.coordinator_hint());
+      return;
     case wire::Envelope::kDeltaRequest:
       return state_source_.HandleDeltaRequest(sender, message.delta_request());
     case wire::Envelope::kDeltaReply:
@@ -116,11 +117,6 @@ void ServerNode::HandleProbe(NodeId sender, const wire::Probe& probe) {
   environment_.Send(sender, message);
 }
 
-// The next status keeps its time: one from every server at once would delay the first steps.
-void ServerNode::ObserveCoordinator(Epoch epoch, NodeId coordinator) {
-  if (locator_.Observe(epoch, coordinator)) unanswered_status_count_ = 0;
-}
-
 void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive) {
   locator_.Observe(Epoch(directive.epoch()), sender);
   const TimePoint status_time = clock_.GetStampTime(directive.stamp());
@@ -129,7 +125,6 @@ void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive
       (directive_ && status_time < clock_.GetStampTime(directive_->stamp()))) {
     return;
   }
-  unanswered_status_count_ = 0;
   const bool has_state = replica_.Acquire(directive.state()) != nullptr;
   // The coordinator waits for the answer if it is wrong about the server, or has no view of it.
   const bool is_news = !directive_ || directive_->state() != directive.state();
@@ -162,6 +157,7 @@ TimePoint ServerNode::Advance() {
     export_source_.DiscardExpiredLeases();
     replica_.TrimHistory();
   }
+  const TimePoint detector_time = environment_.Advance();
   if (now >= next_status_time_) SendStatus();
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
@@ -171,7 +167,7 @@ TimePoint ServerNode::Advance() {
     compute_time_ += environment_.GetTime() - now;
     return now;
   }
-  return std::min({next_status_time_, synchronizer_time, checkpoint_time});
+  return std::min({next_status_time_, detector_time, synchronizer_time, checkpoint_time});
 }
 
 bool ServerNode::ComputeSlice() {
@@ -237,13 +233,10 @@ void ServerNode::SendStatus() {
   report.set_busy_fraction(load_.busy_fraction);
   report.set_visit_count(passes_.visit_count());
   report.set_sent_bytes(environment_.GetSentByteCount());
+  *status.mutable_failures() = environment_.MakeReport();
 
   // Any controller that is not the coordinator answers with a hint.
-  if (unanswered_status_count_++ == 0) {
-    environment_.Send(locator_.coordinator(), message);
-  } else {
-    environment_.Multicast(topology.ListControllers(), message);
-  }
+  environment_.Multicast(topology.ListControllers(), message);
 }
 
 }  // namespace neurocut

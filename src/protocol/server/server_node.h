@@ -6,6 +6,7 @@
 #include "base/thread_pool.h"
 #include "model/network.h"
 #include "protocol/coordinator_locator.h"
+#include "protocol/failure_detector.h"
 #include "protocol/server/attempt_participant.h"
 #include "protocol/server/checkpoint_store.h"
 #include "protocol/server/checkpoint_writer.h"
@@ -23,7 +24,7 @@
 namespace neurocut {
 
 // The server role: it routes messages to its parts, divides its time between scoring and training,
-// and reports to the coordinator.
+// and reports to the controllers.
 class ServerNode final : public Node {
  public:
   // The reference arguments must outlive this object. `on_loaded` is called on the node's thread
@@ -48,7 +49,6 @@ class ServerNode final : public Node {
   void HandlePassStart(NodeId sender, const wire::Envelope& message);
   void HandleProbe(NodeId sender, const wire::Probe& probe);
   void HandleDirective(NodeId sender, const wire::Directive& directive);
-  void ObserveCoordinator(Epoch epoch, NodeId coordinator);
   bool ComputeSlice();
   void ConnectToPeers(const wire::Directive& directive);
   void ReleaseReplica();
@@ -56,7 +56,7 @@ class ServerNode final : public Node {
   void SendStatus();
   void SampleLoad();
 
-  Environment& environment_;
+  FailureDetector environment_;  // Every part must use it, and not the base environment.
   StampClock clock_;
   ThreadPool threads_;
   Replica replica_;
@@ -71,7 +71,6 @@ class ServerNode final : public Node {
   CoordinatorLocator locator_;
 
   std::optional<wire::Directive> directive_;
-  uint32_t unanswered_status_count_ = 0;
   TimePoint last_status_time_ = kDistantPast;
   TimePoint next_status_time_ = kDistantPast;
   TimePoint next_cleanup_time_ = kDistantPast;

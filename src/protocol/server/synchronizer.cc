@@ -29,6 +29,16 @@ void Synchronizer::HandleDirective(const wire::Directive& directive) {
     transfer_.reset();
     retry_time_ = kDistantPast;
   }
+  // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
+  if (transfer_) {
+    const auto& sources = transfer_->request.snapshot_request().reads_checkpoint()
+                              ? directive.checkpoint_holders()
+                              : directive.sources();
+    if (std::ranges::count(sources, transfer_->source.value()) == 0 &&
+        directive.sources_size() + directive.checkpoint_holders_size() != 0) {
+      FailTransfer();
+    }
+  }
   directive_ = directive;
   if (directive.is_in_view() || directive.is_restoring()) is_following_ = false;
 }

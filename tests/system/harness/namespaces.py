@@ -100,7 +100,6 @@ class NamespaceCluster(FaultCluster):
     def run_nft(self, name, script):
         run_script([*self.command_prefixes[name], "nft", "-f", "-"], script)
 
-    @contextlib.contextmanager
     def cut_off_nodes(self, *names, direction="both"):
         """Drops "inbound", "outbound" or "both" packets between `names` and the other nodes."""
         others = [name for name in self.nodes if name not in names]
@@ -109,6 +108,11 @@ class NamespaceCluster(FaultCluster):
             blocked_senders |= dict.fromkeys(names, others)
         if direction != "inbound":
             blocked_senders |= dict.fromkeys(others, names)
+        return self.drop_packets(blocked_senders)
+
+    @contextlib.contextmanager
+    def drop_packets(self, blocked_senders):
+        """`blocked_senders` maps each receiver's name to the nodes whose packets it drops."""
         try:
             for receiver, senders in blocked_senders.items():
                 addresses = ", ".join(self.nodes[sender]["host"] for sender in senders)

@@ -1,0 +1,90 @@
+#include "protocol/controller/report_table.h"
+
+#include "protocol/identifiers.h"
+#include "protocol/timing.h"
+
+namespace neurocut {
+namespace {
+
+// Longer than three TCP retransmission timeouts, so that a lossy gateway seldom moves the role.
+constexpr Duration kGatewayReportTimeout = 2s;
+
+}  // namespace
+
+ReportTable::ReportTable(Environment& environment)
+    : environment_(environment),
+      min_gap_(kPingTimeout + GetStatusInterval(environment.topology())),
+      entries_(environment.topology().node_count(),
+               {.report_time = environment.GetTime(), .gap_end_time = environment.GetTime()}),
+      links_(environment.topology().node_count()) {}
+
+bool ReportTable::ObserveReport(NodeId node, const wire::Stamp& stamp,
+                                const wire::FailureReport& report) {
+  Entry& entry = entries_[node.value()];
+  if (stamp.incarnation() == entry.stamp.incarnation() && stamp.time_ns() < entry.stamp.time_ns()) {
+    return false;
+  }
+  const TimePoint now = environment_.GetTime();
+  if (now - std::exchange(entry.report_time, now) >= min_gap_) entry.gap_end_time = now;
+  entry.stamp = stamp;
+  entry.is_disk_stalled = report.is_disk_stalled();
+  links_.SetUnreachableNodes(node, ServerSet(report.unreachable_nodes()));
+  return true;
+}
+
+void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& status) {
+  if (environment_.topology().GetRole(server) != Role::kServer ||
+      !ObserveReport(server, status.stamp(), status.failures())) {
+    return;
+  }
+  Entry& entry = entries_[server.value()];
+  entry.state = status.has_state() ? std::optional(status.state()) : std::nullopt;
+  entry.has_missing_state = status.has_missing_state();
+  entry.checkpoints = status.checkpoints();
+}
+
+void ReportTable::ObserveVersionRead(NodeId gateway, const wire::VersionRead& read) {
+  if (environment_.topology().GetRole(gateway) != Role::kGateway) return;
+  ObserveReport(gateway, read.stamp(), read.failures());
+}
+
+Duration ReportTable::GetSilenceDuration(NodeId node) const {
+  return environment_.GetTime() - entries_[node.value()].report_time;
+}
+
+bool ReportTable::IsReporting(NodeId node) const {
+  const Topology& topology = environment_.topology();
+  return GetSilenceDuration(node) < (topology.GetRole(node) == Role::kGateway
+                                         ? kGatewayReportTimeout
+                                         : GetStatusTimeout(topology));
+}
+
+bool ReportTable::IsReportingSteadily(NodeId node) const {
+  return GetSilenceDuration(node) < min_gap_ &&
+         environment_.GetTime() - entries_[node.value()].gap_end_time >= min_gap_;
+}
+
+bool ReportTable::HoldsState(NodeId server, const wire::StateId& state,
+                             const ServerSet& view) const {
+  const Entry& entry = entries_[server.value()];
+  return IsReporting(server) && entry.state &&
+         (*entry.state == state || (view.Contains(server) && !entry.has_missing_state));
+}
+
+std::vector<std::vector<NodeId>> ReportTable::ListCheckpointReplicas(
+    const wire::StateId& state) const {
+  const Topology& topology = environment_.topology();
+  std::vector<std::vector<NodeId>> replicas(topology.partition_count);
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    const Entry& entry = entries_[server.value()];
+    if (entry.is_disk_stalled || !IsReporting(server)) continue;
+    for (const wire::HeldCheckpoint& checkpoint : entry.checkpoints) {
+      if (checkpoint.state() == state && checkpoint.partition() < replicas.size()) {
+        replicas[checkpoint.partition()].push_back(server);
+      }
+    }
+  }
+  return replicas;
+}
+
+}  // namespace neurocut

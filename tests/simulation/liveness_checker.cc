@@ -1,0 +1,123 @@
+#include "tests/simulation/liveness_checker.h"
+
+#include <algorithm>
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr Duration kMaxOutage = 5s;
+// For loading checkpoints. A recovery that replays nothing new for longer is stuck.
+constexpr Duration kMaxRestoreDuration = 5s;
+// For how long a status may be positive between two served scores.
+constexpr Duration kMaxStatusLag = 2s;
+constexpr Duration kProbeInterval = 200ms;
+constexpr Duration kProbeTimeout = 1s;
+
+}  // namespace
+
+LivenessChecker::LivenessChecker(Simulation& simulation, uint32_t min_gateway_count)
+    : simulation_(simulation),
+      min_gateway_count_(min_gateway_count),
+      fault_times_{simulation.scheduler.now()} {
+  simulation.cluster.AddObserver(*this);
+}
+
+void LivenessChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
+                             const wire::Envelope& message) {
+  is_recovering_ |= message.directive().is_restoring();
+  if (is_recovering_ && message.prepare().result().version() > replayed_version_) {
+    replayed_version_ = message.prepare().result().version();
+    is_replaying_ = true;
+  }
+}
+
+// A commit ends a recovery, and a takeover abandons it.
+void LivenessChecker::OnDecision(const wire::Decision& /*decision*/, bool /*is_late*/) {
+  is_recovering_ = false;
+  replayed_version_ = 0;
+}
+
+void LivenessChecker::SendProbe() {
+  const Topology& topology = simulation_.cluster.topology();
+  const std::vector<bool> no_gateways(topology.gateway_count);
+  const auto probe = probes_.emplace_back(std::make_shared<Probe>(
+      Probe{simulation_.scheduler.now(), is_recovering_, std::exchange(is_replaying_, false),
+            no_gateways, no_gateways}));
+  RowBatch rows;
+  NEUROCUT_CHECK(rows.AppendRow({}, 0).ok());
+  const ScoreRequest request{.rows = rows.Encode(), .row_count = 1, .timeout = kProbeTimeout};
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    simulation_.cluster.CallGateway(
+        topology.GetGateway(index),
+        [probe, index, request, &simulation = simulation_](GatewayService& gateway) {
+          gateway.Score(request, [probe, index](const StatusOr<ScoreReply>& reply) {
+            probe->is_served[index] = reply.ok() || absl::IsOutOfRange(reply.status());
+          });
+          gateway.GetStatus([probe, index, &simulation](const StatusOr<StatusReply>& reply) {
+            const NodeId node = simulation.cluster.topology().GetGateway(index);
+            probe->can_score[index] = reply->CanScore(
+                simulation.scheduler.now() + simulation.cluster.GetMachine(node).clock_offset);
+          });
+        });
+  }
+}
+
+Duration LivenessChecker::RunAndCheck(TimePoint end_time) {
+  Scheduler& scheduler = simulation_.scheduler;
+  while (scheduler.failure().empty() && scheduler.now() + kProbeTimeout < end_time) {
+    SendProbe();
+    scheduler.RunFor(kProbeInterval);
+  }
+  scheduler.RunFor(end_time - scheduler.now());
+  const Duration max_outage = CheckService();
+  for (uint32_t index = 0; index < simulation_.cluster.topology().gateway_count; ++index) {
+    CheckStatus(index);
+  }
+  return max_outage;
+}
+
+Duration LivenessChecker::CheckService() {
+  std::ranges::sort(fault_times_);
+  Duration max_outage{};
+  for (const auto& probe : probes_) {
+    const auto served_count = std::ranges::count(probe->is_served, true);
+    if (served_count >= min_gateway_count_) continue;
+    const TimePoint fault_time =
+        *std::prev(std::ranges::upper_bound(fault_times_, probe->time + kProbeTimeout));
+    Duration replay_duration{};
+    Duration restore_duration{};
+    for (const auto& other : probes_) {
+      if (other->is_recovering && fault_time <= other->time && other->time <= probe->time) {
+        (other->is_replaying ? replay_duration : restore_duration) += kProbeInterval;
+      }
+    }
+    const Duration recovery_duration =
+        replay_duration + std::min(restore_duration, kMaxRestoreDuration);
+    const Duration outage = probe->time - fault_time - recovery_duration;
+    max_outage = std::max(max_outage, outage);
+    simulation_.scheduler.Expect(
+        outage < kMaxOutage,
+        "no liveness: {} gateways served at {:.1f} s, expected {}; the last fault was at {:.1f} s, "
+        "and recoveries took {:.1f} s",
+        served_count, ToSeconds(probe->time.time_since_epoch()), min_gateway_count_,
+        ToSeconds(fault_time.time_since_epoch()), ToSeconds(recovery_duration));
+    if (outage >= kMaxOutage) break;
+  }
+  return max_outage;
+}
+
+void LivenessChecker::CheckStatus(uint32_t gateway_index) {
+  Duration lag{};
+  for (const auto& probe : probes_) {
+    if (probe->is_served[gateway_index]) {
+      lag = {};
+    } else if (probe->can_score[gateway_index]) {
+      lag += kProbeInterval;
+    }
+    simulation_.scheduler.Expect(
+        lag <= kMaxStatusLag, "gateway-{} serves no score at {:.1f} s, but its status is positive",
+        gateway_index, ToSeconds(probe->time.time_since_epoch()));
+  }
+}
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "tests/simulation/simulation.h"
+
+namespace neurocut::simulation {
+
+// Probes every gateway with scores and status requests, and checks that
+//   1. enough gateways serve from 5 s after each fault on, not counting the time of a recovery, and
+//   2. a gateway that serves no score says so in its status.
+class LivenessChecker final : private Observer {
+ public:
+  // `simulation` must outlive this object.
+  LivenessChecker(Simulation& simulation, uint32_t min_gateway_count);
+  ~LivenessChecker() override { simulation_.cluster.RemoveObserver(*this); }
+
+  // A fault starts or ends at `time`.
+  void AddFaultTime(TimePoint time) { fault_times_.push_back(time); }
+  // Runs the simulation until `end_time`, and records a failure if a check fails. Returns the
+  // longest time from a fault to a probe with too few served scores, without recoveries.
+  Duration RunAndCheck(TimePoint end_time);
+
+ private:
+  struct Probe {
+    TimePoint time;
+    bool is_recovering = false;
+    bool is_replaying = false;  // A recovery has replayed a step since the previous probe.
+    // For each gateway.
+    std::vector<bool> is_served;
+    std::vector<bool> can_score;  // By its status.
+  };
+
+  void OnSend(NodeId sender, std::span<const NodeId> receivers,
+              const wire::Envelope& message) override;
+  void OnDecision(const wire::Decision& decision, bool is_late) override;
+  void SendProbe();
+  Duration CheckService();
+  void CheckStatus(uint32_t gateway_index);
+
+  Simulation& simulation_;
+  const uint32_t min_gateway_count_;
+  std::vector<TimePoint> fault_times_;
+  std::vector<std::shared_ptr<Probe>> probes_;  // Replies may outlive this object.
+  bool is_recovering_ = false;
+  bool is_replaying_ = false;
+  uint64_t replayed_version_ = 0;  // The highest since the last commit or takeover.
+};
+
+}  // namespace neurocut::simulation
