@@ -1,5 +1,7 @@
 # Pre-vote and connectivity
 
+The [view policy](view-policy.md) has since replaced the count of gateways and the rule for groups.
+
 ## The problem
 
 The election looked only at one link: a controller that did not hear the coordinator claimed the next epoch, and a

@@ -1,5 +1,7 @@
 # Partial partitions
 
+The [view policy](view-policy.md) has since replaced the history of links that this entry chose.
+
 ## The problem
 
 The fault tests cut whole nodes, or single links. The [independent checker](../docs/promises.md) also cuts each

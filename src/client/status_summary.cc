@@ -29,7 +29,7 @@ void AppendVersion(const Json& json, std::string& output) {
       "Version",
       fmt::format("{}, {}{}", json.at("version").get<uint64_t>(),
                   age.is_null() ? "age unknown" : fmt::format("{} ms old", age.get<uint64_t>()),
-                  json.at("is_fresh").get<bool>() ? "" : "; stale, so scores are refused"),
+                  json.at("is_fresh").get<bool>() ? "" : "; scores are refused"),
       output);
   AppendLine("Digest", json.at("digest").get<std::string>(), output);
   AppendLine("Applied rows", std::to_string(json.at("applied_rows").get<uint64_t>()), output);
