@@ -78,7 +78,8 @@ void SimulatedRegister::Call(Member& member, int64_t expected_revision, std::str
           }
         });
   };
-  const Duration delay = 2 * network_.DrawDelay() + scheduler_.DrawDuration(200us, 3ms);
+  const Duration sync_duration = scheduler_.DrawDuration(200us, 3ms);
+  const Duration delay = 2 * network_.DrawDelay() + sync_duration;
   scheduler_.Schedule(delay, [this, &member, was_voter = member.is_voter, expected_revision,
                               bytes = std::move(bytes), reply = std::move(reply)]() mutable {
     Random& random = scheduler_.random();
