@@ -21,6 +21,19 @@ The rejected options were judged by reasoning alone; none was built or timed.
 empty `epoll_wait`. Neither sends a packet. Removing them needs Asio's private reactor interface.
 The redial after a cut has no test yet.
 
+## Large messages
+
+A frame holds at most 512 MiB, and a larger message used to halt its sender. A higher limit would only
+move the fault to 2 GiB, where Protocol Buffers stop, and so would cutting up the serialized bytes.
+Splitting in the protocol would have to be repeated for gradients, deltas and each later message. So the
+transport walks a large message by reflection, and sends each bytes field in fragments of 1 MiB with the
+field's path. Smaller messages are encoded as before. The cost is the full protobuf runtime instead of the
+lite one. Later messages on the link wait behind a large one, because links keep their order.
+
+The queue limits had to follow. The fixed limit of 576 MiB would have closed the link at the next heartbeat,
+so it now grows with the largest queued message. The stall timeout of 500 ms would have counted the time
+that the sender spends encoding, so a stall is now counted in health checks.
+
 ## Measurements
 
 `build/bin/link_benchmark`: two loops on loopback, three runs of 0.5 s, on a 32-core virtual machine
