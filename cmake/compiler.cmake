@@ -16,16 +16,16 @@ add_compile_options(-ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 
-if(NEUROCUT_SANITIZER)
-  add_compile_options(-fsanitize=${NEUROCUT_SANITIZER} -fno-omit-frame-pointer)
-  add_link_options(-fsanitize=${NEUROCUT_SANITIZER})
+if(NEUROCUT_FUZZ)
+  set(NEUROCUT_SANITIZER address,undefined)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
-if(NEUROCUT_FUZZ)
+if(NEUROCUT_SANITIZER)
   # The default build enforces warnings.
-  add_compile_options(-O1 -Wno-error -fsanitize=fuzzer-no-link,address,undefined
-                      -fno-sanitize-recover=all -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS)
-  add_link_options(-fsanitize=address,undefined)
+  add_compile_options(-O1 -Wno-error -fsanitize=${NEUROCUT_SANITIZER} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=${NEUROCUT_SANITIZER})
 endif()
 
 find_program(CCACHE_PROGRAM ccache)

@@ -4,3 +4,11 @@ add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE neurocut_simulation CLI11::CLI11)
 
 neurocut_add_test(simulation neurocut_simulation)
+
+if(NEUROCUT_SANITIZER)
+  # scripts/sanitize runs these 48 seeds instead of the hundreds of RandomFaultsTest.
+  add_dependencies(simulation_test simulate)
+  foreach(seed RANGE 1 48 3)
+    add_test(NAME simulation.seed${seed} COMMAND simulate --seed ${seed} --count 3 --threads 1)
+  endforeach()
+endif()
