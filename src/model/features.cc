@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "base/bytes.h"
-#include "model/categories.h"
 
 namespace neurocut {
 namespace {
@@ -32,8 +31,8 @@ const Field* FeatureEncoder::FindField(std::string_view name) const {
   return found == field_indices_.end() ? nullptr : &fields_[found->second];
 }
 
-Status FeatureEncoder::AppendCategory(const Field& field, std::string_view text,
-                                      std::vector<Input>& inputs) const {
+Status FeatureEncoder::CanonicalizeAndAppend(const Field& field, std::string_view text,
+                                             std::vector<Input>& inputs) const {
   std::string buffer;
   if (has_canonical_categories_) {
     ASSIGN_OR_RETURN(text, CanonicalizeCategory(text, buffer));

@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "model/arithmetic.h"
+#include "model/categories.h"
 #include "model/rows.h"
 #include "model/settings.h"
 
@@ -37,13 +38,20 @@ class FeatureEncoder {
   // Appends the input for a client's spelling of a category, or none for a missing value. Fails
   // like CanonicalizeCategory.
   Status AppendCategory(const Field& field, std::string_view text,
-                        std::vector<Input>& inputs) const;
+                        std::vector<Input>& inputs) const {
+    if (!IsTriviallyCanonical(text)) return CanonicalizeAndAppend(field, text, inputs);
+    inputs.push_back({EncodeCategorical(field, text), 1});
+    return OkStatus();
+  }
   // `text` is hashed as it is. It must be canonical, like an integer, and must not be empty.
   NeuronId EncodeCategorical(const Field& field, std::string_view text) const;
   // `value` must be finite.
   NeuronId EncodeNumeric(const Field& field, double value) const;
 
  private:
+  Status CanonicalizeAndAppend(const Field& field, std::string_view text,
+                               std::vector<Input>& inputs) const;
+
   std::vector<Field> fields_;
   absl::flat_hash_map<std::string, uint32_t> field_indices_;
   uint32_t input_count_;

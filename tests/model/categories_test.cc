@@ -13,6 +13,7 @@ namespace {
 std::string GetCanonicalForm(std::string_view text) {
   std::string buffer;
   const StatusOr<std::string_view> result = CanonicalizeCategory(text, buffer);
+  EXPECT_TRUE(!IsTriviallyCanonical(text) || result.value_or("") == text) << text;
   return result.ok() ? std::string(*result) : std::string(GetMessage(result.status()));
 }
 
@@ -80,7 +81,7 @@ TEST(CategoriesTest, CanonicalizationIsIdempotent) {
   constexpr std::string_view kAlphabet = "000139..eE+-";
   Random random(2);
   for (int iteration = 0; iteration < 200'000; ++iteration) {
-    std::string text(random.DrawBelow(9), ' ');
+    std::string text(random.DrawBelow(14), ' ');
     for (char& character : text) character = kAlphabet[random.DrawBelow(kAlphabet.size())];
     const std::string canonical = GetCanonicalForm(text);
     ASSERT_EQ(GetCanonicalForm(canonical), canonical) << text;
