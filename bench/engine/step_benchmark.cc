@@ -135,6 +135,7 @@ class StepBenchmark {
       TimeCall(GetCost("encode rows"), [&] { encoded_rows += batch.rows.Encode(); });
       training.labels.insert(training.labels.end(), batch.labels.begin(), batch.labels.end());
       training.batch_row_counts.push_back(count);
+      totals.row_weights += ComputeRowWeights(settings_, batch.rows);
     }
     std::vector<PassEvaluator> evaluators;
     PhaseCost& decoding = GetCost("decode rows");

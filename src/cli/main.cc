@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/bench_command.h"
+#include "cli/calibrate_command.h"
 #include "cli/command.h"
 #include "cli/down_command.h"
 #include "cli/draft_command.h"
@@ -34,6 +35,7 @@ int main(int argc, char** argv) {
   neurocut::AddExportCommand(app);
   neurocut::AddImportCommand(app);
   neurocut::AddPartitionCommand(app);
+  neurocut::AddCalibrateCommand(app);
   neurocut::AddDraftCommand(app);
   neurocut::AddInspectCommand(app);
   neurocut::AddVerifyCommand(app);

@@ -19,12 +19,4 @@ double ComputeExponential(double x) {
   return series * std::bit_cast<double>(static_cast<uint64_t>(exponent + 1023) << 52);
 }
 
-float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
-                        float target_active) {
-  const auto rows = static_cast<double>(row_count);
-  const double excess = static_cast<double>(active_count) / rows / target_active - 1;
-  const double change = 0.1 * std::min(1.0, rows / 2000) * std::clamp(excess, -1.0, 1.0);
-  return static_cast<float>(std::clamp<double>(threshold + change, 0, kMaxParameter));
-}
-
 }  // namespace neurocut

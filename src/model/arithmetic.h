@@ -134,10 +134,6 @@ inline AdagradParameter ApplyAdagrad(AdagradParameter parameter, Fixed gradient,
   return {std::clamp(value, -kMaxParameter, kMaxParameter), square_sum};
 }
 
-// `active_count` sums a layer's active neurons over the step's `row_count` > 0 rows.
-float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
-                        float target_active);
-
 // Digest: the sum, modulo 2^64, of one hash for each parameter.
 
 using Digest = uint64_t;

@@ -1,12 +1,10 @@
 #include "model/generated_network.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/bytes.h"
+#include "model/calibration.h"
 #include "model/settings_checks.h"
 
 namespace neurocut {
@@ -15,50 +13,6 @@ namespace {
 // Calibration evaluates as many rows as visit about this many connections.
 constexpr double kCalibrationVisitCount = 400'000;
 constexpr double kMaxCalibrationRowCount = 256;
-
-// The threshold that `active_count` of the sums exceed, or 0 if fewer are positive.
-float FindThreshold(std::vector<Fixed> sums, size_t active_count) {
-  if (sums.size() <= active_count) return 0;
-  std::ranges::nth_element(sums, sums.begin() + active_count, std::greater());
-  return std::clamp(ToFloat(sums[active_count]), 0.0F, kMaxParameter);
-}
-
-// Sums are integers, so the result does not depend on the iteration order of the hash maps.
-void CalibrateThresholds(const Generator& generator, uint32_t row_count, uint32_t inputs_per_row,
-                         ModelSettings& model) {
-  // For each layer, the sums by (row index, neuron).
-  std::vector<absl::flat_hash_map<std::pair<uint32_t, NeuronId>, Fixed>> sums(model.layers.size());
-  std::vector<Connection> connections;
-  const auto propagate = [&](uint32_t row_index, NeuronId source, float activation) {
-    Generator::SourceGroup group = generator.FindSourceGroup(source, {});
-    group.dense_targets = {};
-    connections.clear();
-    generator.AppendRow(group, source, connections);
-    for (const auto& [target, weight] : connections) {
-      Fixed& sum = sums[FindLayerIndex(model, target)][{row_index, target}];
-      sum = AddFixed(sum, ComputeTerm(weight, activation));
-    }
-  };
-
-  Random random(0);
-  for (uint32_t index = 0; index < row_count * inputs_per_row; ++index) {
-    propagate(index / inputs_per_row, random.DrawBelow(model.input_count()), 1);
-  }
-  for (size_t index = 1; index < model.layers.size(); ++index) {
-    LayerSettings& layer = model.layers[index];
-    const auto layer_sums = std::move(sums[index]);
-    if (!layer.is_regulated()) continue;
-    std::vector<Fixed> values;
-    for (const auto& [key, sum] : layer_sums) values.push_back(sum);
-    layer.initial_threshold =
-        FindThreshold(std::move(values), static_cast<size_t>(layer.target_active * row_count));
-    for (const auto& [key, sum] : layer_sums) {
-      const float activation =
-          ComputeActivation(sum, 0, layer.initial_threshold, model.activation_cap);
-      if (activation > 0) propagate(key.first, key.second, activation);
-    }
-  }
-}
 
 class GeneratedSlice final : public ListedSlice {
  public:
@@ -94,8 +48,16 @@ class GeneratedNetwork final : public Network {
     }
     const double row_count =
         kCalibrationVisitCount / (1 + EstimateVisitsPerRow(settings, model_, inputs_per_row));
-    CalibrateThresholds(generator_, std::clamp(row_count, 1.0, kMaxCalibrationRowCount),
-                        inputs_per_row, model_);
+    const auto read_sparse_connections = [&](NeuronId source,
+                                             std::vector<Connection>& connections) {
+      Generator::SourceGroup group = generator_.FindSourceGroup(source, {});
+      group.dense_targets = {};
+      connections.clear();
+      generator_.AppendRow(group, source, connections);
+    };
+    CalibrateThresholds(read_sparse_connections,
+                        std::clamp(row_count, 1.0, kMaxCalibrationRowCount), inputs_per_row,
+                        model_);
 
     const std::array<uint64_t, 4> integers = {
         kGeneratorVersion, settings.seed, settings.community_count, settings.dense_neuron_count};

@@ -20,7 +20,7 @@ GlobalParameters UpdateGlobalParameters(const ModelSettings& settings, GlobalPar
     if (!layer.is_regulated()) continue;
     parameters.thresholds[index] =
         RegulateThreshold(parameters.thresholds[index], totals.active_counts[index],
-                          totals.row_count, layer.target_active);
+                          totals.row_count, totals.row_weights, layer.target_active);
   }
   return parameters;
 }

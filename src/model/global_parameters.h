@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/arithmetic.h"
+#include "model/regulation.h"
 #include "model/settings.h"
 
 namespace neurocut {
@@ -21,6 +22,7 @@ struct StepTotals {
   uint64_t row_count = 0;
   Fixed output_bias_gradient = 0;
   std::vector<uint64_t> active_counts;  // One for each layer; the input layer's is not used.
+  RowWeights row_weights;               // The sum of ComputeRowWeights.
 };
 
 GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings);

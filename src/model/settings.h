@@ -49,6 +49,10 @@ struct ModelSettings {
   // An export sets these two: the rows applied up to initial_version, and see ledger_file.h.
   uint64_t initial_applied_rows = 0;
   std::optional<uint64_t> initial_ledger_hash;
+  // The sum of the input magnitudes of a typical row.
+  uint32_t inputs_per_row = 1;
+  // Whether regulation weighs a row by its inputs (model/regulation.h), or counts each row as 1.
+  bool has_weighted_regulation = true;
   // Selected the defaults of the settings above, and is itself no part of the fingerprint.
   uint32_t defaults_version = kLatestDefaultsVersion;
 

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "model/rows.h"
 
 namespace neurocut {
 namespace {
@@ -62,6 +63,7 @@ Status ValidateSettings(const ModelSettings& settings) {
   RETURN_IF_ERROR(CheckRange("the number of neurons", settings.neuron_count(), 1, kMaxNeuronCount));
   RETURN_IF_ERROR(
       CheckRange("activation_cap", settings.activation_cap, kMinActivationCap, kMaxActivationCap));
+  RETURN_IF_ERROR(CheckRange("inputs_per_row", settings.inputs_per_row, 1, kMaxInputsPerRow));
   RETURN_IF_ERROR(CheckRange("output_bias_rate", settings.output_bias_rate, 0, kMaxRate));
   RETURN_IF_ERROR(CheckRange("max_visits_per_row", settings.max_visits_per_row, 1, kMaxVisitLimit));
   RETURN_IF_ERROR(
@@ -96,6 +98,10 @@ uint64_t HashSettings(const ModelSettings& settings) {
   // Settings added after defaults version 1 count only if they differ from its behaviour.
   if (settings.features && settings.features->has_canonical_categories)
     bytes += "canonical_categories";
+  if (settings.has_weighted_regulation) {
+    bytes += "weighted_regulation";
+    AppendValue(bytes, settings.inputs_per_row);
+  }
   return HashBytes(bytes);
 }
 

@@ -78,6 +78,9 @@ uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSetti
           .value_or(settings.features
                         ? settings.features->categorical.size() + settings.features->numeric.size()
                         : kInputsPerRowWithoutFeatures);
+  settings.inputs_per_row = inputs_per_row;
+  settings.has_weighted_regulation =
+      reader.ReadBoolean("training.weighted_regulation").value_or(settings.defaults_version >= 2);
   settings.activation_cap =
       reader.ReadNumber("network.activation_cap", kMinActivationCap, kMaxActivationCap)
           .value_or(settings.activation_cap);

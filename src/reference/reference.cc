@@ -178,6 +178,11 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
     }
   }
 
+  for (size_t index = 0; index < batches.size(); ++index) {
+    if (result.batches[index].is_rejected) continue;
+    totals.row_weights += ComputeRowWeights(state_.settings, batches[index].rows);
+  }
+
   std::vector<ShardUpdate> updates(totals.row_count > 0 ? shard_count_ : 0);
   thread_pool_.RunTasks(updates.size(), [&](size_t shard_index, size_t thread_index) {
     ShardUpdate update;

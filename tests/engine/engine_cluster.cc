@@ -212,6 +212,7 @@ void EngineCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint3
     next_row += batch.rows.row_count();
     if (std::ranges::any_of(batch_rows, &RowResult::is_over_work_limit)) continue;
     step.totals.row_count += batch_rows.size();
+    step.totals.row_weights += ComputeRowWeights(settings_, batch.rows);
     for (size_t row = 0; row < batch_rows.size(); ++row) {
       step.totals.output_bias_gradient +=
           ToFixed(ComputeOutputError(batch_rows[row].logit, batch.labels[row] != 0));

@@ -63,12 +63,6 @@ TEST(ArithmeticTest, AdagradScalesByTheSquareSum) {
   EXPECT_EQ(ApplyAdagrad({0, kMaxSquareSum}, INT64_MAX, 1).square_sum, kMaxSquareSum);
 }
 
-TEST(ArithmeticTest, RegulationMovesTheThresholdTowardTheTarget) {
-  EXPECT_FLOAT_EQ(RegulateThreshold(2, 4000 * 1000, 4000, 10), 2.1F);
-  EXPECT_FLOAT_EQ(RegulateThreshold(2, 1000 * 5, 1000, 10), 1.975F);
-  EXPECT_EQ(RegulateThreshold(0.01F, 0, 4000, 10), 0);
-}
-
 TEST(GlobalParametersTest, StepChangesRegulatedLayersAndTheDigest) {
   const ModelSettings settings{
       .layers = {{.end = 1},
@@ -77,9 +71,12 @@ TEST(GlobalParametersTest, StepChangesRegulatedLayersAndTheDigest) {
   const GlobalParameters initial = GetInitialGlobalParameters(settings);
   EXPECT_EQ(UpdateGlobalParameters(settings, initial, {}), initial);
 
-  const GlobalParameters updated = UpdateGlobalParameters(
-      settings, initial,
-      {.row_count = 2000, .output_bias_gradient = ToFixed(1), .active_counts = {0, 8000, 8000}});
+  const GlobalParameters updated =
+      UpdateGlobalParameters(settings, initial,
+                             {.row_count = 2000,
+                              .output_bias_gradient = ToFixed(1),
+                              .active_counts = {0, 8000, 8000},
+                              .row_weights = {ToFixed(2000), ToFixed(2000)}});
   EXPECT_EQ(updated.thresholds, (std::vector{0.0F, 1.1F, 3.0F}));
   EXPECT_LT(updated.output_bias.value, 0);
   EXPECT_NE(ComputeDigest(updated), ComputeDigest(initial));

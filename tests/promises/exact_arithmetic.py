@@ -66,9 +66,23 @@ def apply_adagrad(value, square_sum, fixed_gradient, rate):
     return clamp_magnitude(round_to_float32(value - change), MAX_PARAMETER), square_sum
 
 
-def regulate_threshold(threshold, active_count, row_count, target_active):
-    excess = clamp_magnitude(active_count / row_count / target_active - 1, 1.0)
-    threshold += 0.1 * min(1.0, row_count / 2000) * excess
+def compute_row_weights(input_masses, inputs_per_row):
+    """Returns the lower and upper weight of rows whose input magnitudes have these fixed sums."""
+    one = convert_to_fixed(1.0)
+    shares = [min(mass // inputs_per_row, one) for mass in input_masses]
+    lower = sum(share for share in shares if 2 * share >= one)
+    return lower / one, sum(min(2 * share, one) for share in shares) / one
+
+
+def regulate_threshold(threshold, active_count, row_count, row_weights, target_active):
+    def compute_excess(weight):
+        return clamp_magnitude(active_count / weight / target_active - 1, 1.0) if weight else 0.0
+
+    lower, upper = row_weights
+    if compute_excess(upper) > 0:
+        threshold += 0.1 * min(1.0, row_count / 2000) * compute_excess(upper)
+    elif compute_excess(lower) < 0:
+        threshold += 0.1 * min(1.0, lower / 2000) * compute_excess(lower)
     return round_to_float32(min(max(threshold, 0.0), MAX_PARAMETER))
 
 

@@ -14,6 +14,7 @@ from exact_arithmetic import (
     apply_adagrad,
     apply_clipped_sgd,
     clamp_magnitude,
+    compute_row_weights,
     compute_sigmoid,
     convert_to_fixed,
     convert_to_float32,
@@ -142,15 +143,31 @@ class ExactModel:
             active_counts.update(self._layer_by_neuron[neuron] for neuron in evaluation.activations)
         for key, gradient in gradients.items():
             self._apply_gradient(key, gradient)
+        row_weights = self._compute_row_weights(evaluations)
         for layer, target_active in enumerate(self._training["hidden"]["target_active"], 1):
             if target_active > 0:
                 old_value = self._parameters[THRESHOLD][layer]
                 self._set_parameter(
                     (THRESHOLD, layer),
-                    regulate_threshold(old_value, active_counts[layer], len(labels), target_active),
+                    regulate_threshold(
+                        old_value, active_counts[layer], len(labels), row_weights, target_active
+                    ),
                 )
         self.applied_rows += len(labels)
         self._update_offsets()
+
+    def _compute_row_weights(self, evaluations):
+        if not self._training.get("weighted_regulation"):
+            return len(evaluations), len(evaluations)
+        input_masses = [
+            sum(
+                convert_to_fixed(abs(value))
+                for neuron, value in evaluation.activations.items()
+                if self._layer_by_neuron[neuron] == 0
+            )
+            for evaluation in evaluations
+        ]
+        return compute_row_weights(input_masses, self._network["inputs_per_row"])
 
     def _add_gradients(self, evaluation, label, gradients):
         output_error = round_to_float32(evaluation.score - label)

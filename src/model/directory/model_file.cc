@@ -114,8 +114,10 @@ std::string FormatDigest(Digest digest) { return fmt::format("\"{:016x}\"", dige
 
 std::string FormatTraining(const ModelSettings& settings) {
   std::string text = fmt::format(
-      "\n[training]\noutput_bias_rate = {}\n\n[training.input]\noutput_rate = {}\n",
-      FormatFloat(settings.output_bias_rate), FormatFloat(settings.layers.front().output_rate));
+      "\n[training]\noutput_bias_rate = {}\nweighted_regulation = {}\n\n"
+      "[training.input]\noutput_rate = {}\n",
+      FormatFloat(settings.output_bias_rate), settings.has_weighted_regulation,
+      FormatFloat(settings.layers.front().output_rate));
   const std::span hidden_layers = std::span(settings.layers).subspan(1);
   if (hidden_layers.empty()) return text;
   text += "\n[training.hidden]\n";
@@ -198,12 +200,13 @@ std::string FormatModelFile(const ModelFile& model) {
   }
   text += fmt::format(
       "[network]\nlayer_sizes = {}\nthresholds = {}\nactivation_cap = {}\noutput_bias = {}\n"
-      "output_bias_square_sum = {}\nmax_visits_per_row = {}\n",
+      "output_bias_square_sum = {}\nmax_visits_per_row = {}\ninputs_per_row = {}\n",
       FormatArray(settings.layers, [](const auto& layer) { return std::to_string(layer.size()); }),
       FormatArray(settings.layers,
                   [](const auto& layer) { return FormatFloat(layer.initial_threshold); }),
       FormatFloat(settings.activation_cap), FormatFloat(settings.initial_output_bias.value),
-      FormatFloat(settings.initial_output_bias.square_sum), settings.max_visits_per_row);
+      FormatFloat(settings.initial_output_bias.square_sum), settings.max_visits_per_row,
+      settings.inputs_per_row);
   if (model.digest || settings.initial_version != Version()) {
     text += fmt::format("version = {}\n", settings.initial_version.value());
   }

@@ -20,6 +20,13 @@ void VisitBatches(const wire::Segment& segment, const TrainingResult& result, au
   }
 }
 
+// Requires a batch that servers have evaluated, and so have decoded.
+RowWeights ComputeBatchWeights(const ModelSettings& settings, const wire::Batch& batch) {
+  RowBatch rows;
+  NEUROCUT_CHECK(rows.AppendEncoded(batch.rows(), settings.input_count()).ok());
+  return ComputeRowWeights(settings, rows);
+}
+
 // For reports only, so it may use libm.
 double ComputeLogLoss(float logit, bool label) {
   const double margin = label ? logit : -logit;
@@ -65,6 +72,7 @@ StatusOr<StepSummary> FillRecord(const ModelSettings& settings, const wire::Reco
                      return reference.add_rejected_batches(batch_index);
                    }
                    totals.row_count += rows.size();
+                   totals.row_weights += ComputeBatchWeights(settings, batch);
                    for (size_t row = 0; row < rows.size(); ++row) {
                      const bool label = batch.labels()[row] != 0;
                      totals.output_bias_gradient +=

@@ -1,0 +1,9 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace neurocut {
+
+void AddCalibrateCommand(CLI::App& app);
+
+}  // namespace neurocut

@@ -1,0 +1,20 @@
+// Thresholds from a network's weights alone, without training rows.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "model/network.h"
+
+namespace neurocut {
+
+// Replaces its second argument with the outgoing connections of its first.
+using ConnectionReader = std::function<void(NeuronId, std::vector<Connection>&)>;
+
+// Raises the initial threshold of each regulated layer until `row_count` random rows of
+// `inputs_per_row` inputs activate at most target_active neurons on average, with all biases 0.
+void CalibrateThresholds(const ConnectionReader& read_connections, uint32_t row_count,
+                         uint32_t inputs_per_row, ModelSettings& model);
+
+}  // namespace neurocut

@@ -1,0 +1,44 @@
+#include "model/regulation.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut {
+namespace {
+
+constexpr Fixed kOne = Fixed{1} << 32;
+
+RowWeights ComputeRowWeight(std::span<const Input> row, uint32_t inputs_per_row) {
+  Fixed mass = 0;
+  for (const Input& input : row) mass += ToFixed(std::abs(input.value));
+  const Fixed share = std::min(mass / inputs_per_row, kOne);
+  return {.lower = 2 * share >= kOne ? share : 0, .upper = std::min(2 * share, kOne)};
+}
+
+}  // namespace
+
+RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows) {
+  if (!settings.has_weighted_regulation) return {rows.row_count() * kOne, rows.row_count() * kOne};
+  RowWeights weights;
+  for (uint32_t index = 0; index < rows.row_count(); ++index) {
+    weights += ComputeRowWeight(rows.GetRow(index), settings.inputs_per_row);
+  }
+  return weights;
+}
+
+float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
+                        RowWeights weights, float target_active) {
+  NEUROCUT_CHECK(weights.lower <= weights.upper);
+  const auto compute_change = [&](double weight, double gain_row_count) {
+    if (weight == 0) return 0.0;
+    const double excess = static_cast<double>(active_count) / weight / target_active - 1;
+    return 0.1 * std::min(1.0, gain_row_count / 2000) * std::clamp(excess, -1.0, 1.0);
+  };
+  const double lower = static_cast<double>(weights.lower) * 0x1p-32;
+  const double upper = static_cast<double>(weights.upper) * 0x1p-32;
+  const double rise = std::max(compute_change(upper, static_cast<double>(row_count)), 0.0);
+  const double fall = std::min(compute_change(lower, lower), 0.0);
+  return static_cast<float>(std::clamp<double>(threshold + (rise + fall), 0, kMaxParameter));
+}
+
+}  // namespace neurocut

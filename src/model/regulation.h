@@ -1,0 +1,36 @@
+// Activity regulation: how a step moves the threshold of a regulated layer.
+// journal/regulation.md has the measurements behind the rule.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "model/rows.h"
+#include "model/settings.h"
+
+namespace neurocut {
+
+// How many typical rows a set of rows is worth. A row with few inputs activates few neurons
+// whatever the threshold, and how few depends on the network, so its weight is a range. A typical
+// row has weight 1 exactly. The weights of disjoint sets add up.
+struct RowWeights {
+  Fixed lower = 0;
+  Fixed upper = 0;
+
+  RowWeights& operator+=(const RowWeights& other) {
+    lower += other.lower;
+    upper += other.upper;
+    return *this;
+  }
+  bool operator==(const RowWeights&) const = default;
+};
+
+RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows);
+
+// `active_count` sums a layer's active neurons over the step's `row_count` > 0 rows. The threshold
+// rises if that exceeds weights.upper * target_active, and falls if it is below
+// weights.lower * target_active.
+float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
+                        RowWeights weights, float target_active);
+
+}  // namespace neurocut
