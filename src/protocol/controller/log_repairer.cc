@@ -1,5 +1,7 @@
 #include "protocol/controller/log_repairer.h"
 
+#include <set>
+
 namespace neurocut {
 namespace {
 
@@ -7,6 +9,19 @@ constexpr Duration kCheckInterval = 15ms;
 constexpr Duration kReplyTimeout = 1s;
 // A reply exceeds this by one segment at most. The peer then requests the rest.
 constexpr size_t kTargetReplyBytes = 32 << 20;
+constexpr int kMaxReplyPageCount = 4;
+
+// Adds the next pages that the peer lacks, and the snapshot with the last of them.
+void AddLedger(const Ledger& ledger, const wire::LogRequest& request, wire::LogReply& reply) {
+  const std::set<uint64_t> known_hashes(request.known_page_hashes().begin(),
+                                        request.known_page_hashes().end());
+  for (const auto& page : ledger.pages()) {
+    if (known_hashes.contains(page->hash())) continue;
+    if (reply.ledger_pages_size() == kMaxReplyPageCount) return;
+    reply.add_ledger_pages()->assign(page->bytes());
+  }
+  *reply.mutable_ledger() = ledger.MakeSnapshot();
+}
 
 }  // namespace
 
@@ -20,7 +35,7 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
   }
   if (request.has_min_ledger_version() &&
       log_.ledger().version() >= Version(request.min_ledger_version())) {
-    *reply.mutable_ledger() = log_.ledger().MakeSnapshot();
+    AddLedger(log_.ledger(), request, reply);
   }
   std::vector<SegmentKey> keys;
   for (const wire::SegmentId& id : request.segments()) keys.push_back(GetSegmentKey(id));
@@ -35,6 +50,7 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
 }
 
 void LogRepairer::HandleReply(const wire::LogReply& reply) {
+  for (const std::string& page : reply.ledger_pages()) log_.AddLedgerPage(page);
   if (reply.has_ledger()) log_.InstallLedger(reply.ledger());
   for (const wire::Record& record : reply.records()) log_.AddRecord(record);
   for (const wire::Segment& segment : reply.segments()) log_.AddSegment(segment, std::nullopt);
