@@ -1,5 +1,6 @@
 #include "gateway/json_replies.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -66,7 +67,9 @@ void AppendProducerReply(const ProducerReply& reply, std::string& output) {
   for (const wire::SequenceRange& range : reply.ranges) {
     ranges.push_back({{"first", range.first()}, {"last", range.last()}});
   }
-  AppendJson({{"version", reply.version.value()}, {"ranges", std::move(ranges)}}, output);
+  Json json = {{"version", reply.version.value()}, {"ranges", std::move(ranges)}};
+  if (!reply.metadata.empty()) json["metadata"] = absl::BytesToHexString(reply.metadata);
+  AppendJson(json, output);
 }
 
 void AppendModelReply(const ModelSettings& settings, std::string_view model_text,

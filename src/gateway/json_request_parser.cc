@@ -1,14 +1,30 @@
 #include "gateway/json_request_parser.h"
 
+#include <absl/strings/escaping.h>
+
 #include <cstring>
 #include <utility>
 #include <vector>
 
 #include "gateway/request_builder.h"
 #include "http/json_reader.h"
+#include "runtime/producer_metadata.h"
 
 namespace neurocut {
 namespace {
+
+Status ReadMetadata(JsonValue& value, std::string& metadata) {
+  std::string_view text;
+  if (value.get_string().get(text) || text.size() != 2 * kProducerMetadataBytes ||
+      text.find_first_not_of("0123456789abcdef") != std::string_view::npos ||
+      text.find_first_not_of('0') == std::string_view::npos) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "producer_metadata must be {} lower-case hexadecimal digits, not all 0",
+                     2 * kProducerMetadataBytes);
+  }
+  metadata = absl::HexStringToBytes({text.data(), text.size()});
+  return OkStatus();
+}
 
 // The parser's index takes several times a document's size, so it is freed after a larger one.
 constexpr size_t kRetainedDocumentBytes = 4 << 20;
@@ -76,6 +92,7 @@ class OnDemandParser final : public JsonRequestParser {
 
   StatusOr<TrainRequest> ParseTrainRequest(std::string& body) override {
     TrainParameters parameters;
+    std::string producer_metadata;
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
       if (key == "labels") {
@@ -92,9 +109,12 @@ class OnDemandParser final : public JsonRequestParser {
       }
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
+      if (key == "producer_metadata") return ReadMetadata(value, producer_metadata);
       return MakeUnknownKeyError(key);
     }));
-    return builder_.BuildTrainRequest(std::move(parameters));
+    ASSIGN_OR_RETURN(TrainRequest request, builder_.BuildTrainRequest(std::move(parameters)));
+    request.producer_metadata = std::move(producer_metadata);
+    return request;
   }
 
  private:

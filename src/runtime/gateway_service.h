@@ -65,6 +65,7 @@ struct TrainRequest {
   bool return_logits = false;
   // Fail with kAlreadyExists if the producer has another applied batch.
   bool only_if_first = false;
+  std::string producer_metadata;  // See wire::Batch.
 };
 
 struct TrainReply {
@@ -95,6 +96,7 @@ struct StatusReply {
 struct ProducerReply {
   Version version;  // The ranges include every batch that was acknowledged before the request.
   std::vector<wire::SequenceRange> ranges;
+  std::string metadata;  // The producer_metadata of the first applied batch.
 };
 
 template <typename Reply>

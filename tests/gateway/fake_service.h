@@ -91,6 +91,13 @@ class FakeService final : public GatewayService {
     status_ = std::move(status);
   }
 
+  void ExpireReceipts() {
+    const std::lock_guard lock(mutex_);
+    for (auto& [producer_id, receipts] : receipts_) {
+      for (auto& [sequence, receipt] : receipts) receipt.version.reset();
+    }
+  }
+
   // Of all applied batches, in the order of application.
   std::vector<float> GetAppliedLogits() {
     const std::lock_guard lock(mutex_);
@@ -117,9 +124,10 @@ class FakeService final : public GatewayService {
     const std::string content = request.rows + request.labels;
     const auto [entry, is_new] = receipts_[request.producer_id].emplace(
         request.sequence, Receipt{content, version_.GetNext()});
-    if (entry->second.content != content)
+    if (entry->second.version && entry->second.content != content)
       return on_reply(absl::AlreadyExistsError("other content"));
     if (is_new) {
+      metadata_.emplace(request.producer_id, request.producer_metadata);
       version_ = version_.GetNext();
       applied_rows_ += request.rows;
     }
@@ -137,6 +145,7 @@ class FakeService final : public GatewayService {
   void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) override {
     const std::lock_guard lock(mutex_);
     ProducerReply reply{version_};
+    if (metadata_.contains(producer_id)) reply.metadata = metadata_[producer_id];
     for (const auto& [sequence, receipt] : receipts_[producer_id]) {
       if (reply.ranges.empty() || reply.ranges.back().last() + 1 != sequence) {
         reply.ranges.emplace_back().set_first(sequence);
@@ -149,7 +158,7 @@ class FakeService final : public GatewayService {
  private:
   struct Receipt {
     std::string content;
-    Version version;
+    std::optional<Version> version;  // Absent once the receipt has expired.
   };
 
   Status TakeOutcome() {
@@ -167,6 +176,7 @@ class FakeService final : public GatewayService {
   StatusReply status_;
   Version version_{1};
   std::map<std::string, std::map<uint64_t, Receipt>> receipts_;
+  std::map<std::string, std::string> metadata_;  // By producer id.
   std::string applied_rows_;
 };
 

@@ -45,6 +45,7 @@ void BatchForwarder::Train(TrainRequest request, ReplyHandler<TrainReply> on_rep
   batch.set_producer_id(std::move(request.producer_id));
   batch.set_sequence(request.sequence);
   batch.set_only_if_first(request.only_if_first);
+  batch.set_producer_metadata(std::move(request.producer_metadata));
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
   ScheduleSubmission(entry, environment_.GetTime());

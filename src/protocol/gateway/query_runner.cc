@@ -43,7 +43,9 @@ void QueryRunner::GetProducer(std::string producer_id, ReplyHandler<ProducerRepl
       return on_reply(absl::UnavailableError("no majority of controllers answered in time"));
     }
     const auto& ranges = answer->producer().ranges();
-    on_reply(ProducerReply{Version(answer->ledger_version()), {ranges.begin(), ranges.end()}});
+    on_reply(ProducerReply{Version(answer->ledger_version()),
+                           {ranges.begin(), ranges.end()},
+                           answer->producer().metadata()});
   };
   StartQueuedQueries();
 }
