@@ -29,6 +29,8 @@ class RequestRowReader {
 
   // Returns false at the end of the input.
   StatusOr<bool> ReadRow(RequestRow& row);
+  // The cells of the last row.
+  const TableRow& table_row() const { return table_row_; }
 
   // The TableRow::ids of the last row.
   const std::vector<std::string>& ids() const { return table_row_.ids; }

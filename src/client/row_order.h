@@ -6,9 +6,8 @@
 
 namespace neurocut {
 
-// Returns a reader that yields the rows of `table` as `order` requires. kShuffled reads all rows
-// into a temporary file first, takes 16 bytes of memory for each, and drops ids and other cells.
-StatusOr<std::unique_ptr<TableReader>> ApplyRowOrder(std::unique_ptr<TableReader> table,
-                                                     RowOrder order);
+// Returns a reader that checks the order of the rows of `table`, if `order` requires it. TrainFile
+// does the shuffling, because it recognizes applied rows by their order in the file.
+std::unique_ptr<TableReader> ApplyRowOrder(std::unique_ptr<TableReader> table, RowOrder order);
 
 }  // namespace neurocut

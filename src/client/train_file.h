@@ -14,14 +14,14 @@
 namespace neurocut {
 
 struct TrainSummary {
-  std::string producer_id;
+  std::string producer_id;  // Of the last rows; see file_producers.h.
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
   uint64_t applied_row_count = 0;
   // Applied by an earlier run, or by an attempt whose acknowledgement was lost.
   uint64_t skipped_row_count = 0;
   uint64_t version = 0;
-  // The applied rows before they were learned, in file order.
+  // The applied rows before they were learned, in the order of sending.
   std::vector<Prediction> predictions;
   // The index in `predictions` at which the second half of the file starts.
   size_t second_half_index = 0;
@@ -42,7 +42,7 @@ struct TrainFileOptions {
 // Small steps learn better and large steps finish sooner, so this grows with the square root.
 uint64_t ChooseRowsInFlight(uint64_t row_count);
 
-// Validates the whole input, and then sends the batches that its producer has not applied yet.
+// Validates the whole input, and then sends the batches that are not applied yet.
 // After an error, another call with the same input applies the rest. `client` must not be reused.
 StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription& model,
                                  const TrainFileOptions& options);

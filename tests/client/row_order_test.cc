@@ -3,9 +3,8 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "client/file_producers.h"
 #include "client/label_order.h"
-#include "client/table_reader.h"
-#include "tests/client/temporary_file.h"
 
 namespace neurocut {
 namespace {
@@ -49,19 +48,9 @@ TEST(LabelOrderTest, RejectsSortedAndPartlySortedLabels) {
   }
 }
 
-TEST(RowOrderTest, ShuffleKeepsEachRowAndHasAFixedPermutation) {
-  const TemporaryFile file("a,y\n2,0\n3,1\n4,0\n5,1\n6,0\n7,1\n");
-  const auto reader = TableReader::Open(file.path(), {.features = {.categorical = {"a"}},
-                                                      .label_column = "y",
-                                                      .row_order = RowOrder::kShuffled})
-                          .value();
-  std::string order;
-  for (TableRow row; reader->ReadRow(row).value(); order += row.values.at(0)) {
-    EXPECT_EQ(row.values.at(0), std::to_string(row.line_number));
-    EXPECT_EQ(row.label, row.line_number % 2 == 1);
-  }
-  // With another permutation, a file that was trained before would be learned again.
-  EXPECT_EQ(order, "637425");
+TEST(RowOrderTest, ShuffleHasAFixedPermutation) {
+  // With another permutation, completing an interrupted run would repeat rows and omit others.
+  EXPECT_THAT(MakePartPermutation(6), testing::ElementsAre(1, 4, 0, 5, 2, 3));
 }
 
 }  // namespace
