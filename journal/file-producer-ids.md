@@ -30,10 +30,33 @@ admits one such batch for each producer at a time, and answers the others with 4
 
 ## The producer id
 
-Hashing the file's bytes would make a copy with CRLF a new file. The id hashes the rows as they are sent: the
+Hashing the file's bytes would make a copy with CRLF a new file. The first id hashed the rows as they are sent: the
 model's fields in the model's order, numbers in their shortest form, and the label. The hash is needed before
 the first batch, and a pipe cannot be read twice, so validation writes the rows to a temporary file. That also
 protects against a file that changes during the run.
+
+That id was wrong in three ways. A file with one appended row was learned again in full. So was a pandas frame as CSV
+and then as JSON Lines: `True` becomes `true`, numbers lose all but 10 decimal digits, and the float32 0.1 becomes
+0.1000000015. And a reused `--producer-id` had its new rows reported as applied once the receipts had expired.
+
+| Option | Result |
+|---|---|
+| Remember files on the client, by path | Fails for a pipe, a copy or another machine. |
+| A hash for each row or batch | The ledger grows with the rows, and real repeated events are dropped. |
+| Query the hash of every prefix | Also finds appended files under the first id, but costs the controllers a lookup for each row. |
+| The id hashes the rows up to the first new one, and 16 bytes of producer metadata hold the end and the hash of all rows (chosen) | One query for each earlier run. The same metadata exposes a reused `--producer-id` for ever. |
+
+Two different files can have the same first row. The second then tries ids that cover 2, 4, 8 and more rows. It may
+also be an edited or truncated copy, which 16 bytes cannot tell apart from a coincidence. Refusing it would stop
+unattended jobs whose rows often repeat, so it is applied with a warning.
+
+Hashing the encoded inputs would have removed all differences in spelling, but amounts in one bucket would then be
+equal, and a new row could be reported as applied.
+
+`--shuffle` first permuted the rows before they were hashed, so an appended row changed every hash. Now only the rows
+of one producer are permuted, when they are sent, and a bit of the metadata tells a later run to do the same.
+
+The first id is still queried, so its files stay applied. It has no metadata, so a longer file does not find it.
 
 ## Retries
 

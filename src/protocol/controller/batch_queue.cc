@@ -149,6 +149,7 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
                found != quarantines_.end()) {
       Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
     } else if (IsThrottled(batch.producer_id()) &&
+               // NOLINTNEXTLINE(bugprone-branch-clone): a throttled batch must not be admitted.
                !throttled_producers.insert(batch.producer_id()).second) {
       postponed.push_back(std::move(batch));
     } else if (const StatusOr<bool> is_admitted = admission.AdmitBatch(batch); !is_admitted.ok()) {
