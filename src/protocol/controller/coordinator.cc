@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/lineage.h"
 #include "protocol/timing.h"
 
 namespace neurocut {
@@ -101,7 +102,7 @@ void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
   wire::Envelope message;
   message.mutable_query_reply()->set_request_id(request_id);
   wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
-  report = reporter_.MakeReport(head_ ? &*head_ : nullptr, history_status_);
+  report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
   report.set_epoch(epoch_.value());
   report.set_has_user_batches(log_.ledger().has_user_batches());
   report.set_backlog_rows(queue_.waiting_row_count());
@@ -116,8 +117,8 @@ TimePoint Coordinator::Advance() {
   if (committing_) return kDistantFuture;
   if (environment_.GetTime() >= next_supervision_time_) Supervise();
   TimePoint deadline = std::min(next_supervision_time_, AdvanceAttempt());
-  if (!election_.is_coordinator() || committing_ || !head_ || !history_status_.ok() ||
-      recovery_.is_restoring() || !membership_.is_every_partition_covered()) {
+  if (!election_.is_coordinator() || committing_ || !head_ || recovery_.is_restoring() ||
+      !membership_.is_every_partition_covered()) {
     return deadline;
   }
   return std::min(deadline, recovery_.is_active() ? AdvanceReplay() : AdvanceStep());
@@ -131,11 +132,8 @@ void Coordinator::Supervise() {
                      GetStatusInterval(topology) / kSupervisionsPerStatusInterval);
   membership_.ExcludeUnreachableServers();
   if (!attempt_) membership_.AdmitServers();
-  history_status_ =
-      membership_.CheckHistory(head_ ? head_->version() : settings_.initial_version.value());
   roster_planner_.Advance(membership_.view(), pacer_.trainer_count());
   checkpoints_.UpdateWriters();
-  if (!history_status_.ok()) return;
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
   if (membership_.is_every_partition_covered() && !recovery_.is_active()) {
@@ -351,6 +349,9 @@ void Coordinator::CommitStep() {
 
 void Coordinator::Commit(wire::Record record) {
   record.set_epoch(epoch_.value());
+  if (!head_ || head_->epoch() != record.epoch()) {
+    AppendEpochStart(environment_.DrawRandomBits(), record);
+  }
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(kArithmeticVersion);
   record.set_view(membership_.GetNextView().bytes());

@@ -92,7 +92,6 @@ class Coordinator {
   uint64_t handled_view_change_count_ = 0;
   SegmentKey next_segment_key_;
 
-  Status history_status_;
   TimePoint last_exclusion_time_ = kDistantPast;
   TimePoint step_start_time_ = kDistantPast;
   TimePoint last_commit_time_ = kDistantPast;

@@ -9,7 +9,6 @@
 
 #include "protocol/controller/ledger.h"
 #include "protocol/identifiers.h"
-#include "protocol/lineage.h"
 #include "runtime/environment.h"
 #include "storage/log_files.h"
 

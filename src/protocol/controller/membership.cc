@@ -88,24 +88,6 @@ std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& st
   return partitions;
 }
 
-Status Membership::CheckHistory(uint64_t head_version) const {
-  const Topology& topology = environment_.topology();
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    const wire::ServerStatus* status = FindStatus(server);
-    if (status == nullptr) continue;
-    uint64_t version = status->state().version();
-    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
-      version = std::max(version, checkpoint.state().version());
-    }
-    if (version <= head_version) continue;
-    return MakeError(StatusCode::kDataLoss,
-                     "{} holds version {}, but the controllers know only version {}; their data is "
-                     "missing or old, and going on would fork the history",
-                     topology.GetName(server), version, head_version);
-  }
-  return OkStatus();
-}
-
 void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
   Server& entry = servers_[server.value()];
   if (status.stamp().incarnation() == entry.status.stamp().incarnation() &&

@@ -43,8 +43,6 @@ class Membership {
   size_t required_domain_count() const { return required_domain_count_; }
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
-  // Fails if a server holds a state or a checkpoint that is newer than `head_version`.
-  Status CheckHistory(uint64_t head_version) const;
 
   void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.

@@ -37,21 +37,18 @@ void Reporter::ObserveCommitEnd(Version version) {
                                (now - commit_start_time_) / 1ms));
 }
 
-const char* Reporter::GetPhase(const wire::Record* head, const Status& history_status) const {
+const char* Reporter::GetPhase(const wire::Record* head) const {
   if (recovery_.is_active()) return recovery_.is_restoring() ? "restoring" : "replaying";
-  if (!history_status.ok()) return "blocked";
   if (head == nullptr) return "starting";
   return membership_.is_every_partition_covered() ? "running" : "blocked";
 }
 
-wire::ClusterReport Reporter::MakeReport(const wire::Record* head,
-                                         const Status& history_status) const {
+wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
   const Topology& topology = environment_.topology();
   wire::ClusterReport report;
   report.set_coordinator(environment_.self().value());
-  report.set_phase(GetPhase(head, history_status));
-  report.mutable_detail()->assign(history_status.ok() ? recovery_.detail()
-                                                      : GetMessage(history_status));
+  report.set_phase(GetPhase(head));
+  report.set_detail(recovery_.detail());
   report.set_view_change_count(membership_.view_change_count());
   if (head != nullptr) {
     report.set_version(head->version());

@@ -29,8 +29,8 @@ class Reporter {
   // endangers freshness is logged with its phases.
   void ObserveCommitStart(const AttemptDriver* attempt);
   void ObserveCommitEnd(Version version);
-  // `head` is null before the first commit. `history_status` is from Membership::CheckHistory.
-  wire::ClusterReport MakeReport(const wire::Record* head, const Status& history_status) const;
+  // `head` is null before the first commit.
+  wire::ClusterReport MakeReport(const wire::Record* head) const;
 
  private:
   struct StepSample {
@@ -39,7 +39,7 @@ class Reporter {
     StepSummary summary;
   };
 
-  const char* GetPhase(const wire::Record* head, const Status& history_status) const;
+  const char* GetPhase(const wire::Record* head) const;
   void AddStepFigures(wire::ClusterReport& report) const;
   void AddServer(NodeId server, const wire::Record* head,
                  std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;

@@ -119,6 +119,9 @@ void ServerNode::HandleProbe(NodeId sender, const wire::Probe& probe) {
 
 void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive) {
   locator_.Observe(Epoch(directive.epoch()), sender);
+  if (!seen_record_.has_hash() || directive.head().version() > seen_record_.version()) {
+    seen_record_ = directive.head();
+  }
   const TimePoint status_time = clock_.GetStampTime(directive.stamp());
   if (Epoch(directive.epoch()) < locator_.epoch() ||
       environment_.GetTime() - status_time > kMaxDirectiveAge ||
@@ -211,6 +214,7 @@ void ServerNode::SendStatus() {
   wire::Envelope message;
   wire::ServerStatus& status = *message.mutable_server_status();
   *status.mutable_stamp() = clock_.TakeStamp();
+  *status.mutable_seen_record() = seen_record_;
   if (directive_ && !replica_.Acquire(directive_->state()) &&
       !(replica_.is_open() && !directive_->is_restoring() &&
         replica_.newest()->id.version() > directive_->state().version())) {

@@ -71,6 +71,7 @@ class ServerNode final : public Node {
   CoordinatorLocator locator_;
 
   std::optional<wire::Directive> directive_;
+  wire::RecordId seen_record_;  // The newest head of any directive.
   TimePoint last_status_time_ = kDistantPast;
   TimePoint next_status_time_ = kDistantPast;
   TimePoint next_cleanup_time_ = kDistantPast;

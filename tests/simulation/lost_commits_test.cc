@@ -1,0 +1,317 @@
+// All controllers return with old disks, while some other node has seen later commits.
+#include <gmock/gmock.h>
+
+#include "tests/simulation/scenario.h"
+#include "tests/support/random_network.h"
+
+namespace neurocut::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kTimeout = 60s;
+constexpr std::string_view kLossMessage = "the controllers have lost commits";
+
+struct ControllerBackup {
+  std::vector<SimulatedDisk::Image> logs;
+  RegisterValue value;
+};
+
+ControllerBackup BackUpControllers(SimulatedCluster& cluster) {
+  ControllerBackup backup{.value = cluster.consensus().value()};
+  for (const NodeId node : cluster.topology().ListControllers()) {
+    backup.logs.push_back(cluster.GetMachine(node).disk.CopyImage());
+  }
+  return backup;
+}
+
+std::vector<NodeId> ListRole(const SimulatedCluster& cluster, Role role) {
+  std::vector<NodeId> nodes = cluster.ListNodes();
+  std::erase_if(nodes, [&](NodeId node) { return cluster.topology().GetRole(node) != role; });
+  return nodes;
+}
+
+// Restarts the controllers from `backup`, and `other_nodes` from their own disks. Returns the
+// controllers' data that was replaced.
+ControllerBackup RestoreControllers(Scheduler& scheduler, SimulatedCluster& cluster,
+                                    const ControllerBackup& backup,
+                                    const std::vector<NodeId>& other_nodes = {}) {
+  const std::vector<NodeId> controllers = cluster.topology().ListControllers();
+  for (const NodeId node : other_nodes) cluster.Kill(node, Crash::kProcess, 500ms);
+  for (const NodeId node : controllers) {
+    cluster.Kill(node, Crash::kProcess, scheduler.DrawDuration(200ms, 3s));
+  }
+  scheduler.RunFor(100ms);
+  ControllerBackup replaced = BackUpControllers(cluster);
+  cluster.consensus().RestoreValue(backup.value);
+  for (size_t index = 0; index < controllers.size(); ++index) {
+    cluster.GetMachine(controllers[index]).disk.RestoreImage(backup.logs[index]);
+  }
+  return replaced;
+}
+
+// Has no checkers, because they reject the forks that some cases need. The parameter is the seed.
+class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
+ protected:
+  LostCommitsTest() {
+    cluster_.AddObserver(*this);
+    TrainBatches(3);
+    backup_ = BackUpControllers(cluster_);
+  }
+
+  void OnDecision(const wire::Decision& /*decision*/, bool /*is_late*/) override { ++write_count_; }
+
+  template <typename Reply, typename Call>
+  StatusOr<Reply> CallGateway(uint32_t index, const Call& call) {
+    auto result = std::make_shared<std::optional<StatusOr<Reply>>>();
+    const NodeId node = topology_.GetGateway(index);
+    scheduler_.RunUntil([&] { return cluster_.IsUp(node); }, kTimeout);
+    cluster_.CallGateway(node, [call, result](GatewayService& gateway) {
+      call(gateway, [result](StatusOr<Reply> reply) { *result = std::move(reply); });
+    });
+    scheduler_.RunUntil([&] { return result->has_value(); }, kTimeout);
+    return result->value_or(absl::InternalError("no reply; " + scheduler_.failure()));
+  }
+
+  Status TrainBatch(uint32_t gateway_index) {
+    const TrainRequest request{"producer", next_sequence_++, rows_, std::string(1, 1)};
+    return CallGateway<TrainReply>(
+               gateway_index,
+               [request](auto& gateway, const auto& on_reply) { gateway.Train(request, on_reply); })
+        .status();
+  }
+
+  Status ScoreRow(uint32_t gateway_index) {
+    return CallGateway<ScoreReply>(
+               gateway_index,
+               [this](auto& gateway, const auto& on_reply) { gateway.Score({rows_, 1}, on_reply); })
+        .status();
+  }
+
+  StatusReply GetStatus(uint32_t gateway_index) {
+    return CallGateway<StatusReply>(
+               gateway_index,
+               [](auto& gateway, const auto& on_reply) { gateway.GetStatus(on_reply); })
+        .value_or(StatusReply());
+  }
+
+  void TrainBatches(int batch_count) {
+    const TimePoint deadline = scheduler_.now() + kTimeout;
+    while (batch_count > 0 && scheduler_.now() < deadline && scheduler_.failure().empty()) {
+      if (TrainBatch(0).ok()) --batch_count;
+      scheduler_.RunFor(5ms);
+    }
+    EXPECT_EQ(batch_count, 0) << TrainBatch(0);
+  }
+
+  void WaitForCheckpoint() {
+    const uint64_t version = GetHead().version();
+    EXPECT_TRUE(
+        scheduler_.RunUntil([&] { return GetHead().checkpoint().version() > version; }, kTimeout));
+  }
+
+  const wire::Record& GetHead() const { return cluster_.decision().record(); }
+
+  std::vector<NodeId> ListNodesExcept(std::optional<NodeId> witness) const {
+    std::vector<NodeId> nodes = cluster_.ListNodes();
+    std::erase(nodes, witness);
+    return nodes;
+  }
+
+  void LoseCommits(const std::vector<NodeId>& restarted_nodes) {
+    RestoreControllers(scheduler_, cluster_, backup_, restarted_nodes);
+    write_count_ = 0;
+  }
+
+  void ExpectRefusals(uint32_t gateway_index, Duration duration) {
+    const TimePoint end_time = scheduler_.now() + duration;
+    while (scheduler_.now() < end_time) {
+      ASSERT_EQ(scheduler_.failure(), "");
+      ASSERT_FALSE(ScoreRow(gateway_index).ok());
+      ASSERT_FALSE(TrainBatch(gateway_index).ok());
+      scheduler_.RunFor(100ms);
+    }
+  }
+
+  void ExpectStop(std::string_view witness_name) {
+    for (uint32_t index = 0; index < topology_.gateway_count; ++index) {
+      const StatusReply status = GetStatus(index);
+      EXPECT_FALSE(status.current);
+      ASSERT_TRUE(status.report);
+      EXPECT_EQ(status.report->phase(), "blocked");
+      const std::string expected = fmt::format("{}: {}", kLossMessage, witness_name);
+      EXPECT_THAT(status.report->detail(), HasSubstr(expected));
+      for (const Status& error : {ScoreRow(index), TrainBatch(index)}) {
+        EXPECT_TRUE(absl::IsUnavailable(error));
+        EXPECT_THAT(GetMessage(error), HasSubstr(expected));
+      }
+    }
+  }
+
+  void ExpectStopBeforeAnyWrite(std::string_view witness_name) {
+    ExpectRefusals(0, 10s);
+    ExpectStop(witness_name);
+    EXPECT_EQ(write_count_, 0);
+  }
+
+  // The cluster forks while `witness` is cut off. Returns a second before the cut ends.
+  void ForkWithout(NodeId witness, int lost_batch_count, Duration lost_duration,
+                   Duration cut_duration) {
+    std::vector<SimulatedDisk::Image> server_disks;
+    for (const NodeId server : ListRole(cluster_, Role::kServer)) {
+      server_disks.push_back(cluster_.GetMachine(server).disk.CopyImage());
+    }
+    TrainBatches(lost_batch_count);
+    scheduler_.RunFor(lost_duration);
+    lost_version_ = GetHead().version();
+    const std::vector<NodeId> others = ListNodesExcept(witness);
+    const TimePoint end_time = scheduler_.now() + cut_duration;
+    cluster_.network().AddCut({witness}, others, CutKind::kReset, cut_duration);
+    cluster_.network().AddCut(others, {witness}, CutKind::kReset, cut_duration);
+    LoseCommits(others);
+    for (const NodeId server : ListRole(cluster_, Role::kServer)) {
+      if (server != witness)
+        cluster_.GetMachine(server).disk.RestoreImage(server_disks[server.value()]);
+    }
+    TrainBatches(3);
+    ASSERT_LT(scheduler_.now(), end_time - 1s);
+    scheduler_.RunFor(end_time - 1s - scheduler_.now());
+  }
+
+  const std::unique_ptr<Network> model_ = MakeScenarioModel(1);
+  Scheduler scheduler_{static_cast<uint64_t>(GetParam()), nullptr};
+  SimulatedCluster cluster_{scheduler_, *model_, {}};
+  const Topology& topology_ = cluster_.topology();
+  Random row_random_{1};
+  const std::string rows_ = MakeRandomRows(model_->settings(), 1, row_random_).rows.Encode();
+  ControllerBackup backup_;
+  uint64_t next_sequence_ = 0;
+  uint64_t lost_version_ = 0;
+  int write_count_ = 0;  // To the register, since the loss.
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostCommitsTest, testing::Range(1, 4));
+
+TEST_P(LostCommitsTest, OnlyGatewaysKeepRunning) {
+  TrainBatches(10);
+  LoseCommits(ListRole(cluster_, Role::kServer));
+  for (const NodeId server : ListRole(cluster_, Role::kServer)) {
+    cluster_.GetMachine(server).disk.RestoreImage({});
+  }
+  ExpectStopBeforeAnyWrite("gateway-");
+}
+
+TEST_P(LostCommitsTest, GatewaysAndServersKeepRunning) {
+  TrainBatches(40);
+  LoseCommits({});
+  ExpectStopBeforeAnyWrite("");
+}
+
+TEST_P(LostCommitsTest, OneBatchIsLostAndOneGatewaySawIt) {
+  ASSERT_TRUE(TrainBatch(1).ok());
+  LoseCommits(ListNodesExcept(topology_.GetGateway(1)));
+  ExpectStopBeforeAnyWrite("gateway-1");
+}
+
+TEST_P(LostCommitsTest, EmptyStepsAreLostAndOneServerSawThem) {
+  scheduler_.RunFor(500ms);
+  LoseCommits(ListNodesExcept(NodeId(4)));
+  ExpectStopBeforeAnyWrite("server-4");
+}
+
+TEST_P(LostCommitsTest, RestartedServersHaveNewerCheckpoints) {
+  TrainBatches(1);
+  WaitForCheckpoint();
+  LoseCommits(cluster_.ListNodes());
+  ExpectStopBeforeAnyWrite("server-");
+}
+
+TEST_P(LostCommitsTest, ControllersAreEmpty) {
+  backup_ = {.logs = std::vector<SimulatedDisk::Image>(topology_.controller_count)};
+  LoseCommits({});
+  ExpectStopBeforeAnyWrite("");
+}
+
+TEST_P(LostCommitsTest, StopLastsUntilAllControllersRestart) {
+  scheduler_.RunFor(500ms);
+  LoseCommits({});
+  ExpectStopBeforeAnyWrite("");
+  for (const NodeId node : cluster_.ListNodes()) {
+    cluster_.Kill(node, Crash::kProcess, 100ms);
+    scheduler_.RunFor(1s);
+  }
+  ExpectStopBeforeAnyWrite("");
+  for (const NodeId node : topology_.ListControllers()) cluster_.Kill(node, Crash::kProcess, 1s);
+  TrainBatches(3);
+  EXPECT_TRUE(ScoreRow(1).ok());
+}
+
+TEST_P(LostCommitsTest, LateGatewayIsAheadOfTheFork) {
+  ForkWithout(topology_.GetGateway(1), 3, 20s, 10s);
+  ASSERT_LT(GetHead().version() + 50, lost_version_);
+  ExpectRefusals(1, 3s);
+  ExpectStop("gateway-1");
+}
+
+TEST_P(LostCommitsTest, LateGatewayIsWithinTheForkedLog) {
+  ForkWithout(topology_.GetGateway(1), 1, 20s, 10s);
+  // The cut is extended until the fork has just passed the lost version.
+  cluster_.set_interceptor([this](NodeId sender, NodeId, wire::Envelope&) {
+    return sender != topology_.GetGateway(1) || GetHead().version() > lost_version_;
+  });
+  ExpectRefusals(1, 30s);
+  ExpectStop("gateway-1");
+  EXPECT_GT(GetHead().version(), lost_version_);
+  EXPECT_LT(GetHead().previous_checkpoint().version() + 2, lost_version_);
+}
+
+TEST_P(LostCommitsTest, LateGatewayPrecedesTheTrimmedLog) {
+  ForkWithout(topology_.GetGateway(1), 1, 300ms, 30s);
+  ASSERT_GT(GetHead().previous_checkpoint().version(), lost_version_ + 100);
+  // This batch is submitted as soon as the cut ends.
+  EXPECT_FALSE(TrainBatch(1).ok());
+  ExpectStop("gateway-1");
+}
+
+TEST_P(LostCommitsTest, LateServerPrecedesTheTrimmedLog) {
+  ForkWithout(NodeId(2), 1, 300ms, 30s);
+  ASSERT_GT(GetHead().previous_checkpoint().version(), lost_version_ + 100);
+  scheduler_.RunFor(2s);
+  ExpectStop("server-2");
+}
+
+TEST_P(LostCommitsTest, LateServerHasOnlyItsCheckpointsAndKeepsThem) {
+  ForkWithout(NodeId(2), 1, 5s, 30s);
+  cluster_.Kill(NodeId(2), Crash::kProcess, 100ms);
+  const SimulatedDisk::Image checkpoints = cluster_.GetMachine(NodeId(2)).disk.CopyImage();
+  scheduler_.RunFor(2s);
+  ExpectStop("server-2");
+  EXPECT_TRUE(cluster_.GetMachine(NodeId(2)).disk.CopyImage() == checkpoints);
+}
+
+TEST(LostCommitsScenarioTest, RestoringTheNewestDisksResumesWithEveryPromiseKept) {
+  RunScenario({}, [](Simulation& run) {
+    const ControllerBackup old_backup = BackUpControllers(run.cluster);
+    run.scheduler.RunFor(run.scheduler.DrawDuration(200ms, 8s));
+    const ControllerBackup newest_backup = RestoreControllers(
+        run.scheduler, run.cluster, old_backup, ListRole(run.cluster, Role::kServer));
+    run.scheduler.RunFor(10s);
+    EXPECT_THAT(run.clients.DescribeStatus(), HasSubstr(kLossMessage));
+    RestoreControllers(run.scheduler, run.cluster, newest_backup);
+  });
+}
+
+TEST(LostCommitsScenarioTest, FailoverDoesNotWaitForSilentNodes) {
+  RunScenario({}, [](Simulation& run) {
+    run.cluster.Kill(NodeId(0), Crash::kPower, 8s);
+    run.cluster.Kill(run.cluster.topology().GetGateway(0), Crash::kPower, 8s);
+    run.scheduler.RunFor(3s);
+    run.history.TakeMaxCommitGap();
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 10ms);
+    run.scheduler.RunFor(3s);
+    EXPECT_LT(run.history.TakeMaxCommitGap(), 400ms);
+  });
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
