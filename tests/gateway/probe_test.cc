@@ -116,9 +116,15 @@ TEST_F(ProbeTest, GrpcHealthWatchReportsEachChangeAndEndsWithADrain) {
 
 TEST_F(ProbeTest, AConnectionWithoutATokenHoldsFewWatches) {
   GrpcClient client(GetEndpoint());
-  for (int count = 0; count < 32; ++count) StartHealthCall(client, "Watch", "");
-  EXPECT_EQ(client.ReceiveStatusCode(StartHealthCall(client, "Watch", "")),
-            static_cast<int>(kResourceExhausted));
+  // A refused call frees its memory, so a later one may be accepted.
+  int refused_count = 0;
+  for (int index = 0; index < 33; ++index) {
+    auto& call = StartHealthCall(client, "Watch", "");
+    if (client.ReceiveMessage<grpc::health::v1::HealthCheckResponse>(call)) continue;
+    EXPECT_EQ(client.ReceiveStatusCode(call), static_cast<int>(kResourceExhausted));
+    ++refused_count;
+  }
+  EXPECT_GT(refused_count, 0);
 }
 
 }  // namespace
