@@ -84,6 +84,7 @@ StatusOr<bool> Partition::ComputeStagingSlice(ThreadPool& threads) {
   if (!step_writer_) return true;
   StatusOr<bool> is_complete = step_writer_->ComputeSlice(threads);
   if (!is_complete.ok()) {
+    if (!step_writer_->has_written_all()) overwritten_hashes_.clear();
     DiscardStagedVersion();
   } else if (*is_complete) {
     step_writer_.reset();

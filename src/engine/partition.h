@@ -60,7 +60,7 @@ class Partition {
   // staged version, and discards it on a failure.
   StatusOr<bool> ComputeStagingSlice(ThreadPool& threads);
   // By range, the sums from AddOverwrittenHashes of the cells that were written since StageDeltas.
-  // They outlast a failure.
+  // They outlast a value that is out of range, and are empty after any other failure.
   std::span<const uint64_t> overwritten_hashes() const { return overwritten_hashes_; }
   // Does any remaining slices, and makes the staged version the newest.
   Status PromoteStagedVersion();

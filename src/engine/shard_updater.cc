@@ -114,7 +114,7 @@ Status ShardUpdater::Range::ComputeSlice() {
   const ParameterIndex last_index = gradients.back().index;
   if (last_index >= store.cells.size()) return MakeInvalidIndexError(last_index);
   const Cell* const cells = store.cells.data();
-  Appender appender(differences, 2 * gradients.size());
+  Appender appender(differences, 2 * gradients.size() + 1);
   const auto set_cell = [&](NeuronField field, ParameterIndex index, Cell cell, float value) {
     AppendDifference(appender, index, cell.value, value);
     digest_changes[index / kCellsPerRange] +=
@@ -138,6 +138,12 @@ Status ShardUpdater::Range::ComputeSlice() {
           ApplyAdagrad({cell.value, square_sum.value}, sum, layer.output_rate);
       set_cell(kOutputWeightField, index, cell, updated.value);
       set_cell(kSquareSumField, index + 1, square_sum, updated.square_sum);
+      // The new weight depends on the square sum, so the overwritten hashes must cover that.
+      appender.AppendIf(
+          CellDifference::Compute(index + 1, square_sum.value, updated.square_sum).difference ==
+                  0 &&
+              updated.value != cell.value,
+          index + 1, 0U);
     } else if (field == kBiasField && layer_index > 0) {
       set_cell(kBiasField, index, cell,
                ApplyClippedSgd(cell.value, sum, layer.bias_rate, layer.clip,

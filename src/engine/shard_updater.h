@@ -24,7 +24,8 @@ class ShardUpdater {
   // results are complete. Fails on malformed gradients.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
 
-  // Omits the parameters whose value stays the same. Call it once.
+  // Omits the parameters whose value stays the same, except a changed weight's square sum. Call it
+  // once.
   std::string TakeDelta();
   // What the changes add to the digest.
   Digest digest_change() const;

@@ -34,7 +34,9 @@ StatusOr<bool> StepWriter::ComputeSlice(ThreadPool& threads) {
   }
   RETURN_IF_ERROR(WriteDifferences(
       merger_->TakeDifferences(kChangesPerSlice * threads.thread_count()), threads));
-  return step_.old_values().size() == merger_->difference_count();
+  if (!has_written_all()) return false;
+  RETURN_IF_ERROR(value_status_);
+  return true;
 }
 
 std::vector<StepWriter::Chunk> StepWriter::PlanChunks(std::span<const CellDifference> differences) {
@@ -71,8 +73,10 @@ Status StepWriter::WriteDifferences(std::span<const CellDifference> differences,
                                       store_, chunk.new_values);
     dirty_cells_.MarkCells({chunk.new_values, chunk.differences.size()});
   });
-  if (!std::ranges::all_of(chunks, &Chunk::is_valid)) return store_.ValidateChanges(new_values_);
-  bias_bounds_.RecordChanges(new_values_, store_);
+  if (!std::ranges::all_of(chunks, &Chunk::is_valid)) {
+    value_status_.Update(store_.ValidateChanges(new_values_));
+  }
+  if (value_status_.ok()) bias_bounds_.RecordChanges(new_values_, store_);
   return OkStatus();
 }
 

@@ -29,6 +29,10 @@ class StepWriter {
   // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Fails with
   // kDataLoss on invalid deltas; the caller must then restore the cells.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
+  // A value out of range fails only the last slice, so that the hashes can show its cause.
+  bool has_written_all() const {
+    return is_merged_ && step_.old_values().size() == merger_->difference_count();
+  }
 
  private:
   // The work of one task. No two chunks of a slice share a block of DirtyCells.
@@ -53,6 +57,7 @@ class StepWriter {
   std::span<uint64_t> overwritten_hashes_;
   std::optional<DeltaMerger> merger_;
   bool is_merged_ = false;
+  Status value_status_;              // The first value that was out of range.
   ParameterIndex last_index_ = 0;    // Of the last planned chunk.
   ScratchArray<Change> new_values_;  // Of one slice.
 };

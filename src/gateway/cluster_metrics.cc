@@ -112,6 +112,8 @@ void AddServerMetrics(const wire::ClusterReport& report, const Topology& topolog
   add_family("server_busy_ratio", "Recent share of time that the server spent computing.",
              &wire::NodeReport::busy_fraction);
   add_family("server_visits_total", "Connections visited.", &wire::NodeReport::visit_count);
+  add_family("server_corruptions_total", "Times that the server found its memory corrupt.",
+             &wire::NodeReport::corruption_count);
   add_family("server_sent_bytes_total", "Bytes sent to other nodes.",
              &wire::NodeReport::sent_bytes);
   add_family("server_parameter_bytes", "Memory of the server's partition.",

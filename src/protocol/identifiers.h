@@ -27,6 +27,12 @@ namespace neurocut {
 // No attempt made the initial state, and epochs start at 1.
 inline bool IsInitialState(const wire::StateId& state) { return state.attempt().epoch() == 0; }
 
+// Set in the attempt number of each state of a replay that has diverged; no record names those.
+inline constexpr uint64_t kDivergedStateBit = uint64_t{1} << 63;
+inline bool IsDivergedState(const wire::StateId& state) {
+  return (state.attempt().number() & kDivergedStateBit) != 0;
+}
+
 inline wire::StateId MakeInitialState(const ModelSettings& settings) {
   wire::StateId state;
   state.set_version(settings.initial_version.value());

@@ -131,6 +131,14 @@ TEST_F(CheckpointStoreTest, KeepsTheAncestorsOfNeededCheckpoints) {
   EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(GetName(40)));
 }
 
+TEST_F(CheckpointStoreTest, RemovesCheckpointsBetweenRetainedOnes) {
+  ASSERT_TRUE(Write(MakeState(40), std::nullopt));
+  store_->RemoveBefore(Version(40), {Version(20)});
+  environment_.RunAllJobs();
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(20, 40));
+  EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(GetName(10), GetName(20), GetName(40)));
+}
+
 TEST_F(CheckpointStoreTest, FullDiskIsReportedUntilAWriteSucceeds) {
   disk_.set_full(true);
   EXPECT_FALSE(Write(MakeState(40), MakeState(30)));

@@ -25,7 +25,10 @@ bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
   EXPECT_TRUE(snapshot.is_last());
   wire::StateId next_state;
   next_state.set_version(snapshot.state().version() + 1);
-  replica.Append({next_state}, {});
+  ReplicaState state{next_state};
+  state.range_changes.mutable_overwritten_hashes()->Resize(
+      replica.partition().store().range_count(), 0);
+  EXPECT_TRUE(replica.Append(state, {}).ok());
 
   const auto connection_count = static_cast<int64_t>(replica.partition().connection_count());
   environment.AdvanceTime(3s + connection_count * digest_time_per_connection);

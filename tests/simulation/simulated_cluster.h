@@ -46,6 +46,8 @@ class SimulatedCluster final : private ProcessHost {
   SimulatedRegister& consensus() { return consensus_; }
   Machine& GetMachine(NodeId node) { return machines_[node.value()]; }
   bool IsUp(NodeId node) const { return processes_[node.value()] != nullptr; }
+  // Requires IsUp(node).
+  Node& GetNode(NodeId node) { return processes_[node.value()]->node(); }
   std::vector<NodeId> ListNodes() const;
   // The register's value.
   const wire::Decision& decision() const { return decision_; }

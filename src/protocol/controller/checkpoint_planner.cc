@@ -73,6 +73,22 @@ bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) con
   return false;
 }
 
+bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
+                                           bool requires_scrub) const {
+  if (IsInitialState(checkpoint.state())) return true;
+  const Topology& topology = environment_.topology();
+  const uint64_t min_version = requires_scrub ? checkpoint.state().version() : 0;
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    const auto is_holder = [&](NodeId server) {
+      return membership_.HoldsCheckpoint(server, partition, checkpoint.state()) &&
+             membership_.FindStatus(server)->scrubbed_checkpoint_version() >= min_version;
+    };
+    if (std::ranges::none_of(topology.ListGroupMembers(partition), is_holder)) return false;
+  }
+  return true;
+}
+
 bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partitions) const {
   return std::ranges::any_of(partitions, [this](PartitionId partition) {
     return std::ranges::any_of(environment_.topology().ListGroupMembers(partition),
@@ -128,8 +144,27 @@ void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
 void CheckpointPlanner::FillRecord(wire::Record& record) {
   if (!is_target_complete_ || is_target_committed_) return;
   is_target_committed_ = true;
-  *record.mutable_previous_checkpoint() = record.checkpoint();
+  if (fallback_candidate_.version() <= record.previous_checkpoint().version() ||
+      !IsHeldInEveryGroup(fallback_candidate_, /*requires_scrub=*/false) ||
+      IsHeldInEveryGroup(record.checkpoint(), /*requires_scrub=*/true)) {
+    fallback_candidate_ = record.checkpoint();
+  }
+  if (IsHeldInEveryGroup(fallback_candidate_, /*requires_scrub=*/true)) {
+    *record.mutable_previous_checkpoint() = fallback_candidate_;
+  }
   *record.mutable_checkpoint() = *target_;
+}
+
+void CheckpointPlanner::FillRetention(const wire::Record& head, wire::Directive& directive) const {
+  directive.set_oldest_needed_version(head.previous_checkpoint().state().version());
+  directive.set_fallback_candidate_version(fallback_candidate_.state().version());
+  directive.set_newest_complete_version(head.checkpoint().state().version());
+}
+
+void CheckpointPlanner::Reset() {
+  fallback_candidate_.Clear();
+  target_.reset();
+  is_target_committed_ = true;
 }
 
 bool CheckpointPlanner::IsWriter(NodeId server) const {

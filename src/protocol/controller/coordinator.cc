@@ -261,7 +261,34 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::S
   attempt_.emplace(environment_, settings_, std::move(plan), timing_);
 }
 
+// A coordinator that can only send finds every server outside its own zone silent. Its write would
+// still reach etcd, and commit a state that only the cut-off servers hold.
+bool Coordinator::MayCommit() const {
+  return peers_.IsPublished(Version(head_->version())) &&
+         peers_.HasHeardMajorityAfter(last_exclusion_time_);
+}
+
+// An attempt without batches gives the replayed state the next version.
+TimePoint Coordinator::AdvanceCorrection() {
+  if (!attempt_) {
+    wire::Record base = recovery_.position();
+    base.set_version(head_->version());
+    StartAttempt(base, {}, nullptr);
+    return environment_.GetTime();
+  }
+  if (!attempt_->is_prepared() || !MayCommit()) return kDistantFuture;
+  // A waiting step's segments were proposed for the version that the correction takes.
+  if (step_) std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
+  checkpoints_.Reset();
+  wire::Record record = MakeNextRecord();
+  recovery_.FillCorrection(record);
+  *record.mutable_state() = attempt_->plan().result;
+  Commit(std::move(record));
+  return kDistantFuture;
+}
+
 TimePoint Coordinator::AdvanceReplay() {
+  if (recovery_.NeedsCorrection(*head_)) return AdvanceCorrection();
   const Recovery::ReplayStep* step = recovery_.GetNextStep();
   if (step == nullptr) return kDistantFuture;
   if (!attempt_) {
@@ -269,11 +296,13 @@ TimePoint Coordinator::AdvanceReplay() {
     return environment_.GetTime();
   }
   if (!attempt_->is_prepared()) return kDistantFuture;
-  if (const Status status = recovery_.VerifyStep(settings_, attempt_->result()); !status.ok()) {
-    environment_.Halt(status);
+  const StatusOr<bool> is_accepted = recovery_.AcceptStep(settings_, attempt_->result());
+  if (!is_accepted.ok()) {
+    environment_.Halt(is_accepted.status());
     return kDistantFuture;
   }
   attempt_.reset();
+  if (!*is_accepted) return environment_.GetTime();
   failed_attempt_count_ = 0;
   membership_.FinishAttempt(step->record.state());
   membership_.StartAdmissionDelays();
@@ -292,10 +321,7 @@ TimePoint Coordinator::AdvanceStep() {
     if (now < start_time) return start_time;
     ProposeStep();
   }
-  // A coordinator that can only send finds every server outside its own zone silent. Its write
-  // would still reach etcd, and commit a state that only the cut-off servers hold.
-  const bool may_commit =
-      peers_.IsPublished(head_version) && peers_.HasHeardMajorityAfter(last_exclusion_time_);
+  const bool may_commit = MayCommit();
   if (!step_) {
     if (!may_commit) return kDistantFuture;
     step_start_time_ = now;
@@ -370,6 +396,11 @@ void Coordinator::FinishCommit() {
   last_commit_time_ = environment_.GetTime();
   membership_.StartAdmissionDelays();
   reporter_.ObserveCommitEnd(Version(head_->version()));
+  if (recovery_.is_active()) {
+    recovery_.FinishCorrection(*head_);
+    membership_.FinishAttempt(head_->state());
+    attempt_.reset();
+  }
   if (!step_) return;
   NotifyGateways(environment_, *head_);
   step_->AnswerBatches(settings_, attempt_->result(), queue_);

@@ -54,7 +54,9 @@ class Coordinator {
   void WithdrawStep();
   void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
                     const wire::StateId* replayed_state);
+  bool MayCommit() const;
   TimePoint AdvanceReplay();
+  TimePoint AdvanceCorrection();
   TimePoint AdvanceStep();
   void ProposeStep();
   void CommitStep();

@@ -16,7 +16,7 @@ wire::Envelope DirectiveBuilder::BuildDirective(NodeId server, const wire::Stamp
   for (const NodeId source : ChooseSources(server)) directive.add_sources(source.value());
   if (head != nullptr) {
     *directive.mutable_head() = MakeRecordId(*head);
-    directive.set_oldest_needed_version(head->previous_checkpoint().state().version());
+    checkpoints_.FillRetention(*head, directive);
   }
   recovery_.FillDirective(server, directive);
   if (!recovery_.is_active()) checkpoints_.FillDirective(server, directive);

@@ -33,7 +33,7 @@ bool HistoryGuard::IsReporting(NodeId node) const {
 
 bool HistoryGuard::CheckServer(NodeId server, const wire::ServerStatus& status) {
   const auto check_state = [&](const wire::StateId& state) {
-    return IsInitialState(state) || CheckClaim(server, state);
+    return IsInitialState(state) || IsDivergedState(state) || CheckClaim(server, state);
   };
   return CheckRecord(server, status.seen_record()) && check_state(status.state()) &&
          std::ranges::all_of(status.checkpoints(), check_state, &wire::HeldCheckpoint::state);

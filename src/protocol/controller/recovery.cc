@@ -1,6 +1,7 @@
 #include "protocol/controller/recovery.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/timing.h"
 
@@ -12,6 +13,21 @@ namespace {
 constexpr Duration kSilentServerTimeout = 3s;
 // Replay is faster with every model replica, so it waits this long for the last servers to load.
 constexpr Duration kRestoreStragglerTimeout = 3s;
+
+// The new id keeps the step's result apart from the committed state. Rejected batches are removed,
+// since other parameters could bring them within the work limit.
+void MarkDiverged(Recovery::ReplayStep& step, uint64_t random_bits) {
+  step.is_diverged = true;
+  step.record.mutable_state()->mutable_attempt()->set_number(random_bits | kDivergedStateBit);
+  for (int segment_index = 0; wire::Segment & segment : *step.segments) {
+    const auto& rejected_batches = step.record.segments(segment_index++).rejected_batches();
+    for (const uint32_t index : std::views::reverse(rejected_batches)) {
+      segment.mutable_batches()->DeleteSubrange(index, 1);
+    }
+  }
+  std::erase_if(*step.segments,
+                [](const wire::Segment& segment) { return segment.batches().empty(); });
+}
 
 }  // namespace
 
@@ -105,6 +121,8 @@ bool Recovery::StartRestore(const wire::Record& head) {
                      fmt::format("recovering version {} from the checkpoint at version {}",
                                  head.version(), checkpoint.version()));
     position_ = *log_.FindRecord(Version(checkpoint.version()));
+    if (checkpoint.state() != checkpoint_.state()) diverged_version_.reset();
+    checkpoint_ = checkpoint;
     is_restoring_ = true;
     next_step_ = prefetched_step_ = nullptr;
     detail_.clear();
@@ -162,7 +180,7 @@ std::shared_ptr<Recovery::ReplayStep> Recovery::ReadStepAfter(Version version) {
 
 const Recovery::ReplayStep* Recovery::GetNextStep() {
   // A damaged segment is read again once the log has repaired it.
-  if (next_step_ && next_step_->segments &&
+  if (next_step_ && next_step_->segments && !next_step_->is_diverged &&
       std::cmp_not_equal(next_step_->segments->size(), next_step_->record.segments_size())) {
     next_step_ = nullptr;
   }
@@ -171,18 +189,56 @@ const Recovery::ReplayStep* Recovery::GetNextStep() {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());
   if (!next_step_ || !next_step_->segments) return nullptr;
   if (!prefetched_step_) prefetched_step_ = ReadStepAfter(Version(next_step_->record.version()));
+  if (diverged_version_ && next_step_->record.version() >= *diverged_version_ &&
+      !next_step_->is_diverged) {
+    MarkDiverged(*next_step_, environment_.DrawRandomBits());
+  }
   return next_step_.get();
 }
 
-Status Recovery::VerifyStep(const ModelSettings& settings, const AttemptResult& result) const {
-  const wire::Record& committed = next_step_->record;
+StatusOr<bool> Recovery::AcceptStep(const ModelSettings& settings, const AttemptResult& result) {
+  wire::Record& record = next_step_->record;
   wire::Record replayed;
   RETURN_IF_ERROR(
       FillRecord(settings, *position_, *next_step_->segments, result, replayed).status());
-  if (replayed.digest() == committed.digest()) return OkStatus();
-  return MakeError(StatusCode::kDataLoss,
-                   "replaying version {} gave digest {:016x}, but {:016x} was committed",
-                   committed.version(), replayed.digest(), committed.digest());
+  if (next_step_->is_diverged) {
+    record.set_digest(replayed.digest());
+    SetGlobalParameters(record, GetGlobalParameters(replayed));
+    if (replayed.applied_rows() != record.applied_rows()) {
+      environment_.Log(
+          Severity::kWarning,
+          fmt::format("{} rows of version {} now exceed the work limit, and are omitted",
+                      record.applied_rows() - replayed.applied_rows(), record.version()));
+    }
+  }
+  if (replayed.digest() == record.digest()) return true;
+  environment_.Log(
+      Severity::kWarning,
+      fmt::format("replaying version {} gave digest {:016x}, but {:016x} was committed; "
+                  "recomputing the later versions from their batches",
+                  record.version(), replayed.digest(), record.digest()));
+  diverged_version_ = record.version();
+  return false;
+}
+
+bool Recovery::NeedsCorrection(const wire::Record& head) const {
+  for (uint64_t version = position_->version() + 1; version <= head.version(); ++version) {
+    const wire::Record* record = log_.FindRecord(Version(version));
+    if (record == nullptr || !record->segments().empty()) return false;
+  }
+  return true;
+}
+
+void Recovery::FillCorrection(wire::Record& record) const {
+  record.set_digest(position_->digest());
+  SetGlobalParameters(record, GetGlobalParameters(*position_));
+  *record.mutable_checkpoint() = checkpoint_;
+}
+
+void Recovery::FinishCorrection(const wire::Record& head) {
+  position_.reset();
+  environment_.Log(Severity::kWarning,
+                   fmt::format("committed the recomputed model as version {}", head.version()));
 }
 
 void Recovery::FinishStep(const wire::Record& head) {

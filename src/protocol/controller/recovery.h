@@ -14,6 +14,10 @@ namespace neurocut {
 // Rebuilds the committed state when some partition has lost it from the memory of every connected
 // server: all servers return to a checkpoint, and the coordinator replays the log on them. Steps
 // are deterministic, so this is always safe; it only costs time.
+//
+// A step that was committed with corrupt memory replays to another digest. The replay has then
+// diverged: it goes on with the logged batches under new state ids, and the coordinator commits the
+// result as a new version, the correction.
 class Recovery {
  public:
   // The arguments must outlive this object.
@@ -39,13 +43,22 @@ class Recovery {
   struct ReplayStep {
     wire::Record record;
     std::optional<std::vector<wire::Segment>> segments;
+    bool is_diverged = false;
   };
   const ReplayStep* GetNextStep();
   // The record of the state that the servers hold. Requires is_active().
   const wire::Record& position() const { return *position_; }
-  // Fails unless `result`, of replaying GetNextStep(), has the committed digest.
-  Status VerifyStep(const ModelSettings& settings, const AttemptResult& result) const;
+  // `result` is that of replaying GetNextStep(). Returns false if the replay diverges here, and the
+  // step must be repeated under its new id. Fails if the servers did not hold position().
+  StatusOr<bool> AcceptStep(const ModelSettings& settings, const AttemptResult& result);
   void FinishStep(const wire::Record& head);
+
+  // Whether every logged batch has been replayed without reaching the state of `head`. Requires
+  // is_active().
+  bool NeedsCorrection(const wire::Record& head) const;
+  // Gives `record` the replayed parameters, and the checkpoint that they were replayed from.
+  void FillCorrection(wire::Record& record) const;
+  void FinishCorrection(const wire::Record& head);
 
  private:
   bool IsStateLost(const std::vector<PartitionId>& partitions);
@@ -64,6 +77,9 @@ class Recovery {
   Membership& membership_;
   const ConnectivityMonitor& connectivity_;
   std::optional<wire::Record> position_;
+  wire::Checkpoint checkpoint_;  // Where position_ started.
+  // The first version that replays from checkpoint_ to another digest than was committed.
+  std::optional<uint64_t> diverged_version_;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
   std::shared_ptr<ReplayStep> next_step_;

@@ -89,6 +89,7 @@ void AttemptParticipant::HandleDelta(wire::ShardDelta& delta) {
   if (attempt == nullptr) return;
   attempt->deltas.push_back(std::move(*delta.mutable_changes()));
   attempt->digest_change += delta.digest_change();
+  AddRangeChanges(delta.range_changes(), attempt->range_changes);
 }
 
 void AttemptParticipant::HandlePrepared(const wire::Prepared& prepared) {
@@ -165,6 +166,11 @@ void AttemptParticipant::UpdateShard() {
   *delta.mutable_attempt() = newest_id_;
   delta.set_changes(attempt_->updater->TakeDelta());
   delta.set_digest_change(attempt_->updater->digest_change());
+  const std::vector<Digest> digest_changes = attempt_->updater->SumDigestChanges();
+  const std::vector<uint64_t>& hashes = attempt_->updater->overwritten_hashes();
+  wire::RangeChanges& changes = *delta.mutable_range_changes();
+  changes.mutable_digest_changes()->Assign(digest_changes.begin(), digest_changes.end());
+  changes.mutable_overwritten_hashes()->Assign(hashes.begin(), hashes.end());
   environment_.Multicast(attempt_->members, message);
   attempt_->phase = Phase::kCollectingDeltas;
 }
@@ -172,10 +178,19 @@ void AttemptParticipant::UpdateShard() {
 void AttemptParticipant::StageDeltas() {
   const Digest digest = attempt_->base->digest + attempt_->digest_change;
   if (attempt_->phase == Phase::kCollectingDeltas) {
-    replica_.Stage({attempt_->prepare.result(), digest}, std::move(attempt_->deltas));
+    replica_.Stage({attempt_->prepare.result(), digest, std::move(attempt_->range_changes)},
+                   std::move(attempt_->deltas));
     attempt_->phase = Phase::kStaging;
   }
-  if (!CheckSliceResult(replica_.ComputeStagingSlice(threads_))) return;
+  const StatusOr<bool> is_staged = replica_.ComputeStagingSlice(threads_);
+  if (absl::IsAborted(is_staged.status())) {
+    wire::Envelope message;
+    message.mutable_scrub_request()->set_range_index(replica_.mismatched_range());
+    environment_.Multicast(attempt_->members, message);
+    // Declining would blame this server. The scrub shows which one is corrupt.
+    return Abandon();
+  }
+  if (!CheckSliceResult(is_staged)) return;
   wire::Prepared::Entry& entry = *attempt_->report.mutable_prepared()->add_entries();
   entry.set_server(environment_.self().value());
   entry.set_base_digest(attempt_->base->digest);

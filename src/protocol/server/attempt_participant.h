@@ -69,6 +69,7 @@ class AttemptParticipant {
     std::optional<ShardUpdater> updater;
     std::vector<std::string> deltas;
     Digest digest_change = 0;
+    wire::RangeChanges range_changes;
     wire::Envelope report;  // The entries of this server, and of its subtree if it leads one.
     bool reports_directly = false;
   };

@@ -51,10 +51,22 @@ bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) c
   return !FindChain(partition, state).empty();
 }
 
+Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
+  Version version;
+  for (const auto& [key, header] : files_) {
+    if (key.first == partition) version = key.second;
+  }
+  return version;
+}
+
+bool CheckpointStore::IsNeeded(Version version) const {
+  return version >= removal_version_ || std::ranges::count(retained_versions_, version) != 0;
+}
+
 void CheckpointStore::ListCheckpoints(
     google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const {
   for (const auto& [key, header] : files_) {
-    if (key.second < oldest_needed_version_ || !Holds(key.first, header.state())) continue;
+    if (!IsNeeded(key.second) || !Holds(key.first, header.state())) continue;
     wire::HeldCheckpoint& checkpoint = *output.Add();
     checkpoint.set_partition(header.partition());
     *checkpoint.mutable_state() = header.state();
@@ -120,9 +132,13 @@ void CheckpointStore::Acknowledge(NodeId writer, uint64_t stream_id, bool is_fai
 }
 
 void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request) {
+  const auto chain = FindChain(PartitionId(request.partition()), request.state());
+  if (!request.damage_report().empty()) {
+    if (chain.empty()) return;
+    return ReportDamage(GetKey(*chain.back()), absl::DataLossError(request.damage_report()));
+  }
   wire::Envelope message;
   message.mutable_snapshot_reply()->set_transfer_id(request.transfer_id());
-  const auto chain = FindChain(PartitionId(request.partition()), request.state());
   const uint64_t file_index = request.cursor() >> kOffsetBits;
   if (file_index >= chain.size()) return environment_.Send(reader, message);
   const wire::CheckpointHeader& header = *chain[file_index];
@@ -156,6 +172,17 @@ void CheckpointStore::ReportDamage(Key key, const Status& error) {
   report_change_();
 }
 
+void CheckpointStore::WithdrawAfter(PartitionId partition, Version version) {
+  std::erase_if(files_, [&](const auto& file) {
+    return file.first.first == partition && file.first.second > version;
+  });
+  for (auto stream = streams_.begin(); stream != streams_.end();) {
+    const auto& [stream_id, entry] = *stream++;
+    if (GetKey(entry.file->header()).first == partition) DiscardStream(stream_id);
+  }
+  report_change_();
+}
+
 bool CheckpointStore::IsListed(const wire::CheckpointHeader& header) const {
   const auto file = files_.find(GetKey(header));
   return file != files_.end() && file->second.SerializeAsString() == header.SerializeAsString();
@@ -184,21 +211,22 @@ void CheckpointStore::ScrubNextChunkIfDue() {
       });
 }
 
-void CheckpointStore::RemoveBefore(Version version) {
+void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retained_versions) {
   const TimePoint now = environment_.GetTime();
   for (auto stream = streams_.begin(); stream != streams_.end();) {
     const auto& [stream_id, entry] = *stream++;
     if (now - entry.last_write_time > kStreamTimeout) DiscardStream(stream_id);
   }
-  if (version <= oldest_needed_version_) return;
-  oldest_needed_version_ = version;
+  if (version == removal_version_ && retained_versions == retained_versions_) return;
+  removal_version_ = version;
+  retained_versions_ = std::move(retained_versions);
 
   std::set<Key> needed;
   const auto mark_chain = [&](PartitionId partition, const wire::StateId& state) {
     for (const auto* header : FindChain(partition, state)) needed.insert(GetKey(*header));
   };
   for (const auto& [key, header] : files_) {
-    if (key.second >= version) mark_chain(key.first, header.state());
+    if (IsNeeded(key.second)) mark_chain(key.first, header.state());
   }
   for (const auto& [stream_id, stream] : streams_) {
     const wire::CheckpointHeader& header = stream.file->header();

@@ -26,12 +26,17 @@ class CheckpointStore {
   bool has_disk_error() const { return has_disk_error_; }
   // Whether the checkpoint and all its ancestors are on the disk.
   bool Holds(PartitionId partition, const wire::StateId& state) const;
+  // The version of the newest file of `partition`, or 0.
+  Version GetNewestVersion(PartitionId partition) const;
   void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
 
   void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
   void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
-  // Removes the files that no checkpoint of `version` or later needs, and abandoned writes.
-  void RemoveBefore(Version version);
+  // Removes abandoned writes, and the files that only checkpoints before `version` need, unless
+  // those are among `retained_versions`.
+  void RemoveBefore(Version version, std::vector<Version> retained_versions = {});
+  // Stops offering the checkpoints of `partition` after `version`. The files stay on the disk.
+  void WithdrawAfter(PartitionId partition, Version version);
   // Reads one chunk a second, of each file in turn. A damaged file is no longer listed, so the
   // coordinator has it replaced before a recovery needs it.
   void ScrubNextChunkIfDue();
@@ -49,6 +54,7 @@ class CheckpointStore {
   std::vector<const wire::CheckpointHeader*> FindChain(PartitionId partition,
                                                        const wire::StateId& state) const;
   bool IsListed(const wire::CheckpointHeader& header) const;
+  bool IsNeeded(Version version) const;
   void HandlePoll(NodeId writer, uint64_t stream_id);
   void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
   void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
@@ -62,7 +68,9 @@ class CheckpointStore {
   std::function<void()> report_change_;
   bool is_scanned_ = false;
   bool has_disk_error_ = false;
-  Version oldest_needed_version_;
+  // The arguments of RemoveBefore.
+  Version removal_version_;
+  std::vector<Version> retained_versions_;
   std::map<Key, wire::CheckpointHeader> files_;
   std::map<uint64_t, Stream> streams_;  // By stream id.
 

@@ -1,5 +1,6 @@
 #include "protocol/server/replica.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace neurocut {
@@ -9,7 +10,18 @@ namespace {
 // seconds catch up from deltas.
 constexpr Duration kHistoryRetention = 3s;
 
+void AddElements(const google::protobuf::RepeatedField<uint64_t>& terms,
+                 google::protobuf::RepeatedField<uint64_t>& sums) {
+  sums.Resize(std::max(sums.size(), terms.size()), 0);
+  for (int index = 0; index < terms.size(); ++index) sums[index] += terms[index];
+}
+
 }  // namespace
+
+void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum) {
+  AddElements(changes.digest_changes(), *sum.mutable_digest_changes());
+  AddElements(changes.overwritten_hashes(), *sum.mutable_overwritten_hashes());
+}
 
 void Replica::Open(std::unique_ptr<Partition> partition, ReplicaState state) {
   partition_ = std::move(partition);
@@ -24,7 +36,7 @@ std::unique_ptr<Partition> Replica::Close() {
 }
 
 StateHandle Replica::Acquire(const wire::StateId& id) {
-  if (staged_ && staged_->id == id) AddToHistory(*staged_, partition_->PromoteStagedVersion());
+  if (staged_ && staged_->id == id && !PromoteStagedState().ok()) return nullptr;
   for (const HistoryEntry& entry : std::views::reverse(history_)) {
     if (entry.state->id == id) return entry.state;
   }
@@ -40,24 +52,44 @@ StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
 
 void Replica::Stage(ReplicaState state, std::vector<std::string> deltas) {
   partition_->StageDeltas(state.version(), std::move(deltas));
+  state.range_digests = newest()->range_digests;
+  std::ranges::transform(state.range_digests, state.range_changes.digest_changes(),
+                         state.range_digests.begin(), std::plus());
   staged_ = std::move(state);
 }
 
 StatusOr<bool> Replica::ComputeStagingSlice(ThreadPool& threads) {
+  // Acquire discards the staged state if it cannot complete it.
+  if (!staged_) return MakeError(StatusCode::kAborted, "the staged state has been discarded");
   StatusOr<bool> is_complete = partition_->ComputeStagingSlice(threads);
-  if (!is_complete.ok()) staged_.reset();
-  return is_complete;
-}
-
-void Replica::Append(ReplicaState state, std::vector<std::string> deltas) {
-  const Status status = partition_->ApplyDeltas(state.version(), std::move(deltas));
-  AddToHistory(std::move(state), status);
-}
-
-void Replica::AddToHistory(ReplicaState state, const Status& status) {
+  if (is_complete.ok() && !*is_complete) return false;
+  const std::span hashes = partition_->overwritten_hashes();
+  const auto mismatch = std::ranges::mismatch(hashes, staged_->range_changes.overwritten_hashes());
+  const bool has_mismatch = mismatch.in1 != hashes.end();
+  if (is_complete.ok() && !has_mismatch) return true;
   staged_.reset();
-  if (!status.ok()) return environment_.Halt(AddContext(status, "cannot apply a delta"));
-  history_.push_back({std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()});
+  partition_->DiscardStagedVersion();
+  if (!has_mismatch) return is_complete;
+  mismatched_range_ = mismatch.in1 - hashes.begin();
+  return MakeError(StatusCode::kAborted,
+                   "a delta for cell range {} was computed from other values than this replica has",
+                   mismatched_range_);
+}
+
+Status Replica::Append(ReplicaState state, std::vector<std::string> deltas) {
+  Stage(std::move(state), std::move(deltas));
+  return PromoteStagedState();
+}
+
+Status Replica::PromoteStagedState() {
+  ThreadPool calling_thread(1);
+  for (bool is_complete = false; !is_complete;) {
+    ASSIGN_OR_RETURN(is_complete, ComputeStagingSlice(calling_thread));
+  }
+  RETURN_IF_ERROR(partition_->PromoteStagedVersion());
+  history_.push_back({std::make_shared<ReplicaState>(*std::exchange(staged_, std::nullopt)),
+                      environment_.GetTime()});
+  return OkStatus();
 }
 
 void Replica::TrimHistory() {

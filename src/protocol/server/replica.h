@@ -17,10 +17,16 @@ namespace neurocut {
 // A committed state of one partition.
 struct ReplicaState {
   wire::StateId id;
-  Digest digest = 0;  // The partition's share.
+  Digest digest = 0;                 // The partition's share.
+  wire::RangeChanges range_changes;  // Of the deltas that made this state, if any did.
+  // Their sum is `digest`. Stage and Append derive them from `range_changes`.
+  std::vector<Digest> range_digests;
 
   Version version() const { return Version(id.version()); }
 };
+
+// Adds one shard's `changes` to `sum`.
+void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum);
 
 // Keeps its state readable for as long as it exists, unless the replica is closed.
 using StateHandle = std::shared_ptr<const ReplicaState>;
@@ -49,10 +55,13 @@ class Replica {
   // attempt on the same base starts only once the earlier one can no longer commit.
   void Stage(ReplicaState state, std::vector<std::string> deltas);
   // Writes a part of the staged changes, so that promoting them takes no time, and returns true
-  // once all are written. Requires a staged state, and discards it if its changes are malformed.
+  // once all are written. Discards the staged state and fails if the changes are malformed, or with
+  // kAborted if they were computed from other values than this replica holds.
   StatusOr<bool> ComputeStagingSlice(ThreadPool& threads);
-  // Makes a committed successor of the newest state readable. Halts the node on malformed changes.
-  void Append(ReplicaState state, std::vector<std::string> deltas);
+  // The range of cells in which such values were last found.
+  uint32_t mismatched_range() const { return mismatched_range_; }
+  // Makes a committed successor of the newest state readable. Fails like ComputeStagingSlice.
+  Status Append(ReplicaState state, std::vector<std::string> deltas);
 
   // Frees the states that are old and have no handle.
   void TrimHistory();
@@ -63,13 +72,14 @@ class Replica {
     TimePoint creation_time;
   };
 
-  // `status` is the result of making `state` the partition's newest version.
-  void AddToHistory(ReplicaState state, const Status& status);
+  // Does any remaining slices first, and fails like them.
+  Status PromoteStagedState();
 
   Environment& environment_;
   std::unique_ptr<Partition> partition_;
   std::deque<HistoryEntry> history_;    // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> staged_;  // Always based on the newest state.
+  uint32_t mismatched_range_ = 0;
 };
 
 }  // namespace neurocut

@@ -30,6 +30,8 @@ ServerNode::ServerNode(Environment& environment, const Network& network, Directo
           [this] { RequestStatus(); }, std::move(on_loaded)),
       checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
+      scrubber_(environment, replica_, checkpoint_store_,
+                [this] { synchronizer_.LoadInitialNetwork(); }),
       peer_checker_(environment_),
       locator_(environment_.topology()),
       load_{environment_.GetTime()} {
@@ -77,6 +79,8 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
                  : state_source_.HandleSnapshotRequest(sender, message.snapshot_request());
     case wire::Envelope::kSnapshotReply:
       return synchronizer_.HandleSnapshotReply(message.snapshot_reply());
+    case wire::Envelope::kScrubRequest:
+      return scrubber_.HandleRequest(message.scrub_request());
     case wire::Envelope::kExportLease:
       return export_source_.HandleLease(message.export_lease());
     case wire::Envelope::kExportRequest:
@@ -139,7 +143,9 @@ void ServerNode::HandleDirective(NodeId sender, const wire::Directive& directive
   }
   directive_ = directive;
   synchronizer_.HandleDirective(directive);
-  checkpoint_store_.RemoveBefore(Version(directive.oldest_needed_version()));
+  checkpoint_store_.RemoveBefore(Version(directive.newest_complete_version()),
+                                 {Version(directive.oldest_needed_version()),
+                                  Version(directive.fallback_candidate_version())});
   checkpoint_store_.ScrubNextChunkIfDue();
   checkpoint_writer_.HandleDirective(directive);
 }
@@ -161,6 +167,7 @@ TimePoint ServerNode::Advance() {
     replica_.TrimHistory();
   }
   const TimePoint detector_time = environment_.Advance();
+  const TimePoint scrub_time = scrubber_.Advance();
   if (now >= next_status_time_) SendStatus();
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
@@ -170,7 +177,8 @@ TimePoint ServerNode::Advance() {
     compute_time_ += environment_.GetTime() - now;
     return now;
   }
-  return std::min({next_status_time_, detector_time, synchronizer_time, checkpoint_time});
+  return std::min(
+      {next_status_time_, detector_time, synchronizer_time, checkpoint_time, scrub_time});
 }
 
 bool ServerNode::ComputeSlice() {
@@ -186,6 +194,7 @@ void ServerNode::ReleaseReplica() {
   state_source_.DiscardLeases();
   export_source_.DiscardLeases();
   checkpoint_writer_.Reset();
+  scrubber_.Reset();
 }
 
 void ServerNode::RequestStatus() {
@@ -231,6 +240,8 @@ void ServerNode::SendStatus() {
   status.set_is_following(synchronizer_.is_following());
   checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());
   status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
+  status.set_scrubbed_checkpoint_version(scrubber_.GetScrubbedCheckpointVersion().value());
+  report.set_corruption_count(scrubber_.corruption_count());
   status.set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);
   passes_.delays().FillStatus(status);

@@ -14,6 +14,7 @@
 #include "protocol/server/pass_runner.h"
 #include "protocol/server/peer_checker.h"
 #include "protocol/server/replica.h"
+#include "protocol/server/scrubber.h"
 #include "protocol/server/slice_scheduler.h"
 #include "protocol/server/state_source.h"
 #include "protocol/server/synchronizer.h"
@@ -35,6 +36,9 @@ class ServerNode final : public Node {
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;
+
+  // For tests that inject memory errors.
+  Replica& replica() { return replica_; }
 
  private:
   // Counters at the start of the present reporting interval, and the rates of the last one.
@@ -67,6 +71,7 @@ class ServerNode final : public Node {
   Synchronizer synchronizer_;
   CheckpointStore checkpoint_store_;
   CheckpointWriter checkpoint_writer_;
+  Scrubber scrubber_;
   PeerChecker peer_checker_;
   CoordinatorLocator locator_;
 

@@ -57,6 +57,7 @@ void StateSource::Advance() {
     *reply.mutable_after() = lease.state->id;
     *reply.mutable_state() = next->id;
     reply.set_digest(next->digest);
+    *reply.mutable_range_changes() = next->range_changes;
     const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next->version());
     reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
     reply.set_is_newest(next == replica_.newest());

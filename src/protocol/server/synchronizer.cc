@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/range_digests.h"
+
 namespace neurocut {
 namespace {
 
@@ -112,16 +114,18 @@ void Synchronizer::LoadInitialNetwork() {
         ASSIGN_OR_RETURN(auto partition,
                          Partition::Load(network, partition_id, partition_count, threads));
         partition->ReserveStagingMemory();
-        const Digest digest = partition->ComputeDigest(threads);
-        return LoadedPartition{std::move(partition), digest};
+        std::vector<Digest> digests = ComputeRangeDigests(partition->store(), threads);
+        return LoadedPartition{std::move(partition), std::move(digests)};
       },
       [this](StatusOr<LoadedPartition> loaded) {
         if (!loaded.ok()) return environment_.Halt(loaded.status());
         if (on_loaded_) on_loaded_();
         environment_.Log(Severity::kInfo, fmt::format("loaded {} connections",
                                                       loaded->partition->connection_count()));
-        replica_.Open(std::move(loaded->partition),
-                      {MakeInitialState(network_.settings()), loaded->digest});
+        replica_.Open(std::move(loaded->partition), {MakeInitialState(network_.settings()),
+                                                     SumDigests(loaded->range_digests),
+                                                     {},
+                                                     std::move(loaded->range_digests)});
         is_job_running_ = false;
         needs_snapshot_ = false;
         retry_time_ = kDistantPast;
@@ -147,7 +151,15 @@ void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
     return;
   }
   if (reply.state().version() <= reply.after().version()) return;
-  replica_.Append({reply.state(), reply.digest()}, {reply.deltas().begin(), reply.deltas().end()});
+  if (const Status status = replica_.Append({reply.state(), reply.digest(), reply.range_changes()},
+                                            {reply.deltas().begin(), reply.deltas().end()});
+      !status.ok()) {
+    // Either end may be corrupt, and a snapshot is verified as a whole.
+    environment_.Log(Severity::kWarning, GetMessage(status));
+    needs_snapshot_ = true;
+    is_following_ = false;
+    return;
+  }
   if (reply.is_newest() && !is_following_) report_progress_();
   is_following_ = reply.is_newest();
 }
@@ -192,7 +204,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   newest_written_version_ = version;
   if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());
       !status.ok()) {
-    environment_.Log(Severity::kWarning, GetMessage(status));
+    RejectCopy(*transfer_, reply.state(), status);
     return LoadInitialNetwork();
   }
   if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
@@ -202,32 +214,46 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   SendTransferRequest();
 }
 
+void Synchronizer::RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error) {
+  const std::string message =
+      fmt::format("the copy of version {} from {} is wrong: {}", state.version(),
+                  environment_.topology().GetName(transfer.source), GetMessage(error));
+  environment_.Log(Severity::kWarning, message);
+  ++source_rotation_;
+  // A first failure may be due to this server's memory, which each failure replaces.
+  wire::SnapshotRequest& request = *transfer.request.mutable_snapshot_request();
+  if (!std::exchange(has_rejected_copy_, true) || !request.reads_checkpoint()) return;
+  *request.mutable_state() = state;
+  request.set_damage_report(message);
+  environment_.Send(transfer.source, transfer.request);
+}
+
 void Synchronizer::VerifySnapshot(ReplicaState state) {
-  const NodeId source = transfer_->source;
-  transfer_.reset();
+  Transfer transfer = *std::exchange(transfer_, std::nullopt);
   is_job_running_ = true;
   unfinished_partition_->FinishRestore(state.version());
   RunJobWithResult(
       environment_, JobQueue::kCompute,
       [partition = std::move(unfinished_partition_), thread_count = thread_count_]() mutable {
         ThreadPool threads(thread_count);
-        const Digest digest = partition->ComputeDigest(threads);
-        return LoadedPartition{std::move(partition), digest};
+        std::vector<Digest> digests = ComputeRangeDigests(partition->store(), threads);
+        return LoadedPartition{std::move(partition), std::move(digests)};
       },
-      [this, source, state = std::move(state)](LoadedPartition restored) {
+      [this, transfer = std::move(transfer), state = std::move(state)](LoadedPartition restored) {
         is_job_running_ = false;
         retry_time_ = kDistantPast;
-        const std::string origin = fmt::format("version {} from {}", state.id.version(),
-                                               environment_.topology().GetName(source));
-        if (restored.digest != state.digest) {
-          environment_.Log(Severity::kWarning,
-                           fmt::format("the copy of {} has digest {:016x}, expected {:016x}",
-                                       origin, restored.digest, state.digest));
-          ++source_rotation_;
-          return;
+        if (const Digest digest = SumDigests(restored.range_digests); digest != state.digest) {
+          return RejectCopy(
+              transfer, state.id,
+              MakeError(StatusCode::kDataLoss, "its digest is {:016x}, expected {:016x}", digest,
+                        state.digest));
         }
-        environment_.Log(Severity::kInfo, "copied " + origin);
-        replica_.Open(std::move(restored.partition), state);
+        environment_.Log(Severity::kInfo,
+                         fmt::format("copied version {} from {}", state.id.version(),
+                                     environment_.topology().GetName(transfer.source)));
+        has_rejected_copy_ = false;
+        replica_.Open(std::move(restored.partition),
+                      {state.id, state.digest, {}, std::move(restored.range_digests)});
         if (directive_ && directive_->is_restoring()) directive_.reset();
         report_progress_();
       });

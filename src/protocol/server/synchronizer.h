@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "model/network.h"
 #include "protocol/server/replica.h"
@@ -28,24 +29,28 @@ class Synchronizer {
   void HandleDeltaReply(const wire::DeltaReply& reply);
   void HandleSnapshotReply(const wire::SnapshotReply& reply);
   TimePoint Advance();
+  // Closes the replica, frees its memory and starts again. No job may be running, and none is while
+  // the replica is open.
+  void LoadInitialNetwork();
 
  private:
   struct LoadedPartition {
     std::unique_ptr<Partition> partition;
-    Digest digest = 0;
+    std::vector<Digest> range_digests;
   };
   struct Transfer {
     NodeId source;
     wire::Envelope request;
   };
 
-  void LoadInitialNetwork();
   void ChooseRequest();
   void RequestDelta();
   void StartTransfer(NodeId source, bool reads_checkpoint);
   void SendTransferRequest();
   void FailTransfer();
   void VerifySnapshot(ReplicaState state);
+  // `error` says what is wrong with the copy of `state` that `transfer` has delivered.
+  void RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error);
   NodeId ChooseSource(const google::protobuf::RepeatedField<uint32_t>& candidates) const;
 
   Environment& environment_;
@@ -64,6 +69,7 @@ class Synchronizer {
   // overwrites everything that differs from the initial network.
   Version newest_written_version_;
   std::optional<Transfer> transfer_;
+  bool has_rejected_copy_ = false;  // Since the last correct one.
   bool needs_snapshot_ = false;
   bool is_following_ = false;
   uint64_t source_rotation_;

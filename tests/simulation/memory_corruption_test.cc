@@ -1,0 +1,188 @@
+// Bits of a server's memory flip.
+#include "protocol/server/server_node.h"
+#include "tests/simulation/scenario.h"
+#include "tests/support/random_network.h"
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr std::string_view kDetectionMessage = "discarding a corrupt replica";
+constexpr std::string_view kRecoveryMessage = "recovering version";
+constexpr std::string_view kDivergenceMessage = "recomputing the later versions";
+
+class LogRecorder final : public Observer {
+ public:
+  explicit LogRecorder(SimulatedCluster& cluster) : cluster_(cluster) {
+    cluster.AddObserver(*this);
+  }
+  ~LogRecorder() override { cluster_.RemoveObserver(*this); }
+
+  void OnLog(NodeId /*node*/, std::string_view message) override { lines_.emplace_back(message); }
+  size_t CountLines(std::string_view text) const {
+    return std::ranges::count_if(lines_, [=](const auto& line) { return line.contains(text); });
+  }
+
+ private:
+  SimulatedCluster& cluster_;
+  std::vector<std::string> lines_;
+};
+
+Replica& GetReplica(SimulatedCluster& cluster, NodeId server) {
+  return static_cast<ServerNode&>(cluster.GetNode(server)).replica();
+}
+
+CellStore& GetStore(SimulatedCluster& cluster, NodeId server) {
+  Replica& replica = GetReplica(cluster, server);
+  NEUROCUT_CHECK(replica.is_open());
+  return const_cast<CellStore&>(replica.partition().store());
+}
+
+// Adds `change` to the value of `field` of every neuron.
+void CorruptNeurons(CellStore& store, NeuronField field, float change) {
+  for (LocalIndex neuron = 0; neuron < store.layer_offsets.back(); ++neuron) {
+    store.cells[store.GetNeuronCell(neuron, field)].value += change;
+  }
+}
+
+std::unique_ptr<Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
+
+// No pass reads this memory, so every score and digest must equal the reference's.
+constexpr void (*kCorruptions[])(CellStore&) = {
+    // Training never changes an input's bias.
+    [](CellStore& store) { store.cells[store.GetNeuronCell(0)].value = 1; },
+    [](CellStore& store) { store.cells[store.GetNeuronCell(0, kSquareSumField)].key ^= 1 << 30; },
+    [](CellStore& store) { const_cast<char&>(store.sources.ListArrays().back().back()) ^= 1; },
+    // The next delta is computed from these.
+    [](CellStore& store) { CorruptNeurons(store, kSquareSumField, 1); },
+    // The next delta gives values that are out of range.
+    [](CellStore& store) { CorruptNeurons(store, kSquareSumField, -1e6F); },
+};
+
+// (index in kCorruptions, replica_count).
+class ReplicaCorruptionTest : public testing::TestWithParam<std::tuple<size_t, uint32_t>> {};
+
+TEST_P(ReplicaCorruptionTest, OnlyTheCorruptReplicaIsReplaced) {
+  const auto [corruption_index, replica_count] = GetParam();
+  const auto scenario = [&](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      kCorruptions[corruption_index](GetStore(run.cluster, server));
+      run.scheduler.RunFor(1100ms);
+      EXPECT_EQ(log.CountLines(kDetectionMessage), server.value() + 1);
+      run.ExpectProgress();
+    }
+    EXPECT_EQ(log.CountLines(kRecoveryMessage), 0);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+    run.LoseAllPower(100ms);
+  };
+  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 2, MakeSmallModel);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ReplicaCorruptionTest,
+                         testing::Combine(testing::Range<size_t>(0, std::size(kCorruptions)),
+                                          testing::Values(2U, 5U)));
+
+// A cluster that may commit wrong versions, and so has no HistoryChecker. Each batch is one step.
+struct UncheckedRun {
+  UncheckedRun(uint64_t seed, std::unique_ptr<Network> network, const ClusterOptions& options)
+      : model(std::move(network)), scheduler(seed, nullptr), cluster(scheduler, *model, options) {}
+
+  // Resends each batch until it is acknowledged or rejected.
+  void TrainBatches(size_t batch_count) {
+    for (size_t index = 0; index < batch_count; ++index) {
+      const LabelledRows rows = MakeRandomRows(model->settings(), 3, scheduler.random());
+      const TrainRequest request{"producer", next_sequence++, rows.rows.Encode(),
+                                 std::string(rows.labels.begin(), rows.labels.end())};
+      const auto status = std::make_shared<Status>(absl::UnknownError("no reply"));
+      const auto is_final = [&] { return status->ok() || absl::IsOutOfRange(*status); };
+      for (int count = 0; !is_final(); ++count) {
+        ASSERT_LT(count, 60) << *status;
+        cluster.CallGateway(cluster.topology().GetGateway(0), [=](GatewayService& gateway) {
+          gateway.Train(request,
+                        [=](const StatusOr<TrainReply>& reply) { *status = reply.status(); });
+        });
+        scheduler.RunUntil(is_final, 1s);
+      }
+      if (status->ok()) reference.ApplyStep({&rows, 1});
+    }
+  }
+
+  void WaitForLine(std::string_view text) {
+    ASSERT_TRUE(scheduler.RunUntil([&] { return log.CountLines(text) != 0; }, 60s)) << text;
+  }
+
+  void KillAllNodes() {
+    for (const NodeId node : cluster.ListNodes()) cluster.Kill(node, Crash::kPower, 100ms);
+  }
+
+  bool HasReferenceDigest() {
+    return cluster.decision().record().digest() == reference.GetDigest();
+  }
+
+  std::unique_ptr<Network> model;
+  Scheduler scheduler;
+  SimulatedCluster cluster;
+  LogRecorder log{cluster};
+  ThreadPool threads{1};
+  Reference reference{*model, threads};
+  uint64_t next_sequence = 0;
+};
+
+class SoleReplicaTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
+  const uint64_t seed = GetParam();
+  UncheckedRun run(seed, MakeModel(seed, true),
+                   {.partition_count = 1 + static_cast<uint32_t>(seed % 2),
+                    .replica_count = 1,
+                    .checkpoint_interval = 100ms});
+  run.TrainBatches(40);
+  while (run.HasReferenceDigest() && !HasFailure()) {
+    for (uint32_t index = 0; index < run.cluster.topology().server_count(); ++index) {
+      if (!GetReplica(run.cluster, NodeId(index)).is_open()) continue;
+      CorruptNeurons(GetStore(run.cluster, NodeId(index)), kOutputWeightField, 0.001F);
+    }
+    run.TrainBatches(1);
+  }
+  run.TrainBatches(4);
+  if (seed % 3 == 1) run.KillAllNodes();  // Usually before the scrub has found anything.
+  run.WaitForLine(kDivergenceMessage);
+  if (seed % 3 == 2) {
+    run.scheduler.RunFor(run.scheduler.DrawDuration(1ms, 50ms));
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 1s);
+  }
+  for (const size_t batch_count : {1, 20, 1}) {
+    run.TrainBatches(batch_count);
+    EXPECT_TRUE(run.HasReferenceDigest());
+    run.KillAllNodes();
+  }
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SoleReplicaTest, testing::Range<uint64_t>(0, 12));
+
+TEST(MemoryCorruptionTest, FallbackCheckpointPredatesEveryCorruptOne) {
+  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10ms});
+  run.TrainBatches(60);
+  const wire::Decision& decision = run.cluster.decision();
+  // The fallback advances just after a scan, which leaves most of a second until the next one.
+  const uint64_t fallback_version = decision.record().previous_checkpoint().version();
+  while (decision.record().previous_checkpoint().version() == fallback_version) run.TrainBatches(1);
+  for (const NodeId server : {NodeId(0), NodeId(1)}) {
+    CorruptNeurons(GetStore(run.cluster, server), kOutputWeightField, 0.001F);
+  }
+  for (int count = 0; count < 2; ++count) {
+    const uint64_t version = decision.record().version();
+    while (decision.record().checkpoint().version() < version) run.TrainBatches(1);
+  }
+  ASSERT_EQ(run.log.CountLines(kDetectionMessage), 0);
+  run.KillAllNodes();
+  run.TrainBatches(1);
+  EXPECT_NE(run.log.CountLines("is wrong: its digest"), 0);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+}  // namespace
+}  // namespace neurocut::simulation

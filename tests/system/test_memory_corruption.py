@@ -1,0 +1,75 @@
+"""Values in the memory of a running server change, as after a hardware error."""
+
+import re
+import struct
+from pathlib import Path
+
+import pytest
+from harness.processes import wait_until
+from harness.workload import PROBE_ROWS, make_batch
+
+# A neuron's bias, output weight and square sum, each after the neuron's id.
+NEURON_CELLS = struct.Struct("<IfIfIf")
+OUTPUT_WEIGHT_OFFSET = 12
+NEURON_COUNT = 5_000
+
+
+def find_neuron_cells(pid, memory):
+    """Returns the address of neuron 0 in a server that holds the whole network."""
+    pattern = b"".join(3 * (re.escape(struct.pack("<I", i)) + b"....") for i in range(1, 500))
+    for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+        addresses, permissions, _, _, inode = line.split()[:5]
+        begin, end = (int(address, 16) for address in addresses.split("-"))
+        # Sanitizers map terabytes of shadow memory.
+        if permissions == "rw-p" and inode == "0" and end - begin < 1 << 28:
+            memory.seek(begin)
+            if match := re.search(pattern, memory.read(end - begin), re.DOTALL):
+                return begin + match.start() - NEURON_CELLS.size
+    raise AssertionError(f"process {pid} has no neuron cells")
+
+
+def corrupt_output_weights(cluster, name):
+    pid = cluster.get_pid(name)
+    try:
+        memory = Path(f"/proc/{pid}/mem").open("r+b", buffering=0)  # noqa: SIM115
+    except PermissionError:
+        pytest.skip("needs permission to trace the server process")
+    with memory, cluster.pause_node(name):
+        address = find_neuron_cells(pid, memory)
+        for neuron in range(NEURON_COUNT):
+            memory.seek(address + neuron * NEURON_CELLS.size + OUTPUT_WEIGHT_OFFSET)
+            memory.write(struct.pack("<f", 0.25))
+
+
+@pytest.mark.parametrize(("replicas", "keeps_training"), [(1, False), (1, True), (3, True)])
+def test_model_equals_that_of_an_intact_cluster(start_cluster, replicas, keeps_training):
+    batches = [make_batch(sequence) for sequence in range(6 if keeps_training else 3)]
+    intact_cluster = start_cluster(servers=1)
+    gateway = intact_cluster.get_gateway()
+    for batch in batches:
+        gateway.train_batch(batch)
+    expected = gateway.get_model_state(), gateway.score_rows(PROBE_ROWS)["logits"]
+    intact_cluster.stop()
+
+    cluster = start_cluster(servers=replicas, replicas=replicas, checkpoint_interval_ms=200)
+    gateway = cluster.get_gateway()
+    for batch in batches[:3]:
+        gateway.train_batch(batch)
+    corrupt_output_weights(cluster, "server-0")
+    for batch in batches[3:]:
+        gateway.train_batch(batch)
+
+    def has_expected_model():
+        gateway = cluster.get_gateway()
+        return (gateway.get_model_state(), gateway.score_rows(PROBE_ROWS)["logits"]) == expected
+
+    wait_until(has_expected_model, "the digest and the scores are those of the intact cluster")
+    gateway.wait_until_healthy()
+    counters = re.findall(
+        r"^neurocut_server_corruptions_total\S* (\d+)", gateway.send_request("/metrics").text, re.M
+    )
+    assert counters == ["1"] + ["0"] * (replicas - 1)
+
+    cluster.kill_all_processes()
+    cluster.start()
+    assert has_expected_model()
