@@ -49,6 +49,11 @@ void AddStepMetrics(const wire::ClusterReport& report, Families& families) {
   AddValue("step_seconds", "Recent mean duration of a step.", report.step_seconds(), families);
   AddValue("checkpoint_version", "The newest complete checkpoint.", report.checkpoint_version(),
            families);
+  AddValue("producers", "Producers with an applied batch.", report.producer_count(), families);
+  AddValue("resident_producers", "Producers that are not archived.",
+           report.resident_producer_count(), families);
+  AddValue("resident_sequence_ranges", "Ranges of applied sequences of the resident producers.",
+           report.resident_range_count(), families);
   if (report.trained_rows_per_second() == 0) return;
   AddValue("log_loss", "Recent score-before-learn log loss.", report.log_loss(), families);
   AddValue("visits_per_row", "Recent mean of the connections that a trained row visits.",

@@ -57,6 +57,7 @@ def test_files_are_applied_once_beyond_100000_producers(start_cluster, tmp_path)
     create_producers(cluster)
     assert "Applied 20 rows" in train_file(cluster, tmp_path / "new.csv", 20)
     gateway = cluster.get_gateway()
+    assert f"neurocut_producers {PRODUCER_COUNT + 2}\n" in gateway.send_request("/metrics").text
 
     # After three checkpoints, the stored ledger has every batch.
     for _ in range(3):

@@ -105,6 +105,9 @@ void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
   report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
   report.set_epoch(epoch_.value());
   report.set_has_user_batches(log_.ledger().has_user_batches());
+  report.set_producer_count(log_.ledger().producer_count());
+  report.set_resident_producer_count(log_.ledger().resident_producer_count());
+  report.set_resident_range_count(log_.ledger().resident_range_count());
   report.set_backlog_rows(queue_.waiting_row_count());
   environment_.Send(gateway, message);
 }
