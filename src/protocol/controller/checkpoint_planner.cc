@@ -32,7 +32,7 @@ CheckpointPlanner::CheckpointPlanner(Environment& environment, const Membership&
 
 bool CheckpointPlanner::HasWorkingDisk(NodeId server) const {
   const wire::ServerStatus* status = membership_.FindStatus(server);
-  return status != nullptr && !status->has_disk_error();
+  return status != nullptr && !status->has_disk_error() && !status->failures().is_disk_stalled();
 }
 
 std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) const {
@@ -94,7 +94,8 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
     return std::ranges::any_of(environment_.topology().ListGroupMembers(partition),
                                [this](NodeId server) {
                                  const wire::ServerStatus* status = membership_.FindStatus(server);
-                                 return status != nullptr && status->is_writing_checkpoint();
+                                 return status != nullptr && status->is_writing_checkpoint() &&
+                                        !status->failures().is_disk_stalled();
                                });
   });
 }
@@ -204,7 +205,9 @@ std::vector<NodeId> CheckpointPlanner::ChoosePartners(const std::vector<NodeId>&
        offset <= topology.server_count() && domains.size() < membership_.required_domain_count();
        ++offset) {
     const NodeId partner((search_start.value() + offset) % topology.server_count());
-    if (adds_domain(partner)) partners.push_back(partner);
+    if (membership_.links().AreConnected(members.front(), partner) && adds_domain(partner)) {
+      partners.push_back(partner);
+    }
   }
   return partners;
 }

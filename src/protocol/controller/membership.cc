@@ -48,7 +48,7 @@ std::vector<NodeId> Membership::ListSources(NodeId server) const {
   std::vector<NodeId> view_members;
   std::vector<NodeId> other_members;
   for (const NodeId member : topology.ListGroupMembers(topology.GetPartition(server))) {
-    if (member == server || !connectivity_.reports().links().AreConnected(server, member)) continue;
+    if (member == server || !links().AreConnected(server, member)) continue;
     const wire::ServerStatus* status = FindStatus(member);
     if (view_.Contains(member)) {
       view_members.push_back(member);

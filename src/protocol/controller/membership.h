@@ -24,6 +24,7 @@ class Membership {
   // The state that the servers in the view hold or have staged.
   const wire::StateId& state() const { return state_; }
   const ServerSet& view() const { return view_; }
+  const LinkGraph& links() const { return connectivity_.reports().links(); }
   uint64_t view_change_count() const { return view_change_count_; }
   // kDistantPast if the server was never excluded.
   TimePoint GetExclusionTime(NodeId server) const {
