@@ -11,7 +11,7 @@ namespace neurocut {
 namespace {
 
 Status RunOnModel(const std::string& model_path, const BenchmarkFunction& run_benchmark) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(model_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<model::Network> network, model::LoadNetwork(model_path));
   if (!network->settings().features) {
     return MakeError(StatusCode::kInvalidArgument, "{} has no [features]", model_path);
   }

@@ -11,7 +11,7 @@ namespace neurocut {
 inline constexpr uint32_t kBenchmarkBatchRowCount = 100;
 
 // Runs after the command line is parsed. The network has [features].
-using BenchmarkFunction = std::function<void(const Network&)>;
+using BenchmarkFunction = std::function<void(const model::Network&)>;
 
 // Adds the program's description and options to `app`.
 BenchmarkFunction ConfigureBenchmark(CLI::App& app);

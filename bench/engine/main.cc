@@ -6,7 +6,7 @@
 #include "base/time.h"
 #include "bench/engine/benchmark_main.h"
 #include "tests/engine/engine_cluster.h"
-#include "traffic/traffic_generator.h"
+#include "tools/traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 constexpr uint32_t kBatchesPerPass = 5;
 
 struct Options {
-  EngineClusterOptions cluster;
+  engine::EngineClusterOptions cluster;
   uint32_t load_thread_count = 8;
   uint32_t warmup_step_count = 10;
   uint32_t round_count = 3;
@@ -31,7 +31,7 @@ double ReadMilliseconds(uint32_t thread_count) {
 
 class Benchmark {
  public:
-  Benchmark(const Network& network, const Options& options)
+  Benchmark(const model::Network& network, const Options& options)
       : traffic_(*network.settings().features, network.settings().input_count(), 1),
         cluster_(network, options.cluster, options.load_thread_count),
         options_(options) {}
@@ -50,15 +50,15 @@ class Benchmark {
 
   // Includes the gradient sums, the updates and applying the changes.
   void TimeTrainingStep(bool is_reported) {
-    std::vector<LabelledRows> batches(options_.rows_per_step / kBenchmarkBatchRowCount);
-    for (LabelledRows& batch : batches) {
+    std::vector<model::LabelledRows> batches(options_.rows_per_step / kBenchmarkBatchRowCount);
+    for (model::LabelledRows& batch : batches) {
       traffic_.AppendLabelledRows({}, TakeRows(kBenchmarkBatchRowCount), kBenchmarkBatchRowCount,
                                   batch);
     }
     previous_version_ = cluster_.version();
     previous_parameters_ = cluster_.parameters();
     StartTimer();
-    const LocalStepResult step = cluster_.ApplyStep(batches, kBatchesPerPass);
+    const engine::LocalStepResult step = cluster_.ApplyStep(batches, kBatchesPerPass);
     cluster_.DropVersionsBefore(previous_version_);
     if (!is_reported) return;
     PrintTime("train", step.totals.row_count);
@@ -66,14 +66,15 @@ class Benchmark {
   }
 
   void TimeScoring(bool is_one_version_behind) {
-    const std::vector<RowBatch> passes = MakeScoringPasses();
+    const std::vector<model::RowBatch> passes = MakeScoringPasses();
     uint64_t slice_count = 0;
     uint64_t byte_count = 0;
     StartTimer();
-    for (const RowBatch& rows : passes) {
-      LocalPass pass = is_one_version_behind
-                           ? cluster_.StartScoring(rows, previous_version_, previous_parameters_)
-                           : cluster_.StartScoring(rows, cluster_.version(), cluster_.parameters());
+    for (const model::RowBatch& rows : passes) {
+      engine::LocalPass pass =
+          is_one_version_behind
+              ? cluster_.StartScoring(rows, previous_version_, previous_parameters_)
+              : cluster_.StartScoring(rows, cluster_.version(), cluster_.parameters());
       pass.Finish(cluster_.workspace());
       slice_count += pass.slice_count();
       byte_count += pass.payload_byte_count();
@@ -93,22 +94,23 @@ class Benchmark {
       std::vector<std::vector<std::string>> broadcasts;
     };
     std::vector<Recording> recordings;
-    for (const RowBatch& rows : MakeScoringPasses()) {
-      LocalPass pass = cluster_.StartScoring(rows, previous_version_, previous_parameters_);
+    for (const model::RowBatch& rows : MakeScoringPasses()) {
+      engine::LocalPass pass = cluster_.StartScoring(rows, previous_version_, previous_parameters_);
       pass.Finish(cluster_.workspace());
       recordings.push_back({rows.Encode(), pass.broadcasts()});
     }
-    const Partition& partition = cluster_.GetPartition(0, 0);
+    const engine::Partition& partition = cluster_.GetPartition(0, 0);
     StartTimer();
     for (const Recording& recording : recordings) {
-      RowBatch rows;
+      model::RowBatch rows;
       NEUROCUT_CHECK(rows.AppendEncoded(recording.rows, partition.settings().input_count()).ok());
-      PassEvaluator pass(partition, previous_version_, previous_parameters_, std::move(rows));
+      engine::PassEvaluator pass(partition, previous_version_, previous_parameters_,
+                                 std::move(rows));
       for (size_t stage = 0;; ++stage) {
         while (!pass.ComputeSlice(cluster_.workspace())) {
         }
-        if (pass.TakeOutput().kind == StageOutputKind::kResult) break;
-        std::vector<StageInput> inputs;
+        if (pass.TakeOutput().kind == engine::StageOutputKind::kResult) break;
+        std::vector<engine::StageInput> inputs;
         for (const std::string& payload : recording.broadcasts[stage]) {
           inputs.push_back({PartitionId(inputs.size()), payload});
         }
@@ -121,10 +123,11 @@ class Benchmark {
 
  private:
   // As many rows as a step has.
-  std::vector<RowBatch> MakeScoringPasses() {
+  std::vector<model::RowBatch> MakeScoringPasses() {
     const uint32_t row_count = options_.rows_per_scoring_pass;
-    std::vector<RowBatch> passes((options_.rows_per_step + row_count - 1) / row_count);
-    for (RowBatch& rows : passes) traffic_.AppendRows({}, TakeRows(row_count), row_count, rows);
+    std::vector<model::RowBatch> passes((options_.rows_per_step + row_count - 1) / row_count);
+    for (model::RowBatch& rows : passes)
+      traffic_.AppendRows({}, TakeRows(row_count), row_count, rows);
     return passes;
   }
 
@@ -147,17 +150,17 @@ class Benchmark {
     return milliseconds;
   }
 
-  TrafficGenerator traffic_;
-  EngineCluster cluster_;
+  tools::TrafficGenerator traffic_;
+  engine::EngineCluster cluster_;
   Options options_;
   uint64_t next_row_ = 0;
   Version previous_version_;
-  GlobalParameters previous_parameters_;
+  model::GlobalParameters previous_parameters_;
   double start_milliseconds_ = 0;
   uint64_t start_visit_count_ = 0;
 };
 
-void RunBenchmark(const Network& network, const Options& options) {
+void RunBenchmark(const model::Network& network, const Options& options) {
   const TimePoint load_start = BootClock::now();
   Benchmark benchmark(network, options);
   fmt::print("loaded in {:.1f} s: ", ToSeconds(BootClock::now() - load_start));
@@ -186,7 +189,7 @@ BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
   app.add_option("--step-rows", options->rows_per_step)
       ->check(CLI::Range(kBenchmarkBatchRowCount, 1U << 20));
   app.add_option("--pass-rows", options->rows_per_scoring_pass)->check(CLI::PositiveNumber);
-  return [options](const Network& network) { RunBenchmark(network, *options); };
+  return [options](const model::Network& network) { RunBenchmark(network, *options); };
 }
 
 }  // namespace neurocut

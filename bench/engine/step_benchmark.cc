@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "bench/engine/benchmark_main.h"
 #include "tests/engine/engine_cluster.h"
-#include "traffic/traffic_generator.h"
+#include "tools/traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
@@ -57,7 +57,7 @@ void TimeCall(PhaseCost& cost, absl::FunctionRef<void()> call) {
 
 class StepBenchmark {
  public:
-  StepBenchmark(const Network& network, const Options& options)
+  StepBenchmark(const model::Network& network, const Options& options)
       : settings_(network.settings()),
         options_(options),
         traffic_(*settings_.features, settings_.input_count(), 1),
@@ -98,7 +98,7 @@ class StepBenchmark {
   }
 
  private:
-  using Accumulators = std::vector<GradientAccumulator>;  // By partition.
+  using Accumulators = std::vector<engine::GradientAccumulator>;  // By partition.
 
   PhaseCost& GetCost(std::string_view name) {
     const auto found = std::ranges::find(costs_, name, &PhaseCost::name);
@@ -112,7 +112,7 @@ class StepBenchmark {
         accumulators.emplace_back(cluster_.GetPartition(0, index), table_sizes_[index]);
       }
     }
-    StepTotals totals;
+    model::StepTotals totals;
     totals.active_counts.resize(settings_.layers.size());
     for (uint32_t pass = 0; pass < options_.passes_per_step; ++pass) {
       RunPass(trainers[pass % trainers.size()], totals);
@@ -121,26 +121,26 @@ class StepBenchmark {
     for (uint32_t index = 0; index < options_.partition_count; ++index) {
       UpdatePartition(index, trainers);
     }
-    parameters_ = UpdateGlobalParameters(settings_, parameters_, totals);
+    parameters_ = model::UpdateGlobalParameters(settings_, parameters_, totals);
   }
 
-  void RunPass(Accumulators& accumulators, StepTotals& totals) {
+  void RunPass(Accumulators& accumulators, model::StepTotals& totals) {
     const uint32_t row_count = options_.rows_per_pass;
     std::string encoded_rows;
-    TrainingInput training;
+    engine::TrainingInput training;
     for (uint32_t row = 0; row < row_count; row += kBenchmarkBatchRowCount) {
       const uint32_t count = std::min(kBenchmarkBatchRowCount, row_count - row);
-      LabelledRows batch;
+      model::LabelledRows batch;
       traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + count), count, batch);
       TimeCall(GetCost("encode rows"), [&] { encoded_rows += batch.rows.Encode(); });
       training.labels.insert(training.labels.end(), batch.labels.begin(), batch.labels.end());
       training.batch_row_counts.push_back(count);
-      totals.row_weights += ComputeRowWeights(settings_, batch.rows);
+      totals.row_weights += model::ComputeRowWeights(settings_, batch.rows);
     }
-    std::vector<PassEvaluator> evaluators;
+    std::vector<engine::PassEvaluator> evaluators;
     PhaseCost& decoding = GetCost("decode rows");
     for (uint32_t index = 0; index < options_.partition_count; ++index) {
-      RowBatch rows;
+      model::RowBatch rows;
       TimeCall(decoding, [&] {
         NEUROCUT_CHECK(rows.AppendEncoded(encoded_rows, settings_.input_count()).ok());
       });
@@ -151,31 +151,32 @@ class StepBenchmark {
     }
 
     // A slice of these two phases covers every partition.
-    LocalPass pass(std::move(evaluators), next_row_);
+    engine::LocalPass pass(std::move(evaluators), next_row_);
     TimeSlices(GetCost("forward"), [&] {
       pass.Advance(cluster_.workspace());
-      return std::ranges::count(pass.stage_kinds(), StageOutputKind::kSum) != 0;
+      return std::ranges::count(pass.stage_kinds(), engine::StageOutputKind::kSum) != 0;
     });
     const uint64_t forward_byte_count = pass.payload_byte_count();
     GetCost("forward").byte_count += forward_byte_count;
     TimeSlices(GetCost("backward"), [&] { return pass.Advance(cluster_.workspace()); });
     GetCost("backward").byte_count += pass.payload_byte_count() - forward_byte_count;
 
-    const TrainingResult result =
-        DecodeTrainingResult(settings_, parameters_.output_bias.value, row_count, pass.result())
+    const engine::TrainingResult result =
+        engine::DecodeTrainingResult(settings_, parameters_.output_bias.value, row_count,
+                                     pass.result())
             .value();
     totals.row_count += row_count;
     std::ranges::transform(totals.active_counts, result.active_counts, totals.active_counts.begin(),
                            std::plus());
     for (uint32_t row = 0; row < row_count; ++row) {
-      totals.output_bias_gradient +=
-          ToFixed(ComputeOutputError(result.rows[row].logit, training.labels[row] != 0));
+      totals.output_bias_gradient += model::ToFixed(
+          model::ComputeOutputError(result.rows[row].logit, training.labels[row] != 0));
     }
   }
 
   void UpdatePartition(uint32_t index, std::span<Accumulators> trainers) {
-    Partition& partition = cluster_.GetPartition(0, index);
-    std::vector<ShardUpdater> updaters;
+    engine::Partition& partition = cluster_.GetPartition(0, index);
+    std::vector<engine::ShardUpdater> updaters;
     while (updaters.size() < trainers.size()) updaters.emplace_back(partition);
     for (Accumulators& accumulators : trainers) {
       std::vector<std::string> shards(trainers.size());
@@ -191,48 +192,49 @@ class StepBenchmark {
 
     std::vector<std::string> deltas;
     PhaseCost& updating = GetCost("update");
-    for (ShardUpdater& updater : updaters) {
+    for (engine::ShardUpdater& updater : updaters) {
       TimeSlices(updating, [&] { return updater.ComputeSlice(cluster_.threads()).value(); });
       updating.byte_count += deltas.emplace_back(updater.TakeDelta()).size();
     }
-    PhaseCost& staging = GetCost("stage");
-    TimeCall(staging, [&] { partition.StageDeltas(version_, std::move(deltas)); });
-    TimeSlices(staging, [&] { return partition.ComputeStagingSlice(cluster_.threads()).value(); });
-    NEUROCUT_CHECK(partition.PromoteStagedVersion().ok());
+    PhaseCost& preparation = GetCost("stage");
+    TimeCall(preparation, [&] { partition.PrepareDeltas(version_, std::move(deltas)); });
+    TimeSlices(preparation,
+               [&] { return partition.ComputePreparationSlice(cluster_.threads()).value(); });
+    NEUROCUT_CHECK(partition.PromotePreparedVersion().ok());
     const size_t change_count = partition.GetLastChangeCount();
     updating.item_count += change_count;
-    staging.item_count += change_count;
+    preparation.item_count += change_count;
     TimeCall(GetCost("drop versions"), [&] { partition.DropVersionsBefore(previous_version_); });
   }
 
   // Reads one version behind, since a cluster goes on training during a checkpoint.
-  void WriteIncrement(Partition& partition) {
+  void WriteIncrement(engine::Partition& partition) {
     TimeCall(GetCost("cut increment"), [&] { partition.CutIncrement(previous_version_); });
     TimeSlices(GetCost("cut increment"), [&] { return partition.ComputeCutSlice(); });
     PhaseCost& cost = GetCost("read increment");
-    for (SnapshotChunk chunk; !chunk.is_last;) {
+    for (engine::SnapshotChunk chunk; !chunk.is_last;) {
       TimeCall(cost, [&] {
-        chunk = partition.ReadSnapshotChunk(previous_version_, SnapshotScope::kSinceLastCut,
+        chunk = partition.ReadSnapshotChunk(previous_version_, engine::SnapshotScope::kSinceLastCut,
                                             chunk.next_cursor);
       });
       cost.byte_count += chunk.bytes.size();
-      cost.item_count += DecodeSnapshotChunk(chunk.bytes)->size();
+      cost.item_count += engine::DecodeSnapshotChunk(chunk.bytes)->size();
     }
   }
 
-  const ModelSettings& settings_;
+  const model::ModelSettings& settings_;
   Options options_;
-  TrafficGenerator traffic_;
-  EngineCluster cluster_;
+  tools::TrafficGenerator traffic_;
+  engine::EngineCluster cluster_;
   Version previous_version_;
   Version version_;
-  GlobalParameters parameters_;
+  model::GlobalParameters parameters_;
   std::vector<size_t> table_sizes_;  // Of the last gradients of each partition.
   uint64_t next_row_ = 0;
   std::deque<PhaseCost> costs_;
 };
 
-void RunBenchmark(const Network& network, const Options& options) {
+void RunBenchmark(const model::Network& network, const Options& options) {
   StepBenchmark benchmark(network, options);
   benchmark.RunRound();  // Warm-up.
   for (uint32_t round = 0; round < options.round_count; ++round) {
@@ -256,7 +258,7 @@ BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
                                     {"--pass-rows", &options->rows_per_pass}}) {
     app.add_option(name, *value)->check(CLI::PositiveNumber);
   }
-  return [options](const Network& network) { RunBenchmark(network, *options); };
+  return [options](const model::Network& network) { RunBenchmark(network, *options); };
 }
 
 }  // namespace neurocut

@@ -1,2 +1,2 @@
 add_executable(http_benchmark http_benchmark.cc)
-target_link_libraries(http_benchmark PRIVATE neurocut_gateway neurocut_client CLI11::CLI11)
+target_link_libraries(http_benchmark PRIVATE neurocut_api neurocut_client CLI11::CLI11)

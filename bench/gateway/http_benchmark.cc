@@ -7,9 +7,9 @@
 #include <mutex>
 #include <thread>
 
+#include "api/http_server.h"
 #include "base/random.h"
-#include "client/http_connection.h"
-#include "gateway/http_server.h"
+#include "tools/client/http_connection.h"
 
 namespace neurocut {
 namespace {
@@ -17,20 +17,23 @@ namespace {
 constexpr int kFieldCount = 48;
 constexpr int kDistinctRowCount = 20'000;
 
-class BurstService final : public GatewayService {
+class BurstService final : public runtime::GatewayService {
  public:
-  void Score(ScoreRequest request, ReplyHandler<ScoreReply> on_reply) override {
+  void Score(runtime::ScoreRequest request,
+             runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {
     AddReply([on_reply = std::move(on_reply), request = std::move(request)]() mutable {
-      on_reply(
-          ScoreReply{{Version(1), BootClock::now()}, std::vector(request.row_count, -4.3861F)});
+      on_reply(runtime::ScoreReply{{Version(1), BootClock::now()},
+                                   std::vector(request.row_count, -4.3861F)});
     });
   }
-  void Train(TrainRequest, ReplyHandler<TrainReply> on_reply) override {
-    AddReply([on_reply = std::move(on_reply)]() mutable { on_reply(TrainReply{}); });
+  void Train(runtime::TrainRequest, runtime::ReplyHandler<runtime::TrainReply> on_reply) override {
+    AddReply([on_reply = std::move(on_reply)]() mutable { on_reply(runtime::TrainReply{}); });
   }
-  void GetStatus(ReplyHandler<StatusReply> on_reply) override { on_reply(StatusReply{}); }
-  void GetProducer(std::string, ReplyHandler<ProducerReply> on_reply) override {
-    on_reply(ProducerReply{});
+  void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) override {
+    on_reply(runtime::StatusReply{});
+  }
+  void GetProducer(std::string, runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
+    on_reply(runtime::ProducerReply{});
   }
 
   // Of the thread that made the last call.
@@ -93,7 +96,8 @@ std::string MakeBody(int train_rows, Random& random) {
 }
 
 void RunBenchmark(const BenchmarkOptions& options) {
-  ModelSettings settings{.features = FeatureSettings{}, .layers = {{.end = 12'000'000}}};
+  model::ModelSettings settings{.features = model::FeatureSettings{},
+                                .layers = {{.end = 12'000'000}}};
   for (int field = 0; field < kFieldCount; ++field) {
     settings.features->categorical.push_back(fmt::format("f{:02}", field));
   }
@@ -103,20 +107,20 @@ void RunBenchmark(const BenchmarkOptions& options) {
 
   BurstService service;
   const auto server =
-      HttpServer::Start({.address = {"127.0.0.1", 0}, .settings = settings}, service).value();
+      api::HttpServer::Start({.address = {"127.0.0.1", 0}, .settings = settings}, service).value();
   boost::asio::io_context io_context(1);
-  std::vector<std::unique_ptr<HttpConnection>> connections(options.connection_count);
+  std::vector<std::unique_ptr<tools::HttpConnection>> connections(options.connection_count);
   size_t request_count = 0;
   size_t response_count = 0;
   for (auto& connection : connections) {
-    connection = HttpConnection::Create(io_context, {.url = {.address = server->address()}});
+    connection = tools::HttpConnection::Create(io_context, {.url = {.address = server->address()}});
   }
   for (const TimePoint end = BootClock::now() + options.seconds * 1s; BootClock::now() < end;) {
     for (auto& connection : connections) {
       while (std::cmp_less(connection->GetOutstandingCount(), options.pipeline_depth)) {
         connection->Post(options.train_rows > 0 ? "/v1/train" : "/v1/score",
                          bodies[request_count++ % bodies.size()],
-                         [&](const StatusOr<HttpResponse>& response) {
+                         [&](const StatusOr<tools::HttpResponse>& response) {
                            NEUROCUT_CHECK(response.ok() && response->status_code == 200);
                            ++response_count;
                          });

@@ -19,7 +19,7 @@ namespace {
 
 constexpr size_t kRoundCount = 3;
 constexpr Duration kRoundDuration = 200ms;
-constexpr size_t kWordsPerLine = kCacheLineBytes / sizeof(uint64_t);
+constexpr size_t kWordsPerLine = engine::kCacheLineBytes / sizeof(uint64_t);
 constexpr size_t kLinesPerGroup = 320;
 constexpr size_t kLinesPerRun = 10;  // The mean row of the stand-in network.
 constexpr size_t kBlockBytes = 1 << 20;
@@ -85,12 +85,12 @@ void* DrawBlock(std::span<uint64_t> words, Random& random) {
 
 size_t ReadBlock(std::span<uint64_t> words, Random& random) {
   NEUROCUT_CHECK(std::memchr(DrawBlock(words, random), 1, kBlockBytes) == nullptr);
-  return kBlockBytes / kCacheLineBytes;
+  return kBlockBytes / engine::kCacheLineBytes;
 }
 
 size_t WriteBlock(std::span<uint64_t> words, Random& random) {
   std::memset(DrawBlock(words, random), 0, kBlockBytes);
-  return kBlockBytes / kCacheLineBytes;
+  return kBlockBytes / engine::kCacheLineBytes;
 }
 
 constexpr auto kAccessPatterns = std::to_array<std::pair<std::string_view, AccessPattern>>({
@@ -125,7 +125,7 @@ StatusOr<size_t> ReadHugePageMebibytes() {
 }
 
 Status MeasureMemory(size_t mebibytes, bool uses_huge_pages, const Options& options) {
-  HugePageArray<uint64_t> array((mebibytes << 20) / sizeof(uint64_t));
+  engine::HugePageArray<uint64_t> array((mebibytes << 20) / sizeof(uint64_t));
   const std::span words(array.data(), array.size());
   if (!uses_huge_pages && madvise(words.data(), words.size_bytes(), MADV_NOHUGEPAGE) != 0) {
     return MakeSystemError("disable", "huge pages");
@@ -146,8 +146,8 @@ Status MeasureMemory(size_t mebibytes, bool uses_huge_pages, const Options& opti
       std::ranges::sort(rates);
       const double median = rates[kRoundCount / 2];
       fmt::print("  {:22} {:6.1f} GB/s in all, {:5.1f} ns a line and thread ({:.1f} to {:.1f})\n",
-                 name, median * kCacheLineBytes, thread_count / median, thread_count / rates.back(),
-                 thread_count / rates.front());
+                 name, median * engine::kCacheLineBytes, thread_count / median,
+                 thread_count / rates.back(), thread_count / rates.front());
     }
   }
   return OkStatus();

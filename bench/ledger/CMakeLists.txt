@@ -1,2 +1,2 @@
 add_executable(ledger_growth ledger_growth.cc)
-target_link_libraries(ledger_growth PRIVATE neurocut_protocol)
+target_link_libraries(ledger_growth PRIVATE neurocut_roles)

@@ -1,17 +1,18 @@
-// Measures a controller's ledger after one `neurocut train` file a minute for ten years.
+// Measures a controller's applied batch table after one `neurocut train` file a minute for ten
+// years.
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/time.h"
-#include "protocol/controller/ledger_admission.h"
+#include "replication/applied_batch_table_admission.h"
 
 namespace neurocut {
 namespace {
 
 // The last count before a page is filled, at which the snapshot is largest.
-constexpr uint64_t kFileCount = uint64_t{324} * kProducersPerPage - 1;
+constexpr uint64_t kFileCount = uint64_t{324} * replication::kProducersPerPage - 1;
 constexpr uint64_t kBatchesPerFile = 3;
 
 wire::Batch MakeBatch(uint64_t file_index, uint64_t sequence) {
@@ -29,43 +30,45 @@ double MeasureMilliseconds(auto operation) {
   return 1000 * ToSeconds(BootClock::now() - start_time);
 }
 
-void ApplyFile(Ledger& ledger, uint64_t file_index) {
+void ApplyFile(replication::AppliedBatchTable& applied_batch_table, uint64_t file_index) {
   wire::Segment segment;
-  LedgerAdmission admission(ledger);
+  replication::AppliedBatchTableAdmission admission(applied_batch_table);
   for (uint64_t sequence = 0; sequence < kBatchesPerFile; ++sequence) {
     const wire::Batch& batch = *segment.add_batches() = MakeBatch(file_index, sequence);
-    NEUROCUT_CHECK(!ledger.IsApplied(batch) && admission.AdmitBatch(batch).value());
+    NEUROCUT_CHECK(!applied_batch_table.IsApplied(batch) && admission.AdmitBatch(batch).value());
   }
   wire::Record record;
   record.set_version(file_index + 1);
   record.set_elapsed_ms(file_index * 60'000);
   record.add_segments();
-  ledger.ApplyRecord(record, std::array{&std::as_const(segment)});
+  applied_batch_table.ApplyRecord(record, std::array{&std::as_const(segment)});
 }
 
-void MeasureGrowth(Ledger& ledger) {
+void MeasureGrowth(replication::AppliedBatchTable& applied_batch_table) {
   std::vector<double> archive_milliseconds;
   for (uint64_t file_index = 0; file_index < kFileCount; ++file_index) {
-    const double milliseconds = MeasureMilliseconds([&] { ApplyFile(ledger, file_index); });
-    if (ledger.pages().size() > archive_milliseconds.size()) {
+    const double milliseconds =
+        MeasureMilliseconds([&] { ApplyFile(applied_batch_table, file_index); });
+    if (applied_batch_table.pages().size() > archive_milliseconds.size()) {
       archive_milliseconds.push_back(milliseconds);
     }
   }
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   std::ranges::sort(archive_milliseconds);
-  fmt::print("{} producers, {} resident, {} pages; peak memory {} MiB\n", ledger.producer_count(),
-             ledger.resident_producer_count(), ledger.pages().size(), usage.ru_maxrss / 1024);
+  fmt::print("{} producers, {} resident, {} pages; peak memory {} MiB\n",
+             applied_batch_table.producer_count(), applied_batch_table.resident_producer_count(),
+             applied_batch_table.pages().size(), usage.ru_maxrss / 1024);
   fmt::print("record that fills a page: median {:.1f} ms, maximum {:.1f} ms\n",
              archive_milliseconds[archive_milliseconds.size() / 2], archive_milliseconds.back());
 }
 
-void MeasureLookups(const Ledger& ledger) {
+void MeasureLookups(const replication::AppliedBatchTable& applied_batch_table) {
   for (const bool is_applied : {true, false}) {
     const double milliseconds = MeasureMilliseconds([&] {
       for (uint64_t index = 0; index < kFileCount; ++index) {
         const wire::Batch batch = MakeBatch(is_applied ? index : kFileCount + index, 0);
-        NEUROCUT_CHECK(ledger.IsApplied(batch) == is_applied);
+        NEUROCUT_CHECK(applied_batch_table.IsApplied(batch) == is_applied);
       }
     });
     fmt::print("lookup of {} id: {:.1f} us\n", is_applied ? "an applied" : "a new",
@@ -73,21 +76,24 @@ void MeasureLookups(const Ledger& ledger) {
   }
 }
 
-void MeasureSnapshot(Ledger& ledger) {
-  wire::LedgerSnapshot snapshot;
-  const double milliseconds = MeasureMilliseconds([&] { snapshot = ledger.MakeSnapshot(); });
+void MeasureSnapshot(replication::AppliedBatchTable& applied_batch_table) {
+  wire::AppliedBatchTableSnapshot snapshot;
+  const double milliseconds =
+      MeasureMilliseconds([&] { snapshot = applied_batch_table.MakeSnapshot(); });
   fmt::print("snapshot: {} bytes in {:.1f} ms\n", snapshot.ByteSizeLong(), milliseconds);
-  for (const auto& page : ledger.pages()) snapshot.add_pages()->assign(page->bytes());
+  for (const auto& page : applied_batch_table.pages()) snapshot.add_pages()->assign(page->bytes());
   fmt::print("with pages: {} bytes, restored in {:.0f} ms\n", snapshot.ByteSizeLong(),
-             MeasureMilliseconds([&] { ledger = Ledger::FromSnapshot(snapshot).value(); }));
+             MeasureMilliseconds([&] {
+               applied_batch_table = replication::AppliedBatchTable::FromSnapshot(snapshot).value();
+             }));
 }
 
 }  // namespace
 }  // namespace neurocut
 
 int main() {
-  neurocut::Ledger ledger{neurocut::Version()};
-  neurocut::MeasureGrowth(ledger);
-  neurocut::MeasureSnapshot(ledger);
-  neurocut::MeasureLookups(ledger);
+  neurocut::replication::AppliedBatchTable applied_batch_table{neurocut::Version()};
+  neurocut::MeasureGrowth(applied_batch_table);
+  neurocut::MeasureSnapshot(applied_batch_table);
+  neurocut::MeasureLookups(applied_batch_table);
 }

@@ -12,7 +12,7 @@
 
 #include "model/load_network.h"
 #include "reference/reference.h"
-#include "traffic/traffic_generator.h"
+#include "tools/traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
@@ -38,12 +38,12 @@ struct IntervalTotals {
   std::vector<double> active_counts;
 };
 
-void TrainStep(Reference& reference, std::span<const LabelledRows> batches,
+void TrainStep(reference::Reference& reference, std::span<const model::LabelledRows> batches,
                IntervalTotals& totals) {
-  const ReferenceStepResult result = reference.ApplyStep(batches);
+  const reference::ReferenceStepResult result = reference.ApplyStep(batches);
   for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
     for (uint32_t index = 0; index < kRowsPerBatch; ++index) {
-      const ReferenceRowResult& row = result.batches[batch_index].rows[index];
+      const reference::ReferenceRowResult& row = result.batches[batch_index].rows[index];
       const double margin = batches[batch_index].labels[index] != 0 ? row.logit : -row.logit;
       totals.loss += std::log1p(std::exp(-margin));
       totals.visit_count += row.visit_count;
@@ -59,20 +59,20 @@ void TrainStep(Reference& reference, std::span<const LabelledRows> batches,
   }
 }
 
-void RunTraining(const Network& network, const Options& options) {
+void RunTraining(const model::Network& network, const Options& options) {
   ThreadPool threads(options.thread_count);
-  const ModelSettings& settings = network.settings();
-  const std::unique_ptr<Network> baseline_network = CreateBaselineNetwork(settings);
-  Reference model(network, threads, options.cache_gibibytes << 30);
-  Reference baseline(*baseline_network, threads);
-  const TrafficGenerator traffic(*settings.features, settings.input_count(), options.seed);
+  const model::ModelSettings& settings = network.settings();
+  const std::unique_ptr<model::Network> baseline_network = model::CreateBaselineNetwork(settings);
+  reference::Reference model(network, threads, options.cache_gibibytes << 30);
+  reference::Reference baseline(*baseline_network, threads);
+  const tools::TrafficGenerator traffic(*settings.features, settings.input_count(), options.seed);
 
   uint64_t next_row = 0;
   for (uint32_t interval = 1; interval <= options.interval_count; ++interval) {
     IntervalTotals totals;
     IntervalTotals baseline_totals;
     do {
-      std::vector<LabelledRows> batches(options.step_row_count / kRowsPerBatch);
+      std::vector<model::LabelledRows> batches(options.step_row_count / kRowsPerBatch);
       threads.RunTasks(batches.size(), [&](size_t index, size_t) {
         traffic.AppendLabelledRows({}, next_row + index * kRowsPerBatch, kRowsPerBatch,
                                    batches[index]);
@@ -106,14 +106,14 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("MODEL", options.model_path)->required();
   app.add_option("--rows", options.row_count);
   app.add_option("--step-rows", options.step_row_count)
-      ->check(CLI::Range(kRowsPerBatch, kMaxRowsPerStep));
+      ->check(CLI::Range(kRowsPerBatch, model::kMaxRowsPerStep));
   app.add_option("--intervals", options.interval_count, "Number of lines to print");
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--cache-gib", options.cache_gibibytes, "Limit on cached connections");
   app.add_option("--seed", options.seed, "Seed of the traffic");
   CLI11_PARSE(app, argument_count, arguments);
 
-  const auto network = LoadNetwork(options.model_path);
+  const auto network = model::LoadNetwork(options.model_path);
   if (!network.ok() || !(*network)->settings().features) {
     fmt::print(stderr, "{}\n",
                network.ok() ? "MODEL has no [features]" : GetMessage(network.status()));

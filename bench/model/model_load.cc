@@ -15,16 +15,16 @@ namespace {
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-Status MeasureScrub(const Partition& partition) {
+Status MeasureScrub(const engine::Partition& partition) {
   const double start_seconds = GetCpuSeconds();
-  const CellStore& store = partition.store();
+  const engine::CellStore& store = partition.store();
   uint64_t slice_count = 0;
-  IndexChecker checker(store);
+  engine::IndexChecker checker(store);
   for (bool is_complete = false; !is_complete; ++slice_count) {
     ASSIGN_OR_RETURN(is_complete, checker.ComputeSlice());
   }
   for (size_t range_index = 0; range_index < store.range_count(); ++range_index, ++slice_count) {
-    RangeHasher hasher(store, range_index);
+    engine::RangeHasher hasher(store, range_index);
     while (!hasher.ComputeSlice(partition.OpenVersion(partition.newest_version()))) ++slice_count;
   }
   const double seconds = GetCpuSeconds() - start_seconds;
@@ -34,11 +34,13 @@ Status MeasureScrub(const Partition& partition) {
 }
 
 Status MeasureLoad(const std::string& model_path, PartitionId id, uint32_t partition_count) {
-  ASSIGN_OR_RETURN(const auto network, LoadNetwork(model_path, ParameterAccess::kSlicesOnly));
+  ASSIGN_OR_RETURN(const auto network,
+                   model::LoadNetwork(model_path, model::ParameterAccess::kSlicesOnly));
   ThreadPool threads(CountAvailableCores());
-  ASSIGN_OR_RETURN(const auto partition, Partition::Load(*network, id, partition_count, threads));
+  ASSIGN_OR_RETURN(const auto partition,
+                   engine::Partition::Load(*network, id, partition_count, threads));
   const double load_seconds = GetCpuSeconds();
-  const Digest digest = partition->ComputeDigest(threads);
+  const model::Digest digest = partition->ComputeDigest(threads);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print(

@@ -18,14 +18,14 @@ constexpr uint32_t kStepRowCount = 2000;
 constexpr uint32_t kProbeRowCount = 200;
 
 // The rows have the first `field_count` fields. Field i has 2^(2 + i % 16) equally likely values.
-LabelledRows GenerateRows(const ModelSettings& settings, uint32_t field_count, uint32_t row_count,
-                          Random& random) {
-  LabelledRows batch;
+model::LabelledRows GenerateRows(const model::ModelSettings& settings, uint32_t field_count,
+                                 uint32_t row_count, Random& random) {
+  model::LabelledRows batch;
   for (uint32_t row = 0; row < row_count; ++row) {
-    std::vector<Input> inputs;
+    std::vector<model::Input> inputs;
     for (uint64_t field = 0; field < field_count; ++field) {
       Random hash(field << 32 | random.DrawBelow(4 << field % 16));
-      inputs.push_back({static_cast<NeuronId>(hash.DrawBelow(settings.input_count())), 1});
+      inputs.push_back({static_cast<model::NeuronId>(hash.DrawBelow(settings.input_count())), 1});
     }
     NEUROCUT_CHECK(batch.rows.AppendRow(inputs, settings.input_count()).ok());
     batch.labels.push_back(random.DrawBool(0.03) ? 1 : 0);
@@ -33,22 +33,23 @@ LabelledRows GenerateRows(const ModelSettings& settings, uint32_t field_count, u
   return batch;
 }
 
-void MeasureRegulation(const Network& network, uint32_t field_count, uint32_t row_count) {
-  const ModelSettings& settings = network.settings();
+void MeasureRegulation(const model::Network& network, uint32_t field_count, uint32_t row_count) {
+  const model::ModelSettings& settings = network.settings();
   ThreadPool threads(4);
-  Reference model(network, threads);
+  reference::Reference model(network, threads);
   Random random(1);
-  const RowBatch probe =
+  const model::RowBatch probe =
       GenerateRows(settings, settings.inputs_per_row, kProbeRowCount, random).rows;
   const auto print_cost = [&](std::string_view label) {
     uint64_t visit_count = 0;
-    for (const ReferenceRowResult& row : model.Score(probe)) visit_count += row.visit_count;
+    for (const reference::ReferenceRowResult& row : model.Score(probe))
+      visit_count += row.visit_count;
     fmt::print("{}: visits {} thresholds {:.2f}\n", label, visit_count / kProbeRowCount,
                fmt::join(std::span(model.global_parameters().thresholds).subspan(1), "/"));
   };
   print_cost("before");
   for (uint32_t step = 0; step < row_count / kStepRowCount; ++step) {
-    const LabelledRows batch = GenerateRows(settings, field_count, kStepRowCount, random);
+    const model::LabelledRows batch = GenerateRows(settings, field_count, kStepRowCount, random);
     model.ApplyStep({&batch, 1});
   }
   print_cost("after");
@@ -67,7 +68,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("--rows", row_count);
   CLI11_PARSE(app, argument_count, arguments);
 
-  const auto network = neurocut::LoadNetwork(model_path);
+  const auto network = neurocut::model::LoadNetwork(model_path);
   if (!network.ok()) {
     fmt::print(stderr, "{}\n", neurocut::GetMessage(network.status()));
     return 1;

@@ -25,7 +25,7 @@ struct Options {
 
 // Four square layers on one torus. Each neuron connects to up to 16 neurons of the next layer, at a
 // log-normal distance with a median of 3 cells.
-std::unique_ptr<Network> CreateGeometricNetwork(uint32_t side) {
+std::unique_ptr<model::Network> CreateGeometricNetwork(uint32_t side) {
   constexpr uint32_t kLayerCount = 4;
   constexpr int kDrawCount = 16;
   const uint32_t layer_size = side * side;
@@ -39,9 +39,9 @@ std::unique_ptr<Network> CreateGeometricNetwork(uint32_t side) {
   const auto wrap = [&](double value) {
     return static_cast<uint32_t>((std::llround(value) % side + side) % side);
   };
-  for (NeuronId source = 0; source < (kLayerCount - 1) * layer_size; ++source) {
+  for (model::NeuronId source = 0; source < (kLayerCount - 1) * layer_size; ++source) {
     const uint32_t row = source % layer_size / side;
-    std::set<NeuronId> targets;
+    std::set<model::NeuronId> targets;
     for (int draw = 0; draw < kDrawCount; ++draw) {
       const double distance = draw_distance(random);
       const double angle = draw_angle(random);
@@ -49,21 +49,21 @@ std::unique_ptr<Network> CreateGeometricNetwork(uint32_t side) {
                      wrap(row + distance * std::sin(angle)) * side +
                      wrap(source % side + distance * std::cos(angle)));
     }
-    for (const NeuronId target : targets) data.edges.push_back({source, target, 0.125F});
+    for (const model::NeuronId target : targets) data.edges.push_back({source, target, 0.125F});
   }
   return CreateExplicitNetwork(std::move(data)).value();
 }
 
-Status WriteShuffled(const Network& network, const Options& options) {
-  const ModelSettings& settings = network.settings();
-  std::vector<NeuronId> old_ids(settings.neuron_count());
+Status WriteShuffled(const model::Network& network, const Options& options) {
+  const model::ModelSettings& settings = network.settings();
+  std::vector<model::NeuronId> old_ids(settings.neuron_count());
   std::iota(old_ids.begin(), old_ids.end(), 0);
   std::mt19937_64 random(2);
-  for (const LayerSettings& layer : settings.layers) {
+  for (const model::LayerSettings& layer : settings.layers) {
     std::shuffle(old_ids.begin() + layer.begin, old_ids.begin() + layer.end, random);
   }
-  std::vector<NeuronId> new_ids(old_ids.size());
-  for (NeuronId id = 0; id < old_ids.size(); ++id) new_ids[old_ids[id]] = id;
+  std::vector<model::NeuronId> new_ids(old_ids.size());
+  for (model::NeuronId id = 0; id < old_ids.size(); ++id) new_ids[old_ids[id]] = id;
 
   std::optional<fmt::ostream> csv;
   if (options.is_csv) {
@@ -71,31 +71,31 @@ Status WriteShuffled(const Network& network, const Options& options) {
   } else {
     std::filesystem::create_directories(options.output);
   }
-  NetworkWriter writer(options.output, {.settings = settings});
+  model::NetworkWriter writer(options.output, {.settings = settings});
   constexpr size_t kBatchSize = 1 << 16;
-  std::vector<std::vector<Edge>> rows(kBatchSize);
+  std::vector<std::vector<model::Edge>> rows(kBatchSize);
   ThreadPool threads(std::min<size_t>(CountAvailableCores(), 8));
   for (size_t first = 0; first < old_ids.size(); first += kBatchSize) {
     const size_t row_count = std::min(kBatchSize, old_ids.size() - first);
     threads.RunTasks(row_count, [&](size_t index, size_t) {
-      const NeuronId source = first + index;
-      std::vector<Connection> connections;
+      const model::NeuronId source = first + index;
+      std::vector<model::Connection> connections;
       network.GetConnections(old_ids[source], connections);
-      std::vector<Edge> edges(connections.size());
-      std::ranges::transform(connections, edges.begin(), [&](const Connection& connection) {
-        return Edge{source, new_ids[connection.target], connection.weight};
+      std::vector<model::Edge> edges(connections.size());
+      std::ranges::transform(connections, edges.begin(), [&](const model::Connection& connection) {
+        return model::Edge{source, new_ids[connection.target], connection.weight};
       });
-      SortEdges(edges);
+      model::SortEdges(edges);
       rows[index] = std::move(edges);
     });
-    for (NeuronId id = first; id < first + row_count; ++id) {
+    for (model::NeuronId id = first; id < first + row_count; ++id) {
       if (csv) {
-        for (const Edge& edge : rows[id - first])
+        for (const model::Edge& edge : rows[id - first])
           csv->print("{},{},{}\n", id, edge.target, edge.weight);
         continue;
       }
       RETURN_IF_ERROR(
-          writer.AddNeurons(std::array{NeuronRecord{id, network.GetNeuron(old_ids[id])}}));
+          writer.AddNeurons(std::array{model::NeuronRecord{id, network.GetNeuron(old_ids[id])}}));
       RETURN_IF_ERROR(writer.AddEdges(rows[id - first]));
     }
   }
@@ -105,7 +105,7 @@ Status WriteShuffled(const Network& network, const Options& options) {
 Status MakeNetwork(const Options& options) {
   if (options.grid_side > 0)
     return WriteShuffled(*CreateGeometricNetwork(options.grid_side), options);
-  ASSIGN_OR_RETURN(const auto network, LoadNetwork(options.model));
+  ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(options.model));
   return WriteShuffled(*network, options);
 }
 

@@ -5,39 +5,40 @@
 
 #include "model/load_network.h"
 #include "model/slices.h"
-#include "partition/layer_loads.h"
-#include "partition/partitioner.h"
-#include "partition/quality.h"
+#include "plan/partitioner/layer_loads.h"
+#include "plan/partitioner/partitioner.h"
+#include "plan/partitioner/quality.h"
 
 namespace neurocut {
 namespace {
 
 // A neuron weighs as much as its incoming connections, and at least 1.
 Status RunMetis(const std::string& model, idx_t partition_count, bool balances_layers) {
-  ASSIGN_OR_RETURN(const auto network, LoadNetwork(model));
-  const ModelSettings& settings = network->settings();
+  ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(model));
+  const model::ModelSettings& settings = network->settings();
   idx_t vertex_count = settings.neuron_count();
   idx_t constraint_count = balances_layers ? settings.layers.size() : 1;
   std::vector<std::vector<idx_t>> lists(vertex_count);
   std::vector<idx_t> weights(size_t{settings.neuron_count()} * constraint_count);
   std::vector<idx_t> offsets = {0};
   std::vector<idx_t> neighbors;
-  std::vector<Connection> connections;
-  for (NeuronId neuron = 0; neuron < settings.neuron_count(); ++neuron) {
+  std::vector<model::Connection> connections;
+  for (model::NeuronId neuron = 0; neuron < settings.neuron_count(); ++neuron) {
     const std::vector<idx_t> sources = std::move(lists[neuron]);
     weights[size_t{neuron} * constraint_count +
-            FindLayerIndex(settings, neuron) % constraint_count] =
+            model::FindLayerIndex(settings, neuron) % constraint_count] =
         std::max<idx_t>(sources.size(), 1);
     neighbors.insert(neighbors.end(), sources.begin(), sources.end());
     network->GetConnections(neuron, connections);
-    for (const Connection& connection : connections) {
+    for (const model::Connection& connection : connections) {
       neighbors.push_back(connection.target);
       lists[connection.target].push_back(neuron);
     }
     offsets.push_back(neighbors.size());
   }
-  std::vector<real_t> max_imbalances(constraint_count, 1 + PartitionOptions().imbalance);
-  if (balances_layers) max_imbalances[0] = 1 + GetLayerImbalance(0, PartitionOptions().imbalance);
+  std::vector<real_t> max_imbalances(constraint_count, 1 + plan::PartitionOptions().imbalance);
+  if (balances_layers)
+    max_imbalances[0] = 1 + plan::GetLayerImbalance(0, plan::PartitionOptions().imbalance);
   std::vector<idx_t> partitions(vertex_count);
   idx_t cut = 0;
   if (METIS_PartGraphKway(&vertex_count, &constraint_count, offsets.data(), neighbors.data(),
@@ -46,10 +47,10 @@ Status RunMetis(const std::string& model, idx_t partition_count, bool balances_l
     return MakeError(StatusCode::kInternal, "METIS failed");
   }
   ThreadPool threads(1);
-  const Assignment assignment{static_cast<uint32_t>(partition_count),
-                              {partitions.begin(), partitions.end()}};
-  ASSIGN_OR_RETURN(const auto quality, MeasureAssignment(*network, assignment, {}, threads));
-  fmt::print("{}", FormatQuality(quality));
+  const plan::Assignment assignment{static_cast<uint32_t>(partition_count),
+                                    {partitions.begin(), partitions.end()}};
+  ASSIGN_OR_RETURN(const auto quality, plan::MeasureAssignment(*network, assignment, {}, threads));
+  fmt::print("{}", plan::FormatQuality(quality));
   return OkStatus();
 }
 

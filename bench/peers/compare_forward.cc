@@ -12,7 +12,7 @@
 #include "bench/peers/matrix_scorer.h"
 #include "model/load_network.h"
 #include "tests/engine/engine_cluster.h"
-#include "traffic/traffic_generator.h"
+#include "tools/traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
@@ -41,26 +41,27 @@ struct Configuration {
   uint32_t batch_row_count = 0;
 };
 
-Scorer CreateEngineScorer(const Partition& partition, int thread_count) {
+Scorer CreateEngineScorer(const engine::Partition& partition, int thread_count) {
   const auto threads = std::make_shared<ThreadPool>(thread_count);
-  const auto workspace = std::make_shared<Workspace>(*threads);
-  const GlobalParameters parameters = GetInitialGlobalParameters(partition.settings());
-  return
-      [&partition, threads, workspace, parameters](const RowBatch& rows, std::span<float> logits) {
-        std::vector<PassEvaluator> evaluators;
-        evaluators.emplace_back(partition, partition.newest_version(), parameters, rows);
-        LocalPass pass(std::move(evaluators), 0);
-        pass.Finish(*workspace);
-        const auto results = DecodeScoringResult(partition.settings(), parameters.output_bias.value,
-                                                 rows.row_count(), pass.result());
-        std::ranges::transform(results.value(), logits.begin(), &RowResult::logit);
-      };
+  const auto workspace = std::make_shared<engine::Workspace>(*threads);
+  const model::GlobalParameters parameters =
+      model::GetInitialGlobalParameters(partition.settings());
+  return [&partition, threads, workspace, parameters](const model::RowBatch& rows,
+                                                      std::span<float> logits) {
+    std::vector<engine::PassEvaluator> evaluators;
+    evaluators.emplace_back(partition, partition.newest_version(), parameters, rows);
+    engine::LocalPass pass(std::move(evaluators), 0);
+    pass.Finish(*workspace);
+    const auto results = engine::DecodeScoringResult(
+        partition.settings(), parameters.output_bias.value, rows.row_count(), pass.result());
+    std::ranges::transform(results.value(), logits.begin(), &engine::RowResult::logit);
+  };
 }
 
 // The comparison at one thread count. The first system is the engine.
 class Comparison {
  public:
-  Comparison(const ModelSettings& settings, uint32_t thread_count, uint32_t rows_per_thread)
+  Comparison(const model::ModelSettings& settings, uint32_t thread_count, uint32_t rows_per_thread)
       : traffic_(*settings.features, settings.input_count(), 1),
         threads_(thread_count),
         logits_(size_t{thread_count} * rows_per_thread) {}
@@ -130,9 +131,9 @@ class Comparison {
 
   // Scores the first rows of `stream` into logits_, and returns rows a second of elapsed time. No
   // batch starts after `timeout`.
-  double MeasureRate(Configuration& configuration, TrafficStream stream, Duration timeout) {
+  double MeasureRate(Configuration& configuration, tools::TrafficStream stream, Duration timeout) {
     const size_t batch_row_count = configuration.batch_row_count;
-    std::vector<RowBatch> batches((logits_.size() + batch_row_count - 1) / batch_row_count);
+    std::vector<model::RowBatch> batches((logits_.size() + batch_row_count - 1) / batch_row_count);
     threads_.RunTasks(batches.size(), [&](size_t index, size_t) {
       const size_t first_row = index * batch_row_count;
       traffic_.AppendRows(stream, first_row, std::min(batch_row_count, logits_.size() - first_row),
@@ -151,7 +152,7 @@ class Comparison {
     threads_.RunTasks(scorers.size(), [&](size_t scorer_index, size_t) {
       size_t row_count = 0;
       for (size_t index = next_batch++; index < batches.size(); index = next_batch++) {
-        const RowBatch& rows = batches[index];
+        const model::RowBatch& rows = batches[index];
         scorers[scorer_index](rows, {&logits_[index * batch_row_count], rows.row_count()});
         row_count += rows.row_count();
         if (BootClock::now() - start > timeout) break;
@@ -176,26 +177,27 @@ class Comparison {
     return OkStatus();
   }
 
-  TrafficGenerator traffic_;
+  tools::TrafficGenerator traffic_;
   ThreadPool threads_;
   std::vector<float> logits_;
 };
 
-uint64_t CountVisitsPerRow(const ModelSettings& settings, EngineCluster& cluster) {
+uint64_t CountVisitsPerRow(const model::ModelSettings& settings, engine::EngineCluster& cluster) {
   constexpr uint32_t kRowCount = 4096;
-  RowBatch rows;
-  TrafficGenerator(*settings.features, settings.input_count(), 1)
+  model::RowBatch rows;
+  tools::TrafficGenerator(*settings.features, settings.input_count(), 1)
       .AppendRows({}, 0, kRowCount, rows);
   cluster.ScoreRows(rows);
   return cluster.workspace().visit_count() / kRowCount;
 }
 
 Status RunComparisons(const Options& options) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(options.model_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<model::Network> network,
+                   model::LoadNetwork(options.model_path));
   ThreadPool load_threads(CountAvailableCores());
   ASSIGN_OR_RETURN(MatrixNetwork matrices, BuildMatrixNetwork(*network, load_threads));
-  EngineCluster cluster(*network, {}, load_threads.thread_count());
-  const Partition& partition = cluster.GetPartition(0, 0);
+  engine::EngineCluster cluster(*network, {}, load_threads.thread_count());
+  const engine::Partition& partition = cluster.GetPartition(0, 0);
   fmt::print("{} connections, {} visits a row\n", partition.connection_count(),
              CountVisitsPerRow(network->settings(), cluster));
   const std::vector<System> systems = {

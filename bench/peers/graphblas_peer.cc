@@ -61,8 +61,8 @@ class MatrixView {
   GrB_Matrix matrix_;
 };
 
-HugePageArray<GrB_Index> WidenIndices(std::span<const int32_t> indices) {
-  HugePageArray<GrB_Index> result(indices.size());
+engine::HugePageArray<GrB_Index> WidenIndices(std::span<const int32_t> indices) {
+  engine::HugePageArray<GrB_Index> result(indices.size());
 #pragma omp parallel for
   for (size_t index = 0; index < indices.size(); ++index) result[index] = indices[index];
   return result;
@@ -78,8 +78,8 @@ struct WeightMatrix {
              {offsets.data(), columns.data(), matrix.weights.data()}) {}
 
   const LayerMatrix& layer;
-  HugePageArray<GrB_Index> offsets;
-  HugePageArray<GrB_Index> columns;
+  engine::HugePageArray<GrB_Index> offsets;
+  engine::HugePageArray<GrB_Index> columns;
   MatrixView view;
 };
 

@@ -6,18 +6,18 @@
 namespace neurocut {
 namespace {
 
-constexpr NeuronId kSourcesPerChunk = 4096;
+constexpr model::NeuronId kSourcesPerChunk = 4096;
 
 // For each matrix, the connections of a range of sources.
-using Chunk = std::vector<std::vector<Connection>>;
+using Chunk = std::vector<std::vector<model::Connection>>;
 
 // Also sets offsets[source + 1] of each matrix to the length of the source's row.
-void ReadChunk(const Network& network, uint64_t first_source, std::span<LayerMatrix> matrices,
-               Chunk& chunk) {
-  const ModelSettings& settings = network.settings();
-  for (std::vector<Connection>& connections : chunk) connections.clear();
+void ReadChunk(const model::Network& network, uint64_t first_source,
+               std::span<LayerMatrix> matrices, Chunk& chunk) {
+  const model::ModelSettings& settings = network.settings();
+  for (std::vector<model::Connection>& connections : chunk) connections.clear();
   const uint64_t end = std::min<uint64_t>(first_source + kSourcesPerChunk, settings.neuron_count());
-  std::vector<Connection> row;
+  std::vector<model::Connection> row;
   for (uint64_t source = first_source; source < end; ++source) {
     network.GetConnections(source, row);
     size_t index = 0;
@@ -46,20 +46,21 @@ void AppendChunks(std::span<const Chunk> chunks, size_t matrix_index, LayerMatri
 
 }  // namespace
 
-StatusOr<MatrixNetwork> BuildMatrixNetwork(const Network& network, ThreadPool& threads) {
-  const ModelSettings& settings = network.settings();
+StatusOr<MatrixNetwork> BuildMatrixNetwork(const model::Network& network, ThreadPool& threads) {
+  const model::ModelSettings& settings = network.settings();
   if (!settings.features) return absl::InvalidArgumentError("the model has no [features]");
-  MatrixNetwork result{settings, HugePageArray<NeuronParameters>(settings.neuron_count())};
-  for (NeuronId id = 0; id < settings.neuron_count(); ++id) {
+  MatrixNetwork result{settings,
+                       engine::HugePageArray<model::NeuronParameters>(settings.neuron_count())};
+  for (model::NeuronId id = 0; id < settings.neuron_count(); ++id) {
     result.neurons[id] = network.GetNeuron(id);
   }
-  for (const LayerSettings& layer : std::span(settings.layers).subspan(1)) {
+  for (const model::LayerSettings& layer : std::span(settings.layers).subspan(1)) {
     LayerMatrix& matrix = result.matrices.emplace_back();
     matrix.row_count = layer.begin;
     matrix.column_count = layer.size();
     matrix.offsets.Grow(layer.begin + 1);
     const auto neurons = result.neurons.span().subspan(layer.begin, layer.size());
-    const float max_bias = std::ranges::max(neurons, {}, &NeuronParameters::bias).bias;
+    const float max_bias = std::ranges::max(neurons, {}, &model::NeuronParameters::bias).bias;
     matrix.max_inactive_sum = layer.initial_threshold - max_bias;
     if (matrix.max_inactive_sum < 0) {
       return MakeError(StatusCode::kInvalidArgument, "bias {} exceeds the threshold {} of layer {}",

@@ -16,20 +16,20 @@ namespace neurocut {
 struct LayerMatrix {
   int32_t row_count = 0;
   int32_t column_count = 0;
-  HugePageArray<int32_t> offsets;
-  HugePageArray<int32_t> columns;  // Relative to the layer's first neuron.
-  HugePageArray<float> weights;
+  engine::HugePageArray<int32_t> offsets;
+  engine::HugePageArray<int32_t> columns;  // Relative to the layer's first neuron.
+  engine::HugePageArray<float> weights;
   float max_inactive_sum = 0;  // The threshold less the layer's highest bias.
 };
 
 struct MatrixNetwork {
-  ModelSettings settings;
-  HugePageArray<NeuronParameters> neurons;
+  model::ModelSettings settings;
+  engine::HugePageArray<model::NeuronParameters> neurons;
   std::vector<LayerMatrix> matrices;  // Element i belongs to layer i + 1.
 };
 
 // Fails if the network has no features, a layer has 2^31 connections or more, or a neuron is active
 // without any input.
-StatusOr<MatrixNetwork> BuildMatrixNetwork(const Network& network, ThreadPool& threads);
+StatusOr<MatrixNetwork> BuildMatrixNetwork(const model::Network& network, ThreadPool& threads);
 
 }  // namespace neurocut

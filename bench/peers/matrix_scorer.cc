@@ -10,13 +10,13 @@ class MatrixScorer {
   MatrixScorer(const MatrixNetwork& network, int thread_count, MatrixProduct multiply)
       : network_(network), thread_count_(thread_count), multiply_(std::move(multiply)) {}
 
-  void operator()(const RowBatch& rows, std::span<float> logits) {
+  void operator()(const model::RowBatch& rows, std::span<float> logits) {
     const uint32_t row_count = rows.row_count();
     activations_.resize(row_count);
     sums_.resize(row_count);
 #pragma omp parallel for num_threads(thread_count_)
     for (uint32_t row = 0; row < row_count; ++row) {
-      const std::span<const Input> inputs = rows.GetRow(row);
+      const std::span<const model::Input> inputs = rows.GetRow(row);
       activations_[row].assign(inputs.begin(), inputs.end());
       logits[row] = network_.settings.initial_output_bias.value + SumOutputTerms(inputs);
     }
@@ -33,11 +33,11 @@ class MatrixScorer {
 
  private:
   // Leaves `sums` empty.
-  void AppendActivations(const LayerSettings& layer, SparseRow& sums,
+  void AppendActivations(const model::LayerSettings& layer, SparseRow& sums,
                          SparseRow& activations) const {
-    const NeuronParameters* const neurons = &network_.neurons[layer.begin];
-    for (const Input& sum : sums) PrefetchLine(&neurons[sum.neuron]);
-    std::ranges::sort(sums, {}, &Input::neuron);
+    const model::NeuronParameters* const neurons = &network_.neurons[layer.begin];
+    for (const model::Input& sum : sums) PrefetchLine(&neurons[sum.neuron]);
+    std::ranges::sort(sums, {}, &model::Input::neuron);
     for (const auto [column, sum] : sums) {
       const float activation = std::min(sum + neurons[column].bias - layer.initial_threshold,
                                         network_.settings.activation_cap);
@@ -46,7 +46,7 @@ class MatrixScorer {
     sums.clear();
   }
 
-  float SumOutputTerms(std::span<const Input> activations) const {
+  float SumOutputTerms(std::span<const model::Input> activations) const {
     float sum = 0;
     for (const auto [neuron, activation] : activations) {
       sum += network_.neurons[neuron].output_weight.value * activation;

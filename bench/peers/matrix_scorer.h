@@ -13,7 +13,7 @@
 namespace neurocut {
 
 // Writes one logit for each row. Not thread-safe.
-using Scorer = std::function<void(const RowBatch& rows, std::span<float> logits)>;
+using Scorer = std::function<void(const model::RowBatch& rows, std::span<float> logits)>;
 
 struct ScoringMethod {
   std::string name;
@@ -21,7 +21,7 @@ struct ScoringMethod {
   std::function<Scorer(int thread_count)> create_scorer;
 };
 
-using SparseRow = std::vector<Input>;
+using SparseRow = std::vector<model::Input>;
 
 // Multiplies `rows` by a matrix of the network, and appends to sums[i] the columns and values of
 // row i of the product that exceed the matrix's max_inactive_sum, in any order.
@@ -46,8 +46,8 @@ struct CompressedRows {
     values.resize(offsets.back());
 #pragma omp parallel for num_threads(thread_count)
     for (size_t index = 0; index < rows.size(); ++index) {
-      std::ranges::transform(rows[index], columns.begin() + offsets[index], &Input::neuron);
-      std::ranges::transform(rows[index], values.begin() + offsets[index], &Input::value);
+      std::ranges::transform(rows[index], columns.begin() + offsets[index], &model::Input::neuron);
+      std::ranges::transform(rows[index], values.begin() + offsets[index], &model::Input::value);
     }
   }
 
@@ -64,7 +64,7 @@ void AppendSums(const Index* columns, std::span<const float> values, float max_i
 #pragma GCC unroll 8
   for (size_t index = 0; index < count; ++index) {
     if (values[index] > max_inactive_sum) [[unlikely]] {
-      sums.emplace_back(static_cast<NeuronId>(columns[index]), values[index]);
+      sums.emplace_back(static_cast<model::NeuronId>(columns[index]), values[index]);
     }
   }
 }

@@ -10,7 +10,7 @@
 namespace neurocut {
 namespace {
 
-constexpr int32_t kElementsPerLine = kCacheLineBytes / sizeof(float);
+constexpr int32_t kElementsPerLine = engine::kCacheLineBytes / sizeof(float);
 
 using MatrixHandle = std::shared_ptr<sparse_matrix>;
 
@@ -61,7 +61,7 @@ class ScatterProduct {
  public:
   ScatterProduct(const MatrixNetwork& network, int thread_count)
       : network_(network), dense_vectors_(std::make_shared<DenseVectors>(thread_count)) {
-    for (HugePageArray<float>& vector : *dense_vectors_) {
+    for (engine::HugePageArray<float>& vector : *dense_vectors_) {
       vector.Grow(network.settings.neuron_count() - network.settings.input_count());
     }
   }
@@ -80,13 +80,13 @@ class ScatterProduct {
   }
 
  private:
-  using DenseVectors = std::vector<HugePageArray<float>>;
+  using DenseVectors = std::vector<engine::HugePageArray<float>>;
 
   static void MultiplyRow(const SparseRow& row, const LayerMatrix& matrix, float* dense_vector,
                           std::vector<float>& values, SparseRow& sums) {
     const int32_t* const offsets = matrix.offsets.data();
-    for (const Input& source : row) PrefetchLine(&offsets[source.neuron]);
-    for (const Input& source : row) {
+    for (const model::Input& source : row) PrefetchLine(&offsets[source.neuron]);
+    for (const model::Input& source : row) {
       for (int32_t index = offsets[source.neuron] & -kElementsPerLine;
            index < offsets[source.neuron + 1]; index += kElementsPerLine) {
         PrefetchLine(&matrix.columns[index]);

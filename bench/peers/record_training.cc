@@ -14,7 +14,7 @@
 #include "bench/peers/matrix_network.h"
 #include "model/load_network.h"
 #include "tests/engine/engine_cluster.h"
-#include "traffic/traffic_generator.h"
+#include "tools/traffic/traffic_generator.h"
 
 namespace neurocut {
 namespace {
@@ -29,37 +29,40 @@ struct Options {
   uint32_t step_count = 1;
 };
 
-void AppendStep(std::span<const LabelledRows> batches, const LocalStepResult& result,
+void AppendStep(std::span<const model::LabelledRows> batches, const engine::LocalStepResult& result,
                 std::string& output) {
   std::string inputs;
-  for (const LabelledRows& batch : batches) {
+  for (const model::LabelledRows& batch : batches) {
     for (uint32_t row = 0; row < batch.rows.row_count(); ++row) {
       AppendValue<int32_t>(output, batch.rows.GetRow(row).size());
       inputs += ViewBytes(batch.rows.GetRow(row));
     }
   }
   output += inputs;
-  for (const LabelledRows& batch : batches) output += ViewBytes(batch.labels);
-  for (const std::vector<RowResult>& rows : result.batches) {
-    for (const RowResult& row : rows) AppendValue(output, row.logit);
+  for (const model::LabelledRows& batch : batches) output += ViewBytes(batch.labels);
+  for (const std::vector<engine::RowResult>& rows : result.batches) {
+    for (const engine::RowResult& row : rows) AppendValue(output, row.logit);
   }
 }
 
 // Returns the elapsed seconds of each step.
-std::vector<double> RunSteps(const Network& network, const Options& options, std::string& output) {
-  const TrafficGenerator traffic(*network.settings().features, network.settings().input_count(), 1);
-  EngineCluster cluster(network, {.thread_count = options.thread_count}, CountAvailableCores());
+std::vector<double> RunSteps(const model::Network& network, const Options& options,
+                             std::string& output) {
+  const tools::TrafficGenerator traffic(*network.settings().features,
+                                        network.settings().input_count(), 1);
+  engine::EngineCluster cluster(network, {.thread_count = options.thread_count},
+                                CountAvailableCores());
   std::vector<double> step_seconds;
   uint64_t first_row = 0;
   for (uint32_t step = 0; step < options.step_count; ++step) {
-    std::vector<LabelledRows> batches(kBatchesPerStep);
-    for (LabelledRows& batch : batches) {
+    std::vector<model::LabelledRows> batches(kBatchesPerStep);
+    for (model::LabelledRows& batch : batches) {
       traffic.AppendLabelledRows({}, first_row, kRowsPerBatch, batch);
       first_row += kRowsPerBatch;
     }
     const TimePoint start = BootClock::now();
     cluster.DropVersionsBefore(cluster.version());
-    const LocalStepResult result =
+    const engine::LocalStepResult result =
         cluster.ApplyStep(batches, kBatchesPerPassAndThread * options.thread_count);
     step_seconds.push_back(ToSeconds(BootClock::now() - start));
     AppendStep(batches, result, output);
@@ -67,9 +70,9 @@ std::vector<double> RunSteps(const Network& network, const Options& options, std
   return step_seconds;
 }
 
-nlohmann::json DescribeSettings(const ModelSettings& settings) {
+nlohmann::json DescribeSettings(const model::ModelSettings& settings) {
   nlohmann::json layers;
-  for (const LayerSettings& layer : settings.layers) {
+  for (const model::LayerSettings& layer : settings.layers) {
     layers.push_back({{"begin", layer.begin},
                       {"end", layer.end},
                       {"threshold", layer.initial_threshold},
@@ -87,7 +90,8 @@ nlohmann::json DescribeSettings(const ModelSettings& settings) {
 }
 
 Status RecordTraining(const Options& options) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<Network> network, LoadNetwork(options.model_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<model::Network> network,
+                   model::LoadNetwork(options.model_path));
   ThreadPool load_threads(CountAvailableCores());
   ASSIGN_OR_RETURN(const MatrixNetwork initial, BuildMatrixNetwork(*network, load_threads));
   std::string steps;

@@ -4,8 +4,9 @@
 // NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
 int main() {
   for (const size_t hidden_layer_count : {1, 3, 6, 10, 20}) {
-    fmt::print("{} sparse hidden layers: largest score error {:.1e}\n", hidden_layer_count,
-               neurocut::MeasureGeneratedNetworkError(hidden_layer_count, 20'000, 20'000));
+    fmt::print(
+        "{} sparse hidden layers: largest score error {:.1e}\n", hidden_layer_count,
+        neurocut::reference::MeasureGeneratedNetworkError(hidden_layer_count, 20'000, 20'000));
   }
   return 0;
 }

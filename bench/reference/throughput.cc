@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 #include "model/load_network.h"
-#include "verify/replay.h"
+#include "tools/verify/replay.h"
 
 namespace neurocut {
 namespace {
@@ -20,7 +20,7 @@ constexpr uint64_t kStepsPerRound = 10;
 // Stream 0 is trained on and stream 1 is scored. The score checksums are absent.
 history::History CreateHistory(uint64_t step_count) {
   history::History history;
-  history.mutable_generated()->set_traffic_version(kTrafficVersion);
+  history.mutable_generated()->set_traffic_version(tools::kTrafficVersion);
   history.add_producer_ids("producer");
   for (const uint64_t rows_per_step : {kBatchesPerStep * kRowsPerBatch, kScoresPerStep}) {
     history::Stream& stream = *history.add_streams();
@@ -39,18 +39,19 @@ history::History CreateHistory(uint64_t step_count) {
   for (uint64_t step = 0; step < step_count; ++step) {
     history::ScoredVersion& scores = *history.add_scored_versions();
     scores.set_version(step + 1);
-    EncodeRowRanges({{step * kScoresPerStep, kScoresPerStep}}, scores);
+    tools::EncodeRowRanges({{step * kScoresPerStep, kScoresPerStep}}, scores);
   }
   return history;
 }
 
 Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_mib,
                     uint64_t round_count) {
-  ASSIGN_OR_RETURN(const auto network, LoadNetwork(model_path));
-  const NamedHistory source{"the synthetic history", CreateHistory(round_count * kStepsPerRound)};
-  VerificationReport report;
-  ASSIGN_OR_RETURN(const Timeline timeline,
-                   BuildTimeline({&source, 1}, network->settings(), report));
+  ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(model_path));
+  const tools::NamedHistory source{"the synthetic history",
+                                   CreateHistory(round_count * kStepsPerRound)};
+  tools::VerificationReport report;
+  ASSIGN_OR_RETURN(const tools::Timeline timeline,
+                   tools::BuildTimeline({&source, 1}, network->settings(), report));
   std::clock_t start_clock = 0;
   TimePoint start_time;
   uint64_t start_row_count = 0;
@@ -67,11 +68,11 @@ Status RunBenchmark(const char* model_path, size_t thread_count, uint64_t cache_
     start_time = BootClock::now();
     start_row_count = replayed_row_count;
   };
-  const ReplayOptions options = {.thread_count = thread_count,
-                                 .cache_limit_bytes = cache_mib << 20,
-                                 .report_progress = print_round};
-  ReplayState state(*network, options);
-  return ReplayTimeline(timeline, options, state, report);
+  const tools::ReplayOptions options = {.thread_count = thread_count,
+                                        .cache_limit_bytes = cache_mib << 20,
+                                        .report_progress = print_round};
+  tools::ReplayState state(*network, options);
+  return tools::ReplayTimeline(timeline, options, state, report);
 }
 
 }  // namespace

@@ -11,9 +11,9 @@ namespace {
 
 constexpr Duration kRunDuration = 1s;
 
-class EchoNode final : public Node {
+class EchoNode final : public runtime::Node {
  public:
-  explicit EchoNode(EventLoop& loop) : loop_(loop) {}
+  explicit EchoNode(transport::EventLoop& loop) : loop_(loop) {}
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override {
     loop_.Send(sender, message);
@@ -25,28 +25,29 @@ class EchoNode final : public Node {
   }
 
  private:
-  EventLoop& loop_;
+  transport::EventLoop& loop_;
   TimePoint deadline_ = BootClock::now() + kRunDuration;
 };
 
 // Returns the counters of the client.
-TransportCounters RunEcho(bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
-  ScratchDirectory directory;
-  const Credential authority = CreateCertificateAuthority("authority").value();
-  const auto create_loop = [&](uint32_t index, const Address& peer_address) {
-    EventLoopOptions options = MakeLoopOptions(index);
+transport::TransportCounters RunEcho(bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
+  transport::ScratchDirectory directory;
+  const transport::Credential authority =
+      transport::CreateCertificateAuthority("authority").value();
+  const auto create_loop = [&](uint32_t index, const transport::Address& peer_address) {
+    transport::EventLoopOptions options = transport::MakeLoopOptions(index);
     options.addresses[1] = peer_address;
     if (uses_tls) {
       options.tls = directory.WriteTlsFiles(authority, authority, options.topology.names[index]);
     }
-    return EventLoop::Create(options).value();
+    return transport::EventLoop::Create(options).value();
   };
   const auto server = create_loop(1, {});
   const auto client = create_loop(0, server->listen_address());
   for (size_t index = 0; index < in_flight_count; ++index) {
-    client->Send(NodeId(1), MakeEnvelope(std::string(payload_bytes, 'x')));
+    client->Send(NodeId(1), transport::MakeEnvelope(std::string(payload_bytes, 'x')));
   }
-  const auto run_loop = [](EventLoop& loop) {
+  const auto run_loop = [](transport::EventLoop& loop) {
     EchoNode node(loop);
     NEUROCUT_CHECK(loop.Run(node).ok());
   };
@@ -57,7 +58,7 @@ TransportCounters RunEcho(bool uses_tls, size_t payload_bytes, size_t in_flight_
 
 void MeasureEcho(uint32_t link_count, bool uses_tls, size_t payload_bytes, size_t in_flight_count) {
   const std::clock_t start = std::clock();
-  std::vector<std::future<TransportCounters>> links(link_count);
+  std::vector<std::future<transport::TransportCounters>> links(link_count);
   for (auto& link : links) {
     link = std::async(std::launch::async, RunEcho, uses_tls, payload_bytes, in_flight_count);
   }
@@ -65,7 +66,7 @@ void MeasureEcho(uint32_t link_count, bool uses_tls, size_t payload_bytes, size_
   double send_count = 0;
   double receive_count = 0;
   for (auto& link : links) {
-    const TransportCounters counters = link.get();
+    const transport::TransportCounters counters = link.get();
     round_trip_count += counters.received_frames;
     send_count += counters.send_calls;
     receive_count += counters.receive_calls;

@@ -1,2 +1,2 @@
-neurocut_add_library(cluster neurocut_gateway neurocut_partition neurocut_runtime neurocut_transport
+neurocut_add_library(cluster neurocut_api neurocut_plan neurocut_runtime neurocut_transport
                      tomlplusplus::tomlplusplus)

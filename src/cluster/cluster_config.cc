@@ -12,7 +12,7 @@
 #include "consensus/etcd_options.h"
 #include "transport/credentials.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -30,15 +30,15 @@ Status ValidateName(std::string_view key, const std::string& name) {
 
 Status ValidateNode(const NodeConfig& node, bool is_secure) {
   RETURN_IF_ERROR(ValidateName("name", node.name));
-  RETURN_IF_ERROR(ValidateHost(node.host));
-  if (!is_secure && !Address{node.host}.IsLoopback()) {
+  RETURN_IF_ERROR(transport::ValidateHost(node.host));
+  if (!is_secure && !transport::Address{node.host}.IsLoopback()) {
     return MakeError(kInvalid, "host '{}' is not loopback, which requires the key 'credentials'",
                      node.host);
   }
-  if ((node.http_port != 0) != (node.role == Role::kGateway)) {
+  if ((node.http_port != 0) != (node.role == runtime::Role::kGateway)) {
     return MakeError(kInvalid, "gateways, and no other nodes, must have an http_port");
   }
-  if ((node.etcd_port != 0) != (node.role == Role::kController)) {
+  if ((node.etcd_port != 0) != (node.role == runtime::Role::kController)) {
     return MakeError(kInvalid, "controllers, and no other nodes, must have an etcd_port");
   }
   if (std::ranges::count(node.ListPorts(), 0) > 0) {
@@ -53,15 +53,16 @@ Status ValidateCounts(const ClusterConfig& config) {
                      kMaxNodeCount);
   }
   const uint64_t expected_count = uint64_t{config.partition_count} * config.replica_count;
-  if (expected_count == 0 || config.CountNodes(Role::kServer) != expected_count) {
+  if (expected_count == 0 || config.CountNodes(runtime::Role::kServer) != expected_count) {
     return MakeError(kInvalid, "the {} servers must equal partitions ({}) times replicas ({})",
-                     config.CountNodes(Role::kServer), config.partition_count,
+                     config.CountNodes(runtime::Role::kServer), config.partition_count,
                      config.replica_count);
   }
-  if (const uint32_t count = config.CountNodes(Role::kController); count != 3 && count != 5) {
+  if (const uint32_t count = config.CountNodes(runtime::Role::kController);
+      count != 3 && count != 5) {
     return MakeError(kInvalid, "a cluster needs 3 or 5 controllers, not {}", count);
   }
-  if (config.CountNodes(Role::kGateway) == 0) {
+  if (config.CountNodes(runtime::Role::kGateway) == 0) {
     return MakeError(kInvalid, "a cluster needs at least one gateway");
   }
   if (!std::ranges::is_sorted(config.nodes, {}, &NodeConfig::role)) {
@@ -85,15 +86,15 @@ std::vector<uint32_t> NumberDomains(std::span<const NodeConfig> servers,
 
 std::vector<uint16_t> NodeConfig::ListPorts() const {
   std::vector<uint16_t> ports = {port};
-  if (role == Role::kGateway) ports.push_back(http_port);
-  if (role == Role::kController) {
-    for (uint16_t offset = 0; offset < kEtcdPortCount; ++offset)
+  if (role == runtime::Role::kGateway) ports.push_back(http_port);
+  if (role == runtime::Role::kController) {
+    for (uint16_t offset = 0; offset < consensus::kEtcdPortCount; ++offset)
       ports.push_back(etcd_port + offset);
   }
   return ports;
 }
 
-uint32_t ClusterConfig::CountNodes(Role role) const {
+uint32_t ClusterConfig::CountNodes(runtime::Role role) const {
   return std::ranges::count(nodes, role, &NodeConfig::role);
 }
 
@@ -107,33 +108,34 @@ StatusOr<NodeId> ClusterConfig::FindNode(std::string_view name) const {
 
 std::string ClusterConfig::GetUrl(const NodeConfig& gateway) const {
   return (is_secure() ? "https://" : "http://") +
-         Address{gateway.host, gateway.http_port}.ToString();
+         transport::Address{gateway.host, gateway.http_port}.ToString();
 }
 
 std::vector<std::string> ClusterConfig::ListUrls() const {
   std::vector<std::string> urls;
   for (const NodeConfig& node : nodes) {
-    if (node.role == Role::kGateway) urls.push_back(GetUrl(node));
+    if (node.role == runtime::Role::kGateway) urls.push_back(GetUrl(node));
   }
   return urls;
 }
 
-StatusOr<Role> ParseRole(std::string_view name) {
-  for (const Role role : {Role::kServer, Role::kController, Role::kGateway}) {
-    if (name == GetRoleName(role)) return role;
+StatusOr<runtime::Role> ParseRole(std::string_view name) {
+  for (const runtime::Role role :
+       {runtime::Role::kServer, runtime::Role::kController, runtime::Role::kGateway}) {
+    if (name == runtime::GetRoleName(role)) return role;
   }
   return MakeError(kInvalid, "role '{}' must be server, controller or gateway", name);
 }
 
-NodeConfig MakeNode(Role role, size_t index, std::string host, std::string zone) {
-  return {.name = fmt::format("{}-{}", GetRoleName(role), index),
+NodeConfig MakeNode(runtime::Role role, size_t index, std::string host, std::string zone) {
+  return {.name = fmt::format("{}-{}", runtime::GetRoleName(role), index),
           .role = role,
           .host = std::move(host),
           .zone = std::move(zone)};
 }
 
 StatusOr<std::string> GenerateClusterId() {
-  ASSIGN_OR_RETURN(const std::string random_digits, GenerateBearerToken());
+  ASSIGN_OR_RETURN(const std::string random_digits, transport::GenerateBearerToken());
   return random_digits.substr(0, 16);
 }
 
@@ -154,7 +156,7 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
       return MakeError(kInvalid, "two nodes are named '{}'", node.name);
     }
     for (const uint16_t port : node.ListPorts()) {
-      if (const std::string address = Address{node.host, port}.ToString();
+      if (const std::string address = transport::Address{node.host, port}.ToString();
           !addresses.insert(address).second) {
         return MakeError(kInvalid, "node {}: {} is used twice", node.name, address);
       }
@@ -163,11 +165,11 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
   return OkStatus();
 }
 
-Topology BuildTopology(const ClusterConfig& config) {
-  Topology topology{.partition_count = config.partition_count,
-                    .replica_count = config.replica_count,
-                    .controller_count = config.CountNodes(Role::kController),
-                    .gateway_count = config.CountNodes(Role::kGateway)};
+runtime::Topology BuildTopology(const ClusterConfig& config) {
+  runtime::Topology topology{.partition_count = config.partition_count,
+                             .replica_count = config.replica_count,
+                             .controller_count = config.CountNodes(runtime::Role::kController),
+                             .gateway_count = config.CountNodes(runtime::Role::kGateway)};
   for (const NodeConfig& node : config.nodes) topology.names.push_back(node.name);
   for (const auto key : {&NodeConfig::zone, &NodeConfig::host, &NodeConfig::name}) {
     topology.failure_domains =
@@ -177,27 +179,27 @@ Topology BuildTopology(const ClusterConfig& config) {
   return topology;
 }
 
-std::vector<Address> ListNodeAddresses(const ClusterConfig& config) {
-  std::vector<Address> addresses;
+std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config) {
+  std::vector<transport::Address> addresses;
   addresses.reserve(config.nodes.size());
   for (const NodeConfig& node : config.nodes) addresses.push_back({node.host, node.port});
   return addresses;
 }
 
-std::vector<Address> ListEtcdAddresses(const ClusterConfig& config) {
-  std::vector<Address> addresses;
+std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config) {
+  std::vector<transport::Address> addresses;
   for (const NodeConfig& node : config.nodes) {
-    if (node.role == Role::kController) addresses.push_back({node.host, node.etcd_port});
+    if (node.role == runtime::Role::kController) addresses.push_back({node.host, node.etcd_port});
   }
   return addresses;
 }
 
 std::string GetLayoutId(const ClusterConfig& config) {
-  const Topology topology = BuildTopology(config);
+  const runtime::Topology topology = BuildTopology(config);
   uint64_t hash = HashBytes(ViewBytes(topology.failure_domains),
                             CombineHashes(topology.partition_count, topology.controller_count));
   for (const std::string& name : topology.names) hash = HashBytes(name, hash);
   return fmt::format("{}/layout-{:016x}", config.cluster_id, hash);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -11,7 +11,7 @@
 #include "runtime/topology.h"
 #include "transport/address.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 inline constexpr uint32_t kMaxNodeCount = 4096;
 inline constexpr uint32_t kMaxThreadCount = 1024;
@@ -21,7 +21,7 @@ inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
 
 struct NodeConfig {
   std::string name;
-  Role role = Role::kServer;
+  runtime::Role role = runtime::Role::kServer;
   std::string host;
   std::string zone;
   uint16_t port = 0;          // For links between nodes.
@@ -50,7 +50,7 @@ struct ClusterConfig {
   std::vector<NodeConfig> nodes;
 
   bool is_secure() const { return !credentials_path.empty(); }
-  uint32_t CountNodes(Role role) const;
+  uint32_t CountNodes(runtime::Role role) const;
   StatusOr<NodeId> FindNode(std::string_view name) const;
   std::string GetUrl(const NodeConfig& gateway) const;
   std::vector<std::string> ListUrls() const;
@@ -58,10 +58,10 @@ struct ClusterConfig {
   bool operator==(const ClusterConfig&) const = default;
 };
 
-StatusOr<Role> ParseRole(std::string_view name);
+StatusOr<runtime::Role> ParseRole(std::string_view name);
 
 // Returns a node named "<role>-<index>", without ports.
-NodeConfig MakeNode(Role role, size_t index, std::string host, std::string zone);
+NodeConfig MakeNode(runtime::Role role, size_t index, std::string host, std::string zone);
 
 StatusOr<std::string> GenerateClusterId();
 
@@ -69,10 +69,10 @@ StatusOr<std::string> GenerateClusterId();
 Status ValidateClusterConfig(const ClusterConfig& config);
 
 // These require a valid `config`.
-Topology BuildTopology(const ClusterConfig& config);
-std::vector<Address> ListNodeAddresses(const ClusterConfig& config);
-std::vector<Address> ListEtcdAddresses(const ClusterConfig& config);
+runtime::Topology BuildTopology(const ClusterConfig& config);
+std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config);
+std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config);
 // The cluster id and a hash of the topology. Nodes can work together only if it is equal.
 std::string GetLayoutId(const ClusterConfig& config);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

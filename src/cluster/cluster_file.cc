@@ -8,14 +8,14 @@
 #include "cluster/files.h"
 #include "model/toml_reader.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 constexpr uint32_t kClusterFileVersion = 1;
 
 // Leaves `value` unchanged if the key is absent or invalid.
 template <typename Value>
-void ReadOptionalKey(TomlReader& reader, const std::string& path, Value& value) {
+void ReadOptionalKey(model::TomlReader& reader, const std::string& path, Value& value) {
   if constexpr (std::is_same_v<Value, std::string>) {
     value = reader.ReadString(path).value_or(value);
   } else if constexpr (std::is_same_v<Value, bool>) {
@@ -26,14 +26,14 @@ void ReadOptionalKey(TomlReader& reader, const std::string& path, Value& value) 
 }
 
 template <typename Value>
-void ReadKey(TomlReader& reader, const std::string& path, Value& value) {
+void ReadKey(model::TomlReader& reader, const std::string& path, Value& value) {
   reader.RequireKey(path);
   ReadOptionalKey(reader, path, value);
 }
 
-StatusOr<NodeConfig> ReadNode(TomlReader& reader, const std::string& prefix) {
+StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& prefix) {
   NodeConfig node;
-  std::string role_name(GetRoleName(node.role));
+  std::string role_name(runtime::GetRoleName(node.role));
   ReadKey(reader, prefix + "name", node.name);
   ReadKey(reader, prefix + "role", role_name);
   ReadKey(reader, prefix + "host", node.host);
@@ -48,7 +48,7 @@ StatusOr<NodeConfig> ReadNode(TomlReader& reader, const std::string& prefix) {
 
 toml::table FormatNode(const NodeConfig& node) {
   toml::table table{{"name", node.name},
-                    {"role", GetRoleName(node.role)},
+                    {"role", runtime::GetRoleName(node.role)},
                     {"host", node.host},
                     {"port", node.port}};
   if (!node.zone.empty()) table.insert("zone", node.zone);
@@ -61,7 +61,7 @@ toml::table FormatNode(const NodeConfig& node) {
 }  // namespace
 
 StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
-  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Parse(text));
+  ASSIGN_OR_RETURN(model::TomlReader reader, model::TomlReader::Parse(text));
   ClusterConfig config;
   uint32_t format_version = kClusterFileVersion;
   ReadKey(reader, "format_version", format_version);
@@ -119,4 +119,4 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterConfig& 
   return WriteFileAtomically(path, text);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

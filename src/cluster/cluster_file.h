@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "cluster/cluster_config.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
@@ -20,4 +20,4 @@ StatusOr<ClusterConfig> ReadClusterFile(const std::filesystem::path& path);
 // Atomic and durable.
 Status WriteClusterFile(const std::filesystem::path& path, const ClusterConfig& config);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -8,7 +8,7 @@
 
 #include "cluster/files.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -17,7 +17,7 @@ constexpr std::string_view kAuthorityKeyFileName = "ca.key";
 
 struct TokenFile {
   std::string_view name;
-  Rights rights;
+  api::Rights rights;
 };
 
 constexpr std::array<TokenFile, 4> kTokenFiles = {{{"score.token", {.can_score = true}},
@@ -25,14 +25,14 @@ constexpr std::array<TokenFile, 4> kTokenFiles = {{{"score.token", {.can_score =
                                                    {"monitor.token", {.can_monitor = true}},
                                                    {kAdminTokenFileName, {.is_admin = true}}}};
 
-Status WriteCredential(const Credential& credential, const fs::path& certificate_path,
+Status WriteCredential(const transport::Credential& credential, const fs::path& certificate_path,
                        const fs::path& key_path) {
   RETURN_IF_ERROR(WriteFileAtomically(key_path, credential.key_pem, FileAccess::kOwnerOnly));
   return WriteFileAtomically(certificate_path, credential.certificate_pem);
 }
 
-StatusOr<Credential> ReadAuthority(const fs::path& authority_directory) {
-  Credential authority;
+StatusOr<transport::Credential> ReadAuthority(const fs::path& authority_directory) {
+  transport::Credential authority;
   ASSIGN_OR_RETURN(authority.certificate_pem,
                    ReadWholeFile(authority_directory / kAuthorityFileName));
   ASSIGN_OR_RETURN(authority.key_pem, ReadWholeFile(authority_directory / kAuthorityKeyFileName));
@@ -53,12 +53,12 @@ bool IsTokenCharacter(char character) {
 }  // namespace
 
 Status CreateAuthorityFiles(const fs::path& authority_directory, const std::string& cluster_id) {
-  ASSIGN_OR_RETURN(const Credential authority,
-                   CreateCertificateAuthority("neurocut " + cluster_id));
+  ASSIGN_OR_RETURN(const transport::Credential authority,
+                   transport::CreateCertificateAuthority("neurocut " + cluster_id));
   RETURN_IF_ERROR(WriteCredential(authority, authority_directory / kAuthorityFileName,
                                   authority_directory / kAuthorityKeyFileName));
   for (const TokenFile& file : kTokenFiles) {
-    ASSIGN_OR_RETURN(const std::string token, GenerateBearerToken());
+    ASSIGN_OR_RETURN(const std::string token, transport::GenerateBearerToken());
     RETURN_IF_ERROR(
         WriteFileAtomically(authority_directory / file.name, token + "\n", FileAccess::kOwnerOnly));
   }
@@ -67,12 +67,13 @@ Status CreateAuthorityFiles(const fs::path& authority_directory, const std::stri
 
 Status WriteNodeCredentials(const fs::path& authority_directory, const NodeConfig& node,
                             const fs::path& directory) {
-  ASSIGN_OR_RETURN(const Credential authority, ReadAuthority(authority_directory));
-  ASSIGN_OR_RETURN(const Credential credential,
-                   IssueNodeCertificate(authority, node.name, {&node.host, 1}));
-  const TlsFiles files = GetTlsFiles(directory, node.name);
+  ASSIGN_OR_RETURN(const transport::Credential authority, ReadAuthority(authority_directory));
+  ASSIGN_OR_RETURN(const transport::Credential credential,
+                   transport::IssueNodeCertificate(authority, node.name, {&node.host, 1}));
+  const transport::TlsFiles files = GetTlsFiles(directory, node.name);
   RETURN_IF_ERROR(WriteCredential(credential, files.certificate, files.key));
-  if (node.role == Role::kGateway) return WriteClientCredentials(authority_directory, directory);
+  if (node.role == runtime::Role::kGateway)
+    return WriteClientCredentials(authority_directory, directory);
   return WriteFileAtomically(files.authority, authority.certificate_pem);
 }
 
@@ -87,24 +88,25 @@ Status WriteClientCredentials(const fs::path& authority_directory, const fs::pat
 
 Status WriteBrowserCertificate(const fs::path& authority_directory, const ClusterConfig& config,
                                const fs::path& directory) {
-  ASSIGN_OR_RETURN(const Credential authority, ReadAuthority(authority_directory));
+  ASSIGN_OR_RETURN(const transport::Credential authority, ReadAuthority(authority_directory));
   std::vector<std::string> hosts;
   for (const NodeConfig& node : config.nodes) {
-    if (node.role == Role::kGateway) hosts.push_back(node.host);
+    if (node.role == runtime::Role::kGateway) hosts.push_back(node.host);
   }
-  ASSIGN_OR_RETURN(const std::string certificate, CreateConstrainedAuthority(authority, hosts));
+  ASSIGN_OR_RETURN(const std::string certificate,
+                   transport::CreateConstrainedAuthority(authority, hosts));
   return WriteFileAtomically(directory / "browser.crt", certificate);
 }
 
-TlsFiles GetTlsFiles(const fs::path& directory, const std::string& node_name) {
+transport::TlsFiles GetTlsFiles(const fs::path& directory, const std::string& node_name) {
   return {.authority = directory / kAuthorityFileName,
           .certificate = directory / (node_name + ".crt"),
           .key = directory / (node_name + ".key")};
 }
 
-StatusOr<std::vector<BearerToken>> ReadTokens(const fs::path& directory) {
+StatusOr<std::vector<api::BearerToken>> ReadTokens(const fs::path& directory) {
   constexpr size_t kMinTokenLength = 32;
-  std::vector<BearerToken> tokens;
+  std::vector<api::BearerToken> tokens;
   for (const TokenFile& file : kTokenFiles) {
     ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory / file.name));
     for (const absl::string_view secret :
@@ -129,4 +131,4 @@ StatusOr<std::vector<BearerToken>> ReadTokens(const fs::path& directory) {
   return tokens;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -10,12 +10,12 @@
 #include <string>
 #include <vector>
 
+#include "api/access.h"
 #include "base/status.h"
 #include "cluster/cluster_config.h"
-#include "gateway/access.h"
 #include "transport/credentials.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 inline constexpr std::string_view kAuthorityFileName = "ca.crt";
 inline constexpr std::string_view kAdminTokenFileName = "admin.token";
@@ -38,9 +38,10 @@ Status WriteClientCredentials(const std::filesystem::path& authority_directory,
 Status WriteBrowserCertificate(const std::filesystem::path& authority_directory,
                                const ClusterConfig& config, const std::filesystem::path& directory);
 
-TlsFiles GetTlsFiles(const std::filesystem::path& directory, const std::string& node_name);
+transport::TlsFiles GetTlsFiles(const std::filesystem::path& directory,
+                                const std::string& node_name);
 
 // Fails unless there is at least one token, and each has at least 32 characters of RFC 6750.
-StatusOr<std::vector<BearerToken>> ReadTokens(const std::filesystem::path& directory);
+StatusOr<std::vector<api::BearerToken>> ReadTokens(const std::filesystem::path& directory);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -10,7 +10,7 @@
 #include "cluster/hosts_file.h"
 #include "cluster/model_copy.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -37,9 +37,9 @@ Status RemoveHostDirectory(const fs::path& directory, const std::string& host) {
 Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory,
                           const std::string& host) {
   const fs::path host_directory = GetHostDirectory(directory, host);
-  const Topology topology = BuildTopology(config);
+  const runtime::Topology topology = BuildTopology(config);
   std::vector<PartitionId> partitions;
-  for (uint32_t index = 0; index < config.CountNodes(Role::kServer); ++index) {
+  for (uint32_t index = 0; index < config.CountNodes(runtime::Role::kServer); ++index) {
     if (config.nodes[index].host == host)
       partitions.push_back(topology.GetPartition(NodeId(index)));
   }
@@ -69,7 +69,7 @@ Status WriteClusterFiles(const ClusterConfig& config, const fs::path& directory)
 
 }  // namespace
 
-Status WriteDeployment(ClusterConfig& config, const fs::path& model, const Network& network,
+Status WriteDeployment(ClusterConfig& config, const fs::path& model, const model::Network& network,
                        const fs::path& directory) {
   if (std::error_code ignored; PathExists(directory) && !fs::is_empty(directory, ignored)) {
     return MakeError(StatusCode::kAlreadyExists,
@@ -112,4 +112,4 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
   return RemoveHostDirectory(directory, old_host);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

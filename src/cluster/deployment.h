@@ -14,16 +14,16 @@
 #include "cluster/cluster_config.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 // Gives `config` a new cluster id, its model path and credentials. Writes all of `directory` or
 // nothing, and refuses a directory that is not empty. `network` is LoadNetwork(model).
 Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
-                       const Network& network, const std::filesystem::path& directory);
+                       const model::Network& network, const std::filesystem::path& directory);
 
 // Moves the nodes of `old_host` to `new_host`, in the same zone and with new certificates, and
 // rewrites every cluster file. If it is interrupted, it can be repeated.
 Status ReplaceHost(const std::filesystem::path& directory, const std::string& old_host,
                    const std::string& new_host);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

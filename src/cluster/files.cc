@@ -10,7 +10,7 @@
 #include "base/replace_file.h"
 #include "transport/posix_directory.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 // Returns the directory that contains `path`, and first creates it if it is missing.
 StatusOr<fs::path> CreateParent(const fs::path& path) {
   fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  RETURN_IF_ERROR(OpenPosixDirectory(parent).status());
+  RETURN_IF_ERROR(transport::OpenPosixDirectory(parent).status());
   return parent;
 }
 
@@ -68,4 +68,4 @@ StatusOr<std::string> ReadModelText(const fs::path& model) {
   return ReadWholeFile(fs::is_directory(model, ignored) ? model / "model.toml" : model);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -9,7 +9,7 @@
 #include "base/files.h"
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 enum class FileAccess { kPublic = 0644, kOwnerOnly = 0600 };
 
@@ -31,4 +31,4 @@ Status LinkOrCopyFile(const std::filesystem::path& source,
 // Returns the content of a model file, or of a network directory's model.toml.
 StatusOr<std::string> ReadModelText(const std::filesystem::path& model);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -10,7 +10,7 @@
 #include "base/text_lines.h"
 #include "cluster/cluster_config.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -89,7 +89,7 @@ StatusOr<uint64_t> ParseMemorySize(const std::string& text) {
 
 Status ValidateDeploymentHost(const std::string& host) {
   if (host.starts_with('.')) return MakeError(kInvalid, "host '{}' starts with '.'", host);
-  return ValidateHost(host);
+  return transport::ValidateHost(host);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -11,12 +11,12 @@
 #include "base/status.h"
 #include "runtime/topology.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 struct HostEntry {
   std::string host;
   std::string zone;
-  std::optional<Role> role;
+  std::optional<runtime::Role> role;
   // The node's share of its host; 0 if not given.
   uint64_t memory_bytes = 0;
   uint32_t core_count = 0;
@@ -32,4 +32,4 @@ StatusOr<uint64_t> ParseMemorySize(const std::string& text);
 // Succeeds for a valid host that can also name a directory.
 Status ValidateDeploymentHost(const std::string& host);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

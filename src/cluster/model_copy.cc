@@ -1,16 +1,16 @@
 #include "cluster/model_copy.h"
 
 #include "cluster/files.h"
+#include "model/directory/applied_batch_table_file.h"
 #include "model/directory/destination_file.h"
-#include "model/directory/ledger_file.h"
 #include "model/directory/model_file.h"
 #include "model/directory/part_file.h"
-#include "partition/partitioned_directory.h"
-#include "partition/partitioner.h"
-#include "partition/quality.h"
+#include "plan/partitioner/partitioned_directory.h"
+#include "plan/partitioner/partitioner.h"
+#include "plan/partitioner/quality.h"
 #include "transport/posix_directory.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -22,43 +22,45 @@ bool IsDirectory(const fs::path& path) {
   return fs::is_directory(path, ignored);
 }
 
-StatusOr<Assignment> ChooseAssignment(const fs::path& model, const Network& network,
-                                      const PartitionOptions& options, ThreadPool& threads) {
-  const fs::path path = GetAssignmentPath(model, options.partition_count);
+StatusOr<plan::Assignment> ChooseAssignment(const fs::path& model, const model::Network& network,
+                                            const plan::PartitionOptions& options,
+                                            ThreadPool& threads) {
+  const fs::path path = plan::GetAssignmentPath(model, options.partition_count);
   if (PathExists(path)) {
-    return ReadAssignment(path, network.settings().neuron_count(), options.partition_count);
+    return plan::ReadAssignment(path, network.settings().neuron_count(), options.partition_count);
   }
-  if (options.partition_count == 1) return PartitionNetwork(network, options, threads);
+  if (options.partition_count == 1) return plan::PartitionNetwork(network, options, threads);
   fmt::print(stderr, "Partitioning the network, because {} does not exist.\n", path.string());
-  ASSIGN_OR_RETURN(Assignment assignment, PartitionNetwork(network, options, threads));
-  ASSIGN_OR_RETURN(const auto quality, MeasureAssignment(network, assignment, {}, threads));
-  fmt::print(stderr, "{} partitions: {}", options.partition_count, FormatQuality(quality));
+  ASSIGN_OR_RETURN(plan::Assignment assignment, plan::PartitionNetwork(network, options, threads));
+  ASSIGN_OR_RETURN(const auto quality, plan::MeasureAssignment(network, assignment, {}, threads));
+  fmt::print(stderr, "{} partitions: {}", options.partition_count, plan::FormatQuality(quality));
   return assignment;
 }
 
 }  // namespace
 
-StatusOr<std::string> InstallModel(const fs::path& model, const Network& network,
+StatusOr<std::string> InstallModel(const fs::path& model, const model::Network& network,
                                    uint32_t partition_count, const fs::path& directory) {
   if (!IsDirectory(model)) {
     ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(model));
     ASSIGN_OR_RETURN(const std::string pinned_text,
-                     PinDefaultsVersion(text, network.settings().defaults_version));
-    RETURN_IF_ERROR(WriteFileAtomically(directory / kModelFileName, pinned_text));
-    return std::string(kModelFileName);
+                     model::PinDefaultsVersion(text, network.settings().defaults_version));
+    RETURN_IF_ERROR(WriteFileAtomically(directory / model::kModelFileName, pinned_text));
+    return std::string(model::kModelFileName);
   }
   const fs::path copy = directory / kDirectoryName;
-  RETURN_IF_ERROR(OpenPosixDirectory(copy).status());
-  if (network.settings().initial_ledger_hash) {
-    ASSIGN_OR_RETURN(const std::string ledger, ReadLedgerFile(model, network.settings()));
-    RETURN_IF_ERROR(WriteLedgerFile(copy, ledger).status());
+  RETURN_IF_ERROR(transport::OpenPosixDirectory(copy).status());
+  if (network.settings().initial_applied_batch_table_hash) {
+    ASSIGN_OR_RETURN(const std::string applied_batch_table,
+                     model::ReadAppliedBatchTableFile(model, network.settings()));
+    RETURN_IF_ERROR(model::WriteAppliedBatchTableFile(copy, applied_batch_table).status());
   }
   ThreadPool threads(CountAvailableCores());
   ASSIGN_OR_RETURN(
-      const Assignment assignment,
+      const plan::Assignment assignment,
       ChooseAssignment(model, network,
                        {.partition_count = partition_count, .temporary_directory = copy}, threads));
-  RETURN_IF_ERROR(WritePartitionedDirectory(network, assignment, copy, threads));
+  RETURN_IF_ERROR(plan::WritePartitionedDirectory(network, assignment, copy, threads));
   return std::string(kDirectoryName);
 }
 
@@ -68,17 +70,17 @@ Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> p
   if (!IsDirectory(installed_model)) return LinkOrCopyFile(installed_model, copy);
   std::vector<fs::path> sources;
   for (const PartitionId partition : partitions) {
-    sources.push_back(GetPartPath(installed_model, partition.value()));
-    sources.push_back(GetDestinationPath(installed_model, partition.value()));
+    sources.push_back(model::GetPartPath(installed_model, partition.value()));
+    sources.push_back(model::GetDestinationPath(installed_model, partition.value()));
   }
-  if (PathExists(installed_model / kLedgerFileName)) {
-    sources.push_back(installed_model / kLedgerFileName);
+  if (PathExists(installed_model / model::kAppliedBatchTableFileName)) {
+    sources.push_back(installed_model / model::kAppliedBatchTableFileName);
   }
   for (const fs::path& source : sources) {
     if (PathExists(copy / source.filename())) continue;
     RETURN_IF_ERROR(LinkOrCopyFile(source, copy / source.filename()));
   }
-  return LinkOrCopyFile(installed_model / kModelFileName, copy / kModelFileName);
+  return LinkOrCopyFile(installed_model / model::kModelFileName, copy / model::kModelFileName);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

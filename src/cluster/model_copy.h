@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 // Writes the copy into `directory` and returns its name. `network` is LoadNetwork(model). The
 // copy states its defaults_version, so later releases read the same settings from it.
@@ -18,8 +18,8 @@ namespace neurocut {
 // A network directory is rewritten with one part for each partition, by the assignment that it has
 // for `partition_count`. If it has none, this runs the partitioner on all cores and says so on
 // standard error.
-StatusOr<std::string> InstallModel(const std::filesystem::path& model, const Network& network,
-                                   uint32_t partition_count,
+StatusOr<std::string> InstallModel(const std::filesystem::path& model,
+                                   const model::Network& network, uint32_t partition_count,
                                    const std::filesystem::path& directory);
 
 // Gives `directory` the files of the copy `installed_model` that a host with the servers of
@@ -27,4 +27,4 @@ StatusOr<std::string> InstallModel(const std::filesystem::path& model, const Net
 Status LinkModel(const std::filesystem::path& installed_model,
                  std::span<const PartitionId> partitions, const std::filesystem::path& directory);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -7,7 +7,7 @@
 
 #include "consensus/etcd_options.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 // With fewer unassigned lines, controllers and gateways share the servers' hosts.
@@ -53,8 +53,9 @@ Status AssignPorts(std::span<NodeConfig> nodes, const PlacementOptions& options)
     uint32_t& http_port =
         next_http_ports.try_emplace(node.host, options.first_http_port).first->second;
     node.port = port++;
-    if (node.role == Role::kController) node.etcd_port = std::exchange(port, port + kEtcdPortCount);
-    if (node.role == Role::kGateway) node.http_port = http_port++;
+    if (node.role == runtime::Role::kController)
+      node.etcd_port = std::exchange(port, port + consensus::kEtcdPortCount);
+    if (node.role == runtime::Role::kGateway) node.http_port = http_port++;
     if (std::max(port, http_port) > UINT16_MAX + 1) {
       return MakeError(StatusCode::kInvalidArgument, "the ports of host '{}' exceed 65535",
                        node.host);
@@ -68,7 +69,7 @@ Status AssignPorts(std::span<NodeConfig> nodes, const PlacementOptions& options)
 StatusOr<Placement> PlaceNodes(ModelSize model, Entries entries, const PlacementOptions& options) {
   std::map<std::string, size_t> line_counts;
   for (const HostEntry& entry : entries) ++line_counts[entry.host];
-  std::map<std::optional<Role>, Entries> by_role;
+  std::map<std::optional<runtime::Role>, Entries> by_role;
   for (HostEntry& entry : entries) {
     if (entry.memory_bytes == 0) {
       entry.memory_bytes = options.host_memory_bytes / line_counts[entry.host];
@@ -81,15 +82,15 @@ StatusOr<Placement> PlaceNodes(ModelSize model, Entries entries, const Placement
   const size_t gateway_count = std::clamp<size_t>(entries.size() / kLinesPerGateway,
                                                   std::min<size_t>(2, line_counts.size()), 16);
   const size_t controller_count = line_counts.size() >= 5 ? 5 : 3;
-  for (const auto& [role, count] :
-       {std::pair(Role::kGateway, gateway_count), std::pair(Role::kController, controller_count)}) {
+  for (const auto& [role, count] : {std::pair(runtime::Role::kGateway, gateway_count),
+                                    std::pair(runtime::Role::kController, controller_count)}) {
     if (!by_role[role].empty()) continue;
     by_role[role] = has_dedicated_roles && unassigned.size() >= count
                         ? TakeSpreadEntries(unassigned, count, &HostEntry::core_count)
                         : ShareHosts(entries, count);
   }
 
-  Placement placement{.unused_entries = std::move(by_role[Role::kServer])};
+  Placement placement{.unused_entries = std::move(by_role[runtime::Role::kServer])};
   Entries& candidates = placement.unused_entries;
   candidates.insert(candidates.end(), unassigned.begin(), unassigned.end());
   if (candidates.empty()) return MakeError(StatusCode::kInvalidArgument, "no line is a server");
@@ -100,7 +101,7 @@ StatusOr<Placement> PlaceNodes(ModelSize model, Entries entries, const Placement
                                        options.layout));
   // Server i holds partition i % partition_count. In this order each zone's and each host's servers
   // go round the partitions evenly, and a model replica, and so a pass, stays within few zones.
-  Entries& servers = by_role[Role::kServer] =
+  Entries& servers = by_role[runtime::Role::kServer] =
       TakeSpreadEntries(candidates, layout.server_count(), &HostEntry::memory_bytes);
   std::ranges::stable_sort(servers, {},
                            [](const HostEntry& entry) { return std::tie(entry.zone, entry.host); });
@@ -108,7 +109,8 @@ StatusOr<Placement> PlaceNodes(ModelSize model, Entries entries, const Placement
   ClusterConfig& config = placement.config;
   config.partition_count = layout.partition_count;
   config.replica_count = layout.replica_count;
-  for (const Role role : {Role::kServer, Role::kController, Role::kGateway}) {
+  for (const runtime::Role role :
+       {runtime::Role::kServer, runtime::Role::kController, runtime::Role::kGateway}) {
     for (size_t index = 0; const HostEntry& entry : by_role[role]) {
       config.nodes.push_back(MakeNode(role, index++, entry.host, entry.zone));
       config.nodes.back().thread_count = entry.core_count;
@@ -118,4 +120,4 @@ StatusOr<Placement> PlaceNodes(ModelSize model, Entries entries, const Placement
   return placement;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

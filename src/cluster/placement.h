@@ -9,7 +9,7 @@
 #include "cluster/hosts_file.h"
 #include "cluster/sizing.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 struct PlacementOptions {
   LayoutRequest layout;
@@ -31,4 +31,4 @@ struct Placement {
 StatusOr<Placement> PlaceNodes(ModelSize model, std::vector<HostEntry> entries,
                                const PlacementOptions& options);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

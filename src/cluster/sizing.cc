@@ -7,7 +7,7 @@
 #include "cluster/cluster_config.h"
 #include "cluster/files.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -46,7 +46,7 @@ std::optional<uint64_t> ReadNumber(const char* path, std::string_view prefix) {
 
 }  // namespace
 
-ModelSize GetModelSize(const Network& network) {
+ModelSize GetModelSize(const model::Network& network) {
   return {network.settings().neuron_count(), network.EstimateConnectionCount()};
 }
 
@@ -146,4 +146,4 @@ std::string FormatBytes(uint64_t bytes) {
                                : fmt::format("{:.1f} GB", bytes / 1e9);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

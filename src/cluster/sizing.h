@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 
 struct ModelSize {
   uint64_t neuron_count = 0;
@@ -29,7 +29,7 @@ struct LayoutRequest {
   std::optional<uint32_t> replica_count;
 };
 
-ModelSize GetModelSize(const Network& network);
+ModelSize GetModelSize(const model::Network& network);
 
 // The memory of one server, without slack.
 uint64_t EstimateServerBytes(ModelSize model, uint32_t partition_count);
@@ -51,4 +51,4 @@ StatusOr<uint64_t> GetAvailableMemoryBytes();
 // Such as "1.5 GB".
 std::string FormatBytes(uint64_t bytes);
 
-}  // namespace neurocut
+}  // namespace neurocut::cluster

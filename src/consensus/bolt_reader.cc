@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 struct PageHeader {
@@ -132,4 +132,4 @@ Status VisitBoltBucket(std::string_view content, std::string_view bucket_name,
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 using BoltVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
 
@@ -16,4 +16,4 @@ using BoltVisitor = absl::FunctionRef<void(std::string_view key, std::string_vie
 // gives kDataLoss.
 Status VisitBoltBucket(std::string_view content, std::string_view bucket_name, BoltVisitor visitor);
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -12,7 +12,7 @@
 #include "consensus/naming.h"
 #include "transport/posix_directory.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 struct AppliedState {
@@ -27,7 +27,7 @@ struct LogTail {
   std::map<uint64_t, etcd::Entry> unapplied_entries;
 };
 
-StatusOr<std::string> ReadWholeFile(Directory& directory, const std::string& name) {
+StatusOr<std::string> ReadWholeFile(runtime::Directory& directory, const std::string& name) {
   ASSIGN_OR_RETURN(const uint64_t size, directory.GetFileSize(name));
   return directory.ReadFile(name, 0, size);
 }
@@ -50,7 +50,8 @@ StatusOr<AppliedState> ParseDatabase(std::string_view content, const std::string
 }
 
 // A snapshot from the leader stays in <index>.snap.db until etcd renames it to db.
-StatusOr<AppliedState> ReadNewestDatabase(Directory& directory, const std::string& register_key) {
+StatusOr<AppliedState> ReadNewestDatabase(runtime::Directory& directory,
+                                          const std::string& register_key) {
   AppliedState newest;
   ASSIGN_OR_RETURN(const auto names, directory.ListFiles());
   for (const std::string& name : names) {
@@ -69,7 +70,7 @@ uint64_t GetFirstIndex(const std::string& name) {
   return index;
 }
 
-StatusOr<LogTail> ParseWalFiles(Directory& directory, std::span<const std::string> names,
+StatusOr<LogTail> ParseWalFiles(runtime::Directory& directory, std::span<const std::string> names,
                                 uint64_t applied_index) {
   LogTail tail;
   auto& entries = tail.unapplied_entries;
@@ -97,7 +98,7 @@ StatusOr<LogTail> ParseWalFiles(Directory& directory, std::span<const std::strin
   return tail;
 }
 
-StatusOr<LogTail> ReadLogTail(Directory& directory, uint64_t applied_index) {
+StatusOr<LogTail> ReadLogTail(runtime::Directory& directory, uint64_t applied_index) {
   ASSIGN_OR_RETURN(auto names, directory.ListFiles());
   std::erase_if(names, [](const std::string& name) { return !name.ends_with(".wal"); });
   std::ranges::sort(names);
@@ -129,8 +130,9 @@ StatusOr<gate::Copy> ReadCopy(const std::filesystem::path& member_directory,
     return absl::DataLossError("the directory is missing");
   }
   const std::string register_key = GetRegisterKey(generation.number());
-  ASSIGN_OR_RETURN(const auto snapshots, OpenPosixDirectory(member_directory / "member/snap"));
-  ASSIGN_OR_RETURN(const auto wal, OpenPosixDirectory(member_directory / "member/wal"));
+  ASSIGN_OR_RETURN(const auto snapshots,
+                   transport::OpenPosixDirectory(member_directory / "member/snap"));
+  ASSIGN_OR_RETURN(const auto wal, transport::OpenPosixDirectory(member_directory / "member/wal"));
   ASSIGN_OR_RETURN(AppliedState state, ReadNewestDatabase(*snapshots, register_key));
   ASSIGN_OR_RETURN(const LogTail tail, ReadLogTail(*wal, state.index));
   while (state.index < tail.last_index) {
@@ -153,4 +155,4 @@ StatusOr<gate::Copy> ReadCopy(const std::filesystem::path& member_directory,
   return copy;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -9,7 +9,7 @@
 
 #include "consensus/naming.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 namespace http = boost::beast::http;
@@ -102,14 +102,14 @@ EtcdRequest EtcdRequest::EncodeRemove(uint64_t member_id) {
 }
 
 struct EtcdClient::Connection {
-  std::unique_ptr<Stream> stream;
+  std::unique_ptr<transport::Stream> stream;
   Handler on_reply;  // Null while the connection is idle.
   TimePoint deadline;
   std::optional<http::response_parser<http::string_body>> parser;
 };
 
-EtcdClient::EtcdClient(boost::asio::io_context& io_context, Address address,
-                       std::optional<TlsContext> tls, uint64_t member_id)
+EtcdClient::EtcdClient(boost::asio::io_context& io_context, transport::Address address,
+                       std::optional<transport::TlsContext> tls, uint64_t member_id)
     : io_context_(io_context),
       address_(std::move(address)),
       tls_(std::move(tls)),
@@ -148,7 +148,7 @@ EtcdClient::Connection& EtcdClient::AcquireConnection() {
   Connection& connection = connections_.emplace_back();
   // The member id in each reply identifies the server.
   connection.stream =
-      Stream::Connect(io_context_, address_, {.tls = tls_, .verify_host_name = false});
+      transport::Stream::Connect(io_context_, address_, {.tls = tls_, .verify_host_name = false});
   connection.stream->Start(
       {.on_data = [this, &connection](std::string_view in) { return HandleInput(connection, in); },
        .on_close =
@@ -181,4 +181,4 @@ void EtcdClient::CloseConnection(Connection& connection, Status cause) {
   if (on_reply) on_reply(std::move(cause));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -13,7 +13,7 @@
 #include "base/time.h"
 #include "transport/stream.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 struct EtcdMember {
   uint64_t id = 0;
@@ -59,8 +59,8 @@ class EtcdClient {
   using Handler = std::move_only_function<void(StatusOr<EtcdReply>)>;
 
   // A reply from any member but `member_id` is an error.
-  EtcdClient(boost::asio::io_context& io_context, Address address, std::optional<TlsContext> tls,
-             uint64_t member_id);
+  EtcdClient(boost::asio::io_context& io_context, transport::Address address,
+             std::optional<transport::TlsContext> tls, uint64_t member_id);
   ~EtcdClient();
 
   void Send(const EtcdRequest& request, TimePoint deadline, Handler on_reply);
@@ -68,7 +68,7 @@ class EtcdClient {
   // Fails the requests whose deadline has passed, and the oldest if too many are open.
   void ExpireRequests(TimePoint now);
 
-  const Address& address() const { return address_; }
+  const transport::Address& address() const { return address_; }
   uint64_t member_id() const { return member_id_; }
 
  private:
@@ -79,10 +79,10 @@ class EtcdClient {
   void CloseConnection(Connection& connection, Status cause);
 
   boost::asio::io_context& io_context_;
-  const Address address_;
-  const std::optional<TlsContext> tls_;
+  const transport::Address address_;
+  const std::optional<transport::TlsContext> tls_;
   const uint64_t member_id_;
   std::list<Connection> connections_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -1,4 +1,5 @@
-// The start gate's driver: it connects the state machine to the disk, the process and the network.
+// The bootstrap protocol's driver: it connects the state machine to the disk, the process and the
+// network.
 #include "consensus/etcd_consensus.h"
 
 #include <openssl/ssl.h>
@@ -6,13 +7,13 @@
 #include <algorithm>
 #include <limits>
 
+#include "consensus/bootstrap_protocol.h"
 #include "consensus/member_monitor.h"
 #include "consensus/member_process.h"
 #include "consensus/member_storage.h"
 #include "consensus/register_client.h"
-#include "consensus/start_gate.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 constexpr Duration kMinElectionTimeout = 160ms;
@@ -22,15 +23,16 @@ constexpr int kElectionTimeoutFactor = 5;
 constexpr Duration kMinStallTimeout = 10s;
 constexpr Duration kProcessCheckInterval = 50ms;
 
-Status ValidateAddresses(const EtcdOptions& options, const std::vector<Address>& addresses,
+Status ValidateAddresses(const EtcdOptions& options,
+                         const std::vector<transport::Address>& addresses,
                          uint32_t controller_count) {
   if (addresses.size() != controller_count) {
     return MakeError(StatusCode::kInvalidArgument, "got {} etcd addresses for {} controllers",
                      addresses.size(), controller_count);
   }
-  for (const Address& address : addresses) {
-    RETURN_IF_ERROR(ValidateHost(address.host));
-    const auto overlaps = [&](const Address& other) {
+  for (const transport::Address& address : addresses) {
+    RETURN_IF_ERROR(transport::ValidateHost(address.host));
+    const auto overlaps = [&](const transport::Address& other) {
       return other.host == address.host && std::abs(other.port - address.port) < kEtcdPortCount;
     };
     if (address.port == 0 || address.port + kEtcdPortCount - 1 > UINT16_MAX ||
@@ -52,11 +54,11 @@ Status ValidateOptions(const EtcdOptions& options, uint32_t controller_count) {
     return MakeError(StatusCode::kInvalidArgument, "controller_count is {}; expected 1, 3 or 5",
                      controller_count);
   }
-  if (options.listen_host != "localhost" && !IsIpAddress(options.listen_host)) {
+  if (options.listen_host != "localhost" && !transport::IsIpAddress(options.listen_host)) {
     return MakeError(StatusCode::kInvalidArgument, "etcd listen host {} is not an IP address",
                      options.listen_host);
   }
-  if (!options.tls && !Address{options.listen_host}.IsLoopback()) {
+  if (!options.tls && !transport::Address{options.listen_host}.IsLoopback()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "etcd listen host {} is not loopback and needs TLS", options.listen_host);
   }
@@ -65,8 +67,8 @@ Status ValidateOptions(const EtcdOptions& options, uint32_t controller_count) {
 
 class GatedEtcd final : public EtcdConsensus, private GateHost {
  public:
-  GatedEtcd(EventLoop& loop, EtcdOptions options, std::optional<TlsContext> tls,
-            std::unique_ptr<MemberStorage> storage)
+  GatedEtcd(transport::EventLoop& loop, EtcdOptions options,
+            std::optional<transport::TlsContext> tls, std::unique_ptr<MemberStorage> storage)
       : loop_(loop),
         options_(std::move(options)),
         tls_(std::move(tls)),
@@ -88,8 +90,8 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override {
     gate::Report report;
-    if (loop_.topology().GetRole(sender) == Role::kController && message.has_start_gate() &&
-        report.ParseFromString(message.start_gate())) {
+    if (loop_.topology().GetRole(sender) == runtime::Role::kController &&
+        message.has_bootstrap_protocol() && report.ParseFromString(message.bootstrap_protocol())) {
       gate_.HandleReport(loop_.topology().GetControllerIndex(sender), std::move(report),
                          loop_.GetTime());
       is_gate_due_ = true;
@@ -106,7 +108,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     return std::min(gate_time_, register_.Advance(now));
   }
 
-  void UpdateAddresses(std::vector<Address> addresses) override {
+  void UpdateAddresses(std::vector<transport::Address> addresses) override {
     if (const Status status = ValidateAddresses(options_, addresses, options_.addresses.size());
         !status.ok()) {
       return Warn(AddContext(status, "the new addresses are ignored"));
@@ -145,7 +147,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     if (IsMemberVoting()) last_error_ = OkStatus();
     if (std::string state = gate_.DescribeState(now); state != logged_state_) {
       logged_state_ = std::move(state);
-      loop_.Log(Severity::kInfo, "etcd: " + logged_state_);
+      loop_.Log(runtime::Severity::kInfo, "etcd: " + logged_state_);
     }
   }
 
@@ -163,15 +165,15 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
 
   void SendReport(uint32_t controller_index, const gate::Report& report) override {
     wire::Envelope message;
-    report.SerializeToString(message.mutable_start_gate());
+    report.SerializeToString(message.mutable_bootstrap_protocol());
     loop_.Send(loop_.topology().GetController(controller_index), message);
   }
 
   void StopMember(uint64_t ballot) override {
     monitor_.reset();
     if (process_) process_->Kill();
-    RunJobWithResult(
-        loop_, JobQueue::kDiskRead,
+    runtime::RunJobWithResult(
+        loop_, runtime::JobQueue::kDiskRead,
         [this, ballot, process = std::move(process_)]() mutable {
           process.reset();
           return storage_->Promise(ballot);
@@ -186,8 +188,8 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
 
   void StartMember(const gate::Generation& generation,
                    const std::optional<gate::Admission>& admission) override {
-    RunJobWithResult(
-        loop_, JobQueue::kDiskRead,
+    runtime::RunJobWithResult(
+        loop_, runtime::JobQueue::kDiskRead,
         [this, generation, learner_id = admission.transform(&gate::Admission::member_id)] {
           return storage_->ReplaceMember(generation, self_index_, learner_id);
         },
@@ -232,17 +234,17 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
 
   void Warn(const Status& error) {
     if (error != last_error_) {
-      loop_.Log(Severity::kWarning, fmt::format("etcd: {}", GetMessage(error)));
+      loop_.Log(runtime::Severity::kWarning, fmt::format("etcd: {}", GetMessage(error)));
     }
     last_error_ = error;
   }
 
-  EventLoop& loop_;
+  transport::EventLoop& loop_;
   EtcdOptions options_;
-  const std::optional<TlsContext> tls_;
+  const std::optional<transport::TlsContext> tls_;
   const uint32_t self_index_;
   const std::unique_ptr<MemberStorage> storage_;  // While a job runs, only that job uses it.
-  StartGate gate_;
+  BootstrapProtocol gate_;
   RegisterClient register_;
 
   // Both are set, or neither.
@@ -261,14 +263,14 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<EtcdConsensus>> EtcdConsensus::Create(EventLoop& loop,
+StatusOr<std::unique_ptr<EtcdConsensus>> EtcdConsensus::Create(transport::EventLoop& loop,
                                                                EtcdOptions options) {
-  NEUROCUT_CHECK(loop.topology().GetRole(loop.self()) == Role::kController);
+  NEUROCUT_CHECK(loop.topology().GetRole(loop.self()) == runtime::Role::kController);
   RETURN_IF_ERROR(ValidateOptions(options, loop.topology().controller_count));
   ASSIGN_OR_RETURN(options.etcd_binary, FindEtcdBinary(options.etcd_binary));
-  std::optional<TlsContext> tls;
+  std::optional<transport::TlsContext> tls;
   if (options.tls) {
-    ASSIGN_OR_RETURN(tls, TlsContext::CreateMutual(*options.tls));
+    ASSIGN_OR_RETURN(tls, transport::TlsContext::CreateMutual(*options.tls));
     // etcd 3.4.23 has no TLS 1.3.
     SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   }
@@ -276,4 +278,4 @@ StatusOr<std::unique_ptr<EtcdConsensus>> EtcdConsensus::Create(EventLoop& loop,
   return std::make_unique<GatedEtcd>(loop, std::move(options), std::move(tls), std::move(storage));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -10,27 +10,28 @@
 #include "runtime/environment.h"
 #include "transport/event_loop.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // The consensus register of one controller, on etcd. It runs this controller's etcd member as a
-// child process, behind the start gate of docs/consensus.md.
+// child process, behind the bootstrap protocol of docs/consensus.md.
 //
-// The owner passes it every Envelope with `start_gate` set, and calls Advance as for any Node.
-// CompareAndSwap may be called at any time, and fails with kUnavailable while no member has passed
-// the gate. An error that needs an operator, such as a full disk, is logged with its cause.
+// The owner passes it every Envelope with `bootstrap_protocol` set, and calls Advance as for any
+// Node. CompareAndSwap may be called at any time, and fails with kUnavailable while no member has
+// passed the gate. An error that needs an operator, such as a full disk, is logged with its cause.
 //
 // Not thread-safe. Create it on the thread that calls EventLoop::Run, and destroy it after Run
 // returns and before the loop. Destruction kills the member and calls no pending handler.
-class EtcdConsensus : public ConsensusRegister, public Node {
+class EtcdConsensus : public runtime::ConsensusRegister, public runtime::Node {
  public:
   // Fails on invalid options, a missing etcd binary, or an unusable data directory.
-  static StatusOr<std::unique_ptr<EtcdConsensus>> Create(EventLoop& loop, EtcdOptions options);
+  static StatusOr<std::unique_ptr<EtcdConsensus>> Create(transport::EventLoop& loop,
+                                                         EtcdOptions options);
 
   // `addresses` is as in EtcdOptions.
-  virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
+  virtual void UpdateAddresses(std::vector<transport::Address> addresses) = 0;
 
   // One line for operators: what the gate does or waits for.
   virtual std::string DescribeState() const = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

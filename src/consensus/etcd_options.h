@@ -9,7 +9,7 @@
 #include "transport/address.h"
 #include "transport/credentials.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // Each controller's etcd member listens on this many consecutive ports: client, then peer.
 inline constexpr uint16_t kEtcdPortCount = 2;
@@ -20,11 +20,11 @@ struct EtcdOptions {
   // If empty: ../libexec/etcd or ../bin/etcd relative to this executable's directory, else PATH.
   std::filesystem::path etcd_binary;
   // One for each controller: its host and the first of its kEtcdPortCount ports.
-  std::vector<Address> addresses;
+  std::vector<transport::Address> addresses;
   // An IP address or "localhost". Must be loopback unless `tls` is set.
   std::string listen_host = "127.0.0.1";
   // If set, both ports require a certificate signed by tls->authority.
-  std::optional<TlsFiles> tls;
+  std::optional<transport::TlsFiles> tls;
   // Data of a cluster with another id is refused.
   std::string cluster_id;
   // Lets a cold start proceed with a bare majority of controllers and a single copy, until this
@@ -34,4 +34,4 @@ struct EtcdOptions {
   bool accept_bare_majority = false;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "consensus/naming.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 enum RecordType { kMetadata = 1, kEntry = 2, kHardState = 3, kInitialCrc = 4, kSnapshot = 5 };
@@ -136,4 +136,4 @@ std::string EncodeLearnerWal(std::string_view cluster_id, const gate::Generation
   return StartWal(cluster_id, generation, member_id).content();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -10,7 +10,7 @@
 #include "consensus/etcd_formats.pb.h"
 #include "consensus/gate.pb.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 inline constexpr std::string_view kFirstWalFileName = "0000000000000000-0000000000000000.wal";
 
@@ -34,4 +34,4 @@ std::string EncodeFounderWal(std::string_view cluster_id, const gate::Generation
 std::string EncodeLearnerWal(std::string_view cluster_id, const gate::Generation& generation,
                              uint64_t member_id);
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

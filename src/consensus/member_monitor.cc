@@ -5,7 +5,7 @@
 
 #include "runtime/consensus_register.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 constexpr std::string_view kRemovalKey = "removal";
@@ -18,17 +18,18 @@ constexpr int kMaxTimeoutFactor = 8;
 
 }  // namespace
 
-MemberMonitor::MemberMonitor(std::unique_ptr<EtcdClient> client, const StartGate& gate,
+MemberMonitor::MemberMonitor(std::unique_ptr<EtcdClient> client, const BootstrapProtocol& gate,
                              const GateHost& host, TimePoint now)
     : client_(std::move(client)), gate_(gate), host_(host), progress_time_(now) {}
 
 TimePoint MemberMonitor::Advance(TimePoint now) {
   client_->ExpireRequests(now);
   has_new_reply_ = false;
-  const bool has_sponsor_work = HasSponsorWork(now);
-  if (!has_sponsor_work) status_.requests_cold_start = false;
+  const bool has_reconfiguration_work = HasReconfigurationWork(now);
+  if (!has_reconfiguration_work) status_.requests_cold_start = false;
   if (has_open_request_) return request_deadline_;
-  const bool is_busy = !status_.is_serving || (has_sponsor_work && !status_.requests_cold_start);
+  const bool is_busy =
+      !status_.is_serving || (has_reconfiguration_work && !status_.requests_cold_start);
   const TimePoint poll_time = reply_time_ + (is_busy ? kBusyPollInterval : kIdlePollInterval);
   if (now < poll_time) return poll_time;
   Send(EtcdRequest::EncodeStatus(), [this](const EtcdReply& reply) { HandleStatus(reply); });
@@ -56,28 +57,29 @@ void MemberMonitor::HandleStatus(const EtcdReply& reply) {
   status_.leader_term = reply.leader_id == client_->member_id() ? reply.term : 0;
   if (reply.is_learner || reply.leader_id == 0) return;
   if (status_.is_serving && reply_time_ - progress_time_ < kProgressCheckInterval &&
-      !HasSponsorWork(reply_time_)) {
+      !HasReconfigurationWork(reply_time_)) {
     return;
   }
   // The member list is a local read. After this transaction it is at least as new as the mark.
-  Send(EtcdRequest::EncodeSwap(kRemovalKey, ConsensusRegister::kImpossibleRevision, ""),
+  Send(EtcdRequest::EncodeSwap(kRemovalKey, runtime::ConsensusRegister::kImpossibleRevision, ""),
        [this, send_time = reply_time_](EtcdReply mark) {
          status_.is_serving = true;
          progress_time_ = reply_time_;
          if (reply_time_ - send_time < kMinRequestTimeout / 4) timeout_count_ = 0;
-         if (!HasSponsorWork(reply_time_)) return;
+         if (!HasReconfigurationWork(reply_time_)) return;
          Send(EtcdRequest::EncodeListMembers(), [this, mark = std::move(mark)](EtcdReply list) {
            ApplyChange(mark, std::move(list.members));
          });
        });
 }
 
-bool MemberMonitor::HasSponsorWork(TimePoint now) const {
+bool MemberMonitor::HasReconfigurationWork(TimePoint now) const {
   const ReportList reports = gate_.ListReports(now);
-  const auto sponsor = std::ranges::find_if(reports, [&](const gate::Report* report) {
-    return gate_.IsCurrentVoter(report) && report->is_serving();
-  });
-  return sponsor != reports.end() && *sponsor == &gate_.report() &&
+  const auto reconfiguration_leader =
+      std::ranges::find_if(reports, [&](const gate::Report* report) {
+        return gate_.IsCurrentVoter(report) && report->is_serving();
+      });
+  return reconfiguration_leader != reports.end() && *reconfiguration_leader == &gate_.report() &&
          std::ranges::any_of(reports, [&](const gate::Report* report) {
            return gate_.IsCandidate(report) || (report && report->phase() == gate::LEARNER);
          });
@@ -118,4 +120,4 @@ void MemberMonitor::AddLearner(const Candidate& candidate) {
        });
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

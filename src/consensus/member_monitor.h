@@ -4,20 +4,20 @@
 #include <functional>
 #include <memory>
 
+#include "consensus/bootstrap_protocol.h"
 #include "consensus/etcd_client.h"
 #include "consensus/membership.h"
-#include "consensus/start_gate.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // Talks to this controller's own running member: polls its status, checks that transactions
-// complete, and changes the membership while this controller is the sponsor (the serving voter with
-// the lowest index). Lives as long as that member. Runs on the node's thread.
+// complete, and changes the membership while this controller is the reconfiguration leader (the
+// serving voter with the lowest index). Lives as long as that member. Runs on the node's thread.
 class MemberMonitor {
  public:
   // `gate` and `host` must outlive the monitor.
-  MemberMonitor(std::unique_ptr<EtcdClient> client, const StartGate& gate, const GateHost& host,
-                TimePoint now);
+  MemberMonitor(std::unique_ptr<EtcdClient> client, const BootstrapProtocol& gate,
+                const GateHost& host, TimePoint now);
 
   // Returns the time of the next call.
   TimePoint Advance(TimePoint now);
@@ -37,10 +37,10 @@ class MemberMonitor {
   void HandleStatus(const EtcdReply& reply);
   void ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members);
   void AddLearner(const Candidate& candidate);
-  bool HasSponsorWork(TimePoint now) const;
+  bool HasReconfigurationWork(TimePoint now) const;
 
   const std::unique_ptr<EtcdClient> client_;
-  const StartGate& gate_;
+  const BootstrapProtocol& gate_;
   const GateHost& host_;
   MemberStatus status_;
   bool has_open_request_ = false;
@@ -52,4 +52,4 @@ class MemberMonitor {
   int timeout_count_ = 0;  // Since the last fast transaction.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

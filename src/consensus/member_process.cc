@@ -19,7 +19,7 @@
 #include "base/log_rotation.h"
 #include "consensus/naming.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 namespace fs = std::filesystem;
@@ -32,11 +32,11 @@ constexpr int kExecFailureCode = 127;
 
 std::string FormatUrl(const EtcdOptions& options, std::string host, int port) {
   return fmt::format("{}://{}", options.tls ? "https" : "http",
-                     Address{std::move(host), static_cast<uint16_t>(port)}.ToString());
+                     transport::Address{std::move(host), static_cast<uint16_t>(port)}.ToString());
 }
 
 std::vector<std::string> BuildArguments(const EtcdOptions& options, const MemberLaunch& launch) {
-  const Address& address = options.addresses[launch.controller_index];
+  const transport::Address& address = options.addresses[launch.controller_index];
   const std::string name = GetMemberName(launch.controller_index);
   const std::string peer_url = GetPeerUrl(options, launch.controller_index);
   std::vector<std::string> arguments = {
@@ -170,7 +170,7 @@ StatusOr<fs::path> FindEtcdBinary(const fs::path& configured_path) {
 }
 
 std::string GetPeerUrl(const EtcdOptions& options, uint32_t controller_index) {
-  const Address& address = options.addresses[controller_index];
+  const transport::Address& address = options.addresses[controller_index];
   return FormatUrl(options, address.host, address.port + 1);
 }
 
@@ -230,4 +230,4 @@ Status MemberProcess::CheckRunning() {
   return exit_status_;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -11,7 +11,7 @@
 #include "base/time.h"
 #include "consensus/etcd_options.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 struct MemberLaunch {
   uint32_t controller_index = 0;
@@ -49,4 +49,4 @@ class MemberProcess {
   Status exit_status_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -13,7 +13,7 @@
 #include "consensus/naming.h"
 #include "transport/posix_directory.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
@@ -30,7 +30,7 @@ Status MakeFileError(const std::filesystem::path& path, int error_number) {
                    std::generic_category().message(error_number));
 }
 
-Status WriteFile(Directory& directory, const std::string& name, std::string_view content) {
+Status WriteFile(runtime::Directory& directory, const std::string& name, std::string_view content) {
   ASSIGN_OR_RETURN(const auto file, directory.CreateFile(name));
   RETURN_IF_ERROR(file->Append(content));
   return file->Sync();
@@ -38,7 +38,7 @@ Status WriteFile(Directory& directory, const std::string& name, std::string_view
 
 Status WriteFirstWalFile(const std::filesystem::path& wal_directory, std::string_view content) {
   const std::string name(kFirstWalFileName);
-  ASSIGN_OR_RETURN(const auto directory, OpenPosixDirectory(wal_directory));
+  ASSIGN_OR_RETURN(const auto directory, transport::OpenPosixDirectory(wal_directory));
   RETURN_IF_ERROR(WriteFile(*directory, name, content));
   const int descriptor = open((wal_directory / name).c_str(), O_WRONLY | O_CLOEXEC);
   if (descriptor < 0) return MakeFileError(wal_directory / name, errno);
@@ -59,7 +59,7 @@ StatusOr<std::unique_ptr<MemberStorage>> MemberStorage::Open(const std::filesyst
   std::unique_ptr<MemberStorage> storage(new MemberStorage());
   storage->path_ = path;
   storage->cluster_id_ = std::move(cluster_id);
-  ASSIGN_OR_RETURN(storage->directory_, OpenPosixDirectory(path));
+  ASSIGN_OR_RETURN(storage->directory_, transport::OpenPosixDirectory(path));
   storage->lock_descriptor_ = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (storage->lock_descriptor_ < 0) return MakeFileError(path, errno);
   RETURN_IF_ERROR(storage->LoadState());
@@ -152,7 +152,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
       kMemberDirectories[state_.member_directory() == kMemberDirectories[0] ? 1 : 0]);
 
   PreparedMember member{.directory = path_ / state.member_directory()};
-  RETURN_IF_ERROR(OpenPosixDirectory(member.directory).status());
+  RETURN_IF_ERROR(transport::OpenPosixDirectory(member.directory).status());
   RETURN_IF_ERROR(
       WriteFirstWalFile(member.directory / "member/wal",
                         learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
@@ -184,4 +184,4 @@ StatusOr<Duration> MemberStorage::MeasureSyncLatency() {
   return lowest;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -11,7 +11,7 @@
 #include "consensus/gate.pb.h"
 #include "runtime/directory.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // A controller's consensus directory: the gate's state file and the member's data directory.
 // Calls block, are made one at a time while no member runs, and may be repeated after an error.
@@ -51,11 +51,11 @@ class MemberStorage {
 
   std::filesystem::path path_;
   std::string cluster_id_;
-  std::unique_ptr<Directory> directory_;
+  std::unique_ptr<runtime::Directory> directory_;
   int lock_descriptor_ = -1;
   gate::StateFile state_;
   std::optional<gate::Copy> copy_;  // Cached until the next ReplaceMember.
   Status damage_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -4,10 +4,10 @@
 
 #include "consensus/naming.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
-bool AddReports(const StartGate& gate, const std::vector<std::string>& peer_urls, TimePoint now,
-                MembershipView& view) {
+bool AddReports(const BootstrapProtocol& gate, const std::vector<std::string>& peer_urls,
+                TimePoint now, MembershipView& view) {
   const ReportList reports = gate.ListReports(now);
   view.controller_count = reports.size();
   for (uint32_t index = 0; index < reports.size(); ++index) {
@@ -47,4 +47,4 @@ MembershipChange PlanMembershipChange(const MembershipView& view) {
   return {view.candidates.empty() ? kNone : kColdStart};
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

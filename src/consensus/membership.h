@@ -1,15 +1,15 @@
-// The sponsor's policy: the next step that brings stopped controllers back into a running etcd
-// cluster. No I/O.
+// The reconfiguration leader's policy: the next step that brings stopped controllers back into a
+// running etcd cluster. No I/O.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include "consensus/bootstrap_protocol.h"
 #include "consensus/etcd_client.h"
-#include "consensus/start_gate.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // A stopped controller that waits for admission.
 struct Candidate {
@@ -31,8 +31,8 @@ struct MembershipView {
 
 // Completes `view` from the gate's reports. Returns false while an admitted controller has not
 // reported its member yet, because that learner would look abandoned.
-bool AddReports(const StartGate& gate, const std::vector<std::string>& peer_urls, TimePoint now,
-                MembershipView& view);
+bool AddReports(const BootstrapProtocol& gate, const std::vector<std::string>& peer_urls,
+                TimePoint now, MembershipView& view);
 
 struct MembershipChange {
   enum class Kind { kNone, kMarkForRemoval, kRemove, kAddLearner, kPromote, kColdStart };
@@ -44,7 +44,7 @@ struct MembershipChange {
 
 // Keeps at least controller_count - 1 voters, so that a raft quorum is always a majority of the
 // controllers. Only the marked member is ever removed, and the mark moves by compare-and-swap, so
-// this also holds with concurrent sponsors and delayed requests.
+// this also holds with concurrent reconfiguration leaders and delayed requests.
 MembershipChange PlanMembershipChange(const MembershipView& view);
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

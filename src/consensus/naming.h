@@ -9,7 +9,7 @@
 #include "base/random.h"
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // The only Host that etcd's client port accepts without TLS. No URL's host can contain '%', so no
 // web page can send it. etcd's CORS option is not enough, because it does not stop a simple POST.
@@ -44,4 +44,4 @@ inline StatusOr<std::string> StripChecksum(std::string_view bytes) {
   return std::string(content);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -4,7 +4,7 @@
 
 #include "consensus/naming.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 constexpr Duration kMinAttemptTimeout = 80ms;
@@ -131,16 +131,16 @@ void RegisterClient::HandleReply(uint64_t operation_id, uint64_t member_id,
   selected_id_ = member_id;
   if (reply->is_swapped) {
     Complete(operation_id,
-             RegisterValue{operation.expected_revision + 1, std::move(operation.bytes)});
+             runtime::RegisterValue{operation.expected_revision + 1, std::move(operation.bytes)});
   } else if (reply->version == 0) {
-    Complete(operation_id, RegisterValue{seed.revision(), seed.content()});
+    Complete(operation_id, runtime::RegisterValue{seed.revision(), seed.content()});
   } else {
     Complete(operation_id,
-             RegisterValue{seed.revision() + reply->version, std::move(reply->value)});
+             runtime::RegisterValue{seed.revision() + reply->version, std::move(reply->value)});
   }
 }
 
-void RegisterClient::Complete(uint64_t operation_id, StatusOr<RegisterValue> result) {
+void RegisterClient::Complete(uint64_t operation_id, StatusOr<runtime::RegisterValue> result) {
   operations_.extract(operation_id).mapped().on_done(std::move(result));
 }
 
@@ -158,4 +158,4 @@ Duration RegisterClient::GetAttemptTimeout() const {
   return std::max(kMinAttemptTimeout, 2 * std::ranges::min(latencies_));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -12,11 +12,11 @@
 #include "consensus/gate.pb.h"
 #include "runtime/consensus_register.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // A member that has passed the gate.
 struct ServingMember {
-  Address address;
+  transport::Address address;
   uint64_t member_id = 0;
   uint64_t leader_term = 0;  // Nonzero if it last reported that it is the raft leader.
 };
@@ -24,12 +24,12 @@ struct ServingMember {
 // Runs CompareAndSwap on the serving members, the raft leader first. An attempt that times out is
 // followed by one on another member, and stays open: the first reply completes the operation.
 // Runs on the io_context's thread. Destruction calls no handler.
-class RegisterClient : public ConsensusRegister {
+class RegisterClient : public runtime::ConsensusRegister {
  public:
   // etcd refuses requests over 1.5 MiB.
   static constexpr size_t kMaxValueBytes = 1 << 20;
 
-  RegisterClient(boost::asio::io_context& io_context, std::optional<TlsContext> tls)
+  RegisterClient(boost::asio::io_context& io_context, std::optional<transport::TlsContext> tls)
       : io_context_(io_context), tls_(std::move(tls)) {}
 
   void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) override;
@@ -58,12 +58,12 @@ class RegisterClient : public ConsensusRegister {
 
   void StartAttempt(uint64_t operation_id, Operation& operation, TimePoint now);
   void HandleReply(uint64_t operation_id, uint64_t member_id, StatusOr<EtcdReply> reply);
-  void Complete(uint64_t operation_id, StatusOr<RegisterValue> result);
+  void Complete(uint64_t operation_id, StatusOr<runtime::RegisterValue> result);
   void SelectNextMember();
   Duration GetAttemptTimeout() const;
 
   boost::asio::io_context& io_context_;
-  const std::optional<TlsContext> tls_;
+  const std::optional<transport::TlsContext> tls_;
   gate::Generation generation_;
   std::map<uint64_t, std::unique_ptr<EtcdClient>> clients_;  // By member id.
   uint64_t selected_id_ = 0;
@@ -71,7 +71,7 @@ class RegisterClient : public ConsensusRegister {
   uint64_t leader_term_ = 0;
 
   // Until then a write at revision 0 is sent as a read. Every disk thus has a copy before the first
-  // write, and the start gate can tell a lost disk from one that was never used.
+  // write, and the bootstrap protocol can tell a lost disk from one that was never used.
   bool has_seen_all_members_ = false;
 
   std::map<uint64_t, Operation> operations_;
@@ -84,4 +84,4 @@ class RegisterClient : public ConsensusRegister {
   size_t latency_count_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

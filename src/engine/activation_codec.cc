@@ -99,7 +99,7 @@ std::optional<Payload> ParsePayload(std::string_view bytes, uint32_t row_count, 
                           reader.ReadValue<uint8_t>()};
   const size_t rows_size = CountBytes(count + last_row);
   if (!reader.ok() || count > bytes.size() * 8 || last_row >= row_count ||
-      format.base >= kMaxNeuronCount || format.neuron_width > kMaxNeuronWidth ||
+      format.base >= model::kMaxNeuronCount || format.neuron_width > kMaxNeuronWidth ||
       format.value_width > kMaxValueWidth ||
       reader.remaining().size() != rows_size + CountBytes(count * format.width())) {
     return std::nullopt;
@@ -155,8 +155,8 @@ void VisitRows(const RecordRun run, Visitor visit) {
 
 // Stores each record at sources[row_ends[its row]++]. Returns false if one is malformed.
 [[gnu::noinline]] bool ScatterRecords(const RecordRun run, const uint32_t* rows,
-                                      const LayerSettings& layer, float cap, size_t* row_ends,
-                                      Source* sources) {
+                                      const model::LayerSettings& layer, float cap,
+                                      size_t* row_ends, Source* sources) {
   const auto cap_bits = std::bit_cast<uint32_t>(cap);
   uint64_t max_neuron_code = 0;
   uint64_t max_value_code = 0;
@@ -169,7 +169,7 @@ void VisitRows(const RecordRun run, Visitor visit) {
     max_value_code = std::max(max_value_code, value_code);
     const uint32_t row = *rows++;
     new (sources + row_ends[row]++)
-        Source{static_cast<NeuronId>(payload.format.base + neuron_code),
+        Source{static_cast<model::NeuronId>(payload.format.base + neuron_code),
                std::bit_cast<float>(static_cast<uint32_t>(cap_bits - value_code)), run.origin, row};
   }
   // Positive floats have the order of their bits.
@@ -185,7 +185,8 @@ Status MakeMalformedError(PartitionId origin) {
 // Decodes the rows [row_begin, row_end) into their part of `sources`. `runs` are empty, and start
 // at row 0. It is a counting sort by row, in blocks whose output stays in the first-level cache.
 Status DecodeRows(std::vector<RecordRun> runs, uint32_t row_begin, uint32_t row_end,
-                  const LayerSettings& layer, float activation_cap, RowLists<Source>& sources) {
+                  const model::LayerSettings& layer, float activation_cap,
+                  RowLists<Source>& sources) {
   constexpr size_t kRecordsPerRun = 200;
   const size_t rows_per_block =
       1 + kRecordsPerRun * runs.size() * sources.offsets.size() / (sources.items.size() + 1);
@@ -230,8 +231,8 @@ std::string EncodeActivations(std::span<const ActivationRecord> records, float a
   const auto get_value_code = [activation_cap](float activation) {
     return std::bit_cast<uint32_t>(activation_cap) - std::bit_cast<uint32_t>(activation);
   };
-  NeuronId base = records.front().neuron;
-  NeuronId max_neuron = base;
+  model::NeuronId base = records.front().neuron;
+  model::NeuronId max_neuron = base;
   uint32_t value_bits = 0;
   for (const ActivationRecord& record : records) {
     base = std::min(base, record.neuron);
@@ -298,7 +299,7 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
   return true;
 }
 
-Status DecodeActivations(std::span<const StageInput> inputs, const LayerSettings& layer,
+Status DecodeActivations(std::span<const StageInput> inputs, const model::LayerSettings& layer,
                          float activation_cap, uint32_t row_count, RowLists<Source>& sources,
                          ThreadPool& threads) {
   size_t byte_count = sizeof(uint64_t);

@@ -25,7 +25,7 @@ namespace neurocut::engine {
 
 struct ActivationRecord {
   uint32_t row;
-  NeuronId neuron;
+  model::NeuronId neuron;
   float activation;
 };
 
@@ -63,7 +63,7 @@ bool SplitActivations(std::string_view payload, uint32_t row_count,
 
 // Replaces `sources` with the records of all `inputs`, by row. Fails with kDataLoss on a malformed
 // payload.
-Status DecodeActivations(std::span<const StageInput> inputs, const LayerSettings& layer,
+Status DecodeActivations(std::span<const StageInput> inputs, const model::LayerSettings& layer,
                          float activation_cap, uint32_t row_count, RowLists<Source>& sources,
                          ThreadPool& threads);
 

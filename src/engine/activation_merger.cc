@@ -7,16 +7,13 @@
 
 #include "base/destination_bit.h"
 
-namespace neurocut {
-
-using engine::CodedRecord;
+namespace neurocut::engine {
 
 bool ActivationMerger::AddPayload(std::string_view payload,
                                   std::span<const uint64_t> destinations) {
   if (payload.empty()) return destinations.empty();
   const size_t first_index = records_.size();
-  const std::optional<engine::CodeFormat> format =
-      engine::AppendCodedRecords(payload, row_count_, records_);
+  const std::optional<CodeFormat> format = AppendCodedRecords(payload, row_count_, records_);
   const size_t count = records_.size() - first_index;
   if (!format || (!destinations.empty() && destinations.size() != count)) return false;
   uint64_t neuron_bits = 0;
@@ -35,12 +32,12 @@ bool ActivationMerger::AddPayload(std::string_view payload,
 
 void ActivationMerger::SortRecords() {
   std::vector<size_t> row_offsets(row_count_);
-  NeuronId min_neuron = UINT32_MAX;
-  NeuronId max_neuron = 0;
+  model::NeuronId min_neuron = UINT32_MAX;
+  model::NeuronId max_neuron = 0;
   for (const auto [row, code] : records_) {
     ++row_offsets[row];
-    min_neuron = std::min(min_neuron, static_cast<NeuronId>(code));
-    max_neuron = std::max(max_neuron, static_cast<NeuronId>(code));
+    min_neuron = std::min(min_neuron, static_cast<model::NeuronId>(code));
+    max_neuron = std::max(max_neuron, static_cast<model::NeuronId>(code));
   }
   std::exclusive_scan(row_offsets.begin(), row_offsets.end(), row_offsets.begin(), size_t{0});
   format_.base = min_neuron;
@@ -50,8 +47,8 @@ void ActivationMerger::SortRecords() {
   for (size_t index = 0; index < records_.size(); ++index) {
     const auto [row, code] = records_[index];
     const size_t position = row_offsets[row]++;
-    records[position] = {
-        row, code >> 32 << format_.neuron_width | (static_cast<NeuronId>(code) - min_neuron)};
+    records[position] = {row, code >> 32 << format_.neuron_width |
+                                  (static_cast<model::NeuronId>(code) - min_neuron)};
     destinations[position] = destinations_[index];
   }
   records_ = std::move(records);
@@ -61,8 +58,8 @@ void ActivationMerger::SortRecords() {
 std::string ActivationMerger::EncodePayload(PartitionId receiver) const {
   const uint64_t filter = GetDestinationBit(receiver);
   std::string payload;
-  engine::EncodeSelections(format_, records_, destinations_, {&filter, 1}, {&payload, 1});
+  EncodeSelections(format_, records_, destinations_, {&filter, 1}, {&payload, 1});
   return payload;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "engine/activation_codec.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Collects the kBroadcast payloads of all partitions, and gives each partition the records that it
 // needs as one payload. Only a scoring pass can use that payload, because it does not say which
@@ -26,9 +26,9 @@ class ActivationMerger {
  private:
   uint32_t row_count_;
   // Until SortRecords, a code has the neuron id in its lower half and the value code in its upper.
-  ScratchArray<engine::CodedRecord> records_;
+  ScratchArray<CodedRecord> records_;
   ScratchArray<uint64_t> destinations_;  // One for each record.
-  engine::CodeFormat format_{};
+  CodeFormat format_{};
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -16,7 +16,7 @@ constexpr size_t kErrorsPerBlock = 128;
 // The sum of one source's error terms.
 struct SourceError {
   const Source* source;
-  Fixed sum;
+  model::Fixed sum;
 };
 
 // Backpropagates one layer for a group of rows at a time. With many partitions a row has only a few
@@ -73,13 +73,13 @@ class BackwardKernel {
       row_error += *row_increment++;
       const float output_error = *row_error;
       const ParameterIndex cell = first_cell + neuron.index * kNeuronFieldCount;
-      gradients.Append(cell + kOutputWeightField, NeuronId{0},
-                       ComputeGradientTerm(output_error, neuron.activation));
+      gradients.Append(cell + kOutputWeightField, model::NeuronId{0},
+                       model::ComputeGradientTerm(output_error, neuron.activation));
       if (!is_hidden) continue;
-      *error = ComputeNeuronError(
-          AddFixed(neuron.error_sum, ComputeErrorTerm(output_error, neuron.output_weight)));
-      gradients.AppendIf(neuron.activation < cap, cell + kBiasField, NeuronId{0},
-                         ToFixed(*error++));
+      *error = model::ComputeNeuronError(model::AddFixed(
+          neuron.error_sum, model::ComputeErrorTerm(output_error, neuron.output_weight)));
+      gradients.AppendIf(neuron.activation < cap, cell + kBiasField, model::NeuronId{0},
+                         model::ToFixed(*error++));
     }
   }
 
@@ -95,7 +95,7 @@ class BackwardKernel {
     for (const auto& [index, weight, target_position, source] : connections) {
       PrefetchAhead(&source, kTracePrefetchBytes);
       const float error = errors[offsets[source.row - first_row] - first_offset + target_position];
-      gradients.Append(index, source.neuron, ComputeGradientTerm(error, source.activation));
+      gradients.Append(index, source.neuron, model::ComputeGradientTerm(error, source.activation));
       *target_error++ = error;
     }
   }
@@ -110,14 +110,15 @@ class BackwardKernel {
       return uint64_t{source.row} << 32 | source.neuron;
     };
     uint64_t previous_key = get_key(connections.front().source);
-    Fixed sum = 0;
+    model::Fixed sum = 0;
     for (const auto& [index, weight, target_position, source] : connections) {
-      const Fixed is_new = get_key(source) != std::exchange(previous_key, get_key(source)) ? 1 : 0;
-      sum = AddFixed(sum & (is_new - 1), ComputeErrorTerm(*target_error++, weight));
+      const model::Fixed is_new =
+          get_key(source) != std::exchange(previous_key, get_key(source)) ? 1 : 0;
+      sum = model::AddFixed(sum & (is_new - 1), model::ComputeErrorTerm(*target_error++, weight));
       last += is_new;
       *last = {&source, sum};
     }
-    const NeuronId input_count = pass_.settings.input_count();
+    const model::NeuronId input_count = pass_.settings.input_count();
     const float cap = pass_.settings.activation_cap;
     for (const auto [source, source_sum] : std::span(source_errors_.data(), last + 1)) {
       if (source->neuron < input_count) continue;
@@ -167,7 +168,7 @@ Status AddErrorBlock(const PassState& pass, RowRange& range, std::span<const Err
   for (size_t index = 0; index < records.size(); ++index) {
     const auto [row, neuron, sum] = records[index];
     const size_t layer_index =
-        FindLastAtMost(std::span(pass.settings.layers), neuron, &LayerSettings::begin);
+        FindLastAtMost(std::span(pass.settings.layers), neuron, &model::LayerSettings::begin);
     const auto neurons = range.traces[layer_index].neurons.GetRow(row - range.row_begin);
     if (neurons.empty()) return MakeInactiveNeuronError(pass, records[index]);
     PrefetchLine(&neurons[neurons.size() / 2]);
@@ -183,7 +184,7 @@ Status AddErrorBlock(const PassState& pass, RowRange& range, std::span<const Err
   for (size_t index = 0; index < records.size(); ++index) {
     ActiveNeuron& neuron = searches[index].front();
     if (neuron.id != records[index].neuron) return MakeInactiveNeuronError(pass, records[index]);
-    neuron.error_sum = AddFixed(neuron.error_sum, records[index].sum);
+    neuron.error_sum = model::AddFixed(neuron.error_sum, records[index].sum);
   }
   return OkStatus();
 }

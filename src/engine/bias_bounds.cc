@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
-namespace neurocut {
+namespace neurocut::engine {
 
-BiasBounds::BiasBounds(const ModelSettings& settings, const CellStore& store)
+BiasBounds::BiasBounds(const model::ModelSettings& settings, const CellStore& store)
     : layers_(settings.layers.size()), is_candidate_(store.layer_offsets.back()) {
   for (uint32_t index = 1; index < layers_.size(); ++index) {
-    const LayerSettings& layer = settings.layers[index];
+    const model::LayerSettings& layer = settings.layers[index];
     layers_[index].min_threshold =
         layer.is_regulated() ? std::min(0.0F, layer.initial_threshold) : layer.initial_threshold;
     for (LocalIndex neuron = store.layer_offsets[index]; neuron < store.layer_offsets[index + 1];
@@ -28,7 +28,7 @@ void BiasBounds::RecordChanges(std::span<const Change> changes, const CellStore&
     const Layer& layer = layers_[layer_index];
     // By field, since that is unpredictable: the highest value that cannot widen a bound.
     const float limits[kNeuronFieldCount] = {std::min(layer.max_bias, layer.min_threshold),
-                                             kMaxParameter, kMaxSquareSum};
+                                             model::kMaxParameter, model::kMaxSquareSum};
     for (const auto end = find_layer_begin(layer_index + 1); change != end; ++change) {
       if (change->value <= limits[store.GetField(change->index)]) continue;
       RecordBias(layer_index, store.GetNeuron(change->index), change->value);
@@ -65,4 +65,4 @@ std::vector<LocalIndex> BiasBounds::FindBiasActivatedNeurons(const ParameterRead
   return neurons;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

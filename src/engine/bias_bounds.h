@@ -7,13 +7,13 @@
 #include "engine/change_set.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Lets a pass skip the biases that cannot matter. The bounds only widen, so they hold for every
 // version that the partition has had. Const methods are thread-safe.
 class BiasBounds {
  public:
-  BiasBounds(const ModelSettings& settings, const CellStore& store);
+  BiasBounds(const model::ModelSettings& settings, const CellStore& store);
 
   // `changes` ascend by index.
   void RecordChanges(std::span<const Change> changes, const CellStore& store);
@@ -26,7 +26,7 @@ class BiasBounds {
 
  private:
   struct Layer {
-    float max_bias = -kMaxParameter;
+    float max_bias = -model::kMaxParameter;
     float min_threshold = 0;             // Regulation never sets a lower threshold.
     std::vector<LocalIndex> candidates;  // Those whose bias has ever exceeded min_threshold.
   };
@@ -37,4 +37,4 @@ class BiasBounds {
   std::vector<bool> is_candidate_;  // By LocalIndex.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr uint32_t kMinPartitionsForDestinations = 16;
@@ -25,10 +25,10 @@ Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
 }
 
 // Fills the cells from `first_cell`, which exist already.
-Status CopyConnections(const SourceRows& rows, ParameterIndex first_cell, uint32_t neuron_count,
-                       const RankBitmap& neurons, CellStore& store) {
+Status CopyConnections(const model::SourceRows& rows, ParameterIndex first_cell,
+                       uint32_t neuron_count, const RankBitmap& neurons, CellStore& store) {
   Cell* cell = store.cells.data() + first_cell;
-  for (const Connection& connection : rows.connections) {
+  for (const model::Connection& connection : rows.connections) {
     if (connection.target >= neuron_count || !neurons.Find(connection.target).is_member) {
       return MakeError(StatusCode::kDataLoss,
                        "the network slice has a connection to neuron {} of another partition",
@@ -40,12 +40,12 @@ Status CopyConnections(const SourceRows& rows, ParameterIndex first_cell, uint32
 }
 
 // Reads ranges of sources in parallel, a few at a time, so that temporary memory stays small.
-Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32_t partition_count,
-                       ThreadPool& threads, CellStore& store) {
+Status LoadConnections(const model::Network& network, const model::NetworkSlice& slice,
+                       uint32_t partition_count, ThreadPool& threads, CellStore& store) {
   constexpr double kConnectionsPerTask = 1 << 16;
   constexpr size_t kTasksPerThread = 8;
   struct Task {
-    SourceRows rows;
+    model::SourceRows rows;
     ParameterIndex first_cell = 0;
     Status status;
   };
@@ -60,7 +60,7 @@ Status LoadConnections(const Network& network, const NetworkSlice& slice, uint32
   std::vector<Task> task_buffer(threads.thread_count() * kTasksPerThread);
 
   RankBitmap neurons(neuron_count);
-  for (const NeuronId id : slice.GetNeuronIds()) neurons.Append(id);
+  for (const model::NeuronId id : slice.GetNeuronIds()) neurons.Append(id);
   RankBitmap sources(neuron_count);
   HugePageArray<ParameterIndex> source_offsets(1);
   for (uint64_t begin = 0; begin < source_end; begin += task_buffer.size() * sources_per_task) {
@@ -108,17 +108,17 @@ void VisitRanges(size_t count, ThreadPool& threads, absl::FunctionRef<void(size_
   });
 }
 
-void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& store) {
-  const std::span<const NeuronId> ids = slice.GetNeuronIds();
+void LoadNeurons(const model::NetworkSlice& slice, ThreadPool& threads, CellStore& store) {
+  const std::span<const model::NeuronId> ids = slice.GetNeuronIds();
   if (const std::span inputs = ids.first(store.layer_offsets[1]); !inputs.empty()) {
     store.first_input = inputs.front();
     store.inputs = RankBitmap(inputs.back() - inputs.front() + 1);
-    for (const NeuronId id : inputs) store.inputs.Append(id - store.first_input);
+    for (const model::NeuronId id : inputs) store.inputs.Append(id - store.first_input);
   }
   store.cells.Grow(ids.size() * kNeuronFieldCount);
   VisitRanges(ids.size(), threads, [&](size_t begin, size_t end) {
     for (LocalIndex neuron = begin; neuron < end; ++neuron) {
-      const NeuronParameters parameters = slice.GetNeuron(neuron);
+      const model::NeuronParameters parameters = slice.GetNeuron(neuron);
       Cell* cells = &store.cells[store.GetNeuronCell(neuron)];
       cells[kBiasField] = {ids[neuron], parameters.bias};
       cells[kOutputWeightField] = {ids[neuron], parameters.output_weight.value};
@@ -128,7 +128,7 @@ void LoadNeurons(const NetworkSlice& slice, ThreadPool& threads, CellStore& stor
 }
 
 // With few partitions, they are only if a sample of the neurons reaches at most 60% of those.
-bool AreDestinationsUseful(const NetworkSlice& slice, uint32_t partition_count,
+bool AreDestinationsUseful(const model::NetworkSlice& slice, uint32_t partition_count,
                            const CellStore& store) {
   constexpr uint64_t kSampleCount = 256;
   if (partition_count >= kMinPartitionsForDestinations) return true;
@@ -143,8 +143,8 @@ bool AreDestinationsUseful(const NetworkSlice& slice, uint32_t partition_count,
   return destination_count * 100 <= kSampleCount * partition_count * 60;
 }
 
-void LoadDestinations(const ModelSettings& settings, const NetworkSlice& slice, ThreadPool& threads,
-                      CellStore& store) {
+void LoadDestinations(const model::ModelSettings& settings, const model::NetworkSlice& slice,
+                      ThreadPool& threads, CellStore& store) {
   const LocalIndex first_hidden = store.layer_offsets[1];
   for (uint32_t layer_index = 1; layer_index < settings.layers.size(); ++layer_index) {
     if (!IsBroadcastLayer(settings, layer_index)) continue;
@@ -161,20 +161,20 @@ void LoadDestinations(const ModelSettings& settings, const NetworkSlice& slice, 
 
 }  // namespace
 
-StatusOr<CellStore> CellStore::Load(const Network& network, PartitionId partition,
+StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId partition,
                                     uint32_t partition_count, ThreadPool& threads) {
   // The largest partition has at least the mean, so this refuses before anything is read. The
   // estimate may be 1% too high.
   RETURN_IF_ERROR(ValidateCellCount(network.EstimateConnectionCount() / 100 * 99 / partition_count,
                                     partition_count));
-  ASSIGN_OR_RETURN(const std::unique_ptr<NetworkSlice> slice,
+  ASSIGN_OR_RETURN(const std::unique_ptr<model::NetworkSlice> slice,
                    network.OpenSlice(partition, partition_count));
-  const std::span<const NeuronId> ids = slice->GetNeuronIds();
+  const std::span<const model::NeuronId> ids = slice->GetNeuronIds();
   RETURN_IF_ERROR(ValidateCellCount(ids.size() * kNeuronFieldCount, partition_count));
 
   CellStore store;
   store.layer_offsets.push_back(0);
-  for (const LayerSettings& layer : network.settings().layers) {
+  for (const model::LayerSettings& layer : network.settings().layers) {
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
   }
   RETURN_IF_ERROR(LoadConnections(network, *slice, partition_count, threads, store));
@@ -224,4 +224,4 @@ uint64_t CellStore::GetMemoryBytes() const {
          destinations.size_bytes();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -17,7 +17,7 @@
 #include "engine/source_index.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Position of a parameter in its partition. It is the same on every replica of the partition.
 using ParameterIndex = uint32_t;
@@ -52,7 +52,7 @@ enum NeuronField : uint32_t { kBiasField, kOutputWeightField, kSquareSumField, k
 
 // Whether a stage ends with this layer because its activations are broadcast. Every partition has
 // the inputs already.
-inline bool IsBroadcastLayer(const ModelSettings& settings, uint32_t layer_index) {
+inline bool IsBroadcastLayer(const model::ModelSettings& settings, uint32_t layer_index) {
   return layer_index > 0 && layer_index + 1 < settings.layers.size() &&
          settings.layers[layer_index].has_outgoing_connections;
 }
@@ -60,7 +60,7 @@ inline bool IsBroadcastLayer(const ModelSettings& settings, uint32_t layer_index
 // Only the values of `cells` change after loading.
 struct CellStore {
   // Fails with kOutOfRange if ParameterIndex cannot number the partition's parameters.
-  static StatusOr<CellStore> Load(const Network& network, PartitionId partition,
+  static StatusOr<CellStore> Load(const model::Network& network, PartitionId partition,
                                   uint32_t partition_count, ThreadPool& threads);
 
   size_t cell_count() const { return cells.size(); }
@@ -95,10 +95,11 @@ struct CellStore {
 
   // Whether `value` is within the range of the cell `index`.
   bool IsValidValue(ParameterIndex index, float value) const {
-    if (IsConnection(index)) return std::abs(value) <= kMaxParameter;
+    if (IsConnection(index)) return std::abs(value) <= model::kMaxParameter;
     // A table lookup, since the field is unpredictable.
-    static constexpr float kMinValues[] = {-kMaxParameter, -kMaxParameter, 0};
-    static constexpr float kMaxValues[] = {kMaxParameter, kMaxParameter, kMaxSquareSum};
+    static constexpr float kMinValues[] = {-model::kMaxParameter, -model::kMaxParameter, 0};
+    static constexpr float kMaxValues[] = {model::kMaxParameter, model::kMaxParameter,
+                                           model::kMaxSquareSum};
     return value >= kMinValues[GetField(index)] && value <= kMaxValues[GetField(index)];
   }
   // Fails with kDataLoss unless each change names a cell and its value is within that cell's range.
@@ -113,7 +114,7 @@ struct CellStore {
   SourceIndex sources;
   // The input neurons of this partition, as id - first_input. The rank is the LocalIndex.
   RankBitmap inputs{0};
-  NeuronId first_input = 0;
+  model::NeuronId first_input = 0;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
   std::vector<LocalIndex> layer_offsets;
   // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It
@@ -126,10 +127,11 @@ struct CellStore {
 };
 
 // The digest term of a neuron cell.
-inline Digest HashNeuronCell(NeuronField field, Cell cell) {
-  constexpr ParameterKind kKinds[] = {ParameterKind::kBias, ParameterKind::kOutputWeight,
-                                      ParameterKind::kOutputSquareSum};
-  return HashParameter(kKinds[field], cell.key, cell.value);
+inline model::Digest HashNeuronCell(NeuronField field, Cell cell) {
+  constexpr model::ParameterKind kKinds[] = {model::ParameterKind::kBias,
+                                             model::ParameterKind::kOutputWeight,
+                                             model::ParameterKind::kOutputSquareSum};
+  return model::HashParameter(kKinds[field], cell.key, cell.value);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

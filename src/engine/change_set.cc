@@ -5,7 +5,7 @@
 #include <ranges>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::engine {
 
 uint64_t ChangeSet::GetMemoryBytes() const {
   uint64_t byte_count =
@@ -75,4 +75,4 @@ void ChangeSet::PrefetchOldValues(std::span<const ParameterIndex> indices) const
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -13,7 +13,7 @@
 #include "engine/delta.h"
 #include "engine/scratch_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // One step from `previous_version` to `version`, or the part of it that has been written. Const
 // methods are thread-safe.
@@ -128,4 +128,4 @@ class ParameterReader {
   std::span<const std::unique_ptr<ChangeSet>> later_steps_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

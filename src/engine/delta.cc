@@ -1,6 +1,6 @@
 #include "engine/delta.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // The positions in a block of each column's records.
@@ -53,4 +53,4 @@ bool CellDifference::ReadFields(ByteReader& reader, std::span<CellDifference> bl
   return true;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

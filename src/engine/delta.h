@@ -13,7 +13,7 @@
 
 #include "engine/sorted_list.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 struct CellDifference {
   static CellDifference Compute(ParameterIndex index, float old_value, float new_value) {
@@ -30,4 +30,4 @@ struct CellDifference {
   uint32_t difference;  // Between the bit patterns of the two floats, modulo 2^32.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

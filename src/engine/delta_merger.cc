@@ -5,7 +5,7 @@
 
 #include "engine/index_ranges.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 DeltaMerger::DeltaMerger(ParsedLists deltas, const ThreadPool& threads)
     : deltas_(std::move(deltas)) {
@@ -45,4 +45,4 @@ std::span<const CellDifference> DeltaMerger::TakeDifferences(size_t max_count) {
   return {};
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -7,7 +7,7 @@
 #include "engine/delta.h"
 #include "engine/list_merger.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Decodes the deltas of a step, and merges them into one ascending sequence. Not thread-safe.
 class DeltaMerger {
@@ -38,4 +38,4 @@ class DeltaMerger {
   std::vector<Range> ranges_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr uint64_t kEdgesPerChunk = 16'384;
@@ -29,9 +29,10 @@ size_t FindSourceWord(const CellStore& store, ParameterIndex cell) {
     std::optional<ParameterIndex> first_cell;
     size_t word_index = middle;
     for (; word_index < high && !first_cell; ++word_index) {
-      store.sources.VisitWord(word_index, [&](NeuronId, ParameterIndex begin, ParameterIndex) {
-        first_cell = first_cell.value_or(begin);
-      });
+      store.sources.VisitWord(word_index,
+                              [&](model::NeuronId, ParameterIndex begin, ParameterIndex) {
+                                first_cell = first_cell.value_or(begin);
+                              });
     }
     if (first_cell && *first_cell <= cell) {
       low = word_index - 1;
@@ -46,18 +47,19 @@ std::vector<SourceRun> ListSourceRuns(const CellStore& store, ParameterIndex beg
                                       ParameterIndex end) {
   std::vector<SourceRun> runs;
   for (size_t word_index = FindSourceWord(store, begin); begin < end; ++word_index) {
-    store.sources.VisitWord(word_index, [&](NeuronId source, ParameterIndex, ParameterIndex last) {
-      const ParameterIndex run_end = std::min(last, end);
-      if (run_end <= begin) return;
-      runs.push_back({source, run_end - begin});
-      begin = run_end;
-    });
+    store.sources.VisitWord(word_index,
+                            [&](model::NeuronId source, ParameterIndex, ParameterIndex last) {
+                              const ParameterIndex run_end = std::min(last, end);
+                              if (run_end <= begin) return;
+                              runs.push_back({source, run_end - begin});
+                              begin = run_end;
+                            });
   }
   return runs;
 }
 
-std::vector<NeuronRecord> ConvertNeuronCells(std::span<const Cell> cells) {
-  std::vector<NeuronRecord> neurons;
+std::vector<model::NeuronRecord> ConvertNeuronCells(std::span<const Cell> cells) {
+  std::vector<model::NeuronRecord> neurons;
   neurons.reserve(cells.size() / kNeuronFieldCount);
   for (; !cells.empty(); cells = cells.subspan(kNeuronFieldCount)) {
     neurons.push_back({cells[kBiasField].key,
@@ -93,8 +95,8 @@ ExportChunk ReadExportChunk(const ParameterReader& reader, const UndoTable& undo
           .connections = ReadCells(reader, undo_table, begin, end)};
 }
 
-Status AppendEdges(const ExportChunk& chunk, std::span<const NeuronId> neuron_ids,
-                   std::vector<Edge>& edges) {
+Status AppendEdges(const ExportChunk& chunk, std::span<const model::NeuronId> neuron_ids,
+                   std::vector<model::Edge>& edges) {
   uint64_t connection_count = 0;
   for (const SourceRun& run : chunk.source_runs) connection_count += run.connection_count;
   if (connection_count != chunk.connections.size()) {
@@ -116,4 +118,4 @@ Status AppendEdges(const ExportChunk& chunk, std::span<const NeuronId> neuron_id
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

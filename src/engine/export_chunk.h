@@ -9,17 +9,17 @@
 #include "engine/undo_table.h"
 #include "model/directory/part_file.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Consecutive connections that have the same source.
 struct SourceRun {
-  NeuronId source = 0;
+  model::NeuronId source = 0;
   uint32_t connection_count = 0;
 };
 
 // Either neurons, by ascending LocalIndex, or connections. Usually 130 KiB, at most 256 KiB.
 struct ExportChunk {
-  std::vector<NeuronRecord> neurons;
+  std::vector<model::NeuronRecord> neurons;
   std::vector<SourceRun> source_runs;
   // The receiver translates the keys: a lookup for each would be most of a server's cost.
   std::vector<Cell> connections;
@@ -38,7 +38,7 @@ ExportChunk ReadExportChunk(const ParameterReader& reader, const UndoTable& undo
 
 // Appends the connections of `chunk` to `edges`. `neuron_ids` has the id of each neuron of the
 // partition, by LocalIndex. Fails with kDataLoss if the chunk is malformed.
-Status AppendEdges(const ExportChunk& chunk, std::span<const NeuronId> neuron_ids,
-                   std::vector<Edge>& edges);
+Status AppendEdges(const ExportChunk& chunk, std::span<const model::NeuronId> neuron_ids,
+                   std::vector<model::Edge>& edges);
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -96,14 +96,14 @@ class LayerKernel {
   // Makes the group's inputs that this partition owns the candidates.
   [[gnu::noinline]] void FindOwnedInputs() {
     work_budget_ -= static_cast<int64_t>(scratch_.new_source_offsets.back());
-    const NeuronId first_id = store_.first_input;
+    const model::NeuronId first_id = store_.first_input;
     if (const size_t count = target_end_;
         count == 0 || store_.cells[store_.GetNeuronCell(count - 1)].key - first_id < count) {
       // The ids are consecutive.
       for (uint32_t row = group_begin_; row < group_end_; ++row) {
         Appender candidates(scratch_.candidates, pass_.rows.GetRow(row).size());
         for (const auto [id, value] : pass_.rows.GetRow(row)) {
-          candidates.AppendIf(id - first_id < count, row, id - first_id, Fixed{0}, value);
+          candidates.AppendIf(id - first_id < count, row, id - first_id, model::Fixed{0}, value);
         }
       }
       return;
@@ -121,7 +121,7 @@ class LayerKernel {
     Appender candidates(scratch_.candidates, inputs.size());
     for (const Source& input : inputs) {
       const auto [is_member, rank] = store_.inputs.Find(input.neuron - first_id);
-      candidates.AppendIf(is_member, input.row, rank, Fixed{0}, input.activation);
+      candidates.AppendIf(is_member, input.row, rank, model::Fixed{0}, input.activation);
     }
   }
 
@@ -213,8 +213,8 @@ class LayerKernel {
   bool StopIfOverWorkLimit(uint32_t row) {
     if (pass_.is_stopped[row] != 0) return true;
     const RowTotals& totals = pass_.totals[row];
-    if (!IsOverWorkLimit(totals.visit_count, totals.active_hidden_count,
-                         pass_.settings.max_visits_per_row, pass_.settings.activation_cap)) {
+    if (!model::IsOverWorkLimit(totals.visit_count, totals.active_hidden_count,
+                                pass_.settings.max_visits_per_row, pass_.settings.activation_cap)) {
       return false;
     }
     pass_.is_stopped[row] = 1;
@@ -231,8 +231,9 @@ class LayerKernel {
     const LineList& lines = scratch_.lines;
 
     reader_.OpenRuns(lines.indices, scratch_.fetched_lines);
-    const Fixed sum_bound =
-        ToFixed(threshold_) - ToFixed(pass_.partition.bias_bounds().GetMaxBias(layer_index_));
+    const model::Fixed sum_bound =
+        model::ToFixed(threshold_) -
+        model::ToFixed(pass_.partition.bias_bounds().GetMaxBias(layer_index_));
     for (const auto [row_begin, row_end, line_begin, line_end] : scratch_.tiles) {
       const Tile tile = {row_begin,
                          row_end,
@@ -332,12 +333,12 @@ class LayerKernel {
       const auto& [id, bias] = get_cell(neuron, kBiasField);
       const float output_weight = get_cell(neuron, kOutputWeightField).value;
       const float activation =
-          kIsInputLayer ? input_value : ComputeActivation(sum, bias, threshold, cap);
+          kIsInputLayer ? input_value : model::ComputeActivation(sum, bias, threshold, cap);
       totals[row].logit_sum =
-          AddFixed(totals[row].logit_sum, ComputeTerm(output_weight, activation));
+          model::AddFixed(totals[row].logit_sum, model::ComputeTerm(output_weight, activation));
       size_t& active_count = active_counts[row - first_row];
       if (is_training)
-        *active_position++ = IsInLinearRange(activation, cap) ? active_count : kNoPosition;
+        *active_position++ = model::IsInLinearRange(activation, cap) ? active_count : kNoPosition;
       const bool is_active = std::islessgreater(activation, 0.0F);
       active_count += is_active ? 1 : 0;
       neurons.AppendIf(is_active, id, neuron, activation, output_weight);

@@ -5,7 +5,7 @@
 
 #include "engine/index_ranges.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 std::span<GradientTable> GradientAccumulator::AcquireTables(size_t count) {
   while (tables_.size() < count) tables_.emplace_back(expected_table_size_);
@@ -113,4 +113,4 @@ void GradientAccumulator::Range::SplitGradients(std::span<const Gradient> gradie
                                                    std::exchange(block_sizes_[shard], 0)});
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

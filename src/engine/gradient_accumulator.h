@@ -8,7 +8,7 @@
 #include "engine/partition.h"
 #include "engine/run_merger.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Sums the gradients of the training passes that one server runs in one attempt. Not thread-safe.
 class GradientAccumulator {
@@ -60,4 +60,4 @@ class GradientAccumulator {
   std::vector<Range> ranges_;  // Empty until the tables are sorted.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr size_t kBlockSize = 256;
@@ -25,7 +25,7 @@ std::span<const Gradient> MoveUsedSlots(std::span<const Gradient> slots, Gradien
 void Gradient::AppendFields(std::string& output, std::span<const Gradient> block) {
   BlockColumn source_gaps;
   BlockColumn sums;
-  NeuronId source = 0;
+  model::NeuronId source = 0;
   for (size_t position = 0; position < block.size(); ++position) {
     source_gaps[position] = block[position].source - source;
     source = block[position].source;
@@ -42,9 +42,9 @@ bool Gradient::ReadFields(ByteReader& reader, std::span<Gradient> block) {
       !ReadColumn(reader, std::span(sums).first(block.size()))) {
     return false;
   }
-  NeuronId source = 0;
+  model::NeuronId source = 0;
   for (size_t position = 0; position < block.size(); ++position) {
-    source += static_cast<NeuronId>(source_gaps[position]);
+    source += static_cast<model::NeuronId>(source_gaps[position]);
     block[position].source = source;
     block[position].sum = DecodeZigzag(sums[position]);
   }
@@ -58,7 +58,8 @@ std::span<Gradient> SumByIndex(std::span<Gradient> gradients) {
   for (const Gradient gradient : gradients.subspan(1)) {
     const bool is_same = gradient.index == total.index;
     last += is_same ? 0 : 1;
-    total = {gradient.index, gradient.source, AddFixed(gradient.sum, total.sum & -Fixed{is_same})};
+    total = {gradient.index, gradient.source,
+             model::AddFixed(gradient.sum, total.sum & -model::Fixed{is_same})};
     gradients[last] = total;
   }
   return gradients.first(last + 1);
@@ -101,7 +102,7 @@ void GradientTable::InsertBlock(std::span<const Gradient> gradients) {
       const size_t is_collision = (slot.index != gradient->index ? 1 : 0) - is_empty;
       destinations[0] = slots + position;
       *destinations[is_collision] = {gradient->index, gradient->source,
-                                     AddFixed(slot.sum, gradient->sum)};
+                                     model::AddFixed(slot.sum, gradient->sum)};
       new_count += is_empty;
       probes[probe_count] = {gradient, position};
       probe_count += is_collision;
@@ -174,4 +175,4 @@ void GradientTable::SortByDigit() {
   ++pass_;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

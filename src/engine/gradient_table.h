@@ -8,7 +8,7 @@
 #include "engine/scratch_array.h"
 #include "engine/sorted_list.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // In a sorted list, fields = column(source - previous source, modulo 2^32) column(zigzag(sum)).
 struct Gradient {
@@ -16,8 +16,8 @@ struct Gradient {
   static bool ReadFields(ByteReader& reader, std::span<Gradient> block);
 
   ParameterIndex index;
-  NeuronId source;  // 0 unless the parameter is a connection.
-  Fixed sum;
+  model::NeuronId source;  // 0 unless the parameter is a connection.
+  model::Fixed sum;
 };
 
 // Adds up adjacent elements of `gradients` that have equal indices, in place, and returns the sums.
@@ -66,4 +66,4 @@ class alignas(kCacheLineBytes) GradientTable {
   std::vector<uint32_t> bucket_offsets_;  // These are sizes until their digit's pass.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

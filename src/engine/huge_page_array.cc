@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
@@ -60,4 +60,4 @@ void HugePageBuffer::Reallocate(size_t byte_count) {
   capacity_ = capacity;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -9,7 +9,7 @@
 
 #include "base/prefetch.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
@@ -85,4 +85,4 @@ class HugePageArray {
   size_t size_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

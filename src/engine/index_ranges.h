@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // The cost of a record depends on its kind of cell. With several ranges for each thread, those that
 // run together are adjacent, and so their slices take equally long.
@@ -37,4 +37,4 @@ StatusOr<bool> ComputeRangeSlices(std::vector<Range>& ranges, ThreadPool& thread
   return std::ranges::all_of(ranges, &Range::is_complete);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

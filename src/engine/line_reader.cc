@@ -13,7 +13,7 @@
 #include "base/store_selected-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace neurocut::HWY_NAMESPACE {
+namespace neurocut::engine::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -53,11 +53,11 @@ void FindPageLines(std::span<const LineIndex> indices, ScratchArray<LineIndex>& 
   page_lines.resize(end - page_lines.data());
 }
 
-}  // namespace neurocut::HWY_NAMESPACE
+}  // namespace neurocut::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace neurocut {
+namespace neurocut::engine {
 
 HWY_EXPORT(ComputeAddresses);
 HWY_EXPORT(FindPageLines);
@@ -114,5 +114,5 @@ void CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine
 #endif

@@ -7,7 +7,7 @@
 #include "engine/old_lines.h"
 #include "engine/scratch_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 inline constexpr size_t kPrefetchDistance = 96;
 
@@ -46,4 +46,4 @@ class CellLineReader {
   std::span<const OldLines> old_lines_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

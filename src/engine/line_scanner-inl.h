@@ -32,7 +32,7 @@ using LineTag = hn::CappedTag<uint32_t, kCellsPerLine>;
 // float32 products.
 inline constexpr uint32_t kScaledBound = 127;
 inline constexpr float kScaleMargin = 1 + 0x1p-8F;
-inline constexpr Fixed kMinSumBound = Fixed{64} * kScaledBound;
+inline constexpr model::Fixed kMinSumBound = model::Fixed{64} * kScaledBound;
 // A cell's rounded term is stored as bucket << kTermBits | term.
 inline constexpr int kTermBits = 8;
 inline constexpr uint32_t kTermMask = (1U << kTermBits) - 1;
@@ -232,7 +232,7 @@ HWY_NOINLINE uint32_t ScanLines(const Tile& tile, int bucket_bits, VisitFilter& 
   LineScanner<kMode> scanner = {
       tile,
       bucket_bits,
-      kAddsTerms ? kScaledBound * kScaleMargin / ToFloat(tile.sum_bound) : 0,
+      kAddsTerms ? kScaledBound * kScaleMargin / model::ToFloat(tile.sum_bound) : 0,
       filter.visit_masks.data(),
       filter.cell_terms.data(),
       filter.positive_terms.data(),

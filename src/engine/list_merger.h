@@ -7,7 +7,7 @@
 #include "engine/run_merger.h"
 #include "engine/sorted_list.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Decodes one range of indices of several sorted lists, a block at a time, and merges it by index.
 // Not thread-safe.
@@ -61,4 +61,4 @@ class ListMerger {
   RunMerger<Record> merger_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

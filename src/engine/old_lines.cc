@@ -4,7 +4,7 @@
 #include <limits>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::engine {
 
 uint64_t OldLines::GetMemoryBytes() const {
   return is_saved_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
@@ -70,4 +70,4 @@ void OldLines::FindCopies(std::span<const LineIndex> indices, const CellLine** a
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -12,7 +12,7 @@
 #include "engine/rank_bitmap.h"
 #include "engine/scratch_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Const methods are thread-safe.
 class OldLines {
@@ -48,4 +48,4 @@ class OldLines {
   size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

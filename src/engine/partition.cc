@@ -6,18 +6,19 @@
 #include "engine/range_digests.h"
 #include "model/slices.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
-StatusOr<std::unique_ptr<Partition>> Partition::Load(const Network& network, PartitionId partition,
+StatusOr<std::unique_ptr<Partition>> Partition::Load(const model::Network& network,
+                                                     PartitionId partition,
                                                      uint32_t partition_count,
                                                      ThreadPool& threads) {
-  RETURN_IF_ERROR(CheckPartition(partition, partition_count));
+  RETURN_IF_ERROR(model::CheckPartition(partition, partition_count));
   ASSIGN_OR_RETURN(CellStore store, CellStore::Load(network, partition, partition_count, threads));
   return std::unique_ptr<Partition>(
       new Partition(network.settings(), partition, partition_count, std::move(store)));
 }
 
-Partition::Partition(const ModelSettings& settings, PartitionId id, uint32_t partition_count,
+Partition::Partition(const model::ModelSettings& settings, PartitionId id, uint32_t partition_count,
                      CellStore store)
     : settings_(settings),
       id_(id),
@@ -40,18 +41,18 @@ uint64_t Partition::GetMemoryBytes() const {
   return byte_count;
 }
 
-Digest Partition::ComputeDigest(ThreadPool& threads) const {
-  NEUROCUT_CHECK(!HasStagedVersion());
+model::Digest Partition::ComputeDigest(ThreadPool& threads) const {
+  NEUROCUT_CHECK(!HasPreparedVersion());
   return SumDigests(ComputeRangeDigests(store_, threads));
 }
 
-void Partition::ReserveStagingMemory() {
+void Partition::ReservePreparationMemory() {
   // A step of 80,000 rows changes 200,000 cells in one of the stand-in's 40 partitions. Their
   // lines fit into this count.
   constexpr size_t kMaxLineCount = (10 << 20) / sizeof(CellLine);
   constexpr size_t kCellsPerReservedLine = 256;
   NEUROCUT_CHECK(steps_.empty());
-  has_reserved_staging_memory_ = true;
+  has_reserved_preparation_memory_ = true;
   while (old_lines_.size() < OldLines::kMaxStepCount) {
     old_lines_.emplace_back(store_.cells.size())
         .TouchMemory(std::min(kMaxLineCount, store_.cells.size() / kCellsPerReservedLine));
@@ -59,13 +60,13 @@ void Partition::ReserveStagingMemory() {
 }
 
 Status Partition::ApplyDeltas(Version version, std::vector<std::string> deltas) {
-  StageDeltas(version, std::move(deltas));
-  return PromoteStagedVersion();
+  PrepareDeltas(version, std::move(deltas));
+  return PromotePreparedVersion();
 }
 
-void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
+void Partition::PrepareDeltas(Version version, std::vector<std::string> deltas) {
   NEUROCUT_CHECK(!is_restoring_ && version > newest_version_);
-  DiscardStagedVersion();
+  DiscardPreparedVersion();
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas)));
   if (old_lines_.size() < OldLines::kMaxStepCount) {
     old_lines_.push_back(discarded_lines_ ? *std::exchange(discarded_lines_, std::nullopt)
@@ -79,29 +80,29 @@ void Partition::StageDeltas(Version version, std::vector<std::string> deltas) {
                        overwritten_hashes_);
 }
 
-StatusOr<bool> Partition::ComputeStagingSlice(ThreadPool& threads) {
-  NEUROCUT_CHECK(HasStagedVersion());
+StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {
+  NEUROCUT_CHECK(HasPreparedVersion());
   if (!step_writer_) return true;
   StatusOr<bool> is_complete = step_writer_->ComputeSlice(threads);
   if (!is_complete.ok()) {
     if (!step_writer_->has_written_all()) overwritten_hashes_.clear();
-    DiscardStagedVersion();
+    DiscardPreparedVersion();
   } else if (*is_complete) {
     step_writer_.reset();
   }
   return is_complete;
 }
 
-Status Partition::PromoteStagedVersion() {
-  NEUROCUT_CHECK(HasStagedVersion());
+Status Partition::PromotePreparedVersion() {
+  NEUROCUT_CHECK(HasPreparedVersion());
   ThreadPool calling_thread(1);
-  while (step_writer_) RETURN_IF_ERROR(ComputeStagingSlice(calling_thread).status());
+  while (step_writer_) RETURN_IF_ERROR(ComputePreparationSlice(calling_thread).status());
   newest_version_ = steps_.back()->version();
   return OkStatus();
 }
 
-void Partition::DiscardStagedVersion() {
-  if (!HasStagedVersion()) return;
+void Partition::DiscardPreparedVersion() {
+  if (!HasPreparedVersion()) return;
   FinishCut();
   // The dirty cells and the bias bounds may stay wider than they need to be.
   steps_.back()->RestoreCells(store_);
@@ -121,7 +122,7 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 void Partition::DropVersionsBefore(Version version) {
   if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
-  if (!steps_.empty() || has_reserved_staging_memory_) return;
+  if (!steps_.empty() || has_reserved_preparation_memory_) return;
   old_lines_.clear();
   discarded_lines_.reset();
 }
@@ -159,7 +160,7 @@ SnapshotChunk Partition::ReadSnapshotChunk(Version version, SnapshotScope scope,
 Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeSnapshotChunk(bytes));
   RETURN_IF_ERROR(store_.ValidateChanges(changes));
-  DiscardStagedVersion();
+  DiscardPreparedVersion();
   for (const Change& change : changes) store_.cells[change.index].value = change.value;
   dirty_cells_.MarkCells(changes);
   bias_bounds_.RecordChanges(changes, store_);
@@ -170,7 +171,7 @@ Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
 }
 
 void Partition::FinishRestore(Version version) {
-  DiscardStagedVersion();
+  DiscardPreparedVersion();
   is_restoring_ = false;
   FinishCut();
   steps_.clear();
@@ -193,4 +194,4 @@ std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version v
   return {std::ranges::upper_bound(steps_, version, {}, &ChangeSet::version), steps_.end()};
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -21,17 +21,18 @@
 #include "engine/step_writer.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Const methods may run concurrently with each other, but not with any other method.
 class Partition {
  public:
   // The result is at settings().initial_version. `network` must outlive it. Fails with kOutOfRange
   // if the partition has more parameters than ParameterIndex can number.
-  static StatusOr<std::unique_ptr<Partition>> Load(const Network& network, PartitionId partition,
-                                                   uint32_t partition_count, ThreadPool& threads);
+  static StatusOr<std::unique_ptr<Partition>> Load(const model::Network& network,
+                                                   PartitionId partition, uint32_t partition_count,
+                                                   ThreadPool& threads);
 
-  const ModelSettings& settings() const { return settings_; }
+  const model::ModelSettings& settings() const { return settings_; }
   PartitionId id() const { return id_; }
   uint32_t partition_count() const { return partition_count_; }
   Version newest_version() const { return newest_version_; }
@@ -40,32 +41,33 @@ class Partition {
   uint64_t GetMemoryBytes() const;
 
   // This partition's share of the newest version's digest, computed from every parameter. No
-  // version may be staged.
-  Digest ComputeDigest(ThreadPool& threads) const;
+  // version may be prepared.
+  model::Digest ComputeDigest(ThreadPool& threads) const;
 
   // Maps the buffers of later steps now and keeps them: a byte for each cell, and at most 40 MiB.
-  // In a virtual machine, a staging slice that faults in a huge page takes about 8 ms. Requires
-  // that only the newest version is readable, and that none is staged.
-  void ReserveStagingMemory();
+  // In a virtual machine, a preparing slice that faults in a huge page takes about 8 ms. Requires
+  // that only the newest version is readable, and that none is prepared.
+  void ReservePreparationMemory();
 
   // Makes `version`, which exceeds newest_version(), the newest. The previous one stays readable.
-  // `deltas` must have been computed from the newest version. Discards a staged version. Fails,
+  // `deltas` must have been computed from the newest version. Discards a prepared version. Fails,
   // changing no readable version, if a delta is malformed, if two name the same parameter, or if an
   // index or a value is out of range.
   Status ApplyDeltas(Version version, std::vector<std::string> deltas);
 
-  // ApplyDeltas in slices. The staged version is not readable, and every other version stays so.
-  void StageDeltas(Version version, std::vector<std::string> deltas);
+  // ApplyDeltas in slices. The prepared version is not readable, and every other version stays so.
+  void PrepareDeltas(Version version, std::vector<std::string> deltas);
   // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Requires a
-  // staged version, and discards it on a failure.
-  StatusOr<bool> ComputeStagingSlice(ThreadPool& threads);
-  // By range, the sums from AddOverwrittenHashes of the cells that were written since StageDeltas.
-  // They outlast a value that is out of range, and are empty after any other failure.
+  // prepared version, and discards it on a failure.
+  StatusOr<bool> ComputePreparationSlice(ThreadPool& threads);
+  // By range, the sums from AddOverwrittenHashes of the cells that were written since
+  // PrepareDeltas. They outlast a value that is out of range, and are empty after any other
+  // failure.
   std::span<const uint64_t> overwritten_hashes() const { return overwritten_hashes_; }
-  // Does any remaining slices, and makes the staged version the newest.
-  Status PromoteStagedVersion();
-  // Does nothing if no version is staged.
-  void DiscardStagedVersion();
+  // Does any remaining slices, and makes the prepared version the newest.
+  Status PromotePreparedVersion();
+  // Does nothing if no version is prepared.
+  void DiscardPreparedVersion();
 
   // The deltas that made `version`. The version before it must still be readable.
   const std::vector<std::string>& GetDeltas(Version version) const;
@@ -106,20 +108,20 @@ class Partition {
  private:
   using Steps = std::vector<std::unique_ptr<ChangeSet>>;
 
-  Partition(const ModelSettings& settings, PartitionId id, uint32_t partition_count,
+  Partition(const model::ModelSettings& settings, PartitionId id, uint32_t partition_count,
             CellStore store);
 
-  // The steps after the readable `version`, a staged one included.
+  // The steps after the readable `version`, a prepared one included.
   std::span<const Steps::value_type> GetStepsAfter(Version version) const;
-  bool HasStagedVersion() const {
+  bool HasPreparedVersion() const {
     return !steps_.empty() && steps_.back()->version() > newest_version_;
   }
   void FinishCut();
 
-  const ModelSettings& settings_;
+  const model::ModelSettings& settings_;
   PartitionId id_;
   uint32_t partition_count_;
-  CellStore store_;  // Holds newest_version_ and what has been written of a staged version.
+  CellStore store_;  // Holds newest_version_ and what has been written of a prepared version.
   BiasBounds bias_bounds_;
   DirtyCells dirty_cells_;
   Version cut_version_;
@@ -128,12 +130,12 @@ class Partition {
   // From the end backward, these belong to steps_, as far as both have elements.
   std::vector<OldLines> old_lines_;
   std::optional<OldLines> discarded_lines_;  // Of a discarded step. The next one reuses the memory.
-  bool has_reserved_staging_memory_ = false;
+  bool has_reserved_preparation_memory_ = false;
   Version newest_version_;
-  Steps steps_;  // A chain from the oldest readable version to the newest or the staged one.
+  Steps steps_;  // A chain from the oldest readable version to the newest or the prepared one.
   std::vector<uint64_t> overwritten_hashes_;
-  std::optional<StepWriter> step_writer_;  // Set until the staged version is completely written.
+  std::optional<StepWriter> step_writer_;  // Set until the prepared version is completely written.
   bool is_restoring_ = false;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

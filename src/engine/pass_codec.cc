@@ -16,7 +16,7 @@ constexpr size_t kMaxErrorsPerBlock = 1024;
 using ErrorColumns = std::array<std::array<uint64_t, kMaxErrorsPerBlock>, 3>;
 
 struct PackedRowTotals {
-  Fixed logit_sum;
+  model::Fixed logit_sum;
   uint32_t active_hidden_count;  // The sum over partitions is below kMaxNeuronCount.
   uint32_t visit_count;
 };
@@ -41,8 +41,8 @@ void AppendErrors(std::string& payload, std::span<const ErrorRecord> records) {
   }
 }
 
-Status DecodeErrors(std::string_view payload, uint32_t row_count, NeuronId neuron_begin,
-                    NeuronId neuron_end, ScratchArray<ErrorRecord>& records) {
+Status DecodeErrors(std::string_view payload, uint32_t row_count, model::NeuronId neuron_begin,
+                    model::NeuronId neuron_end, ScratchArray<ErrorRecord>& records) {
   ErrorColumns columns;
   const auto& [rows, neurons, sums] = columns;
   for (ByteReader reader(payload); !reader.empty();) {
@@ -62,7 +62,7 @@ Status DecodeErrors(std::string_view payload, uint32_t row_count, NeuronId neuro
         return MakeError(StatusCode::kDataLoss, "the error of neuron {} in row {} is out of range",
                          neuron, row);
       }
-      appender.Append(static_cast<uint32_t>(row), static_cast<NeuronId>(neuron),
+      appender.Append(static_cast<uint32_t>(row), static_cast<model::NeuronId>(neuron),
                       DecodeZigzag(sums[index]));
     }
   }
@@ -87,8 +87,9 @@ std::string EncodeRowTotals(std::span<const RowTotals> rows, uint32_t partition_
   return payload;
 }
 
-StatusOr<std::vector<RowResult>> DecodeRowTotals(const ModelSettings& settings, float output_bias,
-                                                 uint32_t row_count, std::string_view sum) {
+StatusOr<std::vector<RowResult>> DecodeRowTotals(const model::ModelSettings& settings,
+                                                 float output_bias, uint32_t row_count,
+                                                 std::string_view sum) {
   const size_t packed_size = row_count * sizeof(PackedRowTotals);
   if (sum.size() != packed_size && sum.size() != packed_size + row_count * sizeof(uint64_t)) {
     return MakeError(StatusCode::kDataLoss, "{} bytes of totals do not match a pass of {} rows",
@@ -99,10 +100,10 @@ StatusOr<std::vector<RowResult>> DecodeRowTotals(const ModelSettings& settings, 
   std::vector<RowResult> results(row_count);
   for (RowResult& result : results) {
     const auto row = packed_rows.ReadValue<PackedRowTotals>();
-    result.logit = ComputeLogit(row.logit_sum, output_bias);
-    result.is_over_work_limit =
-        IsOverWorkLimit(row.visit_count + remainders.ReadValue<uint64_t>(), row.active_hidden_count,
-                        settings.max_visits_per_row, settings.activation_cap);
+    result.logit = model::ComputeLogit(row.logit_sum, output_bias);
+    result.is_over_work_limit = model::IsOverWorkLimit(
+        row.visit_count + remainders.ReadValue<uint64_t>(), row.active_hidden_count,
+        settings.max_visits_per_row, settings.activation_cap);
   }
   return results;
 }

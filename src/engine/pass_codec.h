@@ -19,8 +19,8 @@ namespace neurocut::engine {
 // A part of the error sum of a hidden neuron.
 struct ErrorRecord {
   uint32_t row;
-  NeuronId neuron;
-  Fixed sum;
+  model::NeuronId neuron;
+  model::Fixed sum;
 };
 
 // A kScatter payload holds records in any order, and is smallest if their rows ascend:
@@ -29,12 +29,12 @@ struct ErrorRecord {
 //             column(zigzag(neuron - previous neuron)) column(zigzag(sum))]*
 void AppendErrors(std::string& payload, std::span<const ErrorRecord> records);
 // Appends to `records`. Each neuron must be in [neuron_begin, neuron_end).
-Status DecodeErrors(std::string_view payload, uint32_t row_count, NeuronId neuron_begin,
-                    NeuronId neuron_end, ScratchArray<ErrorRecord>& records);
+Status DecodeErrors(std::string_view payload, uint32_t row_count, model::NeuronId neuron_begin,
+                    model::NeuronId neuron_end, ScratchArray<ErrorRecord>& records);
 
 // One partition's share of a row.
 struct RowTotals {
-  Fixed logit_sum = 0;
+  model::Fixed logit_sum = 0;
   uint64_t visit_count = 0;
   uint32_t active_hidden_count = 0;
 };
@@ -48,8 +48,9 @@ struct RowTotals {
 // sum cannot overflow. The last array holds the remainders, and is omitted if all are 0.
 std::string EncodeRowTotals(std::span<const RowTotals> rows, uint32_t partition_count);
 // Decodes the sum of all partitions' payloads.
-StatusOr<std::vector<RowResult>> DecodeRowTotals(const ModelSettings& settings, float output_bias,
-                                                 uint32_t row_count, std::string_view sum);
+StatusOr<std::vector<RowResult>> DecodeRowTotals(const model::ModelSettings& settings,
+                                                 float output_bias, uint32_t row_count,
+                                                 std::string_view sum);
 
 // The kResult payload of a training pass. Only partition 0 appends the summed totals.
 //

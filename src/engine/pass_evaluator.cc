@@ -187,7 +187,7 @@ Status AcceptTotals(PassState& pass, std::span<const StageInput> inputs) {
       }
       pass.is_stopped[row] = is_rejected ? 1 : 0;
       pass.output_errors[row] =
-          ComputeOutputError(results[row].logit, pass.training.labels[row] != 0);
+          model::ComputeOutputError(results[row].logit, pass.training.labels[row] != 0);
     }
   }
   if (pass.partition.id() == PartitionId(0)) pass.summed_totals = sum;
@@ -204,10 +204,7 @@ Status AcceptErrors(PassState& pass, std::span<const StageInput> inputs, ThreadP
 }  // namespace
 }  // namespace neurocut::engine
 
-namespace neurocut {
-
-using engine::ForwardScratch;
-using engine::PassState;
+namespace neurocut::engine {
 
 Workspace::Workspace(ThreadPool& threads) : threads_(threads), scratch_(threads.thread_count()) {}
 
@@ -220,7 +217,7 @@ uint64_t Workspace::visit_count() const {
 }
 
 PassEvaluator::PassEvaluator(const Partition& partition, Version version,
-                             GlobalParameters parameters, RowBatch rows)
+                             model::GlobalParameters parameters, model::RowBatch rows)
     : state_(new PassState{.partition = partition,
                            .settings = partition.settings(),
                            .version = version,
@@ -229,17 +226,17 @@ PassEvaluator::PassEvaluator(const Partition& partition, Version version,
   PassState& pass = *state_;
   NEUROCUT_CHECK(pass.parameters.thresholds.size() == pass.settings.layers.size());
   for (uint32_t row = 0; row < pass.rows.row_count(); ++row) {
-    const std::span<const Input> inputs = pass.rows.GetRow(row);
+    const std::span<const model::Input> inputs = pass.rows.GetRow(row);
     NEUROCUT_CHECK(inputs.empty() || inputs.back().neuron < pass.settings.input_count());
   }
   pass.totals.resize(pass.rows.row_count());
   pass.is_stopped.resize(pass.rows.row_count());
-  engine::SelectNextForwardStage(pass);
+  SelectNextForwardStage(pass);
 }
 
 PassEvaluator::PassEvaluator(const Partition& partition, Version version,
-                             GlobalParameters parameters, RowBatch rows, TrainingInput training,
-                             GradientAccumulator& gradients)
+                             model::GlobalParameters parameters, model::RowBatch rows,
+                             TrainingInput training, GradientAccumulator& gradients)
     : PassEvaluator(partition, version, std::move(parameters), std::move(rows)) {
   PassState& pass = *state_;
   pass.training = std::move(training);
@@ -259,7 +256,7 @@ PassEvaluator::~PassEvaluator() = default;
 
 bool PassEvaluator::ComputeSlice(Workspace& workspace) {
   PassState& pass = *state_;
-  if (!pass.is_stage_started) engine::StartStage(pass, workspace.threads_.thread_count());
+  if (!pass.is_stage_started) StartStage(pass, workspace.threads_.thread_count());
   if (pass.is_backward) {
     const std::span<GradientTable> tables = pass.gradients->AcquireTables(pass.ranges.size());
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t) {
@@ -269,22 +266,22 @@ bool PassEvaluator::ComputeSlice(Workspace& workspace) {
     const CellLineReader reader = pass.partition.OpenLines(pass.version);
     workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
       ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
-      engine::ReserveRestOfLayer(pass, pass.ranges[index]);
+      ReserveRestOfLayer(pass, pass.ranges[index]);
     });
   }
-  return engine::IsStageComplete(pass);
+  return IsStageComplete(pass);
 }
 
 StageOutput PassEvaluator::TakeOutput() {
   PassState& pass = *state_;
-  NEUROCUT_CHECK(engine::IsStageComplete(pass));
-  StageOutput output{.kind = engine::GetOutputKind(pass)};
+  NEUROCUT_CHECK(IsStageComplete(pass));
+  StageOutput output{.kind = GetOutputKind(pass)};
   if (output.kind == StageOutputKind::kScatter) {
-    output.payloads = engine::TakeErrors(pass);
+    output.payloads = TakeErrors(pass);
   } else {
     output.payloads.push_back(output.kind == StageOutputKind::kBroadcast
-                                  ? engine::EncodeBroadcast(pass, output.destinations)
-                                  : engine::EncodeResult(pass));
+                                  ? EncodeBroadcast(pass, output.destinations)
+                                  : EncodeResult(pass));
   }
   return output;
 }
@@ -292,19 +289,18 @@ StageOutput PassEvaluator::TakeOutput() {
 bool PassEvaluator::SplitBroadcast(std::string_view payload, std::span<const uint64_t> destinations,
                                    std::span<const uint64_t> filters,
                                    std::span<std::string> outputs) const {
-  return engine::SplitActivations(payload, state_->rows.row_count(), destinations, filters,
-                                  outputs);
+  return SplitActivations(payload, state_->rows.row_count(), destinations, filters, outputs);
 }
 
 Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs, Workspace& workspace) {
   PassState& pass = *state_;
-  const StageOutputKind kind = engine::GetOutputKind(pass);
-  NEUROCUT_CHECK(engine::IsStageComplete(pass) && kind != StageOutputKind::kResult);
+  const StageOutputKind kind = GetOutputKind(pass);
+  NEUROCUT_CHECK(IsStageComplete(pass) && kind != StageOutputKind::kResult);
   pass.is_stage_started = false;
   if (kind == StageOutputKind::kBroadcast)
-    return engine::AcceptActivations(pass, inputs, workspace.threads_);
-  return kind == StageOutputKind::kSum ? engine::AcceptTotals(pass, inputs)
-                                       : engine::AcceptErrors(pass, inputs, workspace.threads_);
+    return AcceptActivations(pass, inputs, workspace.threads_);
+  return kind == StageOutputKind::kSum ? AcceptTotals(pass, inputs)
+                                       : AcceptErrors(pass, inputs, workspace.threads_);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -16,12 +16,10 @@
 #include "model/global_parameters.h"
 #include "model/rows.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
-namespace engine {
 struct ForwardScratch;
 struct PassState;
-}  // namespace engine
 
 // The threads and scratch memory that all passes of one server share. Not thread-safe.
 class Workspace {
@@ -37,7 +35,7 @@ class Workspace {
   friend class PassEvaluator;
 
   ThreadPool& threads_;
-  std::vector<engine::ForwardScratch> scratch_;  // One for each thread.
+  std::vector<ForwardScratch> scratch_;  // One for each thread.
 };
 
 // The sequence of kinds depends only on the model's settings and on whether the pass trains.
@@ -74,11 +72,11 @@ struct TrainingInput {
 class PassEvaluator {
  public:
   // A scoring pass.
-  PassEvaluator(const Partition& partition, Version version, GlobalParameters parameters,
-                RowBatch rows);
+  PassEvaluator(const Partition& partition, Version version, model::GlobalParameters parameters,
+                model::RowBatch rows);
   // A training pass. A batch with a row over the work limit adds nothing to `gradients`.
-  PassEvaluator(const Partition& partition, Version version, GlobalParameters parameters,
-                RowBatch rows, TrainingInput training, GradientAccumulator& gradients);
+  PassEvaluator(const Partition& partition, Version version, model::GlobalParameters parameters,
+                model::RowBatch rows, TrainingInput training, GradientAccumulator& gradients);
   PassEvaluator(PassEvaluator&&) noexcept;
   PassEvaluator& operator=(PassEvaluator&&) noexcept;
   ~PassEvaluator();
@@ -99,7 +97,7 @@ class PassEvaluator {
   Status AcceptInputs(std::span<const StageInput> inputs, Workspace& workspace);
 
  private:
-  std::unique_ptr<engine::PassState> state_;
+  std::unique_ptr<PassState> state_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

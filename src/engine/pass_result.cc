@@ -3,16 +3,17 @@
 #include "base/bytes.h"
 #include "engine/pass_codec.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
-StatusOr<std::vector<RowResult>> DecodeScoringResult(const ModelSettings& settings,
+StatusOr<std::vector<RowResult>> DecodeScoringResult(const model::ModelSettings& settings,
                                                      float output_bias, uint32_t row_count,
                                                      std::string_view sum) {
-  return engine::DecodeRowTotals(settings, output_bias, row_count, sum);
+  return DecodeRowTotals(settings, output_bias, row_count, sum);
 }
 
-StatusOr<TrainingResult> DecodeTrainingResult(const ModelSettings& settings, float output_bias,
-                                              uint32_t row_count, std::string_view sum) {
+StatusOr<TrainingResult> DecodeTrainingResult(const model::ModelSettings& settings,
+                                              float output_bias, uint32_t row_count,
+                                              std::string_view sum) {
   ByteReader reader(sum);
   TrainingResult result{.visit_count = reader.ReadValue<uint64_t>()};
   result.active_counts.resize(settings.layers.size());
@@ -22,8 +23,8 @@ StatusOr<TrainingResult> DecodeTrainingResult(const ModelSettings& settings, flo
                      sum.size());
   }
   ASSIGN_OR_RETURN(result.rows,
-                   engine::DecodeRowTotals(settings, output_bias, row_count, reader.remaining()));
+                   DecodeRowTotals(settings, output_bias, row_count, reader.remaining()));
   return result;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

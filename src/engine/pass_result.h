@@ -10,7 +10,7 @@
 #include "model/global_parameters.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 struct RowResult {
   float logit = 0;  // Not meaningful if the row is over the work limit.
@@ -26,10 +26,11 @@ struct TrainingResult {
 };
 
 // Both fail if `sum` does not have the size that `row_count` implies.
-StatusOr<std::vector<RowResult>> DecodeScoringResult(const ModelSettings& settings,
+StatusOr<std::vector<RowResult>> DecodeScoringResult(const model::ModelSettings& settings,
                                                      float output_bias, uint32_t row_count,
                                                      std::string_view sum);
-StatusOr<TrainingResult> DecodeTrainingResult(const ModelSettings& settings, float output_bias,
-                                              uint32_t row_count, std::string_view sum);
+StatusOr<TrainingResult> DecodeTrainingResult(const model::ModelSettings& settings,
+                                              float output_bias, uint32_t row_count,
+                                              std::string_view sum);
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

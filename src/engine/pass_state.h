@@ -67,7 +67,7 @@ struct RowLists {
 
 // An input or an active hidden neuron of any partition.
 struct Source {
-  NeuronId neuron;
+  model::NeuronId neuron;
   float activation;
   PartitionId owner;  // Not meaningful for an input.
   uint32_t row;
@@ -82,11 +82,11 @@ struct SkipRange {
 
 // An input or an active hidden neuron of this partition.
 struct ActiveNeuron {
-  NeuronId id;
+  model::NeuronId id;
   LocalIndex index;
   float activation;
   float output_weight;
-  Fixed error_sum;  // The error terms received from later layers.
+  model::Fixed error_sum;  // The error terms received from later layers.
 };
 
 // A visited connection whose target is in the linear range, and so has a gradient.
@@ -137,10 +137,10 @@ struct PassState {
   }
 
   const Partition& partition;
-  const ModelSettings& settings;
+  const model::ModelSettings& settings;
   Version version;
-  GlobalParameters parameters;
-  RowBatch rows;
+  model::GlobalParameters parameters;
+  model::RowBatch rows;
   TrainingInput training;
   GradientAccumulator* gradients = nullptr;
 

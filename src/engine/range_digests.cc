@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "model/connection_digest.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr uint32_t kCellsPerBlock = 2048;
@@ -19,16 +19,16 @@ constexpr size_t kIndexBytesPerSlice = 1 << 20;
 
 }  // namespace
 
-std::vector<Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads) {
+std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads) {
   // Targets are looked up at random, and this array is a sixth the size of their cells.
-  HugePageArray<NeuronId> neuron_ids(store.layer_offsets.back());
+  HugePageArray<model::NeuronId> neuron_ids(store.layer_offsets.back());
   for (LocalIndex neuron = 0; neuron < neuron_ids.size(); ++neuron) {
     neuron_ids[neuron] = store.GetCell(store.GetNeuronCell(neuron)).key;
   }
-  std::vector<Digest> digests(store.range_count());
+  std::vector<model::Digest> digests(store.range_count());
   threads.RunTasks(digests.size(), [&](size_t range_index, size_t) {
     RangeHasher hasher(store, range_index, neuron_ids.span());
-    std::optional<Digest> digest;
+    std::optional<model::Digest> digest;
     while (!digest) digest = hasher.ComputeSlice({store, {}});
     digests[range_index] = *digest;
   });
@@ -50,7 +50,7 @@ void AddOverwrittenHashes(const ParameterReader& reader,
 }
 
 RangeHasher::RangeHasher(const CellStore& store, size_t range_index,
-                         std::span<const NeuronId> neuron_ids)
+                         std::span<const model::NeuronId> neuron_ids)
     : neuron_ids_(neuron_ids),
       next_index_(range_index * kCellsPerRange),
       end_index_(std::min(store.cell_count(), (range_index + 1) * kCellsPerRange)),
@@ -58,7 +58,7 @@ RangeHasher::RangeHasher(const CellStore& store, size_t range_index,
   NEUROCUT_CHECK(range_index < store.range_count());
 }
 
-std::optional<Digest> RangeHasher::ComputeSlice(const ParameterReader& reader) {
+std::optional<model::Digest> RangeHasher::ComputeSlice(const ParameterReader& reader) {
   for (size_t count = 0; count < kBlocksPerSlice && next_index_ < end_index_; ++count) {
     const ParameterIndex end = next_index_ + std::min(kCellsPerBlock, end_index_ - next_index_);
     if (reader.store().IsConnection(next_index_)) {
@@ -75,22 +75,22 @@ std::optional<Digest> RangeHasher::ComputeSlice(const ParameterReader& reader) {
 [[gnu::flatten]] void RangeHasher::FindSources(const SourceIndex& index, ParameterIndex end) {
   const ParameterIndex begin = next_index_;
   sources_.assign(end - begin + 1, 0);
-  NeuronId* const marks = sources_.data();
+  model::NeuronId* const marks = sources_.data();
   marks[0] = last_source_;
   ParameterIndex marked_index = begin;
   for (size_t count = 0; count < kMaxWordsPerBlock; ++count, ++word_index_) {
     if (word_index_ >= index.word_count()) {
       marked_index = end;
     } else {
-      index.VisitWordOffsets(word_index_, [&](NeuronId source, ParameterIndex first_index) {
+      index.VisitWordOffsets(word_index_, [&](model::NeuronId source, ParameterIndex first_index) {
         marked_index = std::clamp(first_index, begin, end);
         marks[marked_index - begin] = source;
       });
     }
     if (marked_index == end) break;
   }
-  NeuronId source = 0;
-  for (NeuronId& mark : std::span(marks, marked_index - begin))
+  model::NeuronId source = 0;
+  for (model::NeuronId& mark : std::span(marks, marked_index - begin))
     mark = source = std::max(source, mark);
   // The mark at `end` may be of a source that starts later.
   last_source_ = marked_index == end ? source : marks[marked_index - begin];
@@ -107,8 +107,9 @@ void RangeHasher::HashConnectionBlock(const ParameterReader& reader, ParameterIn
   // The lookups have a loop of their own, so that their cache misses overlap.
   const auto find_targets = [&](auto get_id) {
     std::ranges::transform(cells_, connections_.begin(), [=](Cell cell) {
-      return Connection{cell.key < neuron_count ? get_id(cell.key) : NeuronId{kMaxNeuronCount},
-                        cell.value};
+      return model::Connection{
+          cell.key < neuron_count ? get_id(cell.key) : model::NeuronId{model::kMaxNeuronCount},
+          cell.value};
     });
   };
   if (neuron_ids_.empty()) {
@@ -116,7 +117,7 @@ void RangeHasher::HashConnectionBlock(const ParameterReader& reader, ParameterIn
   } else {
     find_targets([ids = neuron_ids_](LocalIndex neuron) { return ids[neuron]; });
   }
-  digest_ += HashConnections(sources_, connections_);
+  digest_ += model::HashConnections(sources_, connections_);
   next_index_ += cells_.size();
 }
 
@@ -138,4 +139,4 @@ StatusOr<bool> IndexChecker::ComputeSlice() {
   return block_index_ == blocks_.size();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

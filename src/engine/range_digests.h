@@ -14,12 +14,12 @@
 #include "engine/change_set.h"
 #include "engine/delta.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Each range's share of the digest of the values in `store`.
-std::vector<Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads);
+std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads);
 
-inline Digest SumDigests(std::span<const Digest> digests) {
+inline model::Digest SumDigests(std::span<const model::Digest> digests) {
   return std::reduce(digests.begin(), digests.end());
 }
 
@@ -36,11 +36,11 @@ class RangeHasher {
  public:
   // `neuron_ids`, if not empty, has the id of each LocalIndex and must outlive this object.
   RangeHasher(const CellStore& store, size_t range_index,
-              std::span<const NeuronId> neuron_ids = {});
+              std::span<const model::NeuronId> neuron_ids = {});
 
   // Does about 0.2 ms of the work, and returns the result once it is complete. Every `reader` must
   // be of the same version of the constructor's `store`.
-  std::optional<Digest> ComputeSlice(const ParameterReader& reader);
+  std::optional<model::Digest> ComputeSlice(const ParameterReader& reader);
 
  private:
   // Sets sources_ for the cells from next_index_ on, up to `end` at most.
@@ -48,17 +48,17 @@ class RangeHasher {
   void HashConnectionBlock(const ParameterReader& reader, ParameterIndex end);
   void HashNeuronBlock(const ParameterReader& reader, ParameterIndex end);
 
-  std::span<const NeuronId> neuron_ids_;
+  std::span<const model::NeuronId> neuron_ids_;
   ParameterIndex next_index_;
   ParameterIndex end_index_;
   // The source of the cell next_index_ is last_source_, or is in this word or a later one.
   size_t word_index_;
-  NeuronId last_source_ = 0;
-  Digest digest_ = 0;
+  model::NeuronId last_source_ = 0;
+  model::Digest digest_ = 0;
   // One element for each cell of a block.
   std::vector<Cell> cells_;
-  std::vector<NeuronId> sources_;
-  std::vector<Connection> connections_;
+  std::vector<model::NeuronId> sources_;
+  std::vector<model::Connection> connections_;
 };
 
 // Compares a store's indices with their hashes from the time of loading, in slices. Not
@@ -79,4 +79,4 @@ class IndexChecker {
   size_t block_index_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

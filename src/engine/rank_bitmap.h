@@ -9,7 +9,7 @@
 #include "engine/huge_page_array.h"
 #include "model/arithmetic.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // A set of 32-bit ids that maps each member to its rank, the number of smaller members, with one
 // memory access. It takes 2 bits for each possible id. Const methods are thread-safe.
@@ -30,23 +30,23 @@ class RankBitmap {
   std::string_view bytes() const { return ViewBytes(words_.span()); }
 
   // `id` must exceed every member.
-  void Append(NeuronId id) { Insert(id, member_count_++); }
+  void Append(model::NeuronId id) { Insert(id, member_count_++); }
   // An alternative to Append for a caller that counts the members. `id` must exceed every member in
   // its word. Calls for different words may run concurrently.
-  void Insert(NeuronId id, uint32_t rank) {
+  void Insert(model::NeuronId id, uint32_t rank) {
     Word& word = words_[id / kIdsPerWord];
     word.rank = rank - std::popcount(word.bits);
     word.bits |= GetMask(id);
   }
 
   // Empties the set, all of whose members must be in `members`.
-  void Clear(std::span<const NeuronId> members) {
-    for (const NeuronId id : members) words_[id / kIdsPerWord].bits = 0;
+  void Clear(std::span<const model::NeuronId> members) {
+    for (const model::NeuronId id : members) words_[id / kIdsPerWord].bits = 0;
     member_count_ = 0;
   }
 
-  void Prefetch(NeuronId id) const { PrefetchLine(&words_[id / kIdsPerWord]); }
-  Lookup Find(NeuronId id) const {
+  void Prefetch(model::NeuronId id) const { PrefetchLine(&words_[id / kIdsPerWord]); }
+  Lookup Find(model::NeuronId id) const {
     const Word word = words_[id / kIdsPerWord];
     // Keeps the bits up to that of `id`, which becomes the sign.
     const uint32_t bits = word.bits << (~id % kIdsPerWord);
@@ -57,7 +57,7 @@ class RankBitmap {
   template <typename Visitor>
   void VisitWord(size_t word_index, Visitor visit) const {
     for (Word word = words_[word_index]; word.bits != 0; word.bits &= word.bits - 1) {
-      visit(static_cast<NeuronId>(word_index * kIdsPerWord + std::countr_zero(word.bits)),
+      visit(static_cast<model::NeuronId>(word_index * kIdsPerWord + std::countr_zero(word.bits)),
             word.rank++);
     }
   }
@@ -68,10 +68,10 @@ class RankBitmap {
     uint32_t rank;  // Of the word's first member. An empty word is never written.
   };
 
-  static uint32_t GetMask(NeuronId id) { return uint32_t{1} << (id % kIdsPerWord); }
+  static uint32_t GetMask(model::NeuronId id) { return uint32_t{1} << (id % kIdsPerWord); }
 
   HugePageArray<Word> words_;
   uint32_t member_count_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -8,7 +8,7 @@
 #include "engine/cell_store.h"
 #include "engine/scratch_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Merges runs of records that ascend by their member `index`. Not thread-safe.
 template <typename Record>
@@ -70,4 +70,4 @@ class RunMerger {
   std::array<ScratchArray<Record>, 2> buffers_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // The conditional operator for an unpredictable `condition`: it compiles to a conditional move.
 template <typename T>
@@ -119,4 +119,4 @@ class Appender {
   T* end_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

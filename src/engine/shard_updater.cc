@@ -6,7 +6,7 @@
 #include "engine/index_ranges.h"
 #include "engine/range_digests.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // The loops below are software pipelines, so that the arithmetic overlaps the cache misses.
@@ -39,7 +39,7 @@ StatusOr<bool> ShardUpdater::ComputeSlice(ThreadPool& threads) {
       ranges_.push_back({partition_,
                          {lists_, bounds[range], bounds[range + 1]},
                          overwritten_hashes_,
-                         std::vector<Digest>(overwritten_hashes_.size())});
+                         std::vector<model::Digest>(overwritten_hashes_.size())});
     }
   }
   return ComputeRangeSlices(ranges_, threads);
@@ -51,10 +51,10 @@ std::string ShardUpdater::TakeDelta() {
   return delta;
 }
 
-Digest ShardUpdater::digest_change() const { return SumDigests(SumDigestChanges()); }
+model::Digest ShardUpdater::digest_change() const { return SumDigests(SumDigestChanges()); }
 
-std::vector<Digest> ShardUpdater::SumDigestChanges() const {
-  std::vector<Digest> sums(partition_->store().range_count());
+std::vector<model::Digest> ShardUpdater::SumDigestChanges() const {
+  std::vector<model::Digest> sums(partition_->store().range_count());
   for (const Range& range : ranges_) {
     std::ranges::transform(sums, range.digest_changes, sums.begin(), std::plus());
   }
@@ -85,7 +85,7 @@ Status ShardUpdater::Range::ComputeSlice() {
   const CellStore& store = reader.store();
   const Cell* const cells = store.cells.data();
   const Cell* const neuron_cells = cells + store.GetNeuronCell(0);
-  const LayerSettings* const layers = partition->settings().layers.data();
+  const model::LayerSettings* const layers = partition->settings().layers.data();
   Appender appender(differences, gradients.size());
   // Positions before the first wrap around.
   for (size_t position = 0; position < gradients.size() + 2 * kStageDistance; ++position) {
@@ -98,11 +98,11 @@ Status ShardUpdater::Range::ComputeSlice() {
     if (position < 2 * kStageDistance) continue;
     const auto [index, source, sum] = gradients[position - 2 * kStageDistance];
     const auto [target, weight] = reader.ReadCell(index);
-    const LayerSettings& layer = layers[store.FindLayer(target)];
-    const float new_weight = ApplyClippedSgd(weight, sum, layer.connection_rate, layer.clip);
-    const NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
-    digest_changes[index / kCellsPerRange] +=
-        HashConnection(source, target_id, new_weight) - HashConnection(source, target_id, weight);
+    const model::LayerSettings& layer = layers[store.FindLayer(target)];
+    const float new_weight = model::ApplyClippedSgd(weight, sum, layer.connection_rate, layer.clip);
+    const model::NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
+    digest_changes[index / kCellsPerRange] += model::HashConnection(source, target_id, new_weight) -
+                                              model::HashConnection(source, target_id, weight);
     AppendDifference(appender, index, weight, new_weight);
   }
 }
@@ -129,13 +129,13 @@ Status ShardUpdater::Range::ComputeSlice() {
     if (position < kStageDistance) continue;
     const auto [index, source, sum] = gradients[position - kStageDistance];
     while (store.GetNeuron(index) >= store.layer_offsets[layer_index + 1]) ++layer_index;
-    const LayerSettings& layer = partition->settings().layers[layer_index];
+    const model::LayerSettings& layer = partition->settings().layers[layer_index];
     const Cell cell = reader.ReadCell(index);
     const NeuronField field = store.GetField(index);
     if (field == kOutputWeightField) {
       const Cell square_sum = reader.ReadCell(index + 1);
-      const AdagradParameter updated =
-          ApplyAdagrad({cell.value, square_sum.value}, sum, layer.output_rate);
+      const model::AdagradParameter updated =
+          model::ApplyAdagrad({cell.value, square_sum.value}, sum, layer.output_rate);
       set_cell(kOutputWeightField, index, cell, updated.value);
       set_cell(kSquareSumField, index + 1, square_sum, updated.square_sum);
       // The new weight depends on the square sum, so the overwritten hashes must cover that.
@@ -146,8 +146,8 @@ Status ShardUpdater::Range::ComputeSlice() {
           index + 1, 0U);
     } else if (field == kBiasField && layer_index > 0) {
       set_cell(kBiasField, index, cell,
-               ApplyClippedSgd(cell.value, sum, layer.bias_rate, layer.clip,
-                               layer.is_regulated() ? 0 : kMaxParameter));
+               model::ApplyClippedSgd(cell.value, sum, layer.bias_rate, layer.clip,
+                                      layer.is_regulated() ? 0 : model::kMaxParameter));
     } else {
       return MakeInvalidIndexError(index);
     }
@@ -155,4 +155,4 @@ Status ShardUpdater::Range::ComputeSlice() {
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

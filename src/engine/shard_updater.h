@@ -10,7 +10,7 @@
 #include "engine/list_merger.h"
 #include "engine/partition.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Computes one shard's new values from the partition's newest version. Not thread-safe.
 class ShardUpdater {
@@ -28,10 +28,10 @@ class ShardUpdater {
   // once.
   std::string TakeDelta();
   // What the changes add to the digest.
-  Digest digest_change() const;
+  model::Digest digest_change() const;
   // These two have an element for each range of kCellsPerRange cells: its part of digest_change(),
   // and its sum from AddOverwrittenHashes.
-  std::vector<Digest> SumDigestChanges() const;
+  std::vector<model::Digest> SumDigestChanges() const;
   const std::vector<uint64_t>& overwritten_hashes() const { return overwritten_hashes_; }
 
  private:
@@ -46,8 +46,8 @@ class ShardUpdater {
     const Partition* partition;
     ListMerger<Gradient> merger;
     std::span<uint64_t> overwritten_hashes;
-    std::vector<Digest> digest_changes;        // By index / kCellsPerRange.
-    ScratchArray<CellDifference> differences;  // Those that are not yet in `delta`.
+    std::vector<model::Digest> digest_changes;  // By index / kCellsPerRange.
+    ScratchArray<CellDifference> differences;   // Those that are not yet in `delta`.
     std::string delta;
   };
 
@@ -58,4 +58,4 @@ class ShardUpdater {
   std::vector<Range> ranges_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

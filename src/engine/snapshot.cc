@@ -9,7 +9,7 @@
 #include "base/bytes.h"
 #include "engine/scratch_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // A chunk is read in runs of words, of which each looks up the later steps' old values once.
@@ -170,4 +170,4 @@ StatusOr<std::vector<Change>> DecodeSnapshotChunk(std::string_view bytes) {
   return changes;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

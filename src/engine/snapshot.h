@@ -17,7 +17,7 @@
 #include "engine/change_set.h"
 #include "engine/huge_page_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Also covers the numbering of the cells.
 inline constexpr uint8_t kSnapshotFormatVersion = 1;
@@ -77,4 +77,4 @@ SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCell
 // Fails with kDataLoss if `bytes` is malformed. The caller validates the indices and values.
 StatusOr<std::vector<Change>> DecodeSnapshotChunk(std::string_view bytes);
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

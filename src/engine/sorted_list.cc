@@ -1,6 +1,6 @@
 #include "engine/sorted_list.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 StatusOr<ParsedLists> ParsedLists::Parse(std::span<const std::string> encoded_lists) {
   ParsedLists result;
@@ -45,4 +45,4 @@ Status MakeMalformedBlockError(ParameterIndex first_index) {
                    first_index);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

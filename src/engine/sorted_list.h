@@ -20,7 +20,7 @@
 #include "base/status.h"
 #include "engine/cell_store.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 inline constexpr size_t kMaxRecordsPerBlock = 1024;
 // No cell has this index.
@@ -107,4 +107,4 @@ Status DecodeBlock(const ListBlock& block, std::span<Record> records) {
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // With more ids for each source, blocks for all ids would take over 7 bytes a source.
@@ -49,7 +49,7 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets,
 void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
                              ScratchArray<uint32_t>& buffer) const {
   if (is_keyed_by_rank()) {
-    for (const NeuronId id : ids) ranks_.Prefetch(id);
+    for (const model::NeuronId id : ids) ranks_.Prefetch(id);
     for (const uint32_t empty_key = source_count_; uint32_t& id : ids) {
       const auto [is_member, rank] = ranks_.Find(id);
       id = SelectValue(is_member, rank, empty_key);
@@ -89,4 +89,4 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

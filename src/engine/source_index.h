@@ -12,7 +12,7 @@
 #include "engine/scratch_array.h"
 #include "model/arithmetic.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // A source is a neuron with a non-empty range. Ranges are found by key: the id if sources are
 // frequent, and otherwise the rank among the sources. Const methods are thread-safe.
@@ -39,7 +39,7 @@ class SourceIndex {
   // Calls visit(id, begin, end) for each source in the word, in ascending order.
   template <typename Visitor>
   void VisitWord(size_t word_index, Visitor visit) const {
-    VisitKeys(word_index, [&](NeuronId id, uint32_t key) {
+    VisitKeys(word_index, [&](model::NeuronId id, uint32_t key) {
       if (GetOffset(key) != GetOffset(key + 1)) visit(id, GetOffset(key), GetOffset(key + 1));
     });
   }
@@ -47,7 +47,7 @@ class SourceIndex {
   // Calls visit(id, begin) likewise, but also for some ids without cells, which avoids a branch.
   template <typename Visitor>
   void VisitWordOffsets(size_t word_index, Visitor visit) const {
-    VisitKeys(word_index, [&](NeuronId id, uint32_t key) { visit(id, GetOffset(key)); });
+    VisitKeys(word_index, [&](model::NeuronId id, uint32_t key) { visit(id, GetOffset(key)); });
   }
 
  private:
@@ -66,7 +66,7 @@ class SourceIndex {
   template <typename Visitor>
   void VisitKeys(size_t word_index, Visitor visit) const {
     if (is_keyed_by_rank()) return ranks_.VisitWord(word_index, visit);
-    for (NeuronId id = word_index * RankBitmap::kIdsPerWord;
+    for (model::NeuronId id = word_index * RankBitmap::kIdsPerWord;
          id / RankBitmap::kIdsPerWord == word_index; ++id) {
       visit(id, id);
     }
@@ -88,4 +88,4 @@ class SourceIndex {
   HugePageArray<uint32_t> wide_offsets_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -5,7 +5,7 @@
 
 #include "engine/range_digests.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr size_t kChangesPerSlice = 8'000;
@@ -80,4 +80,4 @@ Status StepWriter::WriteDifferences(std::span<const CellDifference> differences,
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

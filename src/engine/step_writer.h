@@ -10,7 +10,7 @@
 #include "engine/old_lines.h"
 #include "engine/snapshot.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Writes the deltas of a step into the cells by ascending index, in slices. After every slice, a
 // failed one included, `step` and `old_lines` hold all that was overwritten. Not thread-safe.
@@ -62,4 +62,4 @@ class StepWriter {
   ScratchArray<Change> new_values_;  // Of one slice.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -2,7 +2,7 @@
 
 namespace neurocut::engine {
 
-void SumTable::SumTerms(Fixed sum_bound) {
+void SumTable::SumTerms(model::Fixed sum_bound) {
   const size_t term_count = keys_.size();
   const Writer table = GetWriter();
   collided_positions_.resize(term_count);
@@ -17,8 +17,8 @@ void SumTable::SumTerms(Fixed sum_bound) {
       *collided_end++ = position;
       return;
     }
-    const Fixed term = std::exchange(table.sums[position], 0);
-    const Fixed sum = AddFixed(table.sums[representative], term);
+    const model::Fixed term = std::exchange(table.sums[position], 0);
+    const model::Fixed sum = model::AddFixed(table.sums[representative], term);
     table.sums[representative] = sum;
     representatives[position] = representative;
     sum_positions.AppendIf(SelectValue(representative == position, sum, sum_bound) > sum_bound,

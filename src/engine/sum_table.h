@@ -18,7 +18,7 @@ class SumTable {
   // Writes the terms of one table in a loop. Its fields are copies, so that stores cannot alias
   // them.
   struct Writer {
-    [[gnu::always_inline]] void SetTerm(size_t position, uint32_t key, Fixed value) const {
+    [[gnu::always_inline]] void SetTerm(size_t position, uint32_t key, model::Fixed value) const {
       keys[position] = key;
       sums[position] = value;
       const uint32_t slot_index = key * kMultiplier >> slot_shift;
@@ -27,7 +27,7 @@ class SumTable {
     }
 
     uint32_t* keys;
-    Fixed* sums;
+    model::Fixed* sums;
     uint32_t* slots;
     uint32_t* representatives;  // Each is a slot index until SumTerms.
     int slot_shift;
@@ -42,13 +42,13 @@ class SumTable {
     slots_.resize(std::bit_ceil(kSlotsPerTerm * term_count + 2));
     return GetWriter();
   }
-  void SumTerms(Fixed sum_bound);
+  void SumTerms(model::Fixed sum_bound);
 
   // The positions of the representatives whose sum exceeds `sum_bound`.
   std::span<const uint32_t> sum_positions() const { return sum_positions_; }
   // These three have one element for each term. Only a representative's sum is meaningful.
   std::span<const uint32_t> keys() const { return keys_; }
-  std::span<const Fixed> sums() const { return sums_; }
+  std::span<const model::Fixed> sums() const { return sums_; }
   std::span<const uint32_t> representatives() const { return representatives_; }
 
  private:
@@ -62,7 +62,7 @@ class SumTable {
   }
 
   ScratchArray<uint32_t> keys_;
-  ScratchArray<Fixed> sums_;
+  ScratchArray<model::Fixed> sums_;
   ScratchArray<uint32_t> slots_;
   ScratchArray<uint32_t> representatives_;
   ScratchArray<uint32_t> sum_positions_;

@@ -19,7 +19,7 @@ uint32_t GetKey(const Tile& tile, uint32_t row, LocalIndex target) {
   return (row - tile.row_begin) * CountTargets(tile) + (target - tile.target_begin);
 }
 
-[[gnu::always_inline]] inline void AppendCandidate(const Tile& tile, uint32_t key, Fixed sum,
+[[gnu::always_inline]] inline void AppendCandidate(const Tile& tile, uint32_t key, model::Fixed sum,
                                                    Appender<Candidate>& candidates) {
   candidates.Append(tile.row_begin + key / CountTargets(tile),
                     tile.target_begin + key % CountTargets(tile), sum);
@@ -59,14 +59,14 @@ void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_acti
 void TileSummer::SumAllVisits(const Tile tile) {
   dense_sums_.resize(CountKeys(tile));
   std::ranges::fill(dense_sums_, 0);
-  Fixed* const sums = dense_sums_.data();
+  model::Fixed* const sums = dense_sums_.data();
   for (size_t line = 0; const uint32_t visit_mask : filter_.visit_masks) {
     const Source source = tile.sources[tile.source_positions[line]];
     const CellLine& cells = *tile.lines[line++];
     const uint32_t key_offset = GetKey(tile, source.row, 0);
     VisitOffsets(visit_mask, [&](uint32_t offset) {
-      Fixed& sum = sums[cells[offset].key + key_offset];
-      sum = AddFixed(sum, ComputeTerm(cells[offset].value, source.activation));
+      model::Fixed& sum = sums[cells[offset].key + key_offset];
+      sum = model::AddFixed(sum, model::ComputeTerm(cells[offset].value, source.activation));
     });
   }
 }
@@ -75,10 +75,10 @@ void TileSummer::AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>
   candidate_keys_.clear();
   {
     Appender keys(candidate_keys_, dense_sums_.size());
-    const Fixed sum_bound = tile.sum_bound;
+    const model::Fixed sum_bound = tile.sum_bound;
     uint32_t key = 0;
 #pragma GCC unroll 4
-    for (const Fixed sum : dense_sums_) keys.AppendIf(sum > sum_bound, key++);
+    for (const model::Fixed sum : dense_sums_) keys.AppendIf(sum > sum_bound, key++);
   }
   Appender appender(candidates, candidate_keys_.size());
   for (const uint32_t key : candidate_keys_) AppendCandidate(tile, key, dense_sums_[key], appender);
@@ -113,7 +113,7 @@ void TileSummer::SumSelectedVisits(const Tile tile, std::span<const LocalIndex> 
     const Source& source = tile.GetSource(visits[position]);
     const Cell& cell = tile.GetCell(visits[position]);
     terms.SetTerm(position, GetKey(tile, source.row, cell.key),
-                  ComputeTerm(cell.value, source.activation));
+                  model::ComputeTerm(cell.value, source.activation));
   }
   for (const LocalIndex neuron : bias_activated) {
     for (uint32_t row = tile.row_begin; row < tile.row_end; ++row) {
@@ -127,7 +127,7 @@ void TileSummer::SumSelectedVisits(const Tile tile, std::span<const LocalIndex> 
 void TileSummer::AppendSparseCandidates(const Tile tile, bool is_sorted,
                                         ScratchArray<Candidate>& candidates) {
   const std::span<const uint32_t> keys = sums_.keys();
-  const std::span<const Fixed> sums = sums_.sums();
+  const std::span<const model::Fixed> sums = sums_.sums();
   candidate_terms_ = sums_.sum_positions();
   if (is_sorted) {
     candidate_keys_.resize(candidate_terms_.size());

@@ -17,7 +17,7 @@ inline constexpr uint32_t kNoPosition = std::numeric_limits<uint32_t>::max();
 struct Candidate {
   uint32_t row;
   LocalIndex neuron;
-  Fixed sum;
+  model::Fixed sum;
   float input_value;  // Replaces `sum` in the input layer.
 };
 
@@ -51,7 +51,7 @@ class TileSummer {
                            ScratchArray<TracedConnection>& connections);
 
   VisitFilter filter_;
-  ScratchArray<Fixed> dense_sums_;
+  ScratchArray<model::Fixed> dense_sums_;
   ScratchArray<uint32_t> candidate_positions_;  // By key, or by representative term.
   SumTable sums_;
   std::span<const uint32_t> candidate_terms_;

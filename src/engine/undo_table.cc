@@ -1,6 +1,6 @@
 #include "engine/undo_table.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr size_t kBitsPerWord = 64;
@@ -68,4 +68,4 @@ void UndoTable::RestoreValues(ParameterIndex begin, std::span<Cell> cells) const
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

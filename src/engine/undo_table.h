@@ -8,7 +8,7 @@
 #include "engine/cell_store.h"
 #include "engine/huge_page_array.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // Holds the first old value of each changed cell, in about 6 bytes, and one bit for every cell. No
 // cost depends on the number of merged steps. Const methods are thread-safe.
@@ -48,4 +48,4 @@ class UndoTable {
   HugePageArray<Segment> segments_;  // One allocation, so that freeing it does not stall a server.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -29,7 +29,7 @@ struct Tile {
   uint32_t row_end;
   LocalIndex target_begin;
   LocalIndex target_end;
-  Fixed sum_bound;  // A neuron whose sum does not exceed this is inactive.
+  model::Fixed sum_bound;  // A neuron whose sum does not exceed this is inactive.
   const Source* sources;
   size_t line_count;             // The length of the arrays below.
   const CellLine* const* lines;  // With kPrefetchDistance readable elements after the last.

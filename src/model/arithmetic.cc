@@ -1,6 +1,6 @@
 #include "model/arithmetic.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 double ComputeExponential(double x) {
   // ln 2 in two parts, of which the first has 32 significant bits and so multiplies exactly.
@@ -19,4 +19,4 @@ double ComputeExponential(double x) {
   return series * std::bit_cast<double>(static_cast<uint64_t>(exponent + 1023) << 52);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -11,7 +11,7 @@
 
 #include "base/random.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 inline constexpr uint32_t kArithmeticVersion = 1;
 
@@ -154,4 +154,4 @@ inline Digest HashParameter(ParameterKind kind, uint32_t index, float value) {
   return HashConnection(static_cast<uint32_t>(kind), index, value);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

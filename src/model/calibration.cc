@@ -7,7 +7,7 @@
 
 #include "model/slices.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 // The threshold that `active_count` of the sums exceed, or 0 if fewer are positive.
@@ -55,4 +55,4 @@ void CalibrateThresholds(const ConnectionReader& read_connections, uint32_t row_
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

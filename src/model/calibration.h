@@ -7,7 +7,7 @@
 
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // Replaces its second argument with the outgoing connections of its first.
 using ConnectionReader = std::function<void(NeuronId, std::vector<Connection>&)>;
@@ -17,4 +17,4 @@ using ConnectionReader = std::function<void(NeuronId, std::vector<Connection>&)>
 void CalibrateThresholds(const ConnectionReader& read_connections, uint32_t row_count,
                          uint32_t inputs_per_row, ModelSettings& model);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

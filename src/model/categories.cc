@@ -7,7 +7,7 @@
 #include <limits>
 #include <optional>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 // "NA", "N/A" and "none" are absent on purpose: they are ordinary categories in real tables.
@@ -112,4 +112,4 @@ Status CheckCategoryPrecision(double value, int significand_bits) {
   return MakeLostDigitsError(fmt::format("of magnitude 2^{} or more", significand_bits));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // Whether `text` is empty, or is what a language or database prints for a missing value.
 bool IsMissingValue(std::string_view text);
@@ -43,4 +43,4 @@ StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::stri
 // `significand_bits`, which is 24 for float32 and 53 for float64.
 Status CheckCategoryPrecision(double value, int significand_bits);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -7,7 +7,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace neurocut::HWY_NAMESPACE {
+namespace neurocut::model::HWY_NAMESPACE {
 
 Digest HashConnectionsWithVectors(std::span<const NeuronId> sources,
                                   std::span<const Connection> connections) {
@@ -20,11 +20,11 @@ Digest HashConnectionsWithVectors(std::span<const NeuronId> sources,
   return sum;
 }
 
-}  // namespace neurocut::HWY_NAMESPACE
+}  // namespace neurocut::model::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace neurocut {
+namespace neurocut::model {
 
 HWY_EXPORT(HashConnectionsWithVectors);
 
@@ -32,5 +32,5 @@ Digest HashConnections(std::span<const NeuronId> sources, std::span<const Connec
   return HWY_DYNAMIC_DISPATCH(HashConnectionsWithVectors)(sources, connections);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model
 #endif

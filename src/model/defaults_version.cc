@@ -3,7 +3,7 @@
 #include "base/text_lines.h"
 #include "model/toml_reader.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr std::string_view kKey = "defaults_version";
@@ -22,4 +22,4 @@ StatusOr<std::string> PinDefaultsVersion(std::string_view toml_text, uint32_t ve
   return fmt::format("{} = {}\n{}", kKey, version, toml_text);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -13,7 +13,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 class TomlReader;
 
@@ -27,4 +27,4 @@ uint32_t ReadDefaultsVersion(TomlReader& reader, uint32_t implied_version);
 // Returns `toml_text` with `defaults_version = version` as its first line, unless it has the key.
 StatusOr<std::string> PinDefaultsVersion(std::string_view toml_text, uint32_t version);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -2,7 +2,7 @@
 
 #include "model/arithmetic.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // A connection together with its source.
 struct Edge {
@@ -11,4 +11,4 @@ struct Edge {
   float weight = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

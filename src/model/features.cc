@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 // A numeric bucket keeps this many leading mantissa bits: 4 buckets for each power of two.
@@ -51,4 +51,4 @@ NeuronId FeatureEncoder::EncodeNumeric(const Field& field, double value) const {
   return HashBytes(ViewBytes(bucket), field.seed) % input_count_;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

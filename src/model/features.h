@@ -14,7 +14,7 @@
 #include "model/rows.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 struct Field {
   std::string name;
@@ -58,4 +58,4 @@ class FeatureEncoder {
   bool has_canonical_categories_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

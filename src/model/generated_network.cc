@@ -7,7 +7,7 @@
 #include "model/calibration.h"
 #include "model/settings_checks.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 // Calibration evaluates as many rows as visit about this many connections.
@@ -122,4 +122,4 @@ double EstimateVisitsPerRow(const GeneratorSettings& generator_settings, const M
          static_cast<double>(inputs_per_row) * generator_settings.dense_neuron_count;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

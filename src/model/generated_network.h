@@ -7,7 +7,7 @@
 #include "model/generator.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // `model` must pass ValidateSettings. The initial threshold of each regulated layer is replaced by
 // the one at which random rows of `inputs_per_row` inputs activate target_active neurons.
@@ -21,4 +21,4 @@ std::unique_ptr<Network> CreateGeneratedNetwork(const GeneratorSettings& generat
 double EstimateVisitsPerRow(const GeneratorSettings& generator_settings, const ModelSettings& model,
                             uint32_t inputs_per_row);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr float kDenseWeightDeviation = 0.05F;
@@ -180,4 +180,4 @@ uint64_t Generator::EstimateConnectionCount() const {
          static_cast<uint64_t>(mean_fan_out * source_count * distinct_count / draw_count);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

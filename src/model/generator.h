@@ -13,7 +13,7 @@
 #include "model/slices.h"
 #include "model/target_draws.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 inline constexpr uint32_t kGeneratorVersion = 1;
 inline constexpr uint32_t kMaxFanOut = 5000;
@@ -86,4 +86,4 @@ class Generator {
   std::vector<uint16_t> fan_out_quantiles_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -1,6 +1,6 @@
 #include "model/global_parameters.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings) {
   GlobalParameters parameters{.output_bias = settings.initial_output_bias};
@@ -34,4 +34,4 @@ Digest ComputeDigest(const GlobalParameters& parameters) {
   return digest;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

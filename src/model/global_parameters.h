@@ -8,7 +8,7 @@
 #include "model/regulation.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 struct GlobalParameters {
   std::vector<float> thresholds;  // One for each layer.
@@ -32,4 +32,4 @@ GlobalParameters UpdateGlobalParameters(const ModelSettings& settings, GlobalPar
 
 Digest ComputeDigest(const GlobalParameters& parameters);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -10,7 +10,7 @@
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr size_t kMaxModelFileBytes = 1 << 20;
@@ -167,4 +167,4 @@ std::unique_ptr<Network> CreateBaselineNetwork(const ModelSettings& settings) {
   return CreateGeneratedNetwork({.dense_neuron_count = 0}, std::move(baseline), 1);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

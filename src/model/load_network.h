@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 enum class ParameterAccess {
   // Every method of the Network may be called. All parts of a directory are read and checked.
@@ -39,4 +39,4 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(
 // layers, and all output weights 0.
 std::unique_ptr<Network> CreateBaselineNetwork(const ModelSettings& settings);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

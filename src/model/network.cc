@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace neurocut {
+namespace neurocut::model {
 
 std::vector<NeuronId> Network::SplitSources(uint64_t connection_count) const {
   const uint64_t neuron_count = settings().neuron_count();
@@ -14,4 +14,4 @@ std::vector<NeuronId> Network::SplitSources(uint64_t connection_count) const {
   return boundaries;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -11,7 +11,7 @@
 #include "model/arithmetic.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 struct NeuronParameters {
   float bias = 0;
@@ -70,4 +70,4 @@ class Network {
                                                             uint32_t partition_count) const = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -5,7 +5,7 @@
 #include "model/settings_checks.h"
 #include "model/slices.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer) {
   const bool is_input = layer.begin == 0;
@@ -26,4 +26,4 @@ Status ValidateEdge(const Edge& edge, const ModelSettings& settings) {
   return CheckRange("weight", edge.weight, -kMaxParameter, kMaxParameter);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -5,7 +5,7 @@
 #include "model/edge.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // Fails for a parameter outside its range, a bias on an input, and a positive bias in a regulated
 // layer.
@@ -15,4 +15,4 @@ Status ValidateNeuron(const NeuronParameters& neuron, const LayerSettings& layer
 // source.
 Status ValidateEdge(const Edge& edge, const ModelSettings& settings);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr Fixed kOne = Fixed{1} << 32;
@@ -41,4 +41,4 @@ float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_cou
   return static_cast<float>(std::clamp<double>(threshold + (rise + fall), 0, kMaxParameter));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

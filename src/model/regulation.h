@@ -8,7 +8,7 @@
 #include "model/rows.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // How many typical rows a set of rows is worth. A row with few inputs activates few neurons
 // whatever the threshold, and how few depends on the network, so its weight is a range. A typical
@@ -33,4 +33,4 @@ RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows
 float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
                         RowWeights weights, float target_active);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -8,7 +8,7 @@
 #include "base/integer_column.h"
 #include "model/rows.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 // A larger block takes longer to sort, and is hardly smaller for each row.
@@ -265,4 +265,4 @@ StatusOr<std::vector<EncodedRows>> SplitEncodedRows(std::string_view bytes, uint
   return parts;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -6,7 +6,7 @@
 
 #include "model/unit_row_sort.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count) {
   if (inputs.size() > kMaxInputsPerRow) {
@@ -53,4 +53,4 @@ Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count)
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "model/arithmetic.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 inline constexpr uint32_t kMaxRowsPerRequest = 10'000;
 inline constexpr uint32_t kMaxInputsPerRow = 65'536;
@@ -74,4 +74,4 @@ struct LabelledRows {
   std::vector<uint8_t> labels;  // 0 or 1 for each row.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

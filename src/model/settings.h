@@ -10,7 +10,7 @@
 #include "model/arithmetic.h"
 #include "model/defaults_version.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 struct FeatureSettings {
   std::vector<std::string> categorical;
@@ -46,9 +46,10 @@ struct ModelSettings {
   uint64_t max_visits_per_row = 10'000'000;
   AdagradParameter initial_output_bias;
   Version initial_version;
-  // An export sets these two: the rows applied up to initial_version, and see ledger_file.h.
+  // An export sets these two: the rows applied up to initial_version, and see
+  // applied_batch_table_file.h.
   uint64_t initial_applied_rows = 0;
-  std::optional<uint64_t> initial_ledger_hash;
+  std::optional<uint64_t> initial_applied_batch_table_hash;
   // The sum of the input magnitudes of a typical row.
   uint32_t inputs_per_row = 1;
   // Whether regulation weighs a row by its inputs (model/regulation.h), or counts each row as 1.
@@ -60,4 +61,4 @@ struct ModelSettings {
   uint32_t neuron_count() const { return layers.back().end; }
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

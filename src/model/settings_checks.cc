@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "model/rows.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 Status ValidateFeatures(const FeatureSettings& features) {
@@ -94,7 +94,8 @@ uint64_t HashSettings(const ModelSettings& settings) {
   AppendValue(bytes, settings.initial_output_bias);
   AppendValue(bytes, settings.initial_version);
   if (settings.initial_applied_rows != 0) AppendValue(bytes, settings.initial_applied_rows);
-  if (settings.initial_ledger_hash) AppendValue(bytes, *settings.initial_ledger_hash);
+  if (settings.initial_applied_batch_table_hash)
+    AppendValue(bytes, *settings.initial_applied_batch_table_hash);
   // Settings added after defaults version 1 count only if they differ from its behaviour.
   if (settings.features && settings.features->has_canonical_categories)
     bytes += "canonical_categories";
@@ -105,4 +106,4 @@ uint64_t HashSettings(const ModelSettings& settings) {
   return HashBytes(bytes);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -7,7 +7,7 @@
 #include "base/status.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 inline constexpr uint32_t kMaxLayerCount = 4096;
 inline constexpr uint32_t kMaxFieldCount = 4096;
@@ -22,4 +22,4 @@ Status ValidateSettings(const ModelSettings& settings);
 
 uint64_t HashSettings(const ModelSettings& settings);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -7,7 +7,7 @@
 #include "model/rows.h"
 #include "model/settings_checks.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr uint32_t kInputsPerRowWithoutFeatures = 48;
@@ -102,4 +102,4 @@ uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSetti
   return inputs_per_row;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -4,7 +4,7 @@
 #include "model/settings.h"
 #include "model/toml_reader.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // Reads [features], [training], network.activation_cap and network.max_visits_per_row into
 // `settings`, which must have its defaults_version and its layers' id ranges. Every rate and clip
@@ -15,4 +15,4 @@ namespace neurocut {
 // Returns network.inputs_per_row, on which some defaults depend.
 uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 struct NeuronRange {
   NeuronId begin = 0;
@@ -98,4 +98,4 @@ class ListedSlice : public NetworkSlice {
   std::vector<NeuronId> neuron_ids_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -16,7 +16,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace neurocut::HWY_NAMESPACE {
+namespace neurocut::model::HWY_NAMESPACE {
 namespace {
 
 // A hub's probability is proportional to (rank + kHubRankOffset)^-2.
@@ -187,11 +187,11 @@ void DrawTargetsWithVectors(const TargetLayer& targets, std::span<const uint64_t
       keys);
 }
 
-}  // namespace neurocut::HWY_NAMESPACE
+}  // namespace neurocut::model::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace neurocut {
+namespace neurocut::model {
 
 HWY_EXPORT(DrawTargetsWithVectors);
 
@@ -200,5 +200,5 @@ void DrawTargets(const TargetLayer& targets, std::span<const uint64_t> streams,
   HWY_DYNAMIC_DISPATCH(DrawTargetsWithVectors)(targets, streams, draw_counts, keys);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model
 #endif

@@ -7,7 +7,7 @@
 
 #include "model/slices.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // The hashes of one stream are numbered; each use has its own range of counters.
 inline constexpr uint64_t kLocalCounter = 1ULL << 32;
@@ -44,4 +44,4 @@ inline constexpr uint32_t kMaxSourcesPerBlock = 128;
 void DrawTargets(const TargetLayer& targets, std::span<const uint64_t> streams,
                  std::span<const uint32_t> draw_counts, std::vector<uint64_t>& keys);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -9,7 +9,7 @@
 
 #include "model/settings_checks.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr size_t kMaxKeyDotCount = 8;
@@ -228,4 +228,4 @@ std::optional<std::vector<std::string>> TomlReader::ReadStrings(std::string_view
 
 Status TomlReader::Finish() const { return document_->Finish(); }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // A `path` is a dotted key such as "network.seed" or "nodes[2].name". A Read method returns nullopt
 // for an absent key, and also for an invalid value, which Finish then reports. Not thread-safe.
@@ -50,4 +50,4 @@ class TomlReader {
   std::unique_ptr<Document> document_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-namespace neurocut {
+namespace neurocut::model {
 
 std::string QuoteTomlString(const std::string& text) {
   std::ostringstream stream;
@@ -12,4 +12,4 @@ std::string QuoteTomlString(const std::string& text) {
   return stream.str();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

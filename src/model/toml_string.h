@@ -2,9 +2,9 @@
 
 #include <string>
 
-namespace neurocut {
+namespace neurocut::model {
 
 // Returns the UTF-8 `text` as a TOML basic string on one line.
 std::string QuoteTomlString(const std::string& text);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -13,7 +13,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace neurocut::HWY_NAMESPACE {
+namespace neurocut::model::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
@@ -66,11 +66,11 @@ bool SortUnitRowWithVectors(std::span<Input> inputs) {
   return inputs.size() <= kMaxShortRowSize ? SortShortRow(inputs) : SortLongRow(inputs);
 }
 
-}  // namespace neurocut::HWY_NAMESPACE
+}  // namespace neurocut::model::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace neurocut {
+namespace neurocut::model {
 
 HWY_EXPORT(SortUnitRowWithVectors);
 
@@ -78,5 +78,5 @@ bool SortUnitRow(std::span<Input> inputs) {
   return HWY_DYNAMIC_DISPATCH(SortUnitRowWithVectors)(inputs);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model
 #endif

@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 // A fixed-size array in huge pages, where the kernel has them. Its bytes start as 0, no constructor
 // or destructor of T runs, and a page takes memory from its first use. Aborts if mmap fails.
@@ -40,4 +40,4 @@ class MappedArray {
   std::unique_ptr<T[], Unmapper> elements_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

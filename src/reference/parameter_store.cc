@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <bit>
 
-namespace neurocut {
+namespace neurocut::reference {
 namespace {
 
 // Each segment in use takes at least one huge page, so a small network has few.
 constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMinGroupsPerSegment = 16;
-constexpr size_t kConnectionsPerBlock = (32 << 20) / sizeof(Connection);
-constexpr size_t kConnectionsPerPage = 4096 / sizeof(Connection);
-constexpr size_t kConnectionsPerHugePage = (2 << 20) / sizeof(Connection);
+constexpr size_t kConnectionsPerBlock = (32 << 20) / sizeof(model::Connection);
+constexpr size_t kConnectionsPerPage = 4096 / sizeof(model::Connection);
+constexpr size_t kConnectionsPerHugePage = (2 << 20) / sizeof(model::Connection);
 constexpr uint64_t kCachedBytesPerSpareBlock = 128 << 20;
 constexpr size_t kMaxSpareBlockCount = 16;
 
@@ -28,14 +28,14 @@ size_t ChooseSegmentSize(size_t neuron_count) {
 }  // namespace
 
 void RunOverNeurons(ThreadPool& thread_pool, size_t begin, size_t end,
-                    absl::FunctionRef<void(NeuronId begin, NeuronId end)> task) {
+                    absl::FunctionRef<void(model::NeuronId begin, model::NeuronId end)> task) {
   thread_pool.RunTasks(DivideRoundingUp(end - begin, kNeuronsPerGroup), [&](size_t index, size_t) {
     const size_t group_begin = begin + index * kNeuronsPerGroup;
     task(group_begin, std::min(group_begin + kNeuronsPerGroup, end));
   });
 }
 
-ParameterStore::ParameterStore(const Network& network, ThreadPool& thread_pool,
+ParameterStore::ParameterStore(const model::Network& network, ThreadPool& thread_pool,
                                uint64_t cache_limit_bytes)
     : network_(network),
       thread_pool_(thread_pool),
@@ -47,7 +47,7 @@ ParameterStore::ParameterStore(const Network& network, ThreadPool& thread_pool,
   // With one task for each segment, the threads fault on different huge pages.
   thread_pool_.RunTasks(segments_.size(), [&](size_t index, size_t) {
     const size_t end = std::min((index + 1) * segment_size_, records_.size());
-    for (NeuronId neuron = index * segment_size_; neuron < end; ++neuron) {
+    for (model::NeuronId neuron = index * segment_size_; neuron < end; ++neuron) {
       std::construct_at(&records_[neuron])->parameters = network_.GetNeuron(neuron);
     }
   });
@@ -66,7 +66,7 @@ uint64_t ParameterStore::GetEvictedWeightBytes() const {
 }
 
 std::span<const ParameterStore::ModifiedWeight> ParameterStore::GetModifiedWeights(
-    NeuronId source) const {
+    model::NeuronId source) const {
   const std::span weights = modified_weights_[source / kNeuronsPerGroup];
   if (weights.empty()) return {};
   const uint32_t begin =
@@ -74,12 +74,12 @@ std::span<const ParameterStore::ModifiedWeight> ParameterStore::GetModifiedWeigh
   return weights.subspan(begin, records_[source].modified_weights_end - begin);
 }
 
-MappedArray<Connection> ParameterStore::TakeBlock(size_t min_size) {
+MappedArray<model::Connection> ParameterStore::TakeBlock(size_t min_size) {
   const std::lock_guard lock(spare_blocks_mutex_);
   if (spare_blocks_.empty() || min_size > kConnectionsPerBlock) {
-    return MappedArray<Connection>(std::max(kConnectionsPerBlock, min_size));
+    return MappedArray<model::Connection>(std::max(kConnectionsPerBlock, min_size));
   }
-  MappedArray<Connection> block = std::move(spare_blocks_.back());
+  MappedArray<model::Connection> block = std::move(spare_blocks_.back());
   spare_blocks_.pop_back();
   return block;
 }
@@ -94,14 +94,14 @@ void ParameterStore::RefillSpareBlocks() {
   while (spare_blocks_.size() < new_count) spare_blocks_.emplace_back(kConnectionsPerBlock);
   constexpr size_t kHugePagesPerBlock = kConnectionsPerBlock / kConnectionsPerHugePage;
   thread_pool_.RunTasks((new_count - old_count) * kHugePagesPerBlock, [&](size_t index, size_t) {
-    MappedArray<Connection>& block = spare_blocks_[old_count + index / kHugePagesPerBlock];
+    MappedArray<model::Connection>& block = spare_blocks_[old_count + index / kHugePagesPerBlock];
     for (size_t offset = 0; offset < kConnectionsPerHugePage; offset += kConnectionsPerPage) {
       block[index % kHugePagesPerBlock * kConnectionsPerHugePage + offset] = {};
     }
   });
 }
 
-void ParameterStore::Load(NeuronId source, std::vector<Connection>& buffer) {
+void ParameterStore::Load(model::NeuronId source, std::vector<model::Connection>& buffer) {
   network_.GetConnections(source, buffer);
   for (const auto [index, weight] : GetModifiedWeights(source)) buffer[index].weight = weight;
   const size_t connection_count = buffer.size();
@@ -120,15 +120,15 @@ void ParameterStore::Load(NeuronId source, std::vector<Connection>& buffer) {
   record.connection_count = connection_count;
   record.is_cached.store(true, std::memory_order_release);
   segment.unused = segment.unused.subspan(buffer.size());
-  segment.cached_bytes += buffer.size() * sizeof(Connection);
+  segment.cached_bytes += buffer.size() * sizeof(model::Connection);
 }
 
-void ParameterStore::EvictGroup(NeuronId begin, NeuronId end) {
+void ParameterStore::EvictGroup(model::NeuronId begin, model::NeuronId end) {
   std::vector<ModifiedWeight>& old_weights = modified_weights_[begin / kNeuronsPerGroup];
   std::vector<ModifiedWeight> weights;
-  std::vector<Connection> initial;
+  std::vector<model::Connection> initial;
   uint32_t old_begin = 0;
-  for (NeuronId source = begin; source < end; ++source) {
+  for (model::NeuronId source = begin; source < end; ++source) {
     Record& record = records_[source];
     const uint32_t old_end = record.modified_weights_end;
     if (record.is_modified) {
@@ -158,7 +158,7 @@ void ParameterStore::TrimCache() {
     const size_t first_neuron = next_evicted_segment_ * segment_size_;
     RunOverNeurons(thread_pool_, first_neuron,
                    std::min(first_neuron + segment_size_, records_.size()),
-                   [&](NeuronId begin, NeuronId end) { EvictGroup(begin, end); });
+                   [&](model::NeuronId begin, model::NeuronId end) { EvictGroup(begin, end); });
     Segment& segment = segments_[next_evicted_segment_];
     segment.blocks.clear();
     segment.unused = {};
@@ -168,4 +168,4 @@ void ParameterStore::TrimCache() {
   RefillSpareBlocks();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -12,7 +12,7 @@
 #include "model/network.h"
 #include "reference/mapped_array.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 // A cached list of connections is padded to a multiple of this size with the target UINT32_MAX.
 inline constexpr size_t kConnectionsPerChunk = 16;
@@ -25,21 +25,27 @@ inline constexpr size_t kConnectionsPerChunk = 16;
 class ParameterStore {
  public:
   // `network` and `thread_pool` must outlive the store.
-  ParameterStore(const Network& network, ThreadPool& thread_pool, uint64_t cache_limit_bytes);
+  ParameterStore(const model::Network& network, ThreadPool& thread_pool,
+                 uint64_t cache_limit_bytes);
 
-  const NeuronParameters& GetNeuron(NeuronId neuron) const { return records_[neuron].parameters; }
-  NeuronParameters& GetMutableNeuron(NeuronId neuron) { return records_[neuron].parameters; }
-  void PrefetchNeuron(NeuronId neuron) const { PrefetchLine(&records_[neuron]); }
+  const model::NeuronParameters& GetNeuron(model::NeuronId neuron) const {
+    return records_[neuron].parameters;
+  }
+  model::NeuronParameters& GetMutableNeuron(model::NeuronId neuron) {
+    return records_[neuron].parameters;
+  }
+  void PrefetchNeuron(model::NeuronId neuron) const { PrefetchLine(&records_[neuron]); }
 
   // Both return the outgoing connections by ascending target, valid until the next TrimCache.
   // `buffer` is scratch memory of the calling thread.
-  std::span<const Connection> GetConnections(NeuronId source, std::vector<Connection>& buffer) {
+  std::span<const model::Connection> GetConnections(model::NeuronId source,
+                                                    std::vector<model::Connection>& buffer) {
     Record& record = records_[source];
     if (!record.is_cached.load(std::memory_order_acquire)) Load(source, buffer);
     return {record.connections, record.connection_count};
   }
   // Requires a call of GetConnections(source) since the last TrimCache.
-  std::span<Connection> GetMutableConnections(NeuronId source) {
+  std::span<model::Connection> GetMutableConnections(model::NeuronId source) {
     Record& record = records_[source];
     record.is_modified = true;
     return {record.connections, record.connection_count};
@@ -54,9 +60,9 @@ class ParameterStore {
 
  private:
   struct Record {
-    NeuronParameters parameters;
+    model::NeuronParameters parameters;
     uint32_t connection_count;
-    Connection* connections;  // Into a block of the neuron's segment.
+    model::Connection* connections;  // Into a block of the neuron's segment.
     // The neuron's weights in its group's list are those from the previous neuron's end to this.
     uint32_t modified_weights_end;
     std::atomic<bool> is_cached;  // Stored with release order after `connections`.
@@ -72,27 +78,27 @@ class ParameterStore {
   // The cached connections of segment_size_ consecutive neurons, which are evicted together.
   struct alignas(64) Segment {
     std::mutex mutex;
-    std::vector<MappedArray<Connection>> blocks;
-    std::span<Connection> unused;  // The end of the last block.
+    std::vector<MappedArray<model::Connection>> blocks;
+    std::span<model::Connection> unused;  // The end of the last block.
     uint64_t cached_bytes = 0;
   };
 
-  MappedArray<Connection> TakeBlock(size_t min_size);
+  MappedArray<model::Connection> TakeBlock(size_t min_size);
   void RefillSpareBlocks();
-  void Load(NeuronId source, std::vector<Connection>& buffer);
+  void Load(model::NeuronId source, std::vector<model::Connection>& buffer);
   // As of the last eviction of `source`.
-  std::span<const ModifiedWeight> GetModifiedWeights(NeuronId source) const;
+  std::span<const ModifiedWeight> GetModifiedWeights(model::NeuronId source) const;
   // [begin, end) is one group.
-  void EvictGroup(NeuronId begin, NeuronId end);
+  void EvictGroup(model::NeuronId begin, model::NeuronId end);
 
-  const Network& network_;
+  const model::Network& network_;
   ThreadPool& thread_pool_;
   const uint64_t cache_limit_bytes_;
   MappedArray<Record> records_;
   const size_t segment_size_;  // A multiple of kNeuronsPerGroup.
   std::vector<Segment> segments_;
   std::mutex spare_blocks_mutex_;
-  std::vector<MappedArray<Connection>> spare_blocks_;          // Their pages are resident.
+  std::vector<MappedArray<model::Connection>> spare_blocks_;   // Their pages are resident.
   std::vector<std::vector<ModifiedWeight>> modified_weights_;  // One list for each group.
   size_t next_evicted_segment_ = 0;
 };
@@ -102,6 +108,6 @@ inline constexpr size_t kNeuronsPerGroup = 1024;
 // Calls task(begin, end) in parallel for the groups of kNeuronsPerGroup ids that cover [begin,
 // end).
 void RunOverNeurons(ThreadPool& thread_pool, size_t begin, size_t end,
-                    absl::FunctionRef<void(NeuronId begin, NeuronId end)> task);
+                    absl::FunctionRef<void(model::NeuronId begin, model::NeuronId end)> task);
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

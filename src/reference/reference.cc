@@ -6,7 +6,7 @@
 
 #include "base/prefetch.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 namespace {
 
 constexpr size_t kMinShardsPerThread = 4;
@@ -44,7 +44,7 @@ void RunOverRows(ThreadPool& thread_pool, size_t row_count, ThreadPool::Task tas
 }
 
 void MoveToShards(GradientTerms& terms, std::span<GradientTerms> shards) {
-  const auto find_shard = [&](NeuronId neuron) -> GradientTerms& {
+  const auto find_shard = [&](model::NeuronId neuron) -> GradientTerms& {
     return shards[ScaleToRange(MixBits(neuron / kNeuronsPerPage), shards.size())];
   };
   for (const NeuronGradient& term : terms.neurons) find_shard(term.neuron).neurons.push_back(term);
@@ -55,22 +55,23 @@ void MoveToShards(GradientTerms& terms, std::span<GradientTerms> shards) {
   terms.connections.clear();
 }
 
-Digest HashNeuron(NeuronId neuron, const NeuronParameters& parameters) {
+model::Digest HashNeuron(model::NeuronId neuron, const model::NeuronParameters& parameters) {
   const auto [value, square_sum] = parameters.output_weight;
-  return HashParameter(ParameterKind::kBias, neuron, parameters.bias) +
-         HashParameter(ParameterKind::kOutputWeight, neuron, value) +
-         HashParameter(ParameterKind::kOutputSquareSum, neuron, square_sum);
+  return model::HashParameter(model::ParameterKind::kBias, neuron, parameters.bias) +
+         model::HashParameter(model::ParameterKind::kOutputWeight, neuron, value) +
+         model::HashParameter(model::ParameterKind::kOutputSquareSum, neuron, square_sum);
 }
 
-Digest HashNetwork(const Network& network, ThreadPool& thread_pool) {
-  std::atomic<Digest> digest = 0;
-  const auto hash_range = [&](NeuronId begin, NeuronId end) {
-    Digest sum = 0;
-    std::vector<Connection> connections;
-    for (NeuronId neuron = begin; neuron < end; ++neuron) {
+model::Digest HashNetwork(const model::Network& network, ThreadPool& thread_pool) {
+  std::atomic<model::Digest> digest = 0;
+  const auto hash_range = [&](model::NeuronId begin, model::NeuronId end) {
+    model::Digest sum = 0;
+    std::vector<model::Connection> connections;
+    for (model::NeuronId neuron = begin; neuron < end; ++neuron) {
       sum += HashNeuron(neuron, network.GetNeuron(neuron));
       network.GetConnections(neuron, connections);
-      for (const auto [target, weight] : connections) sum += HashConnection(neuron, target, weight);
+      for (const auto [target, weight] : connections)
+        sum += model::HashConnection(neuron, target, weight);
     }
     digest += sum;
   };
@@ -79,49 +80,52 @@ Digest HashNetwork(const Network& network, ThreadPool& thread_pool) {
 }
 
 // Whether `bias` alone activates a neuron at any threshold that the layer can reach.
-bool CanActivateAlone(const LayerSettings& layer, float bias) {
+bool CanActivateAlone(const model::LayerSettings& layer, float bias) {
   return bias >
          (layer.is_regulated() ? std::min(layer.initial_threshold, 0.0F) : layer.initial_threshold);
 }
 
 }  // namespace
 
-Reference::Reference(const Network& network, ThreadPool& thread_pool, uint64_t cache_limit_bytes)
+Reference::Reference(const model::Network& network, ThreadPool& thread_pool,
+                     uint64_t cache_limit_bytes)
     : network_(network),
       thread_pool_(thread_pool),
       state_{network.settings(), ParameterStore(network, thread_pool, cache_limit_bytes),
-             GetInitialGlobalParameters(network.settings()),
+             model::GetInitialGlobalParameters(network.settings()),
              std::vector<BiasSummary>(network.settings().layers.size())},
       version_(network.settings().initial_version) {
   for (size_t index = 0; index < thread_pool.thread_count(); ++index) {
     workers_.push_back({RowEvaluator(state_)});
   }
-  const ModelSettings& settings = state_.settings;
-  for (NeuronId neuron = settings.input_count(); neuron < settings.neuron_count(); ++neuron) {
+  const model::ModelSettings& settings = state_.settings;
+  for (model::NeuronId neuron = settings.input_count(); neuron < settings.neuron_count();
+       ++neuron) {
     AddToBiasSummary(neuron);
   }
 }
 
-std::vector<Connection> Reference::GetConnections(NeuronId source) {
-  std::vector<Connection> connections;
-  const std::span<const Connection> cached = state_.store.GetConnections(source, connections);
+std::vector<model::Connection> Reference::GetConnections(model::NeuronId source) {
+  std::vector<model::Connection> connections;
+  const std::span<const model::Connection> cached =
+      state_.store.GetConnections(source, connections);
   connections.assign(cached.begin(), cached.end());
   state_.store.TrimCache();
   return connections;
 }
 
-Digest Reference::GetDigest() {
+model::Digest Reference::GetDigest() {
   if (!initial_digest_) initial_digest_ = HashNetwork(network_, thread_pool_);
-  return *initial_digest_ + digest_change_ + ComputeDigest(state_.global_parameters);
+  return *initial_digest_ + digest_change_ + model::ComputeDigest(state_.global_parameters);
 }
 
-std::vector<ReferenceRowResult> Reference::Score(const RowBatch& rows) {
+std::vector<ReferenceRowResult> Reference::Score(const model::RowBatch& rows) {
   return Score(std::span(&rows, 1));
 }
 
-std::vector<ReferenceRowResult> Reference::Score(std::span<const RowBatch> batches) {
-  std::vector<std::span<const Input>> rows;
-  for (const RowBatch& batch : batches) {
+std::vector<ReferenceRowResult> Reference::Score(std::span<const model::RowBatch> batches) {
+  std::vector<std::span<const model::Input>> rows;
+  for (const model::RowBatch& batch : batches) {
     for (uint32_t index = 0; index < batch.row_count(); ++index) {
       rows.push_back(batch.GetRow(index));
     }
@@ -134,19 +138,20 @@ std::vector<ReferenceRowResult> Reference::Score(std::span<const RowBatch> batch
   return results;
 }
 
-std::vector<float> Reference::MeasureNeuronActivity(std::span<const LabelledRows> batches) {
+std::vector<float> Reference::MeasureNeuronActivity(std::span<const model::LabelledRows> batches) {
   std::vector<float> activity(state_.settings.neuron_count());
   std::atomic<uint64_t> row_count = 0;
   constexpr size_t kBatchesPerTrim = 1000;
   while (!batches.empty()) {
     const size_t batch_count = std::min(batches.size(), kBatchesPerTrim);
     RunOverRows(thread_pool_, batch_count, [&](size_t batch_index, size_t thread_index) {
-      const RowBatch& rows = batches[batch_index].rows;
+      const model::RowBatch& rows = batches[batch_index].rows;
       RowEvaluator& evaluator = workers_[thread_index].evaluator;
       row_count += rows.row_count();
       for (uint32_t index = 0; index < rows.row_count(); ++index) {
         if (evaluator.RunForward(rows.GetRow(index)).is_over_work_limit) continue;
-        for (const NeuronId id : evaluator.ListActiveNeurons()) std::atomic_ref(activity[id]) += 1;
+        for (const model::NeuronId id : evaluator.ListActiveNeurons())
+          std::atomic_ref(activity[id]) += 1;
       }
     });
     state_.store.TrimCache();
@@ -157,7 +162,7 @@ std::vector<float> Reference::MeasureNeuronActivity(std::span<const LabelledRows
   return activity;
 }
 
-ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) {
+ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> batches) {
   version_ = version_.GetNext();
   ReferenceStepResult result;
   result.batches.resize(batches.size());
@@ -180,7 +185,7 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
 
   for (size_t index = 0; index < batches.size(); ++index) {
     if (result.batches[index].is_rejected) continue;
-    totals.row_weights += ComputeRowWeights(state_.settings, batches[index].rows);
+    totals.row_weights += model::ComputeRowWeights(state_.settings, batches[index].rows);
   }
 
   std::vector<ShardUpdate> updates(totals.row_count > 0 ? shard_count_ : 0);
@@ -192,15 +197,15 @@ ReferenceStepResult Reference::ApplyStep(std::span<const LabelledRows> batches) 
   });
   for (const ShardUpdate& update : updates) {
     digest_change_ += update.digest_change;
-    for (const NeuronId neuron : update.raised_biases) AddToBiasSummary(neuron);
+    for (const model::NeuronId neuron : update.raised_biases) AddToBiasSummary(neuron);
   }
   state_.global_parameters =
-      UpdateGlobalParameters(state_.settings, state_.global_parameters, totals);
+      model::UpdateGlobalParameters(state_.settings, state_.global_parameters, totals);
   state_.store.TrimCache();
   return result;
 }
 
-bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
+bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
                                  ReferenceStepResult& result) {
   for (Worker& worker : workers_) {
     worker.totals = {};
@@ -214,7 +219,7 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
     result.batches[batch_index].rows.resize(row_count);
     for (uint32_t index = 0; index < row_count; ++index) rows.emplace_back(batch_index, index);
   }
-  NEUROCUT_CHECK(rows.size() <= kMaxRowsPerStep);
+  NEUROCUT_CHECK(rows.size() <= model::kMaxRowsPerStep);
   shard_count_ = std::max(std::min(rows.size() / kRowsPerShard, kMaxShardCount),
                           kMinShardsPerThread * workers_.size());
   for (Worker& worker : workers_)
@@ -222,7 +227,7 @@ bool Reference::ComputeGradients(std::span<const LabelledRows> batches,
 
   RunOverRows(thread_pool_, rows.size(), [&](size_t task_index, size_t thread_index) {
     const auto [batch_index, row_index] = rows[task_index];
-    const LabelledRows& batch = batches[batch_index];
+    const model::LabelledRows& batch = batches[batch_index];
     Worker& worker = workers_[thread_index];
     const ReferenceRowResult row = worker.evaluator.RunForward(batch.rows.GetRow(row_index));
     result.batches[batch_index].rows[row_index] = row;
@@ -266,13 +271,14 @@ void Reference::UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& 
   RunWithPrefetch(entries.size(), get_neuron, [&](size_t index) {
     const auto& [neuron, gradient] = entries[index];
     const size_t layer_index = FindLayerIndex(neuron);
-    const LayerSettings& layer = state_.settings.layers[layer_index];
-    NeuronParameters& parameters = state_.store.GetMutableNeuron(neuron);
+    const model::LayerSettings& layer = state_.settings.layers[layer_index];
+    model::NeuronParameters& parameters = state_.store.GetMutableNeuron(neuron);
     update.digest_change -= HashNeuron(neuron, parameters);
-    parameters.bias = ApplyClippedSgd(parameters.bias, gradient.bias, layer.bias_rate, layer.clip,
-                                      layer.is_regulated() ? 0 : kMaxParameter);
+    parameters.bias =
+        model::ApplyClippedSgd(parameters.bias, gradient.bias, layer.bias_rate, layer.clip,
+                               layer.is_regulated() ? 0 : model::kMaxParameter);
     parameters.output_weight =
-        ApplyAdagrad(parameters.output_weight, gradient.output_weight, layer.output_rate);
+        model::ApplyAdagrad(parameters.output_weight, gradient.output_weight, layer.output_rate);
     update.digest_change += HashNeuron(neuron, parameters);
     if (gradient.bias != 0 && (parameters.bias > state_.bias_summaries[layer_index].upper_bound ||
                                CanActivateAlone(layer, parameters.bias))) {
@@ -282,7 +288,7 @@ void Reference::UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& 
 }
 
 void Reference::UpdateConnections(size_t shard_index, Worker& scratch, ShardUpdate& update) {
-  SumTable<Fixed>& sums = scratch.connection_sums;
+  SumTable<model::Fixed>& sums = scratch.connection_sums;
   size_t term_count = 0;
   for (const Worker& worker : workers_) term_count += worker.shards[shard_index].connections.size();
   sums.Reset(term_count, kSlotsPerTerm);
@@ -293,7 +299,7 @@ void Reference::UpdateConnections(size_t shard_index, Worker& scratch, ShardUpda
     worker.shards[shard_index].connections.clear();
   }
   const auto entries = sums.GetEntries();
-  std::vector<Connection*>& connections = scratch.summed_connections;
+  std::vector<model::Connection*>& connections = scratch.summed_connections;
   connections.clear();
   for (const auto& [key, gradient] : entries) {
     connections.push_back(&state_.store.GetMutableConnections(key >> 32)[key & UINT32_MAX]);
@@ -301,16 +307,16 @@ void Reference::UpdateConnections(size_t shard_index, Worker& scratch, ShardUpda
   const auto get_connection = [&](size_t index) { return connections[index]; };
   RunWithPrefetch(entries.size(), get_connection, [&](size_t index) {
     const auto [key, gradient] = entries[index];
-    const NeuronId source = key >> 32;
+    const model::NeuronId source = key >> 32;
     auto& [target, weight] = *connections[index];
-    const LayerSettings& layer = state_.settings.layers[FindLayerIndex(target)];
-    update.digest_change -= HashConnection(source, target, weight);
-    weight = ApplyClippedSgd(weight, gradient, layer.connection_rate, layer.clip);
-    update.digest_change += HashConnection(source, target, weight);
+    const model::LayerSettings& layer = state_.settings.layers[FindLayerIndex(target)];
+    update.digest_change -= model::HashConnection(source, target, weight);
+    weight = model::ApplyClippedSgd(weight, gradient, layer.connection_rate, layer.clip);
+    update.digest_change += model::HashConnection(source, target, weight);
   });
 }
 
-void Reference::AddToBiasSummary(NeuronId neuron) {
+void Reference::AddToBiasSummary(model::NeuronId neuron) {
   const size_t layer_index = FindLayerIndex(neuron);
   const float bias = state_.store.GetNeuron(neuron).bias;
   BiasSummary& summary = state_.bias_summaries[layer_index];
@@ -320,9 +326,9 @@ void Reference::AddToBiasSummary(NeuronId neuron) {
   }
 }
 
-size_t Reference::FindLayerIndex(NeuronId neuron) const {
-  const std::vector<LayerSettings>& layers = state_.settings.layers;
-  return std::ranges::upper_bound(layers, neuron, {}, &LayerSettings::end) - layers.begin();
+size_t Reference::FindLayerIndex(model::NeuronId neuron) const {
+  const std::vector<model::LayerSettings>& layers = state_.settings.layers;
+  return std::ranges::upper_bound(layers, neuron, {}, &model::LayerSettings::end) - layers.begin();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

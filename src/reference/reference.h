@@ -14,7 +14,7 @@
 #include "model/rows.h"
 #include "reference/row_evaluator.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 struct ReferenceBatchResult {
   std::vector<ReferenceRowResult> rows;  // Scored before the step.
@@ -34,34 +34,36 @@ class Reference {
 
   // `network` and `thread_pool` must outlive the reference. Between calls, cached connections take
   // at most `cache_limit_bytes`; see ParameterStore for the other memory.
-  Reference(const Network& network, ThreadPool& thread_pool,
+  Reference(const model::Network& network, ThreadPool& thread_pool,
             uint64_t cache_limit_bytes = kDefaultCacheLimitBytes);
 
   Version version() const { return version_; }
-  const GlobalParameters& global_parameters() const { return state_.global_parameters; }
-  NeuronParameters GetNeuron(NeuronId neuron) const { return state_.store.GetNeuron(neuron); }
-  std::vector<Connection> GetConnections(NeuronId source);
+  const model::GlobalParameters& global_parameters() const { return state_.global_parameters; }
+  model::NeuronParameters GetNeuron(model::NeuronId neuron) const {
+    return state_.store.GetNeuron(neuron);
+  }
+  std::vector<model::Connection> GetConnections(model::NeuronId source);
   uint64_t GetCachedBytes() const { return state_.store.GetCachedBytes(); }
   uint64_t GetEvictedWeightBytes() const { return state_.store.GetEvictedWeightBytes(); }
 
   // The first call reads the whole network.
-  Digest GetDigest();
+  model::Digest GetDigest();
 
-  std::vector<ReferenceRowResult> Score(const RowBatch& rows);
+  std::vector<ReferenceRowResult> Score(const model::RowBatch& rows);
   // Returns the results of all batches' rows, in order.
-  std::vector<ReferenceRowResult> Score(std::span<const RowBatch> batches);
+  std::vector<ReferenceRowResult> Score(std::span<const model::RowBatch> batches);
 
   // For each neuron, the share of the rows in which it is active. A row over the work limit counts
   // as having no active neuron.
-  std::vector<float> MeasureNeuronActivity(std::span<const LabelledRows> batches);
+  std::vector<float> MeasureNeuronActivity(std::span<const model::LabelledRows> batches);
 
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
-  ReferenceStepResult ApplyStep(std::span<const LabelledRows> batches);
+  ReferenceStepResult ApplyStep(std::span<const model::LabelledRows> batches);
 
  private:
   struct NeuronSums {
-    Fixed bias = 0;
-    Fixed output_weight = 0;
+    model::Fixed bias = 0;
+    model::Fixed output_weight = 0;
   };
 
   struct alignas(64) Worker {
@@ -71,34 +73,36 @@ class Reference {
     std::vector<GradientTerms> shards;
     ReferenceTotals totals;
     SumTable<NeuronSums> neuron_sums;
-    SumTable<Fixed> connection_sums;
-    std::vector<Connection*> summed_connections;  // Parallel to the entries of connection_sums.
+    SumTable<model::Fixed> connection_sums;
+    std::vector<model::Connection*>
+        summed_connections;  // Parallel to the entries of connection_sums.
   };
 
   // What the update of one shard changed.
   struct ShardUpdate {
-    Digest digest_change = 0;
-    std::vector<NeuronId> raised_biases;  // Neurons that their layer's BiasSummary may not cover.
+    model::Digest digest_change = 0;
+    std::vector<model::NeuronId>
+        raised_biases;  // Neurons that their layer's BiasSummary may not cover.
   };
 
   // Evaluates the batches that `result` does not mark as rejected, and leaves their gradient terms
   // in the workers. Returns false if it rejected another batch: the terms are then not usable.
-  bool ComputeGradients(std::span<const LabelledRows> batches, ReferenceStepResult& result);
+  bool ComputeGradients(std::span<const model::LabelledRows> batches, ReferenceStepResult& result);
   // Both consume the shard's terms in all workers. `scratch` is the calling thread's worker.
   void UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& update);
   void UpdateConnections(size_t shard_index, Worker& scratch, ShardUpdate& update);
-  void AddToBiasSummary(NeuronId neuron);
-  size_t FindLayerIndex(NeuronId neuron) const;
+  void AddToBiasSummary(model::NeuronId neuron);
+  size_t FindLayerIndex(model::NeuronId neuron) const;
 
-  const Network& network_;
+  const model::Network& network_;
   ThreadPool& thread_pool_;
   ReferenceState state_;
   std::vector<Worker> workers_;  // One for each thread.
   size_t shard_count_ = 0;       // Of the current step.
   Version version_;
   // Both leave out the global parameters.
-  std::optional<Digest> initial_digest_;
-  Digest digest_change_ = 0;
+  std::optional<model::Digest> initial_digest_;
+  model::Digest digest_change_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

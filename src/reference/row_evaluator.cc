@@ -4,7 +4,7 @@
 
 #include "base/prefetch.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 namespace {
 
 constexpr double kCandidateSlotsPerTerm = 3;
@@ -24,22 +24,22 @@ std::span<const uint32_t> FilterIndices(size_t count, std::vector<uint32_t>& buf
 
 }  // namespace
 
-ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
-  const ModelSettings& settings = state_.settings;
+ReferenceRowResult RowEvaluator::RunForward(std::span<const model::Input> row) {
+  const model::ModelSettings& settings = state_.settings;
   result_ = {};
   active_neurons_.clear();
   sources_.clear();
-  for (const Input& input : row) {
+  for (const model::Input& input : row) {
     state_.store.PrefetchNeuron(input.neuron);
     active_neurons_.emplace_back(input.neuron, input.value);
   }
-  Fixed logit_sum = 0;
+  model::Fixed logit_sum = 0;
   size_t active_begin = 0;
   for (size_t layer_index = 0; layer_index < settings.layers.size(); ++layer_index) {
     if (layer_index > 0) ActivateLayer(layer_index);
     for (ActiveNeuron& neuron : std::span(active_neurons_).subspan(active_begin)) {
       const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
-      logit_sum = AddFixed(logit_sum, ComputeTerm(output_weight, neuron.activation));
+      logit_sum = model::AddFixed(logit_sum, model::ComputeTerm(output_weight, neuron.activation));
       if (layer_index + 1 == settings.layers.size()) continue;
       const std::span connections = state_.store.GetConnections(neuron.id, load_buffer_);
       neuron.first_connection = connections.data();
@@ -50,20 +50,21 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const Input> row) {
       PrefetchLine(source.connections.data());
     }
     result_.is_over_work_limit =
-        IsOverWorkLimit(result_.visit_count, active_neurons_.size() - row.size(),
-                        settings.max_visits_per_row, settings.activation_cap);
+        model::IsOverWorkLimit(result_.visit_count, active_neurons_.size() - row.size(),
+                               settings.max_visits_per_row, settings.activation_cap);
     if (result_.is_over_work_limit) return result_;
     layers_[layer_index].active_begin = active_begin;
     layers_[layer_index].active_end = active_begin = active_neurons_.size();
   }
-  result_.logit = ComputeLogit(logit_sum, state_.global_parameters.output_bias.value);
+  result_.logit = model::ComputeLogit(logit_sum, state_.global_parameters.output_bias.value);
   return result_;
 }
 
 void RowEvaluator::ActivateLayer(size_t layer_index) {
   const BiasSummary& biases = state_.bias_summaries[layer_index];
   const float threshold = state_.global_parameters.thresholds[layer_index];
-  const Fixed largest_inactive_sum = ToFixed(threshold) - ToFixed(biases.upper_bound);
+  const model::Fixed largest_inactive_sum =
+      model::ToFixed(threshold) - model::ToFixed(biases.upper_bound);
   LayerTrace& trace = layers_[layer_index];
   SelectTerms(sources_, state_.settings.layers[layer_index], largest_inactive_sum, filter_buffers_,
               trace.terms);
@@ -71,11 +72,12 @@ void RowEvaluator::ActivateLayer(size_t layer_index) {
   trace.targets.resize(trace.terms.size());
   trace.candidates.Reset(trace.terms.size() + biases.spontaneous_neurons.size(),
                          kCandidateSlotsPerTerm);
-  for (const NeuronId neuron : biases.spontaneous_neurons) trace.candidates.FindOrAdd(neuron);
+  for (const model::NeuronId neuron : biases.spontaneous_neurons)
+    trace.candidates.FindOrAdd(neuron);
   for (size_t index = 0; index < trace.terms.size(); ++index) {
     const auto [source_index, connection] = trace.terms[index];
     Candidate& candidate = trace.candidates.FindOrAdd(connection->target);
-    candidate.sum += ComputeTerm(connection->weight, sources_[source_index].activation);
+    candidate.sum += model::ComputeTerm(connection->weight, sources_[source_index].activation);
     trace.targets[index] = &candidate;
   }
 
@@ -88,19 +90,19 @@ void RowEvaluator::ActivateLayer(size_t layer_index) {
   const float activation_cap = state_.settings.activation_cap;
   for (const uint32_t index : undecided_indices) {
     auto& [neuron, candidate] = entries[index];
-    const float activation = ComputeActivation(candidate.sum, state_.store.GetNeuron(neuron).bias,
-                                               threshold, activation_cap);
+    const float activation = model::ComputeActivation(
+        candidate.sum, state_.store.GetNeuron(neuron).bias, threshold, activation_cap);
     if (activation <= 0) continue;
     candidate.active_index = active_neurons_.size();
-    candidate.is_in_linear_range = IsInLinearRange(activation, activation_cap);
+    candidate.is_in_linear_range = model::IsInLinearRange(activation, activation_cap);
     active_neurons_.emplace_back(neuron, activation);
   }
 }
 
 void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals) {
-  const float output_error = ComputeOutputError(result_.logit, label);
+  const float output_error = model::ComputeOutputError(result_.logit, label);
   ++totals.row_count;
-  totals.output_bias_gradient += ToFixed(output_error);
+  totals.output_bias_gradient += model::ToFixed(output_error);
   totals.visit_count += result_.visit_count;
 
   for (size_t layer_index = layers_.size(); layer_index-- > 0;) {
@@ -108,13 +110,14 @@ void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals
     totals.active_counts[layer_index] += trace.active_end - trace.active_begin;
     for (size_t index = trace.active_begin; index < trace.active_end; ++index) {
       ActiveNeuron& neuron = active_neurons_[index];
-      if (layer_index > 0 && IsInLinearRange(neuron.activation, state_.settings.activation_cap)) {
+      if (layer_index > 0 &&
+          model::IsInLinearRange(neuron.activation, state_.settings.activation_cap)) {
         const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
-        neuron.error =
-            ComputeNeuronError(neuron.error_sum + ComputeErrorTerm(output_error, output_weight));
+        neuron.error = model::ComputeNeuronError(
+            neuron.error_sum + model::ComputeErrorTerm(output_error, output_weight));
       }
-      terms.neurons.emplace_back(neuron.id, ToFixed(neuron.error),
-                                 ComputeGradientTerm(output_error, neuron.activation));
+      terms.neurons.emplace_back(neuron.id, model::ToFixed(neuron.error),
+                                 model::ComputeGradientTerm(output_error, neuron.activation));
     }
     PropagateErrors(trace, terms, totals);
   }
@@ -130,10 +133,10 @@ void RowEvaluator::PropagateErrors(const LayerTrace& trace, GradientTerms& terms
     const float error = active_neurons_[trace.targets[index]->active_index].error;
     const auto [source_index, connection] = trace.terms[index];
     ActiveNeuron& source = active_neurons_[source_index];
-    source.error_sum += ComputeErrorTerm(error, connection->weight);
+    source.error_sum += model::ComputeErrorTerm(error, connection->weight);
     terms.connections.emplace_back(source.id, connection - source.first_connection,
-                                   ComputeGradientTerm(error, source.activation));
+                                   model::ComputeGradientTerm(error, source.activation));
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -14,20 +14,20 @@
 #include "reference/sum_table.h"
 #include "reference/term_filter.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 // What the forward pass needs to know about the biases of one layer without reading them all.
 struct BiasSummary {
   // No bias of the layer is larger.
-  float upper_bound = -kMaxParameter;
+  float upper_bound = -model::kMaxParameter;
   // Includes every neuron whose bias is above the layer's threshold.
-  absl::flat_hash_set<NeuronId> spontaneous_neurons;
+  absl::flat_hash_set<model::NeuronId> spontaneous_neurons;
 };
 
 struct ReferenceState {
-  const ModelSettings& settings;
+  const model::ModelSettings& settings;
   ParameterStore store;
-  GlobalParameters global_parameters;
+  model::GlobalParameters global_parameters;
   std::vector<BiasSummary> bias_summaries;  // One for each layer.
 };
 
@@ -40,15 +40,15 @@ struct ReferenceRowResult {
 };
 
 struct NeuronGradient {
-  NeuronId neuron = 0;
-  Fixed bias = 0;
-  Fixed output_weight = 0;
+  model::NeuronId neuron = 0;
+  model::Fixed bias = 0;
+  model::Fixed output_weight = 0;
 };
 
 struct ConnectionGradient {
-  NeuronId source = 0;
+  model::NeuronId source = 0;
   uint32_t connection_index = 0;
-  Fixed weight = 0;
+  model::Fixed weight = 0;
 };
 
 // Unsummed gradient terms.
@@ -58,7 +58,7 @@ struct GradientTerms {
 };
 
 // Sums over training rows.
-struct ReferenceTotals : StepTotals {
+struct ReferenceTotals : model::StepTotals {
   uint64_t visit_count = 0;
   // Visited connections whose target is in the linear range.
   uint64_t gradient_connection_count = 0;
@@ -70,7 +70,7 @@ class RowEvaluator {
   explicit RowEvaluator(ReferenceState& state)
       : state_(state), layers_(state.settings.layers.size()) {}
 
-  ReferenceRowResult RunForward(std::span<const Input> row);
+  ReferenceRowResult RunForward(std::span<const model::Input> row);
 
   // The active neurons of the last RunForward, inputs included.
   auto ListActiveNeurons() const {
@@ -83,16 +83,16 @@ class RowEvaluator {
 
  private:
   struct ActiveNeuron {
-    NeuronId id = 0;
+    model::NeuronId id = 0;
     float activation = 0;
-    const Connection* first_connection = nullptr;
-    Fixed error_sum = 0;  // Over its outgoing connections.
-    float error = 0;      // 0 outside the linear range.
+    const model::Connection* first_connection = nullptr;
+    model::Fixed error_sum = 0;  // Over its outgoing connections.
+    float error = 0;             // 0 outside the linear range.
   };
 
   // A neuron that SelectTerms did not prove inactive.
   struct Candidate {
-    Fixed sum = 0;
+    model::Fixed sum = 0;
     uint32_t active_index = 0;  // Into active_neurons_. Valid only if the neuron is active.
     bool is_in_linear_range = false;
   };
@@ -120,9 +120,9 @@ class RowEvaluator {
   std::vector<LayerTrace> layers_;
 
   // Scratch memory of single calls.
-  std::vector<Connection> load_buffer_;
+  std::vector<model::Connection> load_buffer_;
   TermFilterBuffers filter_buffers_;
   std::vector<uint32_t> kept_indices_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 // A hash map for summing terms by key, whose entries are consecutive in order of insertion.
 // Whether a key is new is unpredictable, so unlike a general map it does not branch on that.
@@ -48,4 +48,4 @@ class SumTable {
   size_t key_count_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -15,7 +15,7 @@
 #include "base/store_selected-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace neurocut::HWY_NAMESPACE {
+namespace neurocut::reference::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
@@ -30,7 +30,7 @@ using Mask = hn::Mask<decltype(kIntegers)>;
 constexpr int32_t kUnitsPerLimit = 64;
 constexpr size_t kBucketsPerTerm = 4;
 // Below this limit, the rounding of ComputeTerm is not negligible against one unit.
-constexpr Fixed kMinLimit = 1 << 10;
+constexpr model::Fixed kMinLimit = 1 << 10;
 
 // The number of sources by which a prefetch precedes their use.
 constexpr size_t kPrefetchDistance = 8;
@@ -47,17 +47,17 @@ HWY_INLINE Integers RoundUp(hn::Vec<decltype(kFloats)> units) {
                                           hn::Set(kFloats, kUnitsPerLimit + 1)));
 }
 
-HWY_INLINE void PrefetchConnections(std::span<const Connection> connections) {
+HWY_INLINE void PrefetchConnections(std::span<const model::Connection> connections) {
   // The hardware prefetcher takes over in longer lists.
   const size_t count = std::min<size_t>(connections.size(), 256);
-  for (size_t index = 0; index < count; index += 64 / sizeof(Connection)) {
+  for (size_t index = 0; index < count; index += 64 / sizeof(model::Connection)) {
     PrefetchLine(&connections[index]);
   }
 }
 
 // Fills the buffers' chunks, term_* and positive_*.
-TermCounts ListTerms(std::span<TermSource> sources, const LayerSettings& layer, float units_per_sum,
-                     int32_t bucket_count, TermFilterBuffers& buffers) {
+TermCounts ListTerms(std::span<TermSource> sources, const model::LayerSettings& layer,
+                     float units_per_sum, int32_t bucket_count, TermFilterBuffers& buffers) {
   const auto layer_begin = hn::Set(kUnsigned, layer.begin);
   const auto layer_size = hn::Set(kUnsigned, layer.size());
   const Integers bucket_mask = hn::Set(kIntegers, bucket_count - 1);
@@ -70,7 +70,7 @@ TermCounts ListTerms(std::span<TermSource> sources, const LayerSettings& layer, 
     auto [connections, activation] = sources[source_index];
     const auto units_per_weight = hn::Set(kFloats, activation * units_per_sum);
     while (!connections.empty()) {
-      const Connection* chunk = connections.data();
+      const model::Connection* chunk = connections.data();
       for (size_t index = 0; index < kConnectionsPerChunk; index += hn::Lanes(kIntegers)) {
         hn::Vec<decltype(kUnsigned)> targets;
         hn::Vec<decltype(kUnsigned)> weight_bits;
@@ -138,8 +138,9 @@ size_t SelectPositions(size_t term_count, int32_t max_bound, TermFilterBuffers& 
 
 }  // namespace
 
-void SelectTermsForTarget(std::span<TermSource> sources, const LayerSettings& layer, Fixed limit,
-                          TermFilterBuffers& buffers, std::vector<SelectedTerm>& selected) {
+void SelectTermsForTarget(std::span<TermSource> sources, const model::LayerSettings& layer,
+                          model::Fixed limit, TermFilterBuffers& buffers,
+                          std::vector<SelectedTerm>& selected) {
   size_t max_term_count = 0;
   for (const TermSource& source : sources) max_term_count += source.connections.size();
   const size_t capacity = max_term_count + kConnectionsPerChunk;
@@ -151,7 +152,7 @@ void SelectTermsForTarget(std::span<TermSource> sources, const LayerSettings& la
     }
   }
   // With a limit that is too low for bounds, every term is selected.
-  const float units_per_sum = limit >= kMinLimit ? kUnitsPerLimit / ToFloat(limit) : 0;
+  const float units_per_sum = limit >= kMinLimit ? kUnitsPerLimit / model::ToFloat(limit) : 0;
   const int32_t max_bound = limit >= kMinLimit ? kUnitsPerLimit : -1;
   const size_t bucket_count =
       std::bit_ceil(std::min<size_t>(kBucketsPerTerm * max_term_count, layer.size()));
@@ -169,18 +170,19 @@ void SelectTermsForTarget(std::span<TermSource> sources, const LayerSettings& la
   }
 }
 
-}  // namespace neurocut::HWY_NAMESPACE
+}  // namespace neurocut::reference::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace neurocut {
+namespace neurocut::reference {
 
 HWY_EXPORT(SelectTermsForTarget);
 
-void SelectTerms(std::span<TermSource> sources, const LayerSettings& layer, Fixed limit,
-                 TermFilterBuffers& buffers, std::vector<SelectedTerm>& selected) {
+void SelectTerms(std::span<TermSource> sources, const model::LayerSettings& layer,
+                 model::Fixed limit, TermFilterBuffers& buffers,
+                 std::vector<SelectedTerm>& selected) {
   HWY_DYNAMIC_DISPATCH(SelectTermsForTarget)(sources, layer, limit, buffers, selected);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::reference
 #endif

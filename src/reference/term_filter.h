@@ -7,23 +7,23 @@
 
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 struct TermSource {
   // Starts at a chunk of a list from ParameterStore::GetConnections, and ends with that list.
-  std::span<const Connection> connections;
+  std::span<const model::Connection> connections;
   float activation = 0;
 };
 
 struct SelectedTerm {
   uint32_t source_index = 0;
-  const Connection* connection = nullptr;
+  const model::Connection* connection = nullptr;
 };
 
 // The scratch memory of SelectTerms. The vectors only grow, so each has unused elements at its end.
 struct TermFilterBuffers {
   struct Chunk {
-    const Connection* connections = nullptr;
+    const model::Connection* connections = nullptr;
     uint32_t source_index = 0;
   };
   std::vector<Chunk> chunks;
@@ -43,7 +43,8 @@ struct TermFilterBuffers {
 //
 // Targets are hashed into buckets. A bucket adds up its positive terms, rounded up, which bounds
 // the sum of each of its targets from above. Only the terms of buckets over the limit are selected.
-void SelectTerms(std::span<TermSource> sources, const LayerSettings& layer, Fixed limit,
-                 TermFilterBuffers& buffers, std::vector<SelectedTerm>& selected);
+void SelectTerms(std::span<TermSource> sources, const model::LayerSettings& layer,
+                 model::Fixed limit, TermFilterBuffers& buffers,
+                 std::vector<SelectedTerm>& selected);
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

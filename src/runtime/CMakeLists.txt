@@ -1,1 +1,1 @@
-neurocut_add_library(runtime neurocut_base neurocut_wire)
+neurocut_add_library(runtime neurocut_model neurocut_wire)

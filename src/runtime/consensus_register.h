@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::runtime {
 
 struct RegisterValue {
   // 0 while the register has never been written. Every write increases it.
@@ -35,4 +35,4 @@ class ConsensusRegister {
   virtual bool IsMemberVoting() const { return true; }
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::runtime

@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::runtime {
 
 // Not thread-safe. After any error the file's content is unknown, and it must not be used again.
 class WritableFile {
@@ -44,4 +44,4 @@ class Directory {
   virtual Status Sync() = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::runtime

@@ -19,7 +19,7 @@
 #include "runtime/topology.h"
 #include "wire/messages.pb.h"
 
-namespace neurocut {
+namespace neurocut::runtime {
 
 using Callback = std::move_only_function<void()>;
 
@@ -89,4 +89,4 @@ void RunJobWithResult(Environment& environment, JobQueue queue, Job job, Handler
       [result, on_done = std::move(on_done)]() mutable { on_done(std::move(**result)); });
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::runtime

@@ -15,7 +15,7 @@
 #include "wire/log.pb.h"
 #include "wire/status.pb.h"
 
-namespace neurocut {
+namespace neurocut::runtime {
 
 // A reply may be written only while its version is younger than this. The margin below 2 seconds
 // covers clocks that run at different rates.
@@ -70,7 +70,7 @@ struct TrainRequest {
 
 struct TrainReply {
   Version version;
-  // Absent only for a duplicate whose receipt has expired.
+  // Absent only for a duplicate whose idempotency record has expired.
   std::optional<Version> applied_version;
   bool is_duplicate = false;
   // At version applied_version - 1. Empty for a duplicate, or unless return_logits was set.
@@ -127,4 +127,4 @@ class GatewayService {
   }
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::runtime

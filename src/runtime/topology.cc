@@ -1,6 +1,6 @@
 #include "runtime/topology.h"
 
-namespace neurocut {
+namespace neurocut::runtime {
 
 std::string_view GetRoleName(Role role) {
   if (role == Role::kServer) return "server";
@@ -23,4 +23,4 @@ std::vector<NodeId> Topology::ListGroupMembers(PartitionId partition) const {
   return members;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::runtime

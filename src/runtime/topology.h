@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 
-namespace neurocut {
+namespace neurocut::runtime {
 
 enum class Role { kServer, kController, kGateway };
 
@@ -58,4 +58,4 @@ struct Topology {
   std::vector<NodeId> ListGroupMembers(PartitionId partition) const;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::runtime

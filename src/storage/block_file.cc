@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 #include "base/random.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'n', 'e', 'u', 'r', 'o', 'c', 'u', 't'};
@@ -38,9 +38,9 @@ std::optional<BlockHeader> ParseBlockHeader(std::string_view bytes, uint64_t off
 
 }  // namespace
 
-StatusOr<BlockWriter> BlockWriter::Create(Directory& directory, std::string name,
+StatusOr<BlockWriter> BlockWriter::Create(runtime::Directory& directory, std::string name,
                                           uint32_t format_version) {
-  ASSIGN_OR_RETURN(std::unique_ptr<WritableFile> file, directory.CreateFile(name));
+  ASSIGN_OR_RETURN(std::unique_ptr<runtime::WritableFile> file, directory.CreateFile(name));
   const FileHeader header{kMagic, format_version, ~format_version};
   RETURN_IF_ERROR(file->Append(ViewBytes(std::array{header})));
   return BlockWriter(directory, std::move(name), std::move(file));
@@ -63,7 +63,8 @@ Status BlockWriter::Publish(const std::string& final_name) {
   return directory_->Sync();
 }
 
-Status CheckFileHeader(Directory& directory, const std::string& name, uint32_t max_format_version) {
+Status CheckFileHeader(runtime::Directory& directory, const std::string& name,
+                       uint32_t max_format_version) {
   ASSIGN_OR_RETURN(const std::string bytes, directory.ReadFile(name, 0, sizeof(FileHeader)));
   ByteReader reader(bytes);
   const auto header = reader.ReadValue<FileHeader>();
@@ -78,7 +79,7 @@ Status CheckFileHeader(Directory& directory, const std::string& name, uint32_t m
   return OkStatus();
 }
 
-StatusOr<Block> ReadBlock(Directory& directory, const std::string& name, uint64_t offset) {
+StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name, uint64_t offset) {
   ASSIGN_OR_RETURN(const std::string bytes, directory.ReadFile(name, offset, sizeof(BlockHeader)));
   if (const std::optional<BlockHeader> header = ParseBlockHeader(bytes, offset)) {
     const uint64_t payload_offset = offset + sizeof(BlockHeader);
@@ -91,8 +92,8 @@ StatusOr<Block> ReadBlock(Directory& directory, const std::string& name, uint64_
                    offset);
 }
 
-StatusOr<uint64_t> FindNextBlock(Directory& directory, const std::string& name, uint64_t offset,
-                                 uint64_t file_size) {
+StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,
+                                 uint64_t offset, uint64_t file_size) {
   constexpr uint64_t kWindowSize = 1 << 20;
   for (uint64_t start = offset + 1; start < file_size; start += kWindowSize) {
     ASSIGN_OR_RETURN(const std::string window,
@@ -106,4 +107,4 @@ StatusOr<uint64_t> FindNextBlock(Directory& directory, const std::string& name, 
   return file_size;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

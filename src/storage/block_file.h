@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "runtime/directory.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 
 inline constexpr uint32_t kDiskFormatVersion = 1;
 inline constexpr uint64_t kFirstBlockOffset = 16;
@@ -18,11 +18,11 @@ inline constexpr uint64_t kFirstBlockOffset = 16;
 enum class BlockType : uint32_t {
   kSegment = 1,
   kRecord = 2,
-  kLedger = 3,
+  kAppliedBatchTable = 3,
   kCheckpointHeader = 4,
   kCheckpointChunk = 5,
   kLastCheckpointChunk = 6,
-  kLedgerPage = 7,
+  kAppliedBatchTablePage = 7,
 };
 
 struct Block {
@@ -35,7 +35,7 @@ struct Block {
 class BlockWriter {
  public:
   // `directory` must outlive the writer.
-  static StatusOr<BlockWriter> Create(Directory& directory, std::string name,
+  static StatusOr<BlockWriter> Create(runtime::Directory& directory, std::string name,
                                       uint32_t format_version = kDiskFormatVersion);
 
   const std::string& name() const { return name_; }
@@ -49,24 +49,25 @@ class BlockWriter {
   Status Publish(const std::string& final_name);
 
  private:
-  BlockWriter(Directory& directory, std::string name, std::unique_ptr<WritableFile> file)
+  BlockWriter(runtime::Directory& directory, std::string name,
+              std::unique_ptr<runtime::WritableFile> file)
       : directory_(&directory), name_(std::move(name)), file_(std::move(file)) {}
 
-  Directory* directory_;
+  runtime::Directory* directory_;
   std::string name_;
-  std::unique_ptr<WritableFile> file_;
+  std::unique_ptr<runtime::WritableFile> file_;
   uint64_t size_ = kFirstBlockOffset;
 };
 
 // Fails with kDataLoss for a damaged header, and with kUnimplemented for a newer format.
-Status CheckFileHeader(Directory& directory, const std::string& name,
+Status CheckFileHeader(runtime::Directory& directory, const std::string& name,
                        uint32_t max_format_version = kDiskFormatVersion);
 
 // Fails with kDataLoss if the block is cut short, damaged or was written for another offset.
-StatusOr<Block> ReadBlock(Directory& directory, const std::string& name, uint64_t offset);
+StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name, uint64_t offset);
 
 // Returns the offset of the first intact block header after `offset`, or `file_size`.
-StatusOr<uint64_t> FindNextBlock(Directory& directory, const std::string& name, uint64_t offset,
-                                 uint64_t file_size);
+StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,
+                                 uint64_t offset, uint64_t file_size);
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

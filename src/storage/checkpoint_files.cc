@@ -1,13 +1,13 @@
 #include "storage/checkpoint_files.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 constexpr std::string_view kCheckpointPrefix = "checkpoint-";
 constexpr std::string_view kTemporaryPrefix = "incomplete-";
 
 // Returns the header and the offset of the first chunk.
-StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(Directory& directory,
+StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(runtime::Directory& directory,
                                                                  const std::string& name) {
   RETURN_IF_ERROR(CheckFileHeader(directory, name));
   ASSIGN_OR_RETURN(const Block block, ReadBlock(directory, name, kFirstBlockOffset));
@@ -28,7 +28,7 @@ std::string GetCheckpointName(const wire::CheckpointHeader& header) {
                      header.state().version());
 }
 
-StatusOr<CheckpointListing> ScanCheckpoints(Directory& directory) {
+StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
   CheckpointListing listing;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListFiles());
   for (const std::string& name : names) {
@@ -49,7 +49,7 @@ StatusOr<CheckpointListing> ScanCheckpoints(Directory& directory) {
   return listing;
 }
 
-StatusOr<CheckpointChunk> ReadCheckpointChunk(Directory& directory,
+StatusOr<CheckpointChunk> ReadCheckpointChunk(runtime::Directory& directory,
                                               const wire::CheckpointHeader& expected,
                                               uint64_t offset) {
   const std::string name = GetCheckpointName(expected);
@@ -68,8 +68,8 @@ StatusOr<CheckpointChunk> ReadCheckpointChunk(Directory& directory,
   return CheckpointChunk{std::move(block.payload), is_last ? 0 : block.next_offset};
 }
 
-CheckpointFileWriter::CheckpointFileWriter(Directory& directory, wire::CheckpointHeader header,
-                                           uint64_t stream_id)
+CheckpointFileWriter::CheckpointFileWriter(runtime::Directory& directory,
+                                           wire::CheckpointHeader header, uint64_t stream_id)
     : directory_(directory),
       header_(std::move(header)),
       temporary_name_(fmt::format("{}{:016x}", kTemporaryPrefix, stream_id)) {}
@@ -90,4 +90,4 @@ Status CheckpointFileWriter::Discard() {
   return directory_.RemoveFile(temporary_name_);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

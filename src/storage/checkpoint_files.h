@@ -12,7 +12,7 @@
 #include "storage/block_file.h"
 #include "wire/checkpoint.pb.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 
 struct CheckpointListing {
   std::vector<wire::CheckpointHeader> headers;
@@ -27,11 +27,11 @@ struct CheckpointChunk {
 std::string GetCheckpointName(const wire::CheckpointHeader& header);
 
 // Reads the header of every checkpoint, and removes the files that were never completed.
-StatusOr<CheckpointListing> ScanCheckpoints(Directory& directory);
+StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory);
 
 // The first chunk is at offset 0. Fails with kDataLoss if the file is damaged or cut short, or if
 // it does not have the header `expected`.
-StatusOr<CheckpointChunk> ReadCheckpointChunk(Directory& directory,
+StatusOr<CheckpointChunk> ReadCheckpointChunk(runtime::Directory& directory,
                                               const wire::CheckpointHeader& expected,
                                               uint64_t offset);
 
@@ -40,7 +40,8 @@ StatusOr<CheckpointChunk> ReadCheckpointChunk(Directory& directory,
 class CheckpointFileWriter {
  public:
   // `directory` must outlive the writer, and `stream_id` must be unique among its writers.
-  CheckpointFileWriter(Directory& directory, wire::CheckpointHeader header, uint64_t stream_id);
+  CheckpointFileWriter(runtime::Directory& directory, wire::CheckpointHeader header,
+                       uint64_t stream_id);
 
   const wire::CheckpointHeader& header() const { return header_; }
 
@@ -48,10 +49,10 @@ class CheckpointFileWriter {
   Status Discard();
 
  private:
-  Directory& directory_;
+  runtime::Directory& directory_;
   const wire::CheckpointHeader header_;
   const std::string temporary_name_;
   std::optional<BlockWriter> writer_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

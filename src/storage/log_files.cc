@@ -6,13 +6,13 @@
 
 #include "base/bytes.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 constexpr std::string_view kLogPrefix = "log-";
 constexpr std::string_view kPagePrefix = "ledger-page-";
-constexpr const char* kLedgerName = "ledger";
-constexpr const char* kTemporaryLedgerName = "ledger.tmp";
+constexpr const char* kAppliedBatchTableName = "ledger";
+constexpr const char* kTemporaryAppliedBatchTableName = "ledger.tmp";
 constexpr uint64_t kMaxFileSize = 64 << 20;
 
 std::string GetLogName(uint64_t file_number) {
@@ -35,8 +35,8 @@ StatusOr<LogContents> LogFiles::Open() {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListFiles());
   for (const std::string& name : names) {
     uint64_t file_number = 0;
-    if (name == kLedgerName) {
-      RETURN_IF_ERROR(TolerateDamage(ReadLedger(names, contents), contents));
+    if (name == kAppliedBatchTableName) {
+      RETURN_IF_ERROR(TolerateDamage(ReadAppliedBatchTable(names, contents), contents));
     } else if (name.starts_with(kLogPrefix) &&
                absl::SimpleAtoi(name.substr(kLogPrefix.size()), &file_number)) {
       RETURN_IF_ERROR(ScanFile(file_number, contents));
@@ -47,15 +47,19 @@ StatusOr<LogContents> LogFiles::Open() {
   return contents;
 }
 
-Status LogFiles::ReadLedger(std::span<const std::string> file_names, LogContents& contents) {
-  RETURN_IF_ERROR(
-      TolerateDamage(CheckFileHeader(directory_, kLedgerName, kLedgerFormatVersion), contents));
-  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory_, kLedgerName, kFirstBlockOffset));
-  wire::LedgerSnapshot ledger;
-  if (block.type != BlockType::kLedger || !ledger.ParseFromString(block.payload)) {
+Status LogFiles::ReadAppliedBatchTable(std::span<const std::string> file_names,
+                                       LogContents& contents) {
+  RETURN_IF_ERROR(TolerateDamage(
+      CheckFileHeader(directory_, kAppliedBatchTableName, kAppliedBatchTableFormatVersion),
+      contents));
+  ASSIGN_OR_RETURN(const Block block,
+                   ReadBlock(directory_, kAppliedBatchTableName, kFirstBlockOffset));
+  wire::AppliedBatchTableSnapshot applied_batch_table;
+  if (block.type != BlockType::kAppliedBatchTable ||
+      !applied_batch_table.ParseFromString(block.payload)) {
     return absl::DataLossError("the ledger file does not hold a ledger");
   }
-  for (const uint64_t hash : ledger.page_hashes()) {
+  for (const uint64_t hash : applied_batch_table.page_hashes()) {
     const std::string name = GetPageName(hash);
     if (std::ranges::find(file_names, name) == file_names.end()) {
       return MakeError(StatusCode::kDataLoss, "{} is missing", name);
@@ -64,10 +68,10 @@ Status LogFiles::ReadLedger(std::span<const std::string> file_names, LogContents
     if (HashBytes(page.payload) != hash) {
       return MakeError(StatusCode::kDataLoss, "the content of {} has another hash", name);
     }
-    ledger.add_pages(std::move(page.payload));
+    applied_batch_table.add_pages(std::move(page.payload));
     intact_page_names_.insert(name);
   }
-  contents.ledger = std::move(ledger);
+  contents.applied_batch_table = std::move(applied_batch_table);
   return OkStatus();
 }
 
@@ -118,25 +122,29 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
   return locations;
 }
 
-Status LogFiles::WriteLedgerFile(const std::string& name, BlockType type,
-                                 std::string_view payload) {
+Status LogFiles::WriteAppliedBatchTableFile(const std::string& name, BlockType type,
+                                            std::string_view payload) {
   ASSIGN_OR_RETURN(BlockWriter writer,
-                   BlockWriter::Create(directory_, kTemporaryLedgerName, kLedgerFormatVersion));
+                   BlockWriter::Create(directory_, kTemporaryAppliedBatchTableName,
+                                       kAppliedBatchTableFormatVersion));
   RETURN_IF_ERROR(writer.Append(type, payload).status());
   return writer.Publish(name);
 }
 
-Status LogFiles::StoreLedgerPage(std::string_view page) {
+Status LogFiles::StoreAppliedBatchTablePage(std::string_view page) {
   const std::string name = GetPageName(HashBytes(page));
   if (!intact_page_names_.insert(name).second) return OkStatus();
-  return WriteLedgerFile(name, BlockType::kLedgerPage, page);
+  return WriteAppliedBatchTableFile(name, BlockType::kAppliedBatchTablePage, page);
 }
 
-Status LogFiles::StoreLedger(const wire::LedgerSnapshot& ledger) {
+Status LogFiles::StoreAppliedBatchTable(
+    const wire::AppliedBatchTableSnapshot& applied_batch_table) {
   std::set<std::string> page_names;
-  for (const uint64_t hash : ledger.page_hashes()) page_names.insert(GetPageName(hash));
+  for (const uint64_t hash : applied_batch_table.page_hashes())
+    page_names.insert(GetPageName(hash));
   NEUROCUT_CHECK(std::ranges::includes(intact_page_names_, page_names));
-  RETURN_IF_ERROR(WriteLedgerFile(kLedgerName, BlockType::kLedger, ledger.SerializeAsString()));
+  RETURN_IF_ERROR(WriteAppliedBatchTableFile(kAppliedBatchTableName, BlockType::kAppliedBatchTable,
+                                             applied_batch_table.SerializeAsString()));
   intact_page_names_ = std::move(page_names);
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListFiles());
   for (const std::string& name : names) {
@@ -189,4 +197,4 @@ wire::Segment CopyWithoutRows(const wire::Segment& segment) {
   return copy;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

@@ -1,4 +1,5 @@
-// A controller's files: the training log and the ledger snapshot. All calls block on the disk.
+// A controller's files: the training log and the applied batch table snapshot. All calls block on
+// the disk.
 #pragma once
 
 #include <cstdint>
@@ -15,10 +16,10 @@
 #include "storage/block_file.h"
 #include "wire/log.pb.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 
 // A reader of format 1 would ignore the pages, and so forget applied batches.
-inline constexpr uint32_t kLedgerFormatVersion = 2;
+inline constexpr uint32_t kAppliedBatchTableFormatVersion = 2;
 
 struct LogLocation {
   uint64_t file_number = 0;
@@ -35,7 +36,7 @@ struct LogBlock {
 wire::Segment CopyWithoutRows(const wire::Segment& segment);
 
 struct LogContents {
-  std::optional<wire::LedgerSnapshot> ledger;  // With all its pages.
+  std::optional<wire::AppliedBatchTableSnapshot> applied_batch_table;  // With all its pages.
   std::vector<wire::Record> records;
   // The batches have no rows or labels here; ReadSegment returns those.
   std::vector<std::pair<wire::Segment, LogLocation>> segments;
@@ -48,16 +49,16 @@ struct LogContents {
 class LogFiles {
  public:
   // `directory` must outlive this object.
-  explicit LogFiles(Directory& directory) : directory_(directory) {}
+  explicit LogFiles(runtime::Directory& directory) : directory_(directory) {}
 
   // Call first. What it returns is durable, even if the last process never synced it.
   StatusOr<LogContents> Open();
   // Returns once all `blocks` are durable.
   StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks);
   // Writes nothing if the page is already stored.
-  Status StoreLedgerPage(std::string_view page);
-  // The pages that `ledger` names must be stored. Removes all others.
-  Status StoreLedger(const wire::LedgerSnapshot& ledger);
+  Status StoreAppliedBatchTablePage(std::string_view page);
+  // The pages that `applied_batch_table` names must be stored. Removes all others.
+  Status StoreAppliedBatchTable(const wire::AppliedBatchTableSnapshot& applied_batch_table);
   // Removes the files that hold nothing of `version` or later.
   Status RemoveBefore(Version version);
 
@@ -65,14 +66,15 @@ class LogFiles {
 
  private:
   Status ScanFile(uint64_t file_number, LogContents& contents);
-  Status ReadLedger(std::span<const std::string> file_names, LogContents& contents);
-  Status WriteLedgerFile(const std::string& name, BlockType type, std::string_view payload);
+  Status ReadAppliedBatchTable(std::span<const std::string> file_names, LogContents& contents);
+  Status WriteAppliedBatchTableFile(const std::string& name, BlockType type,
+                                    std::string_view payload);
 
-  Directory& directory_;
+  runtime::Directory& directory_;
   std::map<uint64_t, Version> newest_versions_;  // By file number.
   std::set<std::string> intact_page_names_;
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

@@ -8,7 +8,7 @@
 
 #include "base/files.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 bool IsIpAddress(const std::string& host) {
   in6_addr parsed{};
@@ -69,4 +69,4 @@ bool Address::IsLoopback() const {
   return host == "localhost";
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

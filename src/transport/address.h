@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 struct Address {
   std::string host;  // A host name, or an IPv4 or IPv6 address without brackets.
@@ -34,4 +34,4 @@ void EnableDualStack(int socket_descriptor);
 // Succeeds for an IP address, and for a name of letters, digits, '.', '-' and '_'.
 Status ValidateHost(const std::string& host);
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 constexpr size_t kMinBlockBytes = 1 << 10;
@@ -67,4 +67,4 @@ void ByteQueue::MoveToBlock(Block block) {
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

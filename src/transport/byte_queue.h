@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // A contiguous FIFO of bytes. An empty queue holds no memory: it returns its block to a small cache
 // of the calling thread, so that many idle connections share a few warm blocks. Not thread-safe.
@@ -42,4 +42,4 @@ class ByteQueue {
   size_t end_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -15,7 +15,7 @@
 #include "transport/address.h"
 #include "transport/openssl.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 using Bio = OpenSslPointer<BIO, BIO_free>;
@@ -243,4 +243,4 @@ StatusOr<TlsContext> TlsContext::CreateClient(const std::filesystem::path& autho
   return TlsContext(std::move(context));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

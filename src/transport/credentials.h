@@ -10,7 +10,7 @@
 
 struct ssl_ctx_st;
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // An ECDSA P-256 key and its certificate. Certificates are valid from the year 2000 until 10 years
 // after their creation, so that a wall clock that is behind does not split the cluster.
@@ -63,4 +63,4 @@ class TlsContext {
   std::shared_ptr<ssl_ctx_st> context_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -13,7 +13,7 @@
 #include "transport/frame.h"
 #include "transport/link_table.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 namespace asio = boost::asio;
@@ -48,7 +48,7 @@ class AsioEventLoop final : public EventLoop {
     return OkStatus();
   }
 
-  Status Run(Node& node) override {
+  Status Run(runtime::Node& node) override {
     NEUROCUT_CHECK(links_.has_value());
     node_ = &node;
     asio::signal_set signals(io_context_);
@@ -77,7 +77,7 @@ class AsioEventLoop final : public EventLoop {
     Post([] {});
   }
 
-  void Post(Callback callback) override {
+  void Post(runtime::Callback callback) override {
     std::unique_lock lock(mutex_);
     if (is_shut_down_) return;
     posted_.push_back(std::move(callback));
@@ -101,7 +101,7 @@ class AsioEventLoop final : public EventLoop {
   uint64_t GetSentByteCount() const override { return context_.counters.sent_bytes; }
 
   NodeId self() const override { return context_.options.self; }
-  const Topology& topology() const override { return context_.options.topology; }
+  const runtime::Topology& topology() const override { return context_.options.topology; }
   TimePoint GetTime() const override { return BootClock::now(); }
   uint64_t DrawRandomBits() override { return context_.random.DrawBits(); }
 
@@ -129,7 +129,7 @@ class AsioEventLoop final : public EventLoop {
     if (links_) links_->KeepConnected(peers);
   }
 
-  void RunJob(JobQueue queue, Callback job, Callback on_done) override {
+  void RunJob(runtime::JobQueue queue, runtime::Callback job, runtime::Callback on_done) override {
     if (!links_) return;
     std::optional<asio::thread_pool>& thread = job_threads_.at(static_cast<size_t>(queue));
     if (!thread) thread.emplace(1);
@@ -139,9 +139,9 @@ class AsioEventLoop final : public EventLoop {
     });
   }
 
-  void Log(Severity severity, std::string_view message) override {
-    context_.logger.log(severity == Severity::kInfo ? spdlog::level::info : spdlog::level::warn,
-                        message);
+  void Log(runtime::Severity severity, std::string_view message) override {
+    context_.logger.log(
+        severity == runtime::Severity::kInfo ? spdlog::level::info : spdlog::level::warn, message);
   }
 
   void Halt(Status error) override {
@@ -182,9 +182,9 @@ class AsioEventLoop final : public EventLoop {
 
   void HandleLocalEvents() {
     std::unique_lock lock(mutex_);
-    std::vector<Callback> callbacks = std::exchange(posted_, {});
+    std::vector<runtime::Callback> callbacks = std::exchange(posted_, {});
     lock.unlock();
-    for (Callback& callback : callbacks) {
+    for (runtime::Callback& callback : callbacks) {
       if (!is_halted_ && callback) callback();
     }
     for (const NodeId peer : std::exchange(context_.failed_peers, {})) {
@@ -207,7 +207,8 @@ class AsioEventLoop final : public EventLoop {
   void Shutdown() {
     links_.reset();
     for (std::optional<asio::thread_pool>& thread : job_threads_) thread.reset();
-    std::vector<Callback> discarded;  // Destroyed after the unlock: a destructor may call Post.
+    std::vector<runtime::Callback>
+        discarded;  // Destroyed after the unlock: a destructor may call Post.
     const std::lock_guard lock(mutex_);
     is_shut_down_ = true;
     discarded.swap(posted_);
@@ -217,7 +218,7 @@ class AsioEventLoop final : public EventLoop {
   asio::io_context io_context_{1};
   LinkContext context_;
   std::optional<LinkTable> links_;  // Empty after Shutdown.
-  Node* node_ = nullptr;
+  runtime::Node* node_ = nullptr;
   std::vector<wire::Envelope> local_messages_;
   asio::steady_timer timer_{io_context_};
   TimePoint timer_deadline_ = kDistantFuture;
@@ -228,7 +229,7 @@ class AsioEventLoop final : public EventLoop {
 
   std::atomic<bool> is_stopping_ = false;
   mutable std::mutex mutex_;  // Guards the members below.
-  std::vector<Callback> posted_;
+  std::vector<runtime::Callback> posted_;
   bool is_sleeping_ = false;
   bool is_shut_down_ = false;
   TransportCounters published_counters_;
@@ -259,4 +260,4 @@ StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(EventLoopOptions options)
   return loop;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

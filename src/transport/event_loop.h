@@ -12,11 +12,11 @@
 #include "transport/credentials.h"
 #include "transport/stream.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 struct EventLoopOptions {
   NodeId self;
-  Topology topology;
+  runtime::Topology topology;
   std::vector<Address> addresses;  // One for each node.
   Address listen_address;          // Port 0 picks a free port.
   std::optional<TlsFiles> tls;     // Required unless listen_address is loopback.
@@ -39,21 +39,21 @@ struct TransportCounters : StreamCounters {
 //
 // Environment methods may be called before Run, and afterwards only on the thread that calls Run.
 // The loop must outlive the Node and everything that uses io_context().
-class EventLoop : public Environment {
+class EventLoop : public runtime::Environment {
  public:
   // Loads the credentials, binds the listen address and raises the open file limit.
   static StatusOr<std::unique_ptr<EventLoop>> Create(EventLoopOptions options);
 
   // Runs `node` until Stop or a signal (OK) or Halt (its error). On return all links are closed and
   // no job is running. Call it once.
-  virtual Status Run(Node& node) = 0;
+  virtual Status Run(runtime::Node& node) = 0;
 
   // Thread-safe. If Run has not started yet, it returns at once.
   virtual void Stop() = 0;
 
   // Thread-safe. Runs `callback` on the node's thread, in order, followed by Node::Advance. Makes
   // no system call while the loop is awake. Once Run ends, callbacks are destroyed without a call.
-  virtual void Post(Callback callback) = 0;
+  virtual void Post(runtime::Callback callback) = 0;
 
   // Thread-safe. `addresses` has one entry for each node. A dial to an old address is closed.
   virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
@@ -68,4 +68,4 @@ class EventLoop : public Environment {
   virtual TransportCounters GetCounters() const = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 using google::protobuf::FieldDescriptor;
@@ -136,4 +136,4 @@ Status MessageAssembler::AppendFieldBytes(const wire::Fragment& fragment, Messag
   return OkStatus();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "wire/messages.pb.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // Calls `on_fragment` with envelopes that hold a Fragment. Each has at most `max_data_bytes` of
 // data, except that the numeric fields of one submessage stay together.
@@ -36,4 +36,4 @@ class MessageAssembler {
   std::string field_bytes_;  // The received prefix of a bytes field.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 #include "transport/fragments.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 constexpr size_t kFragmentDataBytes = 1 << 20;
@@ -60,4 +60,4 @@ StatusOr<std::optional<std::string_view>> ParseFrame(std::string_view& input,
   return payload;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -11,7 +11,7 @@
 #include "base/status.h"
 #include "wire/messages.pb.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 inline constexpr size_t kMaxFrameBytes = 512 << 20;
 inline constexpr size_t kMaxHandshakeBytes = 1 << 10;
@@ -27,4 +27,4 @@ std::string EncodeMessageFrames(const wire::Envelope& message, bool has_checksum
 StatusOr<std::optional<std::string_view>> ParseFrame(std::string_view& input,
                                                      size_t max_payload_bytes, bool has_checksum);
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -4,7 +4,7 @@
 
 #include "transport/frame.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 constexpr Duration kMinBackoff = 20ms;
@@ -89,7 +89,7 @@ bool Link::DialIfKeptConnected() {
 // take a retransmission timeout. No pass should wait for that.
 bool Link::WarmUpIfKeptConnected() {
   if (!is_kept_connected_ || state_ != State::kOpen || std::exchange(is_warm_, true) ||
-      context_.options.topology.GetRole(peer_) != Role::kServer ||
+      context_.options.topology.GetRole(peer_) != runtime::Role::kServer ||
       context_.options.addresses[peer_.value()].IsLoopback()) {
     return false;
   }
@@ -237,4 +237,4 @@ void Link::CheckHealth(TimePoint now) {
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

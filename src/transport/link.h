@@ -8,7 +8,7 @@
 #include "transport/fragments.h"
 #include "transport/link_context.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // The connection to one peer, used in both directions, and the frames that wait for it. Frames
 // leave only after both handshakes, so a dial can be abandoned without losing any. Not thread-safe.
@@ -80,4 +80,4 @@ class Link {
   TimePoint unacknowledged_since_ = kDistantFuture;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

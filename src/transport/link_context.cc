@@ -7,10 +7,10 @@
 #include "transport/frame.h"
 #include "wire/protocol_version.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
-std::string DescribeShape(const Topology& topology) {
+std::string DescribeShape(const runtime::Topology& topology) {
   return fmt::format("{} partitions, {} replicas, {} controllers, {} gateways",
                      topology.partition_count, topology.replica_count, topology.controller_count,
                      topology.gateway_count);
@@ -38,7 +38,7 @@ LinkContext::LinkContext(boost::asio::io_context& io_context, EventLoopOptions o
 void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status& refusal) {
   wire::Handshake handshake;
   handshake.set_protocol_version(kProtocolVersion);
-  handshake.set_arithmetic_version(kArithmeticVersion);
+  handshake.set_arithmetic_version(model::kArithmeticVersion);
   handshake.set_cluster_id(options.cluster_id);
   handshake.set_model_fingerprint(options.model_fingerprint);
   handshake.set_topology_shape(DescribeShape(options.topology));
@@ -70,7 +70,7 @@ Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stre
   RETURN_IF_ERROR(ExpectEqual("protocol version", handshake.protocol_version(), kProtocolVersion));
   RETURN_IF_ERROR(ExpectEqual("cluster id", handshake.cluster_id(), options.cluster_id));
   RETURN_IF_ERROR(
-      ExpectEqual("arithmetic version", handshake.arithmetic_version(), kArithmeticVersion));
+      ExpectEqual("arithmetic version", handshake.arithmetic_version(), model::kArithmeticVersion));
   RETURN_IF_ERROR(
       ExpectEqual("model fingerprint", handshake.model_fingerprint(), options.model_fingerprint));
   RETURN_IF_ERROR(
@@ -92,4 +92,4 @@ void LinkContext::LogWarning(std::string_view message) {
   logger.warn(message);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -11,7 +11,7 @@
 #include "transport/event_loop.h"
 #include "transport/handshake.pb.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 inline constexpr Duration kHandshakeTimeout = 10s;
 
@@ -46,4 +46,4 @@ struct LinkContext {
   std::vector<NodeId> unflushed_peers;  // Their links have new output.
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

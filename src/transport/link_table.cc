@@ -1,6 +1,6 @@
 #include "transport/link_table.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 constexpr size_t kMaxDialsPerCheck = 32;
@@ -130,4 +130,4 @@ void LinkTable::LogRefusal(const Stream& stream, const Status& cause) {
                                   stream.peer_address().ToString(), GetMessage(cause)));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

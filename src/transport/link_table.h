@@ -6,7 +6,7 @@
 
 #include "transport/link.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // All links of one node, and the accepted connections that belong to no link yet. Not thread-safe.
 class LinkTable {
@@ -41,4 +41,4 @@ class LinkTable {
   size_t dial_cursor_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

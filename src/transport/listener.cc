@@ -6,7 +6,7 @@
 
 #include "transport/stream.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 namespace asio = boost::asio;
@@ -106,4 +106,4 @@ StatusOr<std::unique_ptr<Listener>> Listener::Open(asio::io_context& io_context,
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -6,7 +6,7 @@
 #include <optional>
 #include <thread>
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 namespace asio = boost::asio;
@@ -101,4 +101,4 @@ void ResolveAddress(asio::io_context& io_context, const Address& address,
   asio::use_service<NameResolver>(io_context).AddRequest(address, std::move(handler));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "transport/address.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 using LookupResult = StatusOr<std::vector<boost::asio::ip::tcp::endpoint>>;
 using LookupHandler = std::move_only_function<void(const LookupResult&)>;
@@ -25,4 +25,4 @@ using LookupHandler = std::move_only_function<void(const LookupResult&)>;
 void ResolveAddress(boost::asio::io_context& io_context, const Address& address,
                     std::weak_ptr<LookupHandler> handler);
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 template <auto kFree>
 struct OpenSslDeleter {
@@ -31,4 +31,4 @@ inline Status TakeOpenSslError(StatusCode code, std::string_view context) {
   return MakeError(code, "{}: {}", context, reason != nullptr ? reason : "unknown OpenSSL error");
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

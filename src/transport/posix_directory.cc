@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <utility>
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 using Path = std::filesystem::path;
@@ -64,7 +64,7 @@ Status CreateDirectoryDurably(const Path& path) {
   return SyncDirectory(path.parent_path());
 }
 
-class PosixWritableFile final : public WritableFile {
+class PosixWritableFile final : public runtime::WritableFile {
  public:
   explicit PosixWritableFile(OpenFile file) : file_(std::move(file)) {}
 
@@ -103,7 +103,7 @@ class PosixWritableFile final : public WritableFile {
   Status error_;
 };
 
-class PosixDirectory final : public Directory {
+class PosixDirectory final : public runtime::Directory {
  public:
   explicit PosixDirectory(Path path) : path_(std::move(path)) {}
 
@@ -139,7 +139,7 @@ class PosixDirectory final : public Directory {
     return bytes;
   }
 
-  StatusOr<std::unique_ptr<WritableFile>> CreateFile(const std::string& name) override {
+  StatusOr<std::unique_ptr<runtime::WritableFile>> CreateFile(const std::string& name) override {
     // A new inode, so that an open handle to the old file cannot write into this one.
     RETURN_IF_ERROR(RemoveFile(name));
     ASSIGN_OR_RETURN(OpenFile file, Open(name, O_WRONLY | O_CREAT | O_EXCL));
@@ -187,7 +187,8 @@ class PosixDirectory final : public Directory {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Directory>> OpenPosixDirectory(const std::filesystem::path& path) {
+StatusOr<std::unique_ptr<runtime::Directory>> OpenPosixDirectory(
+    const std::filesystem::path& path) {
   std::error_code error;
   const Path absolute_path = std::filesystem::absolute(path, error);
   if (error) return MakeFileError("resolve", path, error.value());
@@ -202,4 +203,4 @@ StatusOr<std::unique_ptr<Directory>> OpenPosixDirectory(const std::filesystem::p
   return std::make_unique<PosixDirectory>(absolute_path);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -16,7 +16,7 @@
 #include "transport/name_resolver.h"
 #include "transport/tls_session.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 namespace asio = boost::asio;
@@ -390,4 +390,4 @@ std::unique_ptr<Stream> Stream::Adopt(asio::io_context& io_context, int descript
   return std::make_unique<SocketStream>(std::move(connection));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

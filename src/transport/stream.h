@@ -22,7 +22,7 @@ namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
 }
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // Bytes are counted on the wire, so they include TLS overhead.
 struct StreamCounters {
@@ -128,4 +128,4 @@ class Listener {
   virtual const Address& address() const = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

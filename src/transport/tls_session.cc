@@ -4,7 +4,7 @@
 
 #include "transport/address.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 TlsSession::TlsSession(const TlsContext& context, Side side, ByteQueue& output)
     : output_(output), ssl_(SSL_new(context.native_handle())) {
@@ -101,4 +101,4 @@ int TlsSession::WriteCiphertext(BIO* bio, const char* data, size_t size, size_t*
   return 1;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

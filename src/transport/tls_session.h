@@ -10,7 +10,7 @@
 #include "transport/credentials.h"
 #include "transport/openssl.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 // One TLS connection as a transformation of buffers, with no I/O. Not thread-safe. After an error
 // it must not be used again, and the output may end with an alert for the peer.
@@ -50,4 +50,4 @@ class TlsSession {
   OpenSslPointer<SSL, SSL_free> ssl_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 using ::testing::ElementsAre;
@@ -82,4 +82,4 @@ TEST(ClusterFileTest, LayoutIdIgnoresAddressesOnly) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::cluster

@@ -4,7 +4,7 @@
 
 #include "tests/support/temporary_directory.h"
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 using testing::HasSubstr;
@@ -25,11 +25,12 @@ TEST_F(TokenFilesTest, RefusesATokenThatIsCommentedOut) {
 
 TEST_F(TokenFilesTest, TokenInTwoFilesHasBothRights) {
   for (const char* name : {"score.token", "train.token"}) directory_.WriteFile(name, token_);
-  const Rights rights =
-      AccessPolicy(ReadTokens(directory_.path()).value()).Authenticate("Bearer " + token_).value();
+  const api::Rights rights = api::AccessPolicy(ReadTokens(directory_.path()).value())
+                                 .Authenticate("Bearer " + token_)
+                                 .value();
   EXPECT_TRUE(rights.can_score && rights.can_train);
   EXPECT_FALSE(rights.can_monitor || rights.is_admin);
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::cluster

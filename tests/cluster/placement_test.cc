@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-namespace neurocut {
+namespace neurocut::cluster {
 namespace {
 
 using ::testing::HasSubstr;
@@ -38,7 +38,7 @@ TEST(HostsFileTest, ReadsAttributesAndSkipsComments) {
   ASSERT_EQ(entries.size(), 2);
   EXPECT_EQ(entries[0].zone, "east");
   EXPECT_EQ(entries[0].role, std::nullopt);
-  EXPECT_EQ(entries[1].role, Role::kGateway);
+  EXPECT_EQ(entries[1].role, runtime::Role::kGateway);
   EXPECT_EQ(entries[1].memory_bytes, 3U << 29);
   EXPECT_EQ(entries[1].core_count, 8);
 }
@@ -102,13 +102,13 @@ TEST(PlacementTest, LargeClusterHasOneNodeOnEachHost) {
   const ClusterConfig config =
       PlaceNodes(kStandInModel, entries, {{.replica_count = 2}, 4 * kGigabyte}).value().config;
   EXPECT_EQ(config.partition_count, 20);
-  EXPECT_EQ(config.CountNodes(Role::kController), 5);
+  EXPECT_EQ(config.CountNodes(runtime::Role::kController), 5);
   EXPECT_EQ(config.nodes[config.FindNode("gateway-0")->value()].host, "h20");
   std::set<std::string> hosts;
   std::map<std::string, int> controller_counts;
   for (const NodeConfig& node : config.nodes) {
     hosts.insert(node.host);
-    if (node.role == Role::kController) ++controller_counts[node.zone];
+    if (node.role == runtime::Role::kController) ++controller_counts[node.zone];
     EXPECT_THAT(node.ListPorts(), testing::Each(testing::Lt(16384)));
   }
   EXPECT_EQ(hosts.size(), 47);
@@ -132,7 +132,7 @@ TEST(PlacementTest, EveryGroupGetsItsShareOfEachZoneAndHost) {
     config.cluster_id = "c1";
     config.credentials_path = "credentials";
     RC_ASSERT(ValidateClusterConfig(config).ok());
-    const Topology topology = BuildTopology(config);
+    const runtime::Topology topology = BuildTopology(config);
     std::map<std::string, std::vector<int>> counts;
     for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
       const NodeConfig& node = config.nodes[server.value()];
@@ -158,12 +158,12 @@ TEST(PlacementTest, NoHostGetsAMajorityOfTheControllersInUnevenZones) {
         PlaceNodes({1000, 10'000}, entries, {.host_memory_bytes = 1 << 30}).value().config;
     std::map<std::string, uint32_t> controller_counts;
     for (const NodeConfig& node : config.nodes) {
-      if (node.role != Role::kController) continue;
-      EXPECT_LE(++controller_counts[node.host], config.CountNodes(Role::kController) / 2)
+      if (node.role != runtime::Role::kController) continue;
+      EXPECT_LE(++controller_counts[node.host], config.CountNodes(runtime::Role::kController) / 2)
           << host_count << " hosts";
     }
   }
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::cluster

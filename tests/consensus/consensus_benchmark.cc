@@ -7,7 +7,7 @@
 
 #include "tests/consensus/test_cluster.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 constexpr size_t kValueBytes = 2000;
@@ -55,7 +55,7 @@ class Benchmark {
 
  private:
   void Commit(uint32_t index) {
-    StatusOr<RegisterValue> result;
+    StatusOr<runtime::RegisterValue> result;
     while (!result.ok()) {
       result = cluster_.CompareAndSwap(index, revision_, std::string(kValueBytes, 'x'));
     }
@@ -106,10 +106,10 @@ class Benchmark {
 };
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus
 
 int main(int argc, char** argv) {
-  neurocut::Benchmark benchmark(argc > 1 ? std::max(3, std::atoi(argv[1])) : 3);
+  neurocut::consensus::Benchmark benchmark(argc > 1 ? std::max(3, std::atoi(argv[1])) : 3);
   for (int count = argc > 2 ? std::atoi(argv[2]) : 5; count > 0; --count) benchmark.RunRound();
   benchmark.PrintSamples();
 }

@@ -11,7 +11,7 @@
 #include "consensus/naming.h"
 #include "tests/consensus/test_cluster.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 namespace fs = std::filesystem;
@@ -112,4 +112,4 @@ TEST(MemberStorageTest, DistinguishesMissingFilesFromAnEmptyDisk) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -8,7 +8,7 @@
 
 #include "tests/consensus/test_cluster.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 namespace fs = std::filesystem;
@@ -39,9 +39,9 @@ TEST(EtcdConsensusTest, SwapsAndKeepsTheValueAcrossRestartsOfOneController) {
   EXPECT_THAT(cluster.Read(0), IsSequenceValue(3));
 
   const auto swap = [&](int64_t expected_revision, const std::string& bytes) {
-    StatusOr<RegisterValue> result;
+    StatusOr<runtime::RegisterValue> result;
     WaitUntil([&] { return (result = cluster.CompareAndSwap(0, expected_revision, bytes)).ok(); });
-    return result.value_or(RegisterValue());
+    return result.value_or(runtime::RegisterValue());
   };
   for (const int64_t wrong_revision : {0, 2, 4}) {
     EXPECT_THAT(swap(wrong_revision, "x"), IsSequenceValue(3));
@@ -274,4 +274,4 @@ TEST(EtcdConsensusTest, RepairsOneDamagedDiskAndRefusesTwo) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus

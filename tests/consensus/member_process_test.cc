@@ -9,7 +9,7 @@
 
 #include "tests/consensus/test_cluster.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 namespace fs = std::filesystem;
@@ -80,4 +80,4 @@ TEST_F(MemberProcessTest, AcceptsOnlyEtcdVersionsWhoseFilesTheGateReads) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "tests/consensus/test_cluster.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 uint64_t GetSetting(const char* name, uint64_t default_value) {
@@ -121,4 +121,4 @@ TEST_P(RandomFaultsTest, LosesNoAcknowledgedWrite) {
 INSTANTIATE_TEST_SUITE_P(ControllerCounts, RandomFaultsTest, testing::Values(3, 5));
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus

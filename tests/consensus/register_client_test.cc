@@ -7,7 +7,7 @@
 
 #include "transport/stream.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 constexpr uint64_t kMemberId = 7;
@@ -15,9 +15,9 @@ constexpr uint64_t kMemberId = 7;
 class RegisterClientTest : public testing::Test {
  protected:
   // The first call times out. Only its first attempt gets a reply, during the second call.
-  StatusOr<RegisterValue> SwapAfterTimeout(const RegisterValue& first,
-                                           const RegisterValue& second) {
-    listener_->Start([this](std::unique_ptr<Stream> stream) {
+  StatusOr<runtime::RegisterValue> SwapAfterTimeout(const runtime::RegisterValue& first,
+                                                    const runtime::RegisterValue& second) {
+    listener_->Start([this](std::unique_ptr<transport::Stream> stream) {
       stream->Start({.on_data =
                          [this](std::string_view input) {
                            has_request_ = true;
@@ -46,27 +46,28 @@ class RegisterClientTest : public testing::Test {
   }
 
  private:
-  void StartSwap(const RegisterValue& arguments) {
-    client_.CompareAndSwap(arguments.revision, arguments.bytes,
-                           [this](StatusOr<RegisterValue> result) { result_ = std::move(result); });
+  void StartSwap(const runtime::RegisterValue& arguments) {
+    client_.CompareAndSwap(
+        arguments.revision, arguments.bytes,
+        [this](StatusOr<runtime::RegisterValue> result) { result_ = std::move(result); });
   }
 
-  StatusOr<RegisterValue> ExpireAttempts() {
+  StatusOr<runtime::RegisterValue> ExpireAttempts() {
     for (TimePoint time = BootClock::now(); !result_;) time = client_.Advance(time);
     return *std::exchange(result_, std::nullopt);
   }
 
   boost::asio::io_context io_context_;
-  std::unique_ptr<Listener> listener_ =
-      Listener::Open(io_context_, {"127.0.0.1", 0}, std::nullopt).value();
-  std::vector<std::unique_ptr<Stream>> streams_;
+  std::unique_ptr<transport::Listener> listener_ =
+      transport::Listener::Open(io_context_, {"127.0.0.1", 0}, std::nullopt).value();
+  std::vector<std::unique_ptr<transport::Stream>> streams_;
   bool has_request_ = false;
   RegisterClient client_{io_context_, std::nullopt};
-  std::optional<StatusOr<RegisterValue>> result_;
+  std::optional<StatusOr<runtime::RegisterValue>> result_;
 };
 
 TEST_F(RegisterClientTest, LateReplyCompletesTheRetryOfAWrite) {
-  const StatusOr<RegisterValue> result = SwapAfterTimeout({5, "a"}, {5, "a"});
+  const StatusOr<runtime::RegisterValue> result = SwapAfterTimeout({5, "a"}, {5, "a"});
   ASSERT_TRUE(result.ok()) << result.status();
   EXPECT_EQ(result->revision, 6);
   EXPECT_EQ(result->bytes, "a");
@@ -77,9 +78,9 @@ TEST_F(RegisterClientTest, LateReplyDoesNotCompleteAnotherWrite) {
 }
 
 TEST_F(RegisterClientTest, LateReplyDoesNotCompleteALaterRead) {
-  const RegisterValue read{ConsensusRegister::kImpossibleRevision, ""};
+  const runtime::RegisterValue read{runtime::ConsensusRegister::kImpossibleRevision, ""};
   EXPECT_FALSE(SwapAfterTimeout(read, read).ok());
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus

@@ -7,17 +7,18 @@
 #include "consensus/member_storage.h"
 #include "tests/consensus/test_cluster.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 using testing::HasSubstr;
 
 // Returns what the server sends in reply to GET /version, until it closes the connection.
-std::string FetchVersion(const Address& address, const std::optional<TlsContext>& tls) {
+std::string FetchVersion(const transport::Address& address,
+                         const std::optional<transport::TlsContext>& tls) {
   if (tls) SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   boost::asio::io_context io_context;
   std::string response;
-  const auto stream = Stream::Connect(io_context, address, {.tls = tls});
+  const auto stream = transport::Stream::Connect(io_context, address, {.tls = tls});
   stream->Start({.on_data =
                      [&](std::string_view input) {
                        response += input;
@@ -39,14 +40,15 @@ TEST(EtcdSecurityTest, BothPortsRequireACertificateOfTheAuthority) {
   ASSERT_TRUE(cluster.WaitForVoters());
   EXPECT_EQ(cluster.WriteSequence(1, 3), 3);
 
-  const TlsFiles files = *cluster.options().tls;
-  TlsFiles foreign_files = CreateTlsFiles(cluster.root(), "foreign");
+  const transport::TlsFiles files = *cluster.options().tls;
+  transport::TlsFiles foreign_files = CreateTlsFiles(cluster.root(), "foreign");
   foreign_files.authority = files.authority;
-  Address address = cluster.options().addresses[0];
+  transport::Address address = cluster.options().addresses[0];
   for (int count = 0; count < kEtcdPortCount; ++count, ++address.port) {
-    EXPECT_THAT(FetchVersion(address, *TlsContext::CreateMutual(files)), HasSubstr("etcdserver"));
-    EXPECT_EQ(FetchVersion(address, *TlsContext::CreateMutual(foreign_files)), "");
-    EXPECT_EQ(FetchVersion(address, *TlsContext::CreateClient(files.authority)), "");
+    EXPECT_THAT(FetchVersion(address, *transport::TlsContext::CreateMutual(files)),
+                HasSubstr("etcdserver"));
+    EXPECT_EQ(FetchVersion(address, *transport::TlsContext::CreateMutual(foreign_files)), "");
+    EXPECT_EQ(FetchVersion(address, *transport::TlsContext::CreateClient(files.authority)), "");
     EXPECT_THAT(FetchVersion(address, std::nullopt), Not(HasSubstr("etcdserver")));
   }
 }
@@ -54,7 +56,7 @@ TEST(EtcdSecurityTest, BothPortsRequireACertificateOfTheAuthority) {
 // The loop never runs, so no process starts and no address is contacted.
 TEST(EtcdSecurityTest, RefusesUnsafeOptions) {
   TestCluster cluster(1);
-  const auto loop = EventLoop::Create(
+  const auto loop = transport::EventLoop::Create(
       {.topology = {.partition_count = 0, .gateway_count = 0, .names = {"controller"}},
        .addresses = {{"127.0.0.1", 0}},
        .listen_address = {"127.0.0.1", 0}});
@@ -82,4 +84,4 @@ TEST(EtcdSecurityTest, RefusesUnsafeOptions) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::consensus

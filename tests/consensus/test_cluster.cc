@@ -8,7 +8,7 @@
 #include <future>
 #include <thread>
 
-namespace neurocut {
+namespace neurocut::consensus {
 namespace {
 
 namespace fs = std::filesystem;
@@ -24,11 +24,12 @@ Value GetOrAbort(StatusOr<Value> result) {
   return *std::move(result);
 }
 
-TlsFiles WriteTlsFiles(const fs::path& directory, const Credential& authority,
-                       const std::string& name, const std::vector<std::string>& hosts) {
-  const Credential credential = GetOrAbort(IssueNodeCertificate(authority, name, hosts));
-  TlsFiles files{directory / (name + ".ca"), directory / (name + ".crt"),
-                 directory / (name + ".key")};
+transport::TlsFiles WriteTlsFiles(const fs::path& directory, const transport::Credential& authority,
+                                  const std::string& name, const std::vector<std::string>& hosts) {
+  const transport::Credential credential =
+      GetOrAbort(transport::IssueNodeCertificate(authority, name, hosts));
+  transport::TlsFiles files{directory / (name + ".ca"), directory / (name + ".crt"),
+                            directory / (name + ".key")};
   std::ofstream(files.authority) << authority.certificate_pem;
   std::ofstream(files.certificate) << credential.certificate_pem;
   std::ofstream(files.key) << credential.key_pem;
@@ -46,14 +47,17 @@ bool WaitUntil(const std::function<bool()>& condition, Duration timeout) {
   return true;
 }
 
-TlsFiles CreateTlsFiles(const fs::path& directory, const std::string& name) {
-  return WriteTlsFiles(directory, GetOrAbort(CreateCertificateAuthority(name)), name, {});
+transport::TlsFiles CreateTlsFiles(const fs::path& directory, const std::string& name) {
+  return WriteTlsFiles(directory, GetOrAbort(transport::CreateCertificateAuthority(name)), name,
+                       {});
 }
 
-class TestCluster::Controller : private Node {
+class TestCluster::Controller : private runtime::Node {
  public:
-  Controller(EventLoopOptions loop_options, EtcdOptions options, std::atomic<bool>* cut_senders)
-      : cut_senders_(cut_senders), loop_(GetOrAbort(EventLoop::Create(std::move(loop_options)))) {
+  Controller(transport::EventLoopOptions loop_options, EtcdOptions options,
+             std::atomic<bool>* cut_senders)
+      : cut_senders_(cut_senders),
+        loop_(GetOrAbort(transport::EventLoop::Create(std::move(loop_options)))) {
     thread_ = std::thread([this, options = std::move(options)] {
       consensus_ = GetOrAbort(EtcdConsensus::Create(*loop_, options));
       EXPECT_TRUE(loop_->Run(*this).ok());
@@ -75,9 +79,9 @@ class TestCluster::Controller : private Node {
     return result.get();
   }
 
-  std::future<StatusOr<RegisterValue>> StartSwap(int64_t expected_revision,
-                                                 const std::string& bytes) {
-    std::promise<StatusOr<RegisterValue>> promise;
+  std::future<StatusOr<runtime::RegisterValue>> StartSwap(int64_t expected_revision,
+                                                          const std::string& bytes) {
+    std::promise<StatusOr<runtime::RegisterValue>> promise;
     auto result = promise.get_future();
     loop_->Post([=, this, promise = std::move(promise)]() mutable {
       consensus_->CompareAndSwap(expected_revision, bytes,
@@ -88,7 +92,7 @@ class TestCluster::Controller : private Node {
     return result;
   }
 
-  EventLoop& loop() { return *loop_; }
+  transport::EventLoop& loop() { return *loop_; }
 
  private:
   void HandleMessage(NodeId sender, wire::Envelope& message) override {
@@ -99,7 +103,7 @@ class TestCluster::Controller : private Node {
   TimePoint Advance() override { return consensus_->Advance(); }
 
   std::atomic<bool>* cut_senders_;
-  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<transport::EventLoop> loop_;
   std::unique_ptr<EtcdConsensus> consensus_;
   std::thread thread_;
 };
@@ -116,8 +120,8 @@ TestCluster::TestCluster(uint32_t controller_count, bool use_tls)
     hosts.push_back(options_.addresses.back().host);
   }
   if (use_tls) {
-    options_.tls =
-        WriteTlsFiles(root_, GetOrAbort(CreateCertificateAuthority("cluster")), "member", hosts);
+    options_.tls = WriteTlsFiles(
+        root_, GetOrAbort(transport::CreateCertificateAuthority("cluster")), "member", hosts);
   }
 }
 
@@ -126,35 +130,35 @@ TestCluster::~TestCluster() {
   fs::remove_all(root_);
 }
 
-Address TestCluster::AllocateAddress() {
+transport::Address TestCluster::AllocateAddress() {
   const int pid = getpid();
   return {fmt::format("127.{}.{}.{}", 1 + pid / 256 % 254, pid % 256, 1 + address_count_++ % 254),
           kEtcdPort};
 }
 
-std::vector<Address> TestCluster::ListNodeAddresses() const {
-  std::vector<Address> addresses = options_.addresses;
-  for (Address& address : addresses) address.port = kNodePort;
+std::vector<transport::Address> TestCluster::ListNodeAddresses() const {
+  std::vector<transport::Address> addresses = options_.addresses;
+  for (transport::Address& address : addresses) address.port = kNodePort;
   return addresses;
 }
 
 fs::path TestCluster::GetDirectory(uint32_t index) const { return root_ / std::to_string(index); }
 
 void TestCluster::Start(uint32_t index) {
-  Topology topology{.partition_count = 0, .controller_count = size(), .gateway_count = 0};
+  runtime::Topology topology{.partition_count = 0, .controller_count = size(), .gateway_count = 0};
   for (uint32_t each = 0; each < size(); ++each) topology.names.push_back(fmt::format("c{}", each));
   EtcdOptions options = options_;
   options.data_directory = GetDirectory(index);
   options.listen_host = options.addresses[index].host;
   const std::lock_guard lock(mutex_);
-  controllers_[index] =
-      std::make_unique<Controller>(EventLoopOptions{.self = topology.GetController(index),
-                                                    .topology = topology,
-                                                    .addresses = ListNodeAddresses(),
-                                                    .listen_address = ListNodeAddresses()[index],
-                                                    .cluster_id = options.cluster_id,
-                                                    .stop_on_signals = false},
-                                   options, &cut_links_[size_t{index} * size()]);
+  controllers_[index] = std::make_unique<Controller>(
+      transport::EventLoopOptions{.self = topology.GetController(index),
+                                  .topology = topology,
+                                  .addresses = ListNodeAddresses(),
+                                  .listen_address = ListNodeAddresses()[index],
+                                  .cluster_id = options.cluster_id,
+                                  .stop_on_signals = false},
+      options, &cut_links_[size_t{index} * size()]);
 }
 
 void TestCluster::StartAll() {
@@ -231,8 +235,9 @@ bool TestCluster::WaitForState(uint32_t index, const std::string& text) {
   return WaitUntil([&] { return DescribeState(index).contains(text); });
 }
 
-StatusOr<RegisterValue> TestCluster::CompareAndSwap(uint32_t index, int64_t expected_revision,
-                                                    const std::string& bytes) {
+StatusOr<runtime::RegisterValue> TestCluster::CompareAndSwap(uint32_t index,
+                                                             int64_t expected_revision,
+                                                             const std::string& bytes) {
   std::unique_lock lock(mutex_);
   if (!IsRunning(index)) return absl::UnavailableError("the controller is not running");
   auto result = controllers_[index]->StartSwap(expected_revision, bytes);
@@ -244,16 +249,16 @@ StatusOr<RegisterValue> TestCluster::CompareAndSwap(uint32_t index, int64_t expe
   }
 }
 
-RegisterValue TestCluster::SwapUntilKnown(uint32_t index, int64_t expected_revision,
-                                          const std::string& bytes) {
-  StatusOr<RegisterValue> result;
+runtime::RegisterValue TestCluster::SwapUntilKnown(uint32_t index, int64_t expected_revision,
+                                                   const std::string& bytes) {
+  StatusOr<runtime::RegisterValue> result;
   WaitUntil([&] { return (result = CompareAndSwap(index, expected_revision, bytes)).ok(); });
   EXPECT_TRUE(result.ok()) << result.status() << "; " << DescribeState(index);
-  return result.value_or(RegisterValue{.revision = -1});
+  return result.value_or(runtime::RegisterValue{.revision = -1});
 }
 
-RegisterValue TestCluster::Read(uint32_t index) {
-  return SwapUntilKnown(index, ConsensusRegister::kImpossibleRevision, "");
+runtime::RegisterValue TestCluster::Read(uint32_t index) {
+  return SwapUntilKnown(index, runtime::ConsensusRegister::kImpossibleRevision, "");
 }
 
 int64_t TestCluster::WriteSequence(uint32_t index, int count) {
@@ -264,4 +269,4 @@ int64_t TestCluster::WriteSequence(uint32_t index, int count) {
   return revision;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

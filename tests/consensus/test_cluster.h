@@ -14,7 +14,7 @@
 
 #include "consensus/etcd_consensus.h"
 
-namespace neurocut {
+namespace neurocut::consensus {
 
 // Polls `condition`, and returns false if it does not hold within `timeout`.
 bool WaitUntil(const std::function<bool()>& condition, Duration timeout = 90s);
@@ -54,19 +54,20 @@ class TestCluster {
   bool WaitForVoters();
   bool WaitForState(uint32_t index, const std::string& text);
 
-  StatusOr<RegisterValue> CompareAndSwap(uint32_t index, int64_t expected_revision,
-                                         const std::string& bytes);
+  StatusOr<runtime::RegisterValue> CompareAndSwap(uint32_t index, int64_t expected_revision,
+                                                  const std::string& bytes);
   // Retries until the outcome is known. Reports a test failure after a timeout.
-  RegisterValue Read(uint32_t index);
+  runtime::RegisterValue Read(uint32_t index);
   // Writes `count` values, each of which is its revision as text, and returns the last revision.
   int64_t WriteSequence(uint32_t index, int count);
 
  private:
   class Controller;
 
-  RegisterValue SwapUntilKnown(uint32_t index, int64_t expected_revision, const std::string& bytes);
-  Address AllocateAddress();
-  std::vector<Address> ListNodeAddresses() const;
+  runtime::RegisterValue SwapUntilKnown(uint32_t index, int64_t expected_revision,
+                                        const std::string& bytes);
+  transport::Address AllocateAddress();
+  std::vector<transport::Address> ListNodeAddresses() const;
 
   std::filesystem::path root_;
   EtcdOptions options_;
@@ -77,6 +78,6 @@ class TestCluster {
 };
 
 // Writes a new authority and a certificate for `name` into `directory`.
-TlsFiles CreateTlsFiles(const std::filesystem::path& directory, const std::string& name);
+transport::TlsFiles CreateTlsFiles(const std::filesystem::path& directory, const std::string& name);
 
-}  // namespace neurocut
+}  // namespace neurocut::consensus

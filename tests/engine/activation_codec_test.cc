@@ -14,14 +14,14 @@ namespace {
 constexpr float kCap = 1024;
 constexpr uint32_t kRowCount = 150;
 
-using Records = std::vector<std::tuple<uint32_t, NeuronId, float>>;
+using Records = std::vector<std::tuple<uint32_t, model::NeuronId, float>>;
 
 Records DecodeRecords(std::string_view payload) {
   RowLists<Source> sources;
   ThreadPool threads(3);
   EXPECT_TRUE(DecodeActivations(std::array{StageInput{.payload = payload}},
-                                {.begin = 0, .end = kMaxNeuronCount}, kCap, kRowCount, sources,
-                                threads)
+                                {.begin = 0, .end = model::kMaxNeuronCount}, kCap, kRowCount,
+                                sources, threads)
                   .ok());
   Records records;
   for (const Source& source : sources.items) {
@@ -33,7 +33,8 @@ Records DecodeRecords(std::string_view payload) {
 // Each width of the two codes is equally likely.
 std::vector<ActivationRecord> DrawRecords(Random& random) {
   const auto cap_bits = std::bit_cast<uint32_t>(kCap);
-  const uint64_t neuron_count = std::min(uint64_t{1} << random.DrawBelow(33), kMaxNeuronCount);
+  const uint64_t neuron_count =
+      std::min(uint64_t{1} << random.DrawBelow(33), model::kMaxNeuronCount);
   const uint32_t value_count = std::min(1U << random.DrawBelow(32), cap_bits);
   std::vector<ActivationRecord> records(random.DrawBelow(200));
   for (auto& [row, neuron, activation] : records) {
@@ -88,8 +89,8 @@ TEST(ActivationCodecTest, GroupsManyPayloadsByRowOnSeveralThreads) {
       inputs.push_back({PartitionId(inputs.size()), payload});
     }
     RowLists<Source> sources;
-    ASSERT_TRUE(DecodeActivations(inputs, {.begin = 0, .end = kMaxNeuronCount}, kCap, kRowCount,
-                                  sources, threads)
+    ASSERT_TRUE(DecodeActivations(inputs, {.begin = 0, .end = model::kMaxNeuronCount}, kCap,
+                                  kRowCount, sources, threads)
                     .ok());
     std::vector<Records> decoded(kRowCount);
     for (uint32_t row = 0; row < kRowCount; ++row) {
@@ -103,7 +104,7 @@ TEST(ActivationCodecTest, GroupsManyPayloadsByRowOnSeveralThreads) {
 }
 
 TEST(ActivationCodecTest, DecodesDamagedActivationsOnlyToValidRecords) {
-  const LayerSettings layer = {.begin = 10, .end = 4'000'000'000};
+  const model::LayerSettings layer = {.begin = 10, .end = 4'000'000'000};
   const std::vector<ActivationRecord> records = {
       {0, 10, 1}, {0, layer.end - 1, 0.5}, {70, 11, 0.25}, {99, 500, 1}};
   const std::string payload = EncodeActivations(records, 1);

@@ -14,9 +14,9 @@ namespace {
 constexpr float kCap = 2;
 constexpr uint32_t kRowCount = 30;
 
-using RecordSet = std::multiset<std::tuple<uint32_t, NeuronId, float>>;
+using RecordSet = std::multiset<std::tuple<uint32_t, model::NeuronId, float>>;
 
-RecordSet DecodeRecords(std::string_view payload, const LayerSettings& layer) {
+RecordSet DecodeRecords(std::string_view payload, const model::LayerSettings& layer) {
   const StageInput input{PartitionId(), payload};
   RowLists<Source> sources;
   ThreadPool threads(1);
@@ -31,7 +31,7 @@ RecordSet DecodeRecords(std::string_view payload, const LayerSettings& layer) {
 TEST(ActivationMergerTest, ReceiverGetsExactlyTheRecordsThatNameIt) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     Random random(seed);
-    LayerSettings layer;
+    model::LayerSettings layer;
     layer.begin = random.DrawBelow(1U << 30);
     layer.end = layer.begin + (1U << seed % 31);
     const PartitionId receiver(random.DrawBelow(64));
@@ -42,7 +42,7 @@ TEST(ActivationMergerTest, ReceiverGetsExactlyTheRecordsThatNameIt) {
       std::vector<ActivationRecord> records;
       std::vector<uint64_t> destinations;
       for (uint32_t row = random.DrawBelow(40); row < kRowCount; row += random.DrawBelow(3)) {
-        const NeuronId neuron = layer.begin + random.DrawBelow(layer.end - layer.begin);
+        const model::NeuronId neuron = layer.begin + random.DrawBelow(layer.end - layer.begin);
         const float activation = kCap / static_cast<float>(1 + random.DrawBelow(1 + seed));
         records.push_back({row, neuron, activation});
         if (has_destinations) destinations.push_back(random.DrawBits());

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 std::string SumPayloads(const std::vector<StageOutput>& outputs) {
@@ -104,7 +104,7 @@ void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs, Workspac
   }
 }
 
-EngineCluster::EngineCluster(const Network& network, const EngineClusterOptions& options,
+EngineCluster::EngineCluster(const model::Network& network, const EngineClusterOptions& options,
                              uint32_t load_thread_count)
     : settings_(network.settings()),
       options_(options),
@@ -112,7 +112,7 @@ EngineCluster::EngineCluster(const Network& network, const EngineClusterOptions&
       workspace_(threads_),
       replicas_(options.replica_count),
       version_(settings_.initial_version),
-      parameters_(GetInitialGlobalParameters(settings_)) {
+      parameters_(model::GetInitialGlobalParameters(settings_)) {
   ThreadPool load_threads(load_thread_count);
   for (auto& replica : replicas_) {
     for (uint32_t index = 0; index < options.partition_count; ++index) {
@@ -123,14 +123,14 @@ EngineCluster::EngineCluster(const Network& network, const EngineClusterOptions&
   }
 }
 
-Digest EngineCluster::ComputePartitionsDigest(uint32_t replica) {
-  Digest digest = 0;
+model::Digest EngineCluster::ComputePartitionsDigest(uint32_t replica) {
+  model::Digest digest = 0;
   for (const auto& partition : replicas_[replica]) digest += partition->ComputeDigest(threads_);
   return digest;
 }
 
-LocalPass EngineCluster::StartScoring(const RowBatch& rows, Version version,
-                                      const GlobalParameters& parameters, uint32_t replica) {
+LocalPass EngineCluster::StartScoring(const model::RowBatch& rows, Version version,
+                                      const model::GlobalParameters& parameters, uint32_t replica) {
   std::vector<PassEvaluator> evaluators;
   for (const auto& partition : replicas_[replica]) {
     evaluators.emplace_back(*partition, version, parameters, rows);
@@ -138,7 +138,7 @@ LocalPass EngineCluster::StartScoring(const RowBatch& rows, Version version,
   return {std::move(evaluators), ++pass_count_};
 }
 
-std::vector<RowResult> EngineCluster::ScoreRows(const RowBatch& rows, uint32_t replica) {
+std::vector<RowResult> EngineCluster::ScoreRows(const model::RowBatch& rows, uint32_t replica) {
   LocalPass pass = StartScoring(rows, version_, parameters_, replica);
   pass.Finish(workspace_);
   return DecodeScoringResult(settings_, parameters_.output_bias.value, rows.row_count(),
@@ -146,7 +146,7 @@ std::vector<RowResult> EngineCluster::ScoreRows(const RowBatch& rows, uint32_t r
       .value();
 }
 
-LocalStepResult EngineCluster::ApplyStep(std::span<const LabelledRows> batches,
+LocalStepResult EngineCluster::ApplyStep(std::span<const model::LabelledRows> batches,
                                          size_t batches_per_pass) {
   std::vector<std::vector<GradientAccumulator>> gradients(replicas_.size());
   for (size_t replica = 0; replica < replicas_.size(); ++replica) {
@@ -165,13 +165,13 @@ LocalStepResult EngineCluster::ApplyStep(std::span<const LabelledRows> batches,
     const std::vector<std::string> deltas = ComputeDeltas(partition, gradients);
     step.change_count += ParsedLists::Parse(deltas)->record_count;
     for (auto& replica : replicas_) {
-      replica[partition]->StageDeltas(version_, deltas);
-      while (!replica[partition]->ComputeStagingSlice(threads_).value()) {
+      replica[partition]->PrepareDeltas(version_, deltas);
+      while (!replica[partition]->ComputePreparationSlice(threads_).value()) {
       }
-      NEUROCUT_CHECK(replica[partition]->PromoteStagedVersion().ok());
+      NEUROCUT_CHECK(replica[partition]->PromotePreparedVersion().ok());
     }
   }
-  parameters_ = UpdateGlobalParameters(settings_, parameters_, step.totals);
+  parameters_ = model::UpdateGlobalParameters(settings_, parameters_, step.totals);
   return step;
 }
 
@@ -181,12 +181,12 @@ void EngineCluster::DropVersionsBefore(Version version) {
   }
 }
 
-void EngineCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint32_t replica,
+void EngineCluster::RunTrainingPass(std::span<const model::LabelledRows> batches, uint32_t replica,
                                     std::span<GradientAccumulator> gradients,
                                     LocalStepResult& step) {
-  RowBatch rows;
+  model::RowBatch rows;
   TrainingInput training;
-  for (const LabelledRows& batch : batches) {
+  for (const model::LabelledRows& batch : batches) {
     NEUROCUT_CHECK(rows.AppendEncoded(batch.rows.Encode(), settings_.input_count()).ok());
     training.labels.insert(training.labels.end(), batch.labels.begin(), batch.labels.end());
     training.batch_row_counts.push_back(batch.rows.row_count());
@@ -207,15 +207,15 @@ void EngineCluster::RunTrainingPass(std::span<const LabelledRows> batches, uint3
   std::ranges::transform(step.totals.active_counts, result.active_counts,
                          step.totals.active_counts.begin(), std::plus());
   auto next_row = result.rows.begin();
-  for (const LabelledRows& batch : batches) {
+  for (const model::LabelledRows& batch : batches) {
     const auto& batch_rows = step.batches.emplace_back(next_row, next_row + batch.rows.row_count());
     next_row += batch.rows.row_count();
     if (std::ranges::any_of(batch_rows, &RowResult::is_over_work_limit)) continue;
     step.totals.row_count += batch_rows.size();
-    step.totals.row_weights += ComputeRowWeights(settings_, batch.rows);
+    step.totals.row_weights += model::ComputeRowWeights(settings_, batch.rows);
     for (size_t row = 0; row < batch_rows.size(); ++row) {
       step.totals.output_bias_gradient +=
-          ToFixed(ComputeOutputError(batch_rows[row].logit, batch.labels[row] != 0));
+          model::ToFixed(model::ComputeOutputError(batch_rows[row].logit, batch.labels[row] != 0));
     }
   }
 }
@@ -244,4 +244,4 @@ std::vector<std::string> EngineCluster::ComputeDeltas(
   return deltas;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

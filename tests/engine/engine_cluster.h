@@ -13,7 +13,7 @@
 #include "engine/pass_result.h"
 #include "engine/shard_updater.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 
 // The deltas of `shard_count` shards that make `changes`, in any order, to the newest version.
 std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<const Change> changes,
@@ -63,7 +63,7 @@ struct EngineClusterOptions {
 
 struct LocalStepResult {
   std::vector<std::vector<RowResult>> batches;
-  StepTotals totals;
+  model::StepTotals totals;
   uint64_t visit_count = 0;
   uint64_t change_count = 0;
 };
@@ -71,11 +71,11 @@ struct LocalStepResult {
 class EngineCluster {
  public:
   // `network` must outlive it. Loading uses `load_thread_count` threads.
-  EngineCluster(const Network& network, const EngineClusterOptions& options,
+  EngineCluster(const model::Network& network, const EngineClusterOptions& options,
                 uint32_t load_thread_count = 2);
 
   Version version() const { return version_; }
-  const GlobalParameters& parameters() const { return parameters_; }
+  const model::GlobalParameters& parameters() const { return parameters_; }
   ThreadPool& threads() { return threads_; }
   Workspace& workspace() { return workspace_; }
   Partition& GetPartition(uint32_t replica, uint32_t partition) {
@@ -83,37 +83,38 @@ class EngineCluster {
   }
 
   // What all steps have added to the digest of the partitions, by ShardUpdater::digest_change.
-  Digest digest_change() const { return digest_change_; }
+  model::Digest digest_change() const { return digest_change_; }
   // From every parameter of one model replica, without the global parameters.
-  Digest ComputePartitionsDigest(uint32_t replica);
+  model::Digest ComputePartitionsDigest(uint32_t replica);
 
-  LocalPass StartScoring(const RowBatch& rows, Version version, const GlobalParameters& parameters,
-                         uint32_t replica = 0);
+  LocalPass StartScoring(const model::RowBatch& rows, Version version,
+                         const model::GlobalParameters& parameters, uint32_t replica = 0);
   // At the newest version.
-  std::vector<RowResult> ScoreRows(const RowBatch& rows, uint32_t replica = 0);
+  std::vector<RowResult> ScoreRows(const model::RowBatch& rows, uint32_t replica = 0);
 
   // Trains on `batches`, split over the replicas in passes of up to `batches_per_pass`, and makes
   // the next version. Earlier versions stay readable.
-  LocalStepResult ApplyStep(std::span<const LabelledRows> batches, size_t batches_per_pass = 2);
+  LocalStepResult ApplyStep(std::span<const model::LabelledRows> batches,
+                            size_t batches_per_pass = 2);
   void DropVersionsBefore(Version version);
 
  private:
-  void RunTrainingPass(std::span<const LabelledRows> batches, uint32_t replica,
+  void RunTrainingPass(std::span<const model::LabelledRows> batches, uint32_t replica,
                        std::span<GradientAccumulator> gradients, LocalStepResult& step);
   // `gradients` is indexed by replica and then by partition.
   std::vector<std::string> ComputeDeltas(uint32_t partition,
                                          std::vector<std::vector<GradientAccumulator>>& gradients);
 
-  const ModelSettings& settings_;
+  const model::ModelSettings& settings_;
   EngineClusterOptions options_;
   ThreadPool threads_;
   Workspace workspace_;
   std::vector<std::vector<std::unique_ptr<Partition>>> replicas_;
   Version version_;
-  GlobalParameters parameters_;
-  Digest digest_change_ = 0;
+  model::GlobalParameters parameters_;
+  model::Digest digest_change_ = 0;
   uint64_t pass_count_ = 0;
   size_t gradient_table_size_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -12,14 +12,14 @@
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // Large enough that every stage, encoding and update takes several slices.
 constexpr RandomNetworkOptions kLargeNetwork = {.min_layer_count = 4, .max_layer_size = 400};
 
 void ExpectSameRows(std::span<const RowResult> actual,
-                    std::span<const ReferenceRowResult> expected) {
+                    std::span<const reference::ReferenceRowResult> expected) {
   ASSERT_EQ(actual.size(), expected.size());
   for (size_t row = 0; row < actual.size(); ++row) {
     ASSERT_EQ(actual[row].is_over_work_limit, expected[row].is_over_work_limit) << "row " << row;
@@ -30,7 +30,7 @@ void ExpectSameRows(std::span<const RowResult> actual,
   }
 }
 
-void ExpectSameStep(const LocalStepResult& actual, const ReferenceStepResult& expected) {
+void ExpectSameStep(const LocalStepResult& actual, const reference::ReferenceStepResult& expected) {
   ASSERT_EQ(actual.batches.size(), expected.batches.size());
   for (size_t index = 0; index < actual.batches.size(); ++index) {
     const bool is_rejected =
@@ -42,10 +42,10 @@ void ExpectSameStep(const LocalStepResult& actual, const ReferenceStepResult& ex
   EXPECT_EQ(actual.totals.active_counts, expected.totals.active_counts);
 }
 
-std::vector<LabelledRows> MakeBatches(const Network& network, uint32_t max_row_count,
-                                      Random& random) {
-  std::vector<LabelledRows> batches(random.DrawBelow(7));
-  for (LabelledRows& batch : batches) {
+std::vector<model::LabelledRows> MakeBatches(const model::Network& network, uint32_t max_row_count,
+                                             Random& random) {
+  std::vector<model::LabelledRows> batches(random.DrawBelow(7));
+  for (model::LabelledRows& batch : batches) {
     batch = MakeRandomRows(network.settings(), random.DrawBelow(max_row_count + 1), random);
   }
   return batches;
@@ -58,25 +58,25 @@ struct BatchCounts {
 
 class EquivalenceTest : public testing::TestWithParam<EngineClusterOptions> {
  protected:
-  void TrainAndCompare(const Network& network, uint64_t seed, uint32_t max_row_count) {
+  void TrainAndCompare(const model::Network& network, uint64_t seed, uint32_t max_row_count) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Random random(seed);
-    Reference reference(network, reference_threads_);
+    reference::Reference reference(network, reference_threads_);
     EngineCluster cluster(network, GetParam());
-    const Digest initial_digest = cluster.ComputePartitionsDigest(0);
+    const model::Digest initial_digest = cluster.ComputePartitionsDigest(0);
     for (uint32_t step = 0; step < 4 && !HasFailure(); ++step) {
-      const std::vector<LabelledRows> batches = MakeBatches(network, max_row_count, random);
-      const ReferenceStepResult expected = reference.ApplyStep(batches);
+      const std::vector<model::LabelledRows> batches = MakeBatches(network, max_row_count, random);
+      const reference::ReferenceStepResult expected = reference.ApplyStep(batches);
       ExpectSameStep(cluster.ApplyStep(batches), expected);
-      for (const ReferenceBatchResult& batch : expected.batches) {
+      for (const reference::ReferenceBatchResult& batch : expected.batches) {
         ++(batch.is_rejected ? batch_counts_.rejected : batch_counts_.applied);
       }
 
       const uint32_t replica = step % GetParam().replica_count;
-      const Digest digest = cluster.ComputePartitionsDigest(replica);
+      const model::Digest digest = cluster.ComputePartitionsDigest(replica);
       EXPECT_EQ(digest, initial_digest + cluster.digest_change());
-      EXPECT_EQ(digest + ComputeDigest(cluster.parameters()), reference.GetDigest());
-      const RowBatch rows = MakeRandomRows(network.settings(), max_row_count, random).rows;
+      EXPECT_EQ(digest + model::ComputeDigest(cluster.parameters()), reference.GetDigest());
+      const model::RowBatch rows = MakeRandomRows(network.settings(), max_row_count, random).rows;
       ExpectSameRows(cluster.ScoreRows(rows, replica), reference.Score(rows));
     }
   }
@@ -98,7 +98,7 @@ TEST_P(EquivalenceTest, MatchesOnLargeNetworks) {
 }
 
 TEST_P(EquivalenceTest, MatchesOnAGeneratedNetworkWithDenseNeurons) {
-  const StatusOr<std::unique_ptr<Network>> network = ParseGeneratedNetwork(R"(
+  const StatusOr<std::unique_ptr<model::Network>> network = model::ParseGeneratedNetwork(R"(
       [features]
       categorical = ["a", "b", "c", "d"]
       [network]
@@ -121,20 +121,22 @@ TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheVisitLimit) {
 TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheActiveNeuronLimit) {
   // With the largest cap, a row may have 8,192 active neurons. Input 0 activates exactly that many,
   // and input 1 one more.
-  constexpr auto kActiveLimit = static_cast<NeuronId>(kMaxHiddenMass / kMaxActivationCap);
+  constexpr auto kActiveLimit =
+      static_cast<model::NeuronId>(model::kMaxHiddenMass / model::kMaxActivationCap);
   ExplicitNetworkData data;
-  data.settings.activation_cap = kMaxActivationCap;
+  data.settings.activation_cap = model::kMaxActivationCap;
   data.settings.layers = {{.begin = 0, .end = 2}, {.begin = 2, .end = kActiveLimit + 3}};
-  for (NeuronId target = 2; target < kActiveLimit + 3; ++target) {
+  for (model::NeuronId target = 2; target < kActiveLimit + 3; ++target) {
     if (target > 2) data.edges.push_back({0, target, 1});
     data.edges.push_back({1, target, 1});
   }
-  const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
-  RowBatch rows;
-  for (Input input : {Input{0, 1}, Input{1, 1}}) ASSERT_TRUE(rows.AppendRow({&input, 1}, 2).ok());
+  const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
+  model::RowBatch rows;
+  for (model::Input input : {model::Input{0, 1}, model::Input{1, 1}})
+    ASSERT_TRUE(rows.AppendRow({&input, 1}, 2).ok());
 
   const std::vector<RowResult> results = EngineCluster(*network, GetParam()).ScoreRows(rows);
-  ExpectSameRows(results, Reference(*network, reference_threads_).Score(rows));
+  ExpectSameRows(results, reference::Reference(*network, reference_threads_).Score(rows));
   EXPECT_FALSE(results[0].is_over_work_limit);
   EXPECT_TRUE(results[1].is_over_work_limit);
 }
@@ -143,17 +145,17 @@ TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     const auto network = MakeRandomNetwork(seed, {.max_layer_size = seed == 0 ? 250U : 24U});
-    const ModelSettings& settings = network->settings();
+    const model::ModelSettings& settings = network->settings();
     Random random(seed);
-    Reference reference(*network, reference_threads_);
+    reference::Reference reference(*network, reference_threads_);
     EngineCluster cluster(*network, GetParam());
-    const std::vector<LabelledRows> batches = MakeBatches(*network, 10, random);
+    const std::vector<model::LabelledRows> batches = MakeBatches(*network, 10, random);
     reference.ApplyStep(batches);
     cluster.ApplyStep(batches);
     cluster.DropVersionsBefore(cluster.version());
 
-    const RowBatch rows = MakeRandomRows(settings, 60, random).rows;
-    const GlobalParameters parameters = cluster.parameters();
+    const model::RowBatch rows = MakeRandomRows(settings, 60, random).rows;
+    const model::GlobalParameters parameters = cluster.parameters();
     LocalPass pass = cluster.StartScoring(rows, cluster.version(), parameters);
     do {
       cluster.ApplyStep(MakeBatches(*network, 2, random));
@@ -165,7 +167,7 @@ TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
 }
 
 TEST_P(EquivalenceTest, MatchesOnEveryInstructionSet) {
-  const auto network = ParseGeneratedNetwork(R"(
+  const auto network = model::ParseGeneratedNetwork(R"(
       [features]
       categorical = ["a", "b", "c", "d"]
       [network]
@@ -185,26 +187,26 @@ TEST_P(EquivalenceTest, MatchesOnEveryInstructionSet) {
 TEST_P(EquivalenceTest, ActivatesNeuronsWhoseSumBarelyExceedsTheThreshold) {
   // Target t gets t equal terms from the inputs. Their sum is the threshold, give or take the
   // rounding of the weight and, for the smallest thresholds, of each term.
-  constexpr NeuronId kCount = 200;
+  constexpr model::NeuronId kCount = 200;
   for (const float threshold : {0x1p-30F, 0x1.1p-23F, 1e-5F, 0.7F, 100.0F}) {
     ExplicitNetworkData data;
     data.settings.layers = {{.begin = 0, .end = kCount},
                             {.begin = kCount, .end = 2 * kCount, .initial_threshold = threshold}};
     data.neurons.assign(size_t{2} * kCount, {.output_weight = {1}});
-    std::vector<Input> inputs;
-    for (NeuronId source = 0; source < kCount; ++source) {
+    std::vector<model::Input> inputs;
+    for (model::NeuronId source = 0; source < kCount; ++source) {
       inputs.push_back({source, -1});
       data.neurons[source] = {};
-      for (NeuronId target = source; target < kCount; ++target) {
+      for (model::NeuronId target = source; target < kCount; ++target) {
         data.edges.push_back(
             {source, kCount + target, -threshold / static_cast<float>(target + 1)});
       }
     }
-    const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
-    LabelledRows batch = {.labels = {1}};
+    const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
+    model::LabelledRows batch = {.labels = {1}};
     ASSERT_TRUE(batch.rows.AppendRow(inputs, kCount).ok());
-    const ReferenceStepResult expected =
-        Reference(*network, reference_threads_).ApplyStep({&batch, 1});
+    const reference::ReferenceStepResult expected =
+        reference::Reference(*network, reference_threads_).ApplyStep({&batch, 1});
     EXPECT_GT(expected.totals.active_counts[1], 0);
     ExpectSameStep(EngineCluster(*network, GetParam()).ApplyStep({&batch, 1}), expected);
   }
@@ -221,4 +223,4 @@ INSTANTIATE_TEST_SUITE_P(
     });
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -13,7 +13,7 @@
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 class PartitionTest : public testing::Test {
@@ -87,10 +87,10 @@ class PartitionTest : public testing::Test {
 
   ThreadPool threads_{1};
   Random random_{1};
-  std::unique_ptr<Network> network_ =
+  std::unique_ptr<model::Network> network_ =
       MakeRandomNetwork(1, {.min_layer_count = 5, .max_layer_size = 500});
   std::unique_ptr<Partition> partition_ = LoadPartition();
-  std::map<Version, Digest> digests_;
+  std::map<Version, model::Digest> digests_;
 };
 
 TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
@@ -113,7 +113,7 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
   }
 }
 
-TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) {
+TEST_F(PartitionTest, PreparedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) {
   ApplyRandomChanges(Version(1), 1000);
   const auto read_values = [&](Version version) {
     const ParameterReader reader = partition_->OpenVersion(version);
@@ -128,9 +128,9 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
   size_t slice_count = 0;
   for (; !is_complete; slice_count += 3) {
     changes = MakeRandomChanges(200'000);
-    partition_->StageDeltas(Version(2), EncodeDeltas(*partition_, changes));
+    partition_->PrepareDeltas(Version(2), EncodeDeltas(*partition_, changes));
     for (size_t slice = 0; slice < slice_count; ++slice) {
-      is_complete = partition_->ComputeStagingSlice(threads_).value();
+      is_complete = partition_->ComputePreparationSlice(threads_).value();
     }
     EXPECT_FALSE(partition_->IsReadable(Version(2)));
     ASSERT_EQ(read_values(Version(1)), expected);
@@ -139,22 +139,22 @@ TEST_F(PartitionTest, StagedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded) 
                    ReadSnapshot(*partition_, Version(1), SnapshotScope::kSinceLoad), Version(1));
   }
   EXPECT_GT(slice_count, 9);
-  partition_->DiscardStagedVersion();
+  partition_->DiscardPreparedVersion();
   EXPECT_EQ(partition_->ComputeDigest(threads_), digests_.at(Version(1)));
 
-  partition_->StageDeltas(Version(2), EncodeDeltas(*partition_, changes));
-  ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+  partition_->PrepareDeltas(Version(2), EncodeDeltas(*partition_, changes));
+  ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
   for (const Change& change : changes) expected[change.index] = change.value;
   EXPECT_EQ(read_values(Version(2)), expected);
 }
 
-TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyStagedAtThePreviousCut) {
+TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyPreparedAtThePreviousCut) {
   const std::unique_ptr<Partition> restored = LoadPartition();
-  partition_->StageDeltas(Version(1), EncodeDeltas(*partition_, MakeRandomChanges(20'000)));
+  partition_->PrepareDeltas(Version(1), EncodeDeltas(*partition_, MakeRandomChanges(20'000)));
   for (int slice = 0; slice < 2; ++slice)
-    ASSERT_FALSE(partition_->ComputeStagingSlice(threads_).value());
+    ASSERT_FALSE(partition_->ComputePreparationSlice(threads_).value());
   partition_->CutIncrement(Version(0));
-  ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+  ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
   digests_[Version(1)] = partition_->ComputeDigest(threads_);
   partition_->CutIncrement(Version(1));
   ExpectRestores(*restored, ReadSnapshot(*partition_, Version(1), SnapshotScope::kSinceLastCut),
@@ -175,10 +175,10 @@ TEST_F(PartitionTest, DroppingVersionsFreesTheirMemory) {
 
 TEST_F(PartitionTest, RefusesOutOfRangeChangesWithoutApplyingAny) {
   const CellStore& store = partition_->store();
-  const Digest digest = partition_->ComputeDigest(threads_);
+  const model::Digest digest = partition_->ComputeDigest(threads_);
   for (const Change invalid :
        {Change{static_cast<ParameterIndex>(store.cells.size()), 0}, Change{1, std::nanf("")},
-        Change{0, 3}, Change{1, -2 * kMaxParameter},
+        Change{0, 3}, Change{1, -2 * model::kMaxParameter},
         Change{store.GetNeuronCell(0, kOutputWeightField), 1e9},
         Change{store.GetNeuronCell(0, kSquareSumField), -1}}) {
     EXPECT_FALSE(ApplyChanges(*partition_, Version(1), std::array{Change{0, 7}, invalid}).ok());
@@ -190,7 +190,7 @@ TEST_F(PartitionTest, RefusesOutOfRangeChangesWithoutApplyingAny) {
 }
 
 TEST_F(PartitionTest, RefusesADeltaWhoseLastBlockIsTruncated) {
-  const Digest digest = partition_->ComputeDigest(threads_);
+  const model::Digest digest = partition_->ComputeDigest(threads_);
   std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(30'000));
   deltas.back().pop_back();
   EXPECT_EQ(partition_->ApplyDeltas(Version(1), deltas).code(), StatusCode::kDataLoss);
@@ -198,29 +198,29 @@ TEST_F(PartitionTest, RefusesADeltaWhoseLastBlockIsTruncated) {
 }
 
 TEST_F(PartitionTest, RollsBackADeltaWhoseLastValueIsOutOfRange) {
-  const Digest digest = partition_->ComputeDigest(threads_);
+  const model::Digest digest = partition_->ComputeDigest(threads_);
   std::vector<Change> changes = MakeRandomChanges(30'000);
   std::ranges::max_element(changes, {}, &Change::index)->value = std::nanf("");
   EXPECT_EQ(ApplyChanges(*partition_, Version(1), changes).code(), StatusCode::kDataLoss);
   EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
 }
 
-TEST_F(PartitionTest, StagingOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
+TEST_F(PartitionTest, PreparationOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
   ThreadPool threads(3);
   std::vector<float> expected = ReadValuesByLine(Version(0));
   for (const size_t count : {5'000, 400'000, 9'000, 30'000, 60'000}) {
     const Version version = partition_->newest_version();
     const std::vector<Change> changes = MakeRandomChanges(count);
-    partition_->StageDeltas(version.GetNext(), EncodeDeltas(*partition_, changes));
+    partition_->PrepareDeltas(version.GetNext(), EncodeDeltas(*partition_, changes));
     for (bool is_complete = false; !is_complete;) {
-      is_complete = partition_->ComputeStagingSlice(threads).value();
+      is_complete = partition_->ComputePreparationSlice(threads).value();
       ASSERT_EQ(ReadValuesByLine(version), expected);
       const ParameterReader reader = partition_->OpenVersion(version);
       for (size_t index = 0; index < expected.size(); ++index) {
         ASSERT_EQ(reader.ReadValue(index), expected[index]);
       }
     }
-    ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+    ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
     for (const Change& change : changes) expected[change.index] = change.value;
     ASSERT_EQ(ReadValuesByLine(version.GetNext()), expected);
   }
@@ -231,15 +231,15 @@ TEST_F(PartitionTest, StagingOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
 }
 
 TEST_F(PartitionTest, DamagedDeltaIsRefusedOrCanBeDiscarded) {
-  const Digest digest = partition_->ComputeDigest(threads_);
+  const model::Digest digest = partition_->ComputeDigest(threads_);
   const std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(150));
   size_t refused_count = 0;
   for (size_t bit = 0; bit < 8 * deltas[0].size(); ++bit) {
     std::vector<std::string> damaged = deltas;
     damaged[0][bit / 8] = static_cast<char>(damaged[0][bit / 8] ^ 1 << bit % 8);
-    partition_->StageDeltas(Version(1), damaged);
-    refused_count += partition_->ComputeStagingSlice(threads_).ok() ? 0 : 1;
-    partition_->DiscardStagedVersion();
+    partition_->PrepareDeltas(Version(1), damaged);
+    refused_count += partition_->ComputePreparationSlice(threads_).ok() ? 0 : 1;
+    partition_->DiscardPreparedVersion();
   }
   EXPECT_GE(refused_count, 8 * sizeof(ListBlockHeader));
   EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
@@ -327,7 +327,7 @@ TEST_F(PartitionTest, RefusesDamagedChunksWithoutRestoringAnyCell) {
     }
     return bytes;
   };
-  const Digest digest = partition_->ComputeDigest(threads_);
+  const model::Digest digest = partition_->ComputeDigest(threads_);
   for (const std::string& chunk :
        {std::string(), encode_chunk(2, 0, 1), encode_chunk(1, 0, 1).substr(0, 9),
         encode_chunk(1, partition_->store().cells.size() - 1, 1),
@@ -350,4 +350,4 @@ TEST(HugePageArrayTest, KeepsItsContentsWhileGrowingFromTheHeapToMappings) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -11,7 +11,7 @@
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 using enum StageOutputKind;
@@ -20,17 +20,19 @@ using testing::HasSubstr;
 
 // Four layers of two neurons. Input 0 activates the neurons 2, 4 and 6, each with 0.5.
 ExplicitNetworkData MakeChainData() {
-  ExplicitNetworkData data{.neurons = std::vector<NeuronParameters>(8, {.output_weight = {1}}),
-                           .edges = {{0, 2, 0.5}, {2, 4, 1}, {4, 6, 1}}};
-  for (NeuronId begin = 0; begin < 8; begin += 2) {
+  ExplicitNetworkData data{
+      .neurons = std::vector<model::NeuronParameters>(8, {.output_weight = {1}}),
+      .edges = {{0, 2, 0.5}, {2, 4, 1}, {4, 6, 1}}};
+  for (model::NeuronId begin = 0; begin < 8; begin += 2) {
     data.settings.layers.push_back({.begin = begin, .end = begin + 2});
   }
   return data;
 }
 
-RowBatch MakeRows(std::vector<Input> inputs) {
-  RowBatch rows;
-  for (Input& input : inputs) NEUROCUT_CHECK(rows.AppendRow({&input, 1}, input.neuron + 1).ok());
+model::RowBatch MakeRows(std::vector<model::Input> inputs) {
+  model::RowBatch rows;
+  for (model::Input& input : inputs)
+    NEUROCUT_CHECK(rows.AppendRow({&input, 1}, input.neuron + 1).ok());
   return rows;
 }
 
@@ -55,7 +57,7 @@ class ChainPassTest : public testing::Test {
     }
   }
 
-  std::unique_ptr<Network> network_ = CreateExplicitNetwork(MakeChainData()).value();
+  std::unique_ptr<model::Network> network_ = CreateExplicitNetwork(MakeChainData()).value();
   EngineCluster cluster_{*network_, {}};
   Partition& partition_ = cluster_.GetPartition(0, 0);
   GradientAccumulator gradients_{partition_};
@@ -79,7 +81,7 @@ TEST_F(ChainPassTest, ExchangesOnlyBetweenDependentLayers) {
 TEST(PassTest, DoesNotBroadcastALayerWithoutOutgoingConnections) {
   ExplicitNetworkData data = MakeChainData();
   data.edges.back() = {0, 6, 1};
-  const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
+  const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
   EngineCluster cluster(*network, {.partition_count = 2});
   LocalPass pass = cluster.StartScoring(MakeRows({{0, 1}}), Version(0), cluster.parameters());
   pass.Finish(cluster.workspace());
@@ -110,9 +112,8 @@ TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) 
 }
 
 TEST_F(ChainPassTest, RefusesMalformedActivations) {
-  const auto encode = [&](uint32_t row, NeuronId neuron, float activation) {
-    return engine::EncodeActivations(std::array{engine::ActivationRecord{row, neuron, activation}},
-                                     1);
+  const auto encode = [&](uint32_t row, model::NeuronId neuron, float activation) {
+    return EncodeActivations(std::array{ActivationRecord{row, neuron, activation}}, 1);
   };
   EXPECT_TRUE(ReplaceExchange(0, {.payload = encode(0, 3, 0.5)}).ok());
   EXPECT_FALSE(ReplaceExchange(0, {PartitionId(1), encode(0, 3, 0.5)}).ok());
@@ -129,15 +130,16 @@ TEST_F(ChainPassTest, RefusesMalformedTotalsAndErrors) {
   EXPECT_FALSE(DecodeScoringResult(network_->settings(), 0, 2, std::string(16, 0)).ok());
   EXPECT_FALSE(DecodeTrainingResult(network_->settings(), 0, 0, std::string(8, 0)).ok());
 
-  const auto replace_errors = [&](engine::ErrorRecord record, size_t max_size = 100) {
+  const auto replace_errors = [&](ErrorRecord record, size_t max_size = 100) {
     std::string payload;
-    engine::AppendErrors(payload, {&record, 1});
+    AppendErrors(payload, {&record, 1});
     return ReplaceExchange(3, {.payload = std::string_view(payload).substr(0, max_size)});
   };
   EXPECT_TRUE(replace_errors({0, 4, -5}).ok());
   EXPECT_FALSE(replace_errors({0, 4, -5}, 2).ok());
   EXPECT_FALSE(replace_errors({1, 4, -5}).ok());
-  for (const NeuronId neuron : {0, 5, 6, 8}) EXPECT_FALSE(replace_errors({0, neuron, -5}).ok());
+  for (const model::NeuronId neuron : {0, 5, 6, 8})
+    EXPECT_FALSE(replace_errors({0, neuron, -5}).ok());
 }
 
 TEST_F(ChainPassTest, RefusesMalformedGradients) {
@@ -159,25 +161,24 @@ TEST_F(ChainPassTest, RefusesMalformedGradients) {
 TEST(PassTest, VisitCountsOfManyPartitionsDoNotOverflow) {
   // 2,048 partitions with 2^21 visits each would wrap a 32-bit count to 0.
   constexpr uint32_t kPartitionCount = 2048;
-  const std::array<engine::RowTotals, 2> rows = {{{-3, 1 << 21, 1}, {5, 4, 1}}};
-  std::vector<uint64_t> sum =
-      CopyArray<uint64_t>(engine::EncodeRowTotals(rows, kPartitionCount)).value();
+  const std::array<RowTotals, 2> rows = {{{-3, 1 << 21, 1}, {5, 4, 1}}};
+  std::vector<uint64_t> sum = CopyArray<uint64_t>(EncodeRowTotals(rows, kPartitionCount)).value();
   for (uint64_t& element : sum) element *= kPartitionCount;
   const std::vector<RowResult> results =
       DecodeScoringResult({.max_visits_per_row = 4 * kPartitionCount}, 0, 2, ViewBytes(sum))
           .value();
   EXPECT_TRUE(results[0].is_over_work_limit);
   EXPECT_FALSE(results[1].is_over_work_limit);
-  EXPECT_EQ(results[1].logit, ToFloat(5 * kPartitionCount));
+  EXPECT_EQ(results[1].logit, model::ToFloat(5 * kPartitionCount));
 }
 
 TEST(PassTest, StopsABatchBeforeVisitingTheConnectionsOverTheLimit) {
   ExplicitNetworkData data = MakeChainData();
   data.edges.insert(data.edges.end(), {{1, 2, 1}, {1, 3, 1}, {1, 4, 1}, {1, 5, 1}});
   data.settings.max_visits_per_row = 3;
-  const std::unique_ptr<Network> network = CreateExplicitNetwork(data).value();
+  const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
   EngineCluster cluster(*network, {});
-  const LabelledRows batch = {MakeRows({{1, 1}, {0, 1}}), {0, 0}};
+  const model::LabelledRows batch = {MakeRows({{1, 1}, {0, 1}}), {0, 0}};
   const LocalStepResult step = cluster.ApplyStep({&batch, 1});
   EXPECT_TRUE(step.batches[0][0].is_over_work_limit);
   EXPECT_EQ(step.change_count, 0);
@@ -197,14 +198,14 @@ TEST(PassTest, SplitsALargeStageIntoSlices) {
 
 // Three layers with the highest possible ids. Only kNeurons belong to a partition: they form a
 // chain with weights of 0.5, and have output weights of 1.
-class HighIdNetwork : public Network {
+class HighIdNetwork : public model::Network {
  public:
-  static constexpr NeuronId kLast = kMaxNeuronCount - 1;
-  static constexpr std::array<NeuronId, 3> kNeurons = {3'000'000'000, kLast - 10, kLast};
+  static constexpr model::NeuronId kLast = model::kMaxNeuronCount - 1;
+  static constexpr std::array<model::NeuronId, 3> kNeurons = {3'000'000'000, kLast - 10, kLast};
 
   explicit HighIdNetwork(uint64_t estimated_count) : estimated_count_(estimated_count) {
     settings_.output_bias_rate = 0;
-    for (NeuronId begin = 0; const NeuronId neuron : kNeurons) {
+    for (model::NeuronId begin = 0; const model::NeuronId neuron : kNeurons) {
       settings_.layers.push_back({.begin = std::exchange(begin, neuron + 1),
                                   .end = neuron + 1,
                                   .connection_rate = 1,
@@ -213,27 +214,30 @@ class HighIdNetwork : public Network {
     }
   }
 
-  const ModelSettings& settings() const override { return settings_; }
+  const model::ModelSettings& settings() const override { return settings_; }
   uint64_t GetFingerprint() const override { return 0; }
   uint64_t EstimateConnectionCount() const override { return estimated_count_; }
-  NeuronParameters GetNeuron(NeuronId) const override { return {.output_weight = {1}}; }
-  void GetConnections(NeuronId source, std::vector<Connection>& connections) const override {
+  model::NeuronParameters GetNeuron(model::NeuronId) const override {
+    return {.output_weight = {1}};
+  }
+  void GetConnections(model::NeuronId source,
+                      std::vector<model::Connection>& connections) const override {
     connections.clear();
     if (source == kNeurons[0] || source == kNeurons[1]) {
       connections.push_back({*std::ranges::upper_bound(kNeurons, source), 0.5});
     }
   }
-  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId, uint32_t) const override {
+  StatusOr<std::unique_ptr<model::NetworkSlice>> OpenSlice(PartitionId, uint32_t) const override {
     return std::make_unique<Slice>(*this, std::vector(kNeurons.begin(), kNeurons.end()));
   }
 
  private:
-  class Slice : public ListedSlice {
-    using ListedSlice::ListedSlice;
+  class Slice : public model::ListedSlice {
+    using model::ListedSlice::ListedSlice;
 
-    PartitionId FindPartition(NeuronId) const override { return PartitionId(0); }
+    PartitionId FindPartition(model::NeuronId) const override { return PartitionId(0); }
 
-    void AppendRows(NeuronRange sources, SourceRows& rows) const override {
+    void AppendRows(model::NeuronRange sources, model::SourceRows& rows) const override {
       for (size_t index = 0; index + 1 < kNeurons.size(); ++index) {
         if (!sources.Contains(kNeurons[index])) continue;
         rows.connections.push_back({kNeurons[index + 1], 0.5});
@@ -242,14 +246,14 @@ class HighIdNetwork : public Network {
     }
   };
 
-  ModelSettings settings_;
+  model::ModelSettings settings_;
   uint64_t estimated_count_;
 };
 
 TEST(PassTest, TrainsWithTheHighestNeuronIds) {
   const HighIdNetwork network(2);
   EngineCluster cluster(network, {});
-  const LabelledRows batch = {MakeRows({{HighIdNetwork::kNeurons[0], 1}}), {0}};
+  const model::LabelledRows batch = {MakeRows({{HighIdNetwork::kNeurons[0], 1}}), {0}};
   EXPECT_EQ(cluster.ApplyStep({&batch, 1}).batches[0][0].logit, 1 + 0.5 + 0.25);
   // Both weights and both biases fell by the clip.
   EXPECT_EQ(cluster.ScoreRows(batch.rows)[0].logit, 1 + 0.25);
@@ -265,4 +269,4 @@ TEST(PassTest, RefusesAPartitionWithTooManyParameters) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

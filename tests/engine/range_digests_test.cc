@@ -9,7 +9,7 @@
 #include "tests/engine/engine_cluster.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 constexpr std::string_view kTwoRangeModel = R"(
@@ -24,12 +24,12 @@ void FlipBit(std::string_view bytes, size_t bit_index) {
   const_cast<char&>(bytes[bit_index / 8]) ^= static_cast<char>(1 << bit_index % 8);
 }
 
-std::vector<Digest> ScrubRanges(
+std::vector<model::Digest> ScrubRanges(
     const Partition& partition, Version version, absl::FunctionRef<void()> between_slices = [] {}) {
-  std::vector<Digest> digests;
+  std::vector<model::Digest> digests;
   while (digests.size() < partition.store().range_count()) {
     RangeHasher hasher(partition.store(), digests.size());
-    std::optional<Digest> digest;
+    std::optional<model::Digest> digest;
     for (; !digest; between_slices()) digest = hasher.ComputeSlice(partition.OpenVersion(version));
     digests.push_back(*digest);
   }
@@ -49,7 +49,7 @@ TEST(RangeDigestsTest, EveryFlippedBitOfACellChangesTheDigest) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     const auto network = MakeRandomNetwork(seed, {.min_layer_count = 3, .max_layer_size = 12});
     const auto partition = Partition::Load(*network, PartitionId(0), 1 + seed % 2, threads).value();
-    const std::vector<Digest> expected = ComputeRangeDigests(partition->store(), threads);
+    const std::vector<model::Digest> expected = ComputeRangeDigests(partition->store(), threads);
     ASSERT_EQ(ScrubRanges(*partition, partition->newest_version()), expected);
     const std::string_view bytes = ViewBytes(partition->store().cells.span());
     for (size_t bit_index = 0; bit_index < 8 * bytes.size(); ++bit_index) {
@@ -63,7 +63,7 @@ TEST(RangeDigestsTest, EveryFlippedBitOfACellChangesTheDigest) {
 TEST(RangeDigestsTest, FindsAFlippedBitInEachIndexBlock) {
   ThreadPool threads(1);
   Random random(1);
-  const auto network = ParseGeneratedNetwork(kTwoRangeModel).value();
+  const auto network = model::ParseGeneratedNetwork(kTwoRangeModel).value();
   const auto partition = Partition::Load(*network, PartitionId(0), 16, threads).value();
   const CellStore& store = partition->store();
   ASSERT_NE(store.destinations.size(), 0);
@@ -80,21 +80,22 @@ TEST(RangeDigestsTest, FindsAFlippedBitInEachIndexBlock) {
 }
 
 TEST(RangeDigestsTest, SkipsLongRunsOfNeuronsWithoutConnections) {
-  constexpr NeuronId kInputCount = 400'000;
+  constexpr model::NeuronId kInputCount = 400'000;
   ThreadPool threads(1);
-  for (const NeuronId source_stride : {5, 150'001}) {
+  for (const model::NeuronId source_stride : {5, 150'001}) {
     ExplicitNetworkData data;
     data.settings.layers = {{.begin = 0, .end = kInputCount},
                             {.begin = kInputCount, .end = kInputCount + 2}};
     data.neurons.resize(kInputCount + 2);
-    for (NeuronId source = 0; source < kInputCount; source += source_stride) {
-      for (const NeuronId offset : {0, 1}) data.edges.push_back({source, kInputCount + offset, 1});
+    for (model::NeuronId source = 0; source < kInputCount; source += source_stride) {
+      for (const model::NeuronId offset : {0, 1})
+        data.edges.push_back({source, kInputCount + offset, 1});
     }
     const auto network = CreateExplicitNetwork(std::move(data)).value();
-    Reference reference(*network, threads);
+    reference::Reference reference(*network, threads);
     EXPECT_EQ(
         Partition::Load(*network, PartitionId(0), 1, threads).value()->ComputeDigest(threads) +
-            ComputeDigest(reference.global_parameters()),
+            model::ComputeDigest(reference.global_parameters()),
         reference.GetDigest());
   }
 }
@@ -106,11 +107,11 @@ class TwoRangeTest : public testing::Test {
     const CellStore& store = partition_->store();
     std::vector<Gradient> gradients;
     for (size_t word_index = 0; word_index < store.sources.word_count(); ++word_index) {
-      store.sources.VisitWord(word_index, [&](NeuronId source, uint32_t begin, uint32_t) {
-        if (random_.DrawBool(0.01)) gradients.push_back({begin, source, ToFixed(0.5)});
+      store.sources.VisitWord(word_index, [&](model::NeuronId source, uint32_t begin, uint32_t) {
+        if (random_.DrawBool(0.01)) gradients.push_back({begin, source, model::ToFixed(0.5)});
       });
     }
-    gradients.push_back({store.GetNeuronCell(0, kOutputWeightField), 0, ToFixed(0.5)});
+    gradients.push_back({store.GetNeuronCell(0, kOutputWeightField), 0, model::ToFixed(0.5)});
     std::string encoded;
     AppendRecords<Gradient>(encoded, gradients);
     updater.AddGradients(std::move(encoded));
@@ -120,28 +121,30 @@ class TwoRangeTest : public testing::Test {
 
   ThreadPool threads_{2};
   Random random_{1};
-  std::unique_ptr<Network> network_ = ParseGeneratedNetwork(kTwoRangeModel).value();
+  std::unique_ptr<model::Network> network_ = model::ParseGeneratedNetwork(kTwoRangeModel).value();
   std::unique_ptr<Partition> partition_ =
       Partition::Load(*network_, PartitionId(0), 1, threads_).value();
 };
 
 TEST_F(TwoRangeTest, ScrubsOneVersionWhileStepsCommit) {
-  const std::vector<Digest> initial_digests = ComputeRangeDigests(partition_->store(), threads_);
+  const std::vector<model::Digest> initial_digests =
+      ComputeRangeDigests(partition_->store(), threads_);
   ASSERT_EQ(initial_digests.size(), 2);
-  Reference reference(*network_, threads_);
-  EXPECT_EQ(initial_digests[0] + initial_digests[1] + ComputeDigest(reference.global_parameters()),
-            reference.GetDigest());
-  std::vector<Digest> expected = initial_digests;
+  reference::Reference reference(*network_, threads_);
+  EXPECT_EQ(
+      initial_digests[0] + initial_digests[1] + model::ComputeDigest(reference.global_parameters()),
+      reference.GetDigest());
+  std::vector<model::Digest> expected = initial_digests;
   const auto stage_step = [&] {
     if (!random_.DrawBool(0.2)) return;
     ShardUpdater updater(*partition_);
     UpdateShard(updater);
-    partition_->StageDeltas(partition_->newest_version().GetNext(), {updater.TakeDelta()});
-    while (!partition_->ComputeStagingSlice(threads_).value()) {
+    partition_->PrepareDeltas(partition_->newest_version().GetNext(), {updater.TakeDelta()});
+    while (!partition_->ComputePreparationSlice(threads_).value()) {
     }
     EXPECT_TRUE(std::ranges::equal(partition_->overwritten_hashes(), updater.overwritten_hashes()));
     if (random_.DrawBool(0.3)) return;  // The next step discards this one.
-    ASSERT_TRUE(partition_->PromoteStagedVersion().ok());
+    ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
     std::ranges::transform(expected, updater.SumDigestChanges(), expected.begin(), std::plus());
   };
   EXPECT_EQ(ScrubRanges(*partition_, Version(0), stage_step), initial_digests);
@@ -165,4 +168,4 @@ TEST_F(TwoRangeTest, OverwrittenHashesNameTheRangeOfADifferingKeyOrValue) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -7,21 +7,21 @@
 #include "engine/gradient_table.h"
 #include "engine/list_merger.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
   Random random(1);
   for (int trial = 0; trial < 30; ++trial) {
-    std::map<ParameterIndex, Fixed> expected_sums;
+    std::map<ParameterIndex, model::Fixed> expected_sums;
     std::vector<std::string> lists(random.DrawBelow(8));
     for (std::string& list : lists) {
       const uint64_t index_count = kNoParameterIndex >> random.DrawBelow(24);
       std::vector<Gradient> gradients(random.DrawBelow(1 << random.DrawBelow(18)));
       for (Gradient& gradient : gradients) {
         const auto index = static_cast<ParameterIndex>(random.DrawBelow(index_count));
-        gradient = {index, index % 1000, static_cast<Fixed>(random.DrawBits()) >> trial * 2};
-        expected_sums[index] = AddFixed(expected_sums[index], gradient.sum);
+        gradient = {index, index % 1000, static_cast<model::Fixed>(random.DrawBits()) >> trial * 2};
+        expected_sums[index] = model::AddFixed(expected_sums[index], gradient.sum);
       }
       GradientTable table(random.DrawBelow(1000));
       table.AddGradients(gradients);
@@ -29,7 +29,7 @@ TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
       AppendRecords<Gradient>(list, table.sorted_gradients());
     }
 
-    std::map<ParameterIndex, Fixed> sums;
+    std::map<ParameterIndex, model::Fixed> sums;
     const ParsedLists parsed = ParsedLists::Parse(lists).value();
     const std::vector bounds = parsed.SplitIndices(1 + random.DrawBelow(9));
     size_t count = 0;
@@ -42,7 +42,7 @@ TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
         ASSERT_TRUE(sums.empty() || sums.rbegin()->first < gradients.front().index);
         for (const auto& [index, source, sum] : gradients) {
           ASSERT_EQ(source, index % 1000);
-          sums[index] = AddFixed(sums[index], sum);
+          sums[index] = model::AddFixed(sums[index], sum);
         }
         count += gradients.size();
       }
@@ -68,4 +68,4 @@ TEST(SortedListTest, RefusesIndicesThatDoNotAscend) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

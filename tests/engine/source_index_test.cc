@@ -7,7 +7,7 @@
 
 #include "base/random.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // Checks an index in which id i has sizes[i] cells.
@@ -15,7 +15,7 @@ void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0)
   RankBitmap sources(sizes.size());
   std::vector<uint32_t> offsets = {0};
   std::vector<std::array<uint32_t, 3>> expected;
-  for (NeuronId id = 0; id < sizes.size(); ++id) {
+  for (model::NeuronId id = 0; id < sizes.size(); ++id) {
     if (sizes[id] == 0) continue;
     sources.Append(id);
     expected.push_back({id, offsets.back(), offsets.back() + sizes[id]});
@@ -33,7 +33,7 @@ void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0)
 
   std::vector<std::array<uint32_t, 3>> visited;
   for (size_t word_index = 0; word_index < index.word_count(); ++word_index) {
-    index.VisitWord(word_index, [&](NeuronId id, uint32_t begin, uint32_t end) {
+    index.VisitWord(word_index, [&](model::NeuronId id, uint32_t begin, uint32_t end) {
       visited.push_back({id, begin, end});
     });
   }
@@ -59,4 +59,4 @@ TEST(SourceIndexTest, FindsRangesAtTheLimitsOfEachOffsetWidth) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

@@ -9,7 +9,7 @@
 #include "tests/engine/engine_cluster.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::engine {
 namespace {
 
 // Returns `count` or fewer changes, by ascending index.
@@ -38,7 +38,7 @@ std::string ReadAllChunks(const Partition& partition, Version version, const Und
   return bytes;
 }
 
-TEST(UndoTableTest, ChunksStayEqualWhileStepsAreStagedMergedAndDropped) {
+TEST(UndoTableTest, ChunksStayEqualWhileStepsArePreparedMergedAndDropped) {
   ThreadPool threads(1);
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(seed);
@@ -50,16 +50,16 @@ TEST(UndoTableTest, ChunksStayEqualWhileStepsAreStagedMergedAndDropped) {
     Version merged_version = partition->newest_version();
     const std::string expected = ReadAllChunks(*partition, merged_version, table);
     for (int round = 0; round < 30; ++round) {
-      partition->DiscardStagedVersion();
+      partition->DiscardPreparedVersion();
       const size_t change_count = (size_t{1} << random.DrawBelow(17)) - 1;
-      partition->StageDeltas(
+      partition->PrepareDeltas(
           partition->newest_version().GetNext(),
           EncodeDeltas(*partition, DrawChanges(change_count, cell_count, random)));
       for (uint64_t slice_count = random.DrawBelow(5); slice_count > 0; --slice_count) {
-        ASSERT_TRUE(partition->ComputeStagingSlice(threads).ok());
+        ASSERT_TRUE(partition->ComputePreparationSlice(threads).ok());
       }
       if (random.DrawBool(0.7)) {
-        ASSERT_TRUE(partition->PromoteStagedVersion().ok());
+        ASSERT_TRUE(partition->PromotePreparedVersion().ok());
       }
       while (merged_version < partition->newest_version()) {
         const std::span old_values = partition->GetOverwrittenValues(merged_version);
@@ -103,8 +103,8 @@ TEST(UndoTableTest, KeepsTheFirstValuesAtBothEndsOfTheIndexRange) {
 }
 
 TEST(ExportChunkTest, AppendEdgesRejectsWrongCountsAndTargets) {
-  const std::vector<NeuronId> neuron_ids = {7, 8};
-  std::vector<Edge> edges;
+  const std::vector<model::NeuronId> neuron_ids = {7, 8};
+  std::vector<model::Edge> edges;
   for (const ExportChunk& chunk : {ExportChunk{.source_runs = {{1, 2}}, .connections = {{0, 1}}},
                                    ExportChunk{.connections = {{0, 1}}},
                                    ExportChunk{.source_runs = {{1, 1}}, .connections = {{2, 1}}}}) {
@@ -113,4 +113,4 @@ TEST(ExportChunkTest, AppendEdgesRejectsWrongCountsAndTargets) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::engine

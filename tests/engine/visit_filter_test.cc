@@ -29,7 +29,7 @@ class RandomTile {
       addresses_.push_back(&lines_[line]);
       cell_masks_[line] = 1 + random() % kFullLineMask;
       for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
-        lines_[line][offset] = {offset, kMaxSquareSum};
+        lines_[line][offset] = {offset, model::kMaxSquareSum};
         if (IsInMask(line, offset)) row_visits[row].push_back(line * kCellsPerLine + offset);
       }
     }
@@ -51,7 +51,7 @@ class RandomTile {
     addresses_.resize(line_count + kPrefetchDistance);
     tile_ = {.row_end = row_count,
              .target_end = kTargetEnd,
-             .sum_bound = ToFixed(threshold),
+             .sum_bound = model::ToFixed(threshold),
              .sources = sources_.data(),
              .line_count = line_count,
              .lines = addresses_.data(),
@@ -86,7 +86,7 @@ class RandomTile {
 
 void CheckFilter(const RandomTile& input, VisitFilter& filter) {
   struct TargetTotals {
-    Fixed sum = 0;
+    model::Fixed sum = 0;
     size_t visit_count = 0;
     size_t selected_count = 0;
   };
@@ -102,7 +102,7 @@ void CheckFilter(const RandomTile& input, VisitFilter& filter) {
     const auto [target, weight] = tile.GetCell(visit);
     if (target < kTargetEnd) {
       TargetTotals& totals = targets[{tile.GetSource(visit).row, target}];
-      totals.sum += ComputeTerm(weight, tile.GetSource(visit).activation);
+      totals.sum += model::ComputeTerm(weight, tile.GetSource(visit).activation);
       ++totals.visit_count;
       totals.selected_count += std::ranges::binary_search(filter.selected_visits, visit) ? 1 : 0;
     } else if (unfinished_lines.empty() || unfinished_lines.back() != line) {

@@ -12,12 +12,12 @@
 namespace neurocut {
 
 // Reads blocks as a type byte, a size byte and the payload, until a type of 0 or the end.
-inline void WriteBlocks(ByteReader& input, Directory& directory, const std::string& name) {
-  BlockWriter writer = BlockWriter::Create(directory, name).value();
+inline void WriteBlocks(ByteReader& input, runtime::Directory& directory, const std::string& name) {
+  storage::BlockWriter writer = storage::BlockWriter::Create(directory, name).value();
   while (const auto type = input.ReadValue<uint8_t>()) {
     const size_t size = input.ReadValue<uint8_t>();
     const std::string_view payload = input.ReadBytes(std::min(size, input.remaining().size()));
-    NEUROCUT_CHECK(writer.Append(static_cast<BlockType>(type), payload).ok());
+    NEUROCUT_CHECK(writer.Append(static_cast<storage::BlockType>(type), payload).ok());
   }
 }
 

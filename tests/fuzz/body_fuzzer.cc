@@ -2,8 +2,8 @@
 // and the second the number of bytes of binary tensor data at the end.
 #include <nlohmann/json.hpp>
 
+#include "api/body_parser.h"
 #include "base/bytes.h"
-#include "gateway/body_parser.h"
 #include "tests/fuzz/fuzzer.h"
 
 namespace neurocut {
@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kInputCount = 1000;
 
 void CheckRows(std::string_view bytes, size_t row_count) {
-  RowBatch rows;
+  model::RowBatch rows;
   NEUROCUT_CHECK(rows.AppendEncoded(bytes, kInputCount).ok());
   NEUROCUT_CHECK(rows.row_count() == row_count && row_count > 0);
 }
@@ -21,29 +21,29 @@ void CheckRows(std::string_view bytes, size_t row_count) {
 
 void TestInput(std::string_view input) {
   ByteReader reader(input);
-  const auto type = static_cast<BodyType>(reader.ReadValue<uint8_t>() % 4);
+  const auto type = static_cast<api::BodyType>(reader.ReadValue<uint8_t>() % 4);
   const size_t binary_size = reader.ReadValue<uint8_t>();
   const std::string_view content = reader.remaining();
-  const bool has_binary_data = type == BodyType::kRestInference && binary_size > 0;
+  const bool has_binary_data = type == api::BodyType::kRestInference && binary_size > 0;
   const std::string header_length =
       has_binary_data ? std::to_string(content.size() - binary_size) : "";
-  BodyParser parser({.features = FeatureSettings{{"customer", "terminal"}, {"amount"}},
-                     .layers = {{.end = kInputCount}}},
-                    "fraud");
+  api::BodyParser parser({.features = model::FeatureSettings{{"customer", "terminal"}, {"amount"}},
+                          .layers = {{.end = kInputCount}}},
+                         "fraud");
   std::string body(content);
-  const ParsedBody parsed = parser.Parse(type, body, header_length);
+  const api::ParsedBody parsed = parser.Parse(type, body, header_length);
   if (const auto* status = std::get_if<Status>(&parsed.content)) {
     NEUROCUT_CHECK(absl::IsInvalidArgument(*status) || absl::IsOutOfRange(*status) ||
                    absl::IsNotFound(*status));
     return;
   }
-  if (const auto* score = std::get_if<ScoreRequest>(&parsed.content)) {
+  if (const auto* score = std::get_if<runtime::ScoreRequest>(&parsed.content)) {
     CheckRows(score->rows, score->row_count);
   } else {
-    const auto& train = std::get<TrainRequest>(parsed.content);
+    const auto& train = std::get<runtime::TrainRequest>(parsed.content);
     CheckRows(train.rows, train.labels.size());
   }
-  if (type == BodyType::kGrpcInference) return;
+  if (type == api::BodyType::kGrpcInference) return;
   // An independent parser must accept the same text, apart from numbers beyond float64.
   try {
     std::ignore = nlohmann::json::parse(

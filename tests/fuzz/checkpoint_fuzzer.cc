@@ -11,19 +11,22 @@ void TestInput(std::string_view input) {
   WriteBlocks(reader, disk, "new");
   // The file gets the name that its first block implies.
   wire::CheckpointHeader written_header;
-  if (const StatusOr<Block> block = ReadBlock(disk, "new", kFirstBlockOffset); block.ok()) {
+  if (const StatusOr<storage::Block> block =
+          storage::ReadBlock(disk, "new", storage::kFirstBlockOffset);
+      block.ok()) {
     std::ignore = written_header.ParseFromString(block->payload);
   }
-  const std::string name = GetCheckpointName(written_header);
+  const std::string name = storage::GetCheckpointName(written_header);
   NEUROCUT_CHECK(disk.RenameFile("new", name).ok());
   DamageFile(reader, disk, name);
 
-  const StatusOr<CheckpointListing> listing = ScanCheckpoints(disk);
+  const StatusOr<storage::CheckpointListing> listing = storage::ScanCheckpoints(disk);
   if (absl::IsUnimplemented(listing.status())) return;
   for (const wire::CheckpointHeader& header : listing.value().headers) {
     uint64_t offset = 0;
     do {
-      const StatusOr<CheckpointChunk> chunk = ReadCheckpointChunk(disk, header, offset);
+      const StatusOr<storage::CheckpointChunk> chunk =
+          storage::ReadCheckpointChunk(disk, header, offset);
       if (absl::IsDataLoss(chunk.status())) break;
       NEUROCUT_CHECK(input.contains(chunk.value().bytes));
       NEUROCUT_CHECK(chunk->next_offset == 0 || chunk->next_offset > offset);

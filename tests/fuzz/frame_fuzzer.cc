@@ -12,7 +12,8 @@ void TestInput(std::string_view input) {
   for (const bool has_checksum : {false, true}) {
     for (std::string_view remainder = input;;) {
       const size_t previous_size = remainder.size();
-      const auto payload = ParseFrame(remainder, kMaxFrameBytes, has_checksum);
+      const auto payload =
+          transport::ParseFrame(remainder, transport::kMaxFrameBytes, has_checksum);
       if (!payload.ok() || !*payload) break;
       NEUROCUT_CHECK(remainder.size() + (*payload)->size() < previous_size);
     }
@@ -21,10 +22,10 @@ void TestInput(std::string_view input) {
   std::ignore = wire::Handshake().ParseFromString(bytes);
   wire::Envelope message;
   if (!message.ParseFromString(bytes)) return;
-  std::ignore = MessageAssembler(1 << 20).AddFragment(message.fragment());
-  const std::string frame = EncodeFrame(message, true).value();
+  std::ignore = transport::MessageAssembler(1 << 20).AddFragment(message.fragment());
+  const std::string frame = transport::EncodeFrame(message, true).value();
   std::string_view remainder = frame;
-  NEUROCUT_CHECK(ParseFrame(remainder, kMaxFrameBytes, true).value() ==
+  NEUROCUT_CHECK(transport::ParseFrame(remainder, transport::kMaxFrameBytes, true).value() ==
                  message.SerializeAsString());
   NEUROCUT_CHECK(remainder.empty());
 }

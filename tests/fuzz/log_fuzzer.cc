@@ -1,5 +1,5 @@
-// A controller's log and ledger files.
-#include "protocol/controller/ledger.h"
+// A controller's log and applied batch table files.
+#include "replication/applied_batch_table.h"
 #include "storage/log_files.h"
 #include "tests/fuzz/block_files.h"
 #include "tests/fuzz/fuzzer.h"
@@ -7,22 +7,24 @@
 namespace neurocut {
 namespace {
 
-void TestLedger(const wire::LedgerSnapshot& snapshot) {
-  const StatusOr<Ledger> ledger = Ledger::FromSnapshot(snapshot);
-  if (!ledger.ok()) return;
+void TestAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot) {
+  const StatusOr<replication::AppliedBatchTable> applied_batch_table =
+      replication::AppliedBatchTable::FromSnapshot(snapshot);
+  if (!applied_batch_table.ok()) return;
   for (const wire::ProducerState& producer : snapshot.producers()) {
     for (const wire::SequenceRange& range : producer.ranges()) {
       wire::Batch batch;
       batch.set_producer_id(producer.producer_id());
       batch.set_sequence(range.last());
-      NEUROCUT_CHECK(ledger->IsApplied(batch));
-      const Ledger::Receipt* receipt = ledger->FindReceipt(batch);
-      NEUROCUT_CHECK(receipt == nullptr || receipt->sequence == range.last());
+      NEUROCUT_CHECK(applied_batch_table->IsApplied(batch));
+      const replication::AppliedBatchTable::IdempotencyRecord* idempotency_record =
+          applied_batch_table->FindIdempotencyRecord(batch);
+      NEUROCUT_CHECK(idempotency_record == nullptr || idempotency_record->sequence == range.last());
     }
   }
-  wire::LedgerSnapshot copy = ledger->MakeSnapshot();
+  wire::AppliedBatchTableSnapshot copy = applied_batch_table->MakeSnapshot();
   *copy.mutable_pages() = snapshot.pages();
-  NEUROCUT_CHECK(Ledger::FromSnapshot(copy).ok());
+  NEUROCUT_CHECK(replication::AppliedBatchTable::FromSnapshot(copy).ok());
 }
 
 }  // namespace
@@ -34,15 +36,16 @@ void TestInput(std::string_view input) {
   WriteBlocks(reader, disk, name);
   DamageFile(reader, disk, name);
 
-  LogFiles files(disk);
-  const StatusOr<LogContents> contents = files.Open();
+  storage::LogFiles files(disk);
+  const StatusOr<storage::LogContents> contents = files.Open();
   // Damage is reported and skipped. Only a newer format version stops a controller.
   if (absl::IsUnimplemented(contents.status())) return;
   for (const auto& [segment, location] : contents.value().segments) {
-    NEUROCUT_CHECK(CopyWithoutRows(files.ReadSegment(location).value()).SerializeAsString() ==
-                   segment.SerializeAsString());
+    NEUROCUT_CHECK(
+        storage::CopyWithoutRows(files.ReadSegment(location).value()).SerializeAsString() ==
+        segment.SerializeAsString());
   }
-  if (contents->ledger) TestLedger(*contents->ledger);
+  if (contents->applied_batch_table) TestAppliedBatchTable(*contents->applied_batch_table);
 }
 
 }  // namespace neurocut

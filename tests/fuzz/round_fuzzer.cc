@@ -1,10 +1,10 @@
 // The messages of star routing. Each input replaces one message of a valid scoring pass.
-#include "protocol/gateway/delegator.h"
-#include "protocol/gateway/star_pass.h"
-#include "protocol/server/round_runner.h"
+#include "scoring/delegator.h"
+#include "scoring/star_pass.h"
 #include "tests/fuzz/fuzzer.h"
-#include "tests/protocol/fake_environment.h"
+#include "tests/simulation/fake_environment.h"
 #include "tests/simulation/models.h"
+#include "training/round_runner.h"
 
 namespace neurocut {
 namespace {
@@ -29,14 +29,14 @@ class MessageMutator {
   std::string_view mask_;
 };
 
-void RunPass(const Network& network, FakeEnvironment& environment,
-             const std::shared_ptr<ScoringWork>& work, MessageMutator& mutator) {
+void RunPass(const model::Network& network, FakeEnvironment& environment,
+             const std::shared_ptr<scoring::ScoringWork>& work, MessageMutator& mutator) {
   ThreadPool threads(1);
-  Workspace workspace(threads);
-  Replica replica(environment);
-  replica.Open(Partition::Load(network, PartitionId(0), 1, threads).value(), {});
-  RoundRunner runner(environment, network.settings(), replica);
-  StarPass pass(1, 1, work, work->version);
+  engine::Workspace workspace(threads);
+  state::Replica replica(environment);
+  replica.Open(engine::Partition::Load(network, PartitionId(0), 1, threads).value(), {});
+  training::RoundRunner runner(environment, network.settings(), replica);
+  scoring::StarPass pass(1, 1, work, work->version);
   for (uint64_t round_index = 1; !pass.is_finished(); ++round_index) {
     wire::Envelope request;
     request.mutable_round_request()->set_round_index(round_index);
@@ -60,18 +60,19 @@ void TestInput(std::string_view input) {
   if (input.empty()) return;
   const google::protobuf::LogSilencer silencer;
   static const auto kNetwork = simulation::MakeDenseModel(4, 4);
-  const ModelSettings& settings = kNetwork->settings();
-  const Topology topology{
+  const model::ModelSettings& settings = kNetwork->settings();
+  const runtime::Topology topology{
       .partition_count = 1, .replica_count = 1, .controller_count = 1, .gateway_count = 2};
   FakeEnvironment environment(topology, topology.GetGateway(0));
-  const VersionReader versions(environment);
-  std::shared_ptr<ScoringWork> work;
-  Delegator delegator(environment, versions, 1, [&](const auto& received) { work = received; });
+  const replication::VersionReader versions(environment);
+  std::shared_ptr<scoring::ScoringWork> work;
+  scoring::Delegator delegator(environment, versions, 1,
+                               [&](const auto& received) { work = received; });
   delegator.ObserveRound(1ms);
 
   wire::Envelope message;
   wire::DelegatedPass& pass = *message.mutable_delegated_pass();
-  *pass.mutable_stamp() = environment.TakeMessages().front().message.round_report().stamp();
+  *pass.mutable_timestamp() = environment.TakeMessages().front().message.round_report().timestamp();
   pass.mutable_record()->mutable_thresholds()->Resize(static_cast<int>(settings.layers.size()), 0);
   pass.set_rows(simulation::MakeHeavyRow(settings).Encode());
   pass.set_row_count(1);

@@ -6,16 +6,16 @@ namespace neurocut {
 
 void TestInput(std::string_view input) {
   for (const uint32_t input_count : {uint32_t{100}, UINT32_MAX}) {
-    RowBatch rows;
+    model::RowBatch rows;
     if (!rows.AppendEncoded(input, input_count).ok()) continue;
     // AppendRow establishes the invariant, so it must accept each row and change none.
-    RowBatch rebuilt_rows;
+    model::RowBatch rebuilt_rows;
     for (uint32_t index = 0; index < rows.row_count(); ++index) {
       std::vector inputs(rows.GetRow(index).begin(), rows.GetRow(index).end());
       NEUROCUT_CHECK(rebuilt_rows.AppendRow(inputs, input_count).ok());
     }
     NEUROCUT_CHECK(rebuilt_rows == rows);
-    RowBatch decoded_rows;
+    model::RowBatch decoded_rows;
     NEUROCUT_CHECK(decoded_rows.AppendEncoded(rows.Encode(), input_count).ok());
     NEUROCUT_CHECK(decoded_rows == rows);
   }

@@ -9,7 +9,7 @@ void TestInput(std::string_view input) {
   static const auto kNetwork = MakeRandomNetwork(1, {.min_layer_count = 3});
   ThreadPool threads(1);
   const auto load_partition = [&] {
-    return Partition::Load(*kNetwork, PartitionId(0), 1, threads).value();
+    return engine::Partition::Load(*kNetwork, PartitionId(0), 1, threads).value();
   };
   const auto partition = load_partition();
   const auto copy = load_partition();
@@ -17,8 +17,9 @@ void TestInput(std::string_view input) {
   const Version version(1);
   partition->FinishRestore(version);
   // A refused chunk changes nothing, and an accepted one gives a state that can be copied.
-  for (SnapshotChunk chunk; is_restored && !chunk.is_last;) {
-    chunk = partition->ReadSnapshotChunk(version, SnapshotScope::kSinceLoad, chunk.next_cursor);
+  for (engine::SnapshotChunk chunk; is_restored && !chunk.is_last;) {
+    chunk =
+        partition->ReadSnapshotChunk(version, engine::SnapshotScope::kSinceLoad, chunk.next_cursor);
     NEUROCUT_CHECK(copy->RestoreSnapshotChunk(chunk.bytes).ok());
   }
   copy->FinishRestore(version);

@@ -4,7 +4,7 @@
 
 #include "model/global_parameters.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 TEST(ArithmeticTest, FixedPointRoundsTiesToEven) {
@@ -83,4 +83,4 @@ TEST(GlobalParametersTest, StepChangesRegulatedLayersAndTheDigest) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -7,7 +7,7 @@
 #include "model/features.h"
 #include "model/load_network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 std::string GetCanonicalForm(std::string_view text) {
@@ -106,4 +106,4 @@ TEST(CategoriesTest, FirstDefaultsVersionHashesTheSpelling) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

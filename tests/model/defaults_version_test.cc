@@ -5,7 +5,7 @@
 #include "model/directory/model_file.h"
 #include "model/load_network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 uint32_t ParseVersion(std::string_view text, uint32_t implied_version) {
@@ -37,4 +37,4 @@ TEST(DefaultsVersionTest, NetworkDirectoryImpliesTheFirstVersionAndStoresItsOwn)
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

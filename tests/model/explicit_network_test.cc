@@ -5,7 +5,7 @@
 #include "tests/model/network_checks.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 ExplicitNetworkData MakeValidData() {
@@ -62,4 +62,4 @@ TEST(ExplicitNetworkTest, NamesTheCauseOfInvalidData) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr uint32_t kInputCount = 1'000'003;
@@ -43,4 +43,4 @@ TEST_F(FeatureEncoderTest, EachPowerOfTwoHasFourBuckets) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

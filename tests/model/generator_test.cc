@@ -10,7 +10,7 @@
 #include "model/load_network.h"
 #include "tests/model/network_checks.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 std::unique_ptr<Network> Generate(const std::string& network_keys) {
@@ -189,4 +189,4 @@ TEST(GeneratorTest, CalibratedThresholdMeetsTargetActive) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 using testing::HasSubstr;
@@ -133,4 +133,4 @@ TEST(LoadNetworkTest, BaselineKeepsOnlyTheInputLayer) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -10,7 +10,7 @@
 #include "model/network.h"
 #include "model/slices.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 using EdgeList = std::vector<std::tuple<NeuronId, NeuronId, float>>;
 
@@ -73,4 +73,4 @@ inline void ExpectSlicesCoverNetwork(const Network& network, uint32_t partition_
   EXPECT_FALSE(network.OpenSlice(PartitionId(partition_count), partition_count).ok());
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

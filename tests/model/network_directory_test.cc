@@ -11,7 +11,7 @@
 #include "tests/support/random_network.h"
 #include "tests/support/temporary_directory.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 using testing::HasSubstr;
@@ -183,4 +183,4 @@ TEST(NetworkDirectoryTest, RefusesAModelFileThatDoesNotMatchTheParts) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

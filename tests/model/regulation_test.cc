@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 RowWeights ComputeWeight(uint32_t input_count, float value, bool is_weighted = true) {
@@ -55,4 +55,4 @@ TEST(RegulationTest, RowsOfWeightOneFollowTheMeanActivityBitForBit) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -7,7 +7,7 @@
 
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 TEST(RowBatchTest, SortsMergesAndDropsZeros) {
@@ -132,4 +132,4 @@ TEST(RowBatchTest, DamagedEncodingsAreRefusedOrKeepTheInvariant) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 std::string RepeatText(std::string_view text, size_t count) {
@@ -42,4 +42,4 @@ TEST(TomlReaderTest, LimitsDepthOfNestedInlineTables) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::model

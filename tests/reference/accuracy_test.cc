@@ -5,7 +5,7 @@
 #include "tests/reference/generated_network_error.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 namespace {
 
 TEST(ReferenceAccuracyTest, ScoresMatchFloat64OnRandomNetworksAtEveryVersion) {
@@ -29,7 +29,8 @@ TEST(ReferenceAccuracyTest, ScoresMatchFloat64OnTrainedGeneratedNetworks) {
   }
 }
 
-double DifferentiateLoss(const DenseModel& model, double& parameter, const LabelledRows& batch) {
+double DifferentiateLoss(const DenseModel& model, double& parameter,
+                         const model::LabelledRows& batch) {
   constexpr double kStepSize = 1e-7;
   const double original = parameter;
   parameter = original + kStepSize;
@@ -40,7 +41,7 @@ double DifferentiateLoss(const DenseModel& model, double& parameter, const Label
   return (upper_loss - lower_loss) / (2 * kStepSize);
 }
 
-double ComputeAdagradValue(AdagradParameter parameter, double gradient, double rate) {
+double ComputeAdagradValue(model::AdagradParameter parameter, double gradient, double rate) {
   return parameter.value -
          rate * gradient / std::sqrt(parameter.square_sum + gradient * gradient + 1);
 }
@@ -57,7 +58,7 @@ TEST(ReferenceAccuracyTest, UpdatesMatchFiniteDifferencesOfTheLoss) {
       data.settings.layers[index].initial_threshold += 0.01F;
     }
     const auto network = CreateExplicitNetwork(data).value();
-    const ModelSettings& settings = network->settings();
+    const model::ModelSettings& settings = network->settings();
     Reference reference(*network, thread_pool);
     DenseModel dense(settings, reference);
     Random random(seed);
@@ -70,10 +71,10 @@ TEST(ReferenceAccuracyTest, UpdatesMatchFiniteDifferencesOfTheLoss) {
     const auto compute_change = [&](double& value, double rate, double clip) {
       return -std::clamp(rate * differentiate(value), -clip, clip);
     };
-    std::vector<const LayerSettings*> layers;  // One for each neuron.
-    for (const LayerSettings& layer : settings.layers) layers.resize(layer.end, &layer);
-    for (NeuronId id = 0; id < settings.neuron_count(); ++id) {
-      const LayerSettings& layer = *layers[id];
+    std::vector<const model::LayerSettings*> layers;  // One for each neuron.
+    for (const model::LayerSettings& layer : settings.layers) layers.resize(layer.end, &layer);
+    for (model::NeuronId id = 0; id < settings.neuron_count(); ++id) {
+      const model::LayerSettings& layer = *layers[id];
       DenseModel::Neuron& neuron = dense.neurons[id];
       const double bias = neuron.bias + compute_change(neuron.bias, layer.bias_rate, layer.clip);
       EXPECT_NEAR(reference.GetNeuron(id).bias, layer.is_regulated() ? std::min(bias, 0.0) : bias,
@@ -82,7 +83,7 @@ TEST(ReferenceAccuracyTest, UpdatesMatchFiniteDifferencesOfTheLoss) {
                   ComputeAdagradValue(network->GetNeuron(id).output_weight,
                                       differentiate(neuron.output_weight), layer.output_rate),
                   kTolerance);
-      const std::vector<Connection> updated = reference.GetConnections(id);
+      const std::vector<model::Connection> updated = reference.GetConnections(id);
       for (size_t index = 0; index < updated.size(); ++index) {
         auto& [target, weight] = neuron.connections[index];
         const double clip = layers[target]->clip;
@@ -102,4 +103,4 @@ TEST(ReferenceAccuracyTest, UpdatesMatchFiniteDifferencesOfTheLoss) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::reference

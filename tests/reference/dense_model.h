@@ -9,22 +9,22 @@
 
 #include "reference/reference.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 struct DenseModel {
   struct Neuron {
     double bias = 0;
     double output_weight = 0;
-    std::vector<std::pair<NeuronId, double>> connections;  // Target and weight.
+    std::vector<std::pair<model::NeuronId, double>> connections;  // Target and weight.
   };
 
   // Copies the current version of `reference`.
-  DenseModel(const ModelSettings& model_settings, Reference& reference)
+  DenseModel(const model::ModelSettings& model_settings, Reference& reference)
       : settings(model_settings),
         thresholds(reference.global_parameters().thresholds),
         output_bias(reference.global_parameters().output_bias.value) {
-    for (NeuronId id = 0; id < settings.neuron_count(); ++id) {
-      const NeuronParameters parameters = reference.GetNeuron(id);
+    for (model::NeuronId id = 0; id < settings.neuron_count(); ++id) {
+      const model::NeuronParameters parameters = reference.GetNeuron(id);
       neurons.push_back({parameters.bias, parameters.output_weight.value});
       for (const auto [target, weight] : reference.GetConnections(id)) {
         neurons.back().connections.emplace_back(target, weight);
@@ -32,12 +32,13 @@ struct DenseModel {
     }
   }
 
-  double EvaluateLogit(std::span<const Input> row) const {
+  double EvaluateLogit(std::span<const model::Input> row) const {
     std::vector<double> sums(neurons.size());
-    for (const Input& input : row) sums[input.neuron] = input.value;
+    for (const model::Input& input : row) sums[input.neuron] = input.value;
     double logit = output_bias;
     for (size_t layer = 0; layer < settings.layers.size(); ++layer) {
-      for (NeuronId id = settings.layers[layer].begin; id < settings.layers[layer].end; ++id) {
+      for (model::NeuronId id = settings.layers[layer].begin; id < settings.layers[layer].end;
+           ++id) {
         const double activation =
             layer == 0 ? sums[id]
                        : std::clamp<double>(sums[id] + neurons[id].bias - thresholds[layer], 0,
@@ -51,11 +52,11 @@ struct DenseModel {
     return logit;
   }
 
-  double EvaluateScore(std::span<const Input> row) const {
+  double EvaluateScore(std::span<const model::Input> row) const {
     return 1 / (1 + std::exp(-EvaluateLogit(row)));
   }
 
-  double SumLogLoss(const LabelledRows& batch) const {
+  double SumLogLoss(const model::LabelledRows& batch) const {
     double loss = 0;
     for (uint32_t index = 0; index < batch.rows.row_count(); ++index) {
       const double logit = EvaluateLogit(batch.rows.GetRow(index));
@@ -65,20 +66,20 @@ struct DenseModel {
   }
 
   // The largest absolute difference from the scores of `reference`.
-  double MeasureScoreError(Reference& reference, const RowBatch& rows) const {
+  double MeasureScoreError(Reference& reference, const model::RowBatch& rows) const {
     const std::vector<ReferenceRowResult> results = reference.Score(rows);
     double error = 0;
     for (uint32_t index = 0; index < rows.row_count(); ++index) {
-      error = std::max(
-          error, std::abs(ComputeScore(results[index].logit) - EvaluateScore(rows.GetRow(index))));
+      error = std::max(error, std::abs(model::ComputeScore(results[index].logit) -
+                                       EvaluateScore(rows.GetRow(index))));
     }
     return error;
   }
 
-  ModelSettings settings;
+  model::ModelSettings settings;
   std::vector<float> thresholds;
   double output_bias = 0;
   std::vector<Neuron> neurons;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

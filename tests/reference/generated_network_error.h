@@ -5,9 +5,9 @@
 
 #include "model/load_network.h"
 #include "tests/reference/dense_model.h"
-#include "traffic/traffic_generator.h"
+#include "tools/traffic/traffic_generator.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 
 // The largest score error over 500 rows, after training a generated network in steps of 1,000 rows.
 inline double MeasureGeneratedNetworkError(size_t hidden_layer_count, uint32_t neuron_count,
@@ -21,19 +21,19 @@ inline double MeasureGeneratedNetworkError(size_t hidden_layer_count, uint32_t n
     network = {{ neurons = {}, seed = 1, layer_shares = [{}] }}
   )";
   const auto network =
-      ParseGeneratedNetwork(fmt::format(kModel, neuron_count, layer_shares)).value();
-  const ModelSettings& settings = network->settings();
-  const TrafficGenerator traffic(*settings.features, settings.input_count(), 1);
+      model::ParseGeneratedNetwork(fmt::format(kModel, neuron_count, layer_shares)).value();
+  const model::ModelSettings& settings = network->settings();
+  const tools::TrafficGenerator traffic(*settings.features, settings.input_count(), 1);
   ThreadPool thread_pool(2);
   Reference reference(*network, thread_pool);
   for (uint64_t first_row = 0; first_row < training_row_count; first_row += 1000) {
-    std::vector<LabelledRows> batches(1);
+    std::vector<model::LabelledRows> batches(1);
     traffic.AppendLabelledRows({.id = 0}, first_row, 1000, batches[0]);
     reference.ApplyStep(batches);
   }
-  RowBatch rows;
+  model::RowBatch rows;
   traffic.AppendRows({.id = 1}, 0, 500, rows);
   return DenseModel(settings, reference).MeasureScoreError(reference, rows);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -8,28 +8,30 @@
 #include "model/load_network.h"
 #include "tests/support/random_network.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 namespace {
 
 using testing::ElementsAre;
 
-std::vector<LabelledRows> MakeRandomBatches(const ModelSettings& settings, Random& random) {
-  std::vector<LabelledRows> batches(1 + random.DrawBelow(4));
-  for (LabelledRows& batch : batches) {
+std::vector<model::LabelledRows> MakeRandomBatches(const model::ModelSettings& settings,
+                                                   Random& random) {
+  std::vector<model::LabelledRows> batches(1 + random.DrawBelow(4));
+  for (model::LabelledRows& batch : batches) {
     batch = MakeRandomRows(settings, 1 + random.DrawBelow(12), random);
   }
   return batches;
 }
 
-Digest ComputeDigestFromScratch(const ModelSettings& settings, Reference& reference) {
-  Digest digest = ComputeDigest(reference.global_parameters());
-  for (NeuronId id = 0; id < settings.neuron_count(); ++id) {
+model::Digest ComputeDigestFromScratch(const model::ModelSettings& settings, Reference& reference) {
+  model::Digest digest = model::ComputeDigest(reference.global_parameters());
+  for (model::NeuronId id = 0; id < settings.neuron_count(); ++id) {
     const auto [bias, output_weight] = reference.GetNeuron(id);
-    digest += HashParameter(ParameterKind::kBias, id, bias) +
-              HashParameter(ParameterKind::kOutputWeight, id, output_weight.value) +
-              HashParameter(ParameterKind::kOutputSquareSum, id, output_weight.square_sum);
+    digest +=
+        model::HashParameter(model::ParameterKind::kBias, id, bias) +
+        model::HashParameter(model::ParameterKind::kOutputWeight, id, output_weight.value) +
+        model::HashParameter(model::ParameterKind::kOutputSquareSum, id, output_weight.square_sum);
     for (const auto [target, weight] : reference.GetConnections(id)) {
-      digest += HashConnection(id, target, weight);
+      digest += model::HashConnection(id, target, weight);
     }
   }
   return digest;
@@ -46,8 +48,8 @@ TEST(ReferenceTest, VersionsDoNotDependOnBatchOrderThreadCountOrCacheLimit) {
     Reference actual(*network, three_threads, cache_limit_bytes);
     Random random(seed);
     for (int step = 0; step < 6; ++step) {
-      std::vector<LabelledRows> batches = MakeRandomBatches(network->settings(), random);
-      const Digest previous_digest = expected.GetDigest();
+      std::vector<model::LabelledRows> batches = MakeRandomBatches(network->settings(), random);
+      const model::Digest previous_digest = expected.GetDigest();
       expected.ApplyStep(batches);
       std::ranges::reverse(batches);
       actual.ApplyStep(batches);
@@ -61,16 +63,18 @@ TEST(ReferenceTest, VersionsDoNotDependOnBatchOrderThreadCountOrCacheLimit) {
 }
 
 TEST(ReferenceTest, EvictionKeepsModifiedWeightsAcrossGroupsAndSegments) {
-  const auto network = ParseGeneratedNetwork("[network]\nneurons = 60_000\nseed = 1\n").value();
+  const auto network =
+      model::ParseGeneratedNetwork("[network]\nneurons = 60_000\nseed = 1\n").value();
   ThreadPool thread_pool(3);
   Reference expected(*network, thread_pool);
   Reference actual(*network, thread_pool, 1 << 20);
   Random random(1);
-  std::vector<LabelledRows> batches(2);
+  std::vector<model::LabelledRows> batches(2);
   for (int row = 0; row < 40; ++row) {
-    std::vector<Input> inputs(48);
+    std::vector<model::Input> inputs(48);
     const uint32_t input_count = network->settings().input_count();
-    for (Input& input : inputs) input = {static_cast<NeuronId>(random.DrawBelow(input_count)), 1};
+    for (model::Input& input : inputs)
+      input = {static_cast<model::NeuronId>(random.DrawBelow(input_count)), 1};
     ASSERT_TRUE(batches[row % 2].rows.AppendRow(inputs, input_count).ok());
     batches[row % 2].labels.push_back(random.DrawBelow(2));
   }
@@ -98,7 +102,7 @@ TEST(ReferenceTest, EmptyStepChangesOnlyTheVersion) {
   ThreadPool thread_pool(1);
   const auto network = MakeRandomNetwork(2, {.min_layer_count = 4});
   Reference reference(*network, thread_pool);
-  const Digest digest = reference.GetDigest();
+  const model::Digest digest = reference.GetDigest();
   EXPECT_EQ(reference.ApplyStep({}).totals.row_count, 0);
   EXPECT_EQ(reference.version(), Version(1));
   EXPECT_EQ(reference.GetDigest(), digest);
@@ -107,7 +111,7 @@ TEST(ReferenceTest, EmptyStepChangesOnlyTheVersion) {
 // Input 0 has one connection. Input 1 has two, and activates neuron 3, which has one more.
 ExplicitNetworkData MakeSmallNetworkData() {
   ExplicitNetworkData data;
-  for (const NeuronId begin : {0, 2, 4}) {
+  for (const model::NeuronId begin : {0, 2, 4}) {
     data.settings.layers.push_back({.begin = begin,
                                     .end = begin + 2,
                                     .initial_threshold = begin == 0 ? 0 : 0.25F,
@@ -122,11 +126,11 @@ ExplicitNetworkData MakeSmallNetworkData() {
 }
 
 // Each row sets one input to 1, or none if its id is negative, and has the label 1.
-LabelledRows MakeRows(const std::vector<int>& input_ids) {
-  LabelledRows batch;
+model::LabelledRows MakeRows(const std::vector<int>& input_ids) {
+  model::LabelledRows batch;
   for (const int id : input_ids) {
-    std::vector<Input> inputs;
-    if (id >= 0) inputs.push_back({static_cast<NeuronId>(id), 1});
+    std::vector<model::Input> inputs;
+    if (id >= 0) inputs.push_back({static_cast<model::NeuronId>(id), 1});
     EXPECT_TRUE(batch.rows.AppendRow(inputs, 2).ok());
     batch.labels.push_back(1);
   }
@@ -188,4 +192,4 @@ TEST(ReferenceTest, NeuronIsActiveWithoutInputOnceItsBiasExceedsTheThreshold) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -8,11 +8,11 @@
 
 #include "reference/parameter_store.h"
 
-namespace neurocut {
+namespace neurocut::reference {
 namespace {
 
 struct TargetTerms {
-  Fixed sum = 0;
+  model::Fixed sum = 0;
   size_t count = 0;
   size_t selected_count = 0;
 };
@@ -20,22 +20,22 @@ struct TargetTerms {
 // Each limit is 1 below the sum of some target, which is the hardest case for the bounds. Returns
 // the number of targets that were left out.
 size_t CheckRandomSources(uint64_t seed) {
-  constexpr NeuronId kLayerSize = 300;
-  constexpr NeuronId kLayerCount = 3;
+  constexpr model::NeuronId kLayerSize = 300;
+  constexpr model::NeuronId kLayerCount = 3;
   Random random(seed);
   const double scale = std::ldexp(1, 10 - static_cast<int>(random.DrawBelow(40)));
   const auto draw_number = [&] { return 2 * random.DrawFraction() - 1; };
-  std::vector<std::vector<Connection>> lists(1 + random.DrawBelow(20));
+  std::vector<std::vector<model::Connection>> lists(1 + random.DrawBelow(20));
   std::vector<TermSource> sources;
-  std::vector<std::map<NeuronId, TargetTerms>> layers(kLayerCount);
-  for (std::vector<Connection>& list : lists) {
+  std::vector<std::map<model::NeuronId, TargetTerms>> layers(kLayerCount);
+  for (std::vector<model::Connection>& list : lists) {
     const auto activation = static_cast<float>(scale * draw_number());
     const double density = random.DrawFraction() * random.DrawFraction() / 4;
-    for (NeuronId target = 0; target < kLayerCount * kLayerSize; ++target) {
+    for (model::NeuronId target = 0; target < kLayerCount * kLayerSize; ++target) {
       if (!random.DrawBool(density)) continue;
       list.push_back({target, static_cast<float>(draw_number())});
       TargetTerms& terms = layers[target / kLayerSize][target];
-      terms.sum += ComputeTerm(list.back().weight, activation);
+      terms.sum += model::ComputeTerm(list.back().weight, activation);
       ++terms.count;
     }
     const size_t count = list.size();
@@ -46,9 +46,9 @@ size_t CheckRandomSources(uint64_t seed) {
   TermFilterBuffers buffers;
   std::vector<SelectedTerm> selected;
   size_t omitted_count = 0;
-  for (NeuronId index = 0; index < kLayerCount; ++index) {
-    std::map<NeuronId, TargetTerms>& targets = layers[index];
-    const Fixed limit =
+  for (model::NeuronId index = 0; index < kLayerCount; ++index) {
+    std::map<model::NeuronId, TargetTerms>& targets = layers[index];
+    const model::Fixed limit =
         targets.empty() ? 0 : std::next(targets.begin(), seed % targets.size())->second.sum - 1;
     SelectTerms(sources, {.begin = index * kLayerSize, .end = (index + 1) * kLayerSize}, limit,
                 buffers, selected);
@@ -80,4 +80,4 @@ TEST(TermFilterTest, SelectsAllTermsOfEveryTargetAboveTheLimitOnEveryInstruction
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::reference

@@ -1,4 +1,4 @@
-neurocut_add_library(simulation neurocut_protocol neurocut_reference neurocut_test_support)
+neurocut_add_library(simulation neurocut_roles neurocut_reference neurocut_test_support)
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE neurocut_simulation CLI11::CLI11)

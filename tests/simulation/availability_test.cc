@@ -54,7 +54,7 @@ void Cut(Simulation& simulation, const std::vector<NodeId>& first,
          const std::vector<NodeId>& second, Duration duration) {
   const uint64_t direction = simulation.scheduler.random().DrawBelow(3);
   simulation.scheduler.Trace("fault: cut {} of {}", direction,
-                             DescribeNodes(simulation.cluster.topology(), first));
+                             runtime::DescribeNodes(simulation.cluster.topology(), first));
   SimulatedNetwork& network = simulation.cluster.network();
   if (direction != 0) network.AddCut(first, second, CutKind::kDrop, duration);
   if (direction != 1) network.AddCut(second, first, CutKind::kDrop, duration);
@@ -175,7 +175,7 @@ TEST_P(AvailabilityTest, DiskOfCoordinatorIsFull) {
 
 TEST_P(AvailabilityTest, ZoneLosesPower) {
   ExpectAvailability(7s, [](Simulation& run) {
-    const Topology& topology = run.cluster.topology();
+    const runtime::Topology& topology = run.cluster.topology();
     run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kPower, 4s);
     for (uint32_t index = 0; index < topology.partition_count; ++index) {
       run.cluster.Kill(topology.GetServer(PartitionId(index), 1), Crash::kPower, 4s);
@@ -185,7 +185,7 @@ TEST_P(AvailabilityTest, ZoneLosesPower) {
 
 TEST_P(AvailabilityTest, RollingRestart) {
   ExpectAvailability(2s, [](Simulation& run) {
-    const Topology& topology = run.cluster.topology();
+    const runtime::Topology& topology = run.cluster.topology();
     std::vector<NodeId> nodes = topology.ListGroupMembers(PartitionId(0));
     std::ranges::copy(topology.ListControllers(), std::back_inserter(nodes));
     for (const NodeId node : nodes) {

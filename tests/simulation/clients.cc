@@ -13,7 +13,7 @@ constexpr Duration kStatusPollInterval = 200ms;
 }  // namespace
 
 Clients::Clients(Scheduler& scheduler, SimulatedCluster& cluster, HistoryChecker& checker,
-                 const ModelSettings& settings)
+                 const model::ModelSettings& settings)
     : scheduler_(scheduler),
       cluster_(cluster),
       checker_(checker),
@@ -23,7 +23,7 @@ Clients::Clients(Scheduler& scheduler, SimulatedCluster& cluster, HistoryChecker
 }
 
 NodeId Clients::DrawGateway() {
-  const Topology& topology = cluster_.topology();
+  const runtime::Topology& topology = cluster_.topology();
   return topology.GetGateway(scheduler_.random().DrawBelow(topology.gateway_count));
 }
 
@@ -31,12 +31,13 @@ void Clients::AddProducer(const ProducerOptions& options) {
   ProduceBatch(producers_.emplace_back(fmt::format("producer-{}", producers_.size()), options));
 }
 
-TrainRequest Clients::MakeBatch(const Producer& producer, uint64_t sequence) {
+runtime::TrainRequest Clients::MakeBatch(const Producer& producer, uint64_t sequence) {
   Random& random = scheduler_.random();
-  const LabelledRows rows =
+  const model::LabelledRows rows =
       MakeRandomRows(settings_, 1 + random.DrawBelow(producer.options.max_row_count), random);
-  TrainRequest request{producer.id, sequence, rows.rows.Encode(),
-                       std::string(rows.labels.begin(), rows.labels.end()), random.DrawBool(0.8)};
+  runtime::TrainRequest request{producer.id, sequence, rows.rows.Encode(),
+                                std::string(rows.labels.begin(), rows.labels.end()),
+                                random.DrawBool(0.8)};
   if (random.DrawBool(producer.options.heavy_row_probability)) {
     request.rows += MakeHeavyRow(settings_).Encode();
     request.labels.push_back(1);
@@ -53,8 +54,8 @@ void Clients::ProduceBatch(Producer& producer) {
     if (!producer.batches.empty() && random.DrawBool(options.duplicate_probability)) {
       return SendUntilAnswered(producer, scheduler_.DrawElement(producer.batches));
     }
-    // Swapping each pair of sequences opens and closes gaps in the ledger.
-    const TrainRequest request = MakeBatch(producer, producer.batches.size() ^ 1);
+    // Swapping each pair of sequences opens and closes gaps in the applied batch table.
+    const runtime::TrainRequest request = MakeBatch(producer, producer.batches.size() ^ 1);
     producer.batches.push_back(request);
     if (random.DrawBool(options.conflict_probability)) {
       SendBatch(MakeBatch(producer, request.sequence), [](bool) {});
@@ -65,7 +66,7 @@ void Clients::ProduceBatch(Producer& producer) {
   });
 }
 
-void Clients::SendUntilAnswered(Producer& producer, const TrainRequest& request) {
+void Clients::SendUntilAnswered(Producer& producer, const runtime::TrainRequest& request) {
   auto finish = [this, &producer, request,
                  is_finished = std::make_shared<bool>(false)](bool is_final) {
     if (std::exchange(*is_finished, true)) return;
@@ -81,10 +82,11 @@ void Clients::SendUntilAnswered(Producer& producer, const TrainRequest& request)
   SendBatch(request, finish);
 }
 
-void Clients::SendBatch(const TrainRequest& request, std::move_only_function<void(bool)> on_done) {
+void Clients::SendBatch(const runtime::TrainRequest& request,
+                        std::move_only_function<void(bool)> on_done) {
   checker_.ObserveTrainRequest(request);
-  auto on_reply = [this, request, floor = checker_.seen_version(),
-                   on_done = std::move(on_done)](const StatusOr<TrainReply>& reply) mutable {
+  auto on_reply = [this, request, floor = checker_.seen_version(), on_done = std::move(on_done)](
+                      const StatusOr<runtime::TrainReply>& reply) mutable {
     scheduler_.Trace("client: batch {}/{}: {}", request.producer_id, request.sequence,
                      reply.ok() ? "acknowledged" : GetMessage(reply.status()));
     checker_.CheckTrainReply(request, floor, reply);
@@ -99,18 +101,18 @@ void Clients::SendBatch(const TrainRequest& request, std::move_only_function<voi
     counters_.unknown_outcome_count += absl::IsDeadlineExceeded(reply.status()) ? 1 : 0;
     on_done(reply.ok() || is_conflict || is_rejected);
   };
-  cluster_.CallGateway(DrawGateway(),
-                       [request, on_reply = std::move(on_reply)](GatewayService& gateway) mutable {
-                         gateway.Train(request, std::move(on_reply));
-                       });
+  cluster_.CallGateway(DrawGateway(), [request, on_reply = std::move(on_reply)](
+                                          runtime::GatewayService& gateway) mutable {
+    gateway.Train(request, std::move(on_reply));
+  });
 }
 
 void Clients::QueryProducer(const std::string& producer_id) {
   auto on_reply = [this, producer_id,
-                   floor = checker_.seen_version()](const StatusOr<ProducerReply>& reply) {
+                   floor = checker_.seen_version()](const StatusOr<runtime::ProducerReply>& reply) {
     if (reply.ok()) checker_.CheckProducerReply(producer_id, floor, *reply);
   };
-  cluster_.CallGateway(DrawGateway(), [producer_id, on_reply](GatewayService& gateway) {
+  cluster_.CallGateway(DrawGateway(), [producer_id, on_reply](runtime::GatewayService& gateway) {
     gateway.GetProducer(producer_id, on_reply);
   });
 }
@@ -123,19 +125,19 @@ void Clients::SendScore(uint32_t gateway_index, Duration interval) {
   });
   Random& random = scheduler_.random();
   std::vector<uint32_t> row_indices(random.DrawBool(0.01) ? 70 : 1 + random.DrawBelow(3));
-  RowBatch rows;
+  model::RowBatch rows;
   for (uint32_t& index : row_indices) {
     index = random.DrawBelow(checker_.score_rows().row_count());
-    const std::span<const Input> row = checker_.score_rows().GetRow(index);
-    std::vector<Input> inputs(row.begin(), row.end());
+    const std::span<const model::Input> row = checker_.score_rows().GetRow(index);
+    std::vector<model::Input> inputs(row.begin(), row.end());
     NEUROCUT_CHECK(rows.AppendRow(inputs, settings_.input_count()).ok());
   }
-  ScoreRequest request{rows.Encode(), rows.row_count()};
+  runtime::ScoreRequest request{rows.Encode(), rows.row_count()};
   if (random.DrawBool(0.03)) request.min_version = checker_.seen_version().GetNext();
 
   const NodeId node = cluster_.topology().GetGateway(gateway_index);
   auto on_reply = [=, this, floor = std::max(checker_.seen_version(), request.min_version),
-                   send_time = scheduler_.now()](const StatusOr<ScoreReply>& reply) {
+                   send_time = scheduler_.now()](const StatusOr<runtime::ScoreReply>& reply) {
     checker_.CheckScoreReply(row_indices, floor, cluster_.GetMachine(node).clock_offset, reply);
     if (!reply.ok() && !absl::IsOutOfRange(reply.status())) {
       scheduler_.Trace("client: {} refused a score: {}", cluster_.topology().GetName(node),
@@ -149,8 +151,9 @@ void Clients::SendScore(uint32_t gateway_index, Duration interval) {
     counters_.max_score_latency =
         std::max(counters_.max_score_latency, scheduler_.now() - send_time);
   };
-  cluster_.CallGateway(
-      node, [request, on_reply](GatewayService& gateway) { gateway.Score(request, on_reply); });
+  cluster_.CallGateway(node, [request, on_reply](runtime::GatewayService& gateway) {
+    gateway.Score(request, on_reply);
+  });
 }
 
 bool Clients::HasServedScoresSince(TimePoint time) const {
@@ -160,14 +163,14 @@ bool Clients::HasServedScoresSince(TimePoint time) const {
 void Clients::PollStatus() {
   scheduler_.Schedule(kStatusPollInterval, [this] { PollStatus(); });
   auto on_reply = [this, floor = checker_.seen_version(),
-                   send_time = scheduler_.now()](StatusOr<StatusReply> reply) {
+                   send_time = scheduler_.now()](StatusOr<runtime::StatusReply> reply) {
     checker_.CheckStatusReply(floor, reply.value());
     if (send_time < status_time_) return;
     status_time_ = send_time;
     report_ = std::move(reply->report);
   };
-  cluster_.CallGateway(DrawGateway(),
-                       [on_reply](GatewayService& gateway) { gateway.GetStatus(on_reply); });
+  cluster_.CallGateway(
+      DrawGateway(), [on_reply](runtime::GatewayService& gateway) { gateway.GetStatus(on_reply); });
 }
 
 bool Clients::IsHealthySince(TimePoint time) const {

@@ -37,7 +37,7 @@ class Clients {
  public:
   // The arguments must outlive this object.
   Clients(Scheduler& scheduler, SimulatedCluster& cluster, HistoryChecker& checker,
-          const ModelSettings& settings);
+          const model::ModelSettings& settings);
 
   // A producer resends each batch, through random gateways, until it has a final answer.
   void AddProducer(const ProducerOptions& options);
@@ -45,7 +45,7 @@ class Clients {
   void AddScorer(Duration interval);
   // Sends `request` once. `on_done` gets whether the answer is final. It is never called if the
   // gateway dies.
-  void SendBatch(const TrainRequest& request, std::move_only_function<void(bool)> on_done);
+  void SendBatch(const runtime::TrainRequest& request, std::move_only_function<void(bool)> on_done);
   // While this is false, producers finish their open batches and start no others.
   void set_producing(bool is_producing) { is_producing_ = is_producing; }
 
@@ -63,13 +63,13 @@ class Clients {
   struct Producer {
     std::string id;
     ProducerOptions options;
-    std::vector<TrainRequest> batches;
+    std::vector<runtime::TrainRequest> batches;
   };
 
   NodeId DrawGateway();
-  TrainRequest MakeBatch(const Producer& producer, uint64_t sequence);
+  runtime::TrainRequest MakeBatch(const Producer& producer, uint64_t sequence);
   void ProduceBatch(Producer& producer);
-  void SendUntilAnswered(Producer& producer, const TrainRequest& request);
+  void SendUntilAnswered(Producer& producer, const runtime::TrainRequest& request);
   void QueryProducer(const std::string& producer_id);
   void SendScore(uint32_t gateway_index, Duration interval);
   void PollStatus();
@@ -77,7 +77,7 @@ class Clients {
   Scheduler& scheduler_;
   SimulatedCluster& cluster_;
   HistoryChecker& checker_;
-  const ModelSettings& settings_;
+  const model::ModelSettings& settings_;
 
   std::deque<Producer> producers_;
   bool is_producing_ = true;

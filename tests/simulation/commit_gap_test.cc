@@ -1,6 +1,6 @@
 // Pauses and link stalls in a cluster with dedicated trainers and steps of 200 to
 // 400 ms. All bounds are in simulated time.
-#include "protocol/roster.h"
+#include "dataflow/roster.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
@@ -53,8 +53,9 @@ class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t
 };
 
 NodeId DrawServer(Simulation& run, bool is_trainer) {
-  const Roster roster(run.cluster.topology(), run.cluster.decision().record().roster());
-  std::vector<NodeId> servers = ServerSet(run.cluster.decision().record().view()).ListServers();
+  const dataflow::Roster roster(run.cluster.topology(), run.cluster.decision().record().roster());
+  std::vector<NodeId> servers =
+      runtime::ServerSet(run.cluster.decision().record().view()).ListServers();
   std::erase_if(servers, [&](NodeId server) { return roster.IsTrainer(server) != is_trainer; });
   return run.scheduler.DrawElement(servers);
 }
@@ -84,7 +85,7 @@ TEST_P(CommitGapTest, AttemptCommitsWithoutAPausedScorer) {
   RunWithLongSteps([this](Simulation& run) {
     const NodeId scorer = DrawServer(run, /*is_trainer=*/false);
     const auto is_in_view = [&] {
-      return ServerSet(run.cluster.decision().record().view()).Contains(scorer);
+      return runtime::ServerSet(run.cluster.decision().record().view()).Contains(scorer);
     };
     DiscardedAttemptCounter discarded_attempts;
     run.cluster.AddObserver(discarded_attempts);

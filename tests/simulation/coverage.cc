@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/identifiers.h"
-#include "protocol/server_set.h"
+#include "runtime/identifiers.h"
+#include "runtime/server_set.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -57,8 +57,8 @@ constexpr auto kLogPatterns = std::to_array<std::pair<std::string_view, Branch>>
 });
 
 // Dedicated scorers are followers too, but are in `view` already.
-bool HasJoiner(const wire::Prepare& prepare, const ServerSet& view) {
-  return std::ranges::any_of(ServerSet(prepare.followers()).ListServers(),
+bool HasJoiner(const wire::Prepare& prepare, const runtime::ServerSet& view) {
+  return std::ranges::any_of(runtime::ServerSet(prepare.followers()).ListServers(),
                              [&](NodeId follower) { return !view.Contains(follower); });
 }
 
@@ -70,7 +70,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
                               const wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kPassStart:
-      if (topology_.GetRole(sender) != Role::kGateway) return;
+      if (topology_.GetRole(sender) != runtime::Role::kGateway) return;
       return ObserveScoringPass(sender, message.pass_start());
     case wire::Envelope::kPassResult:
       if (auto& last = last_score_rows_[receivers.front().value()];
@@ -80,7 +80,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       return Count(Branch::kDeclinedPass, message.pass_result().is_declined());
     case wire::Envelope::kPrepare:
       return Count(Branch::kPrepareWithJoiner,
-                   HasJoiner(message.prepare(), ServerSet(decision_.record().view())));
+                   HasJoiner(message.prepare(), runtime::ServerSet(decision_.record().view())));
     case wire::Envelope::kPrepared:
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
     case wire::Envelope::kDeltaReply:
@@ -92,19 +92,20 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       }
       return Count(receivers.front() == sender ? Branch::kRestoreFromOwnDisk
                                                : Branch::kRestoreFromOtherDisk);
-    case wire::Envelope::kDirective:
+    case wire::Envelope::kDesiredState:
       return Count(Branch::kRestoreFromPreviousCheckpoint,
-                   message.directive().is_restoring() &&
-                       message.directive().state().version() <
+                   message.desired_state().is_restoring() &&
+                       message.desired_state().state().version() <
                            decision_.record().checkpoint().state().version());
     case wire::Envelope::kCheckpointWrite:
       Count(Branch::kIncrementalCheckpoint, message.checkpoint_write().header().has_parent());
       Count(Branch::kCheckpointInChunks, !message.checkpoint_write().is_last());
-      return Count(Branch::kPartnerCheckpoint, receivers.size() > 1);
+      return Count(Branch::kRemoteCheckpoint, receivers.size() > 1);
     case wire::Envelope::kLogReply:
       Count(Branch::kRecordRepair, !message.log_reply().records().empty());
       Count(Branch::kSegmentRepair, !message.log_reply().segments().empty());
-      return Count(Branch::kLedgerTransfer, message.log_reply().has_ledger());
+      return Count(Branch::kAppliedBatchTableTransfer,
+                   message.log_reply().has_applied_batch_table());
     case wire::Envelope::kVersionRead:
       return Count(Branch::kVersionWriteBack, message.version_read().has_write_back());
     case wire::Envelope::kOutcomes:
@@ -135,7 +136,8 @@ void CoverageObserver::OnDecision(const wire::Decision& decision, bool is_late) 
 
 void CoverageObserver::OnLog(NodeId node, std::string_view message) {
   for (const auto& [pattern, branch] : kLogPatterns) Count(branch, message.contains(pattern));
-  Count(topology_.GetRole(node) == Role::kServer ? Branch::kDamagedCheckpoint : Branch::kDamagedLog,
+  Count(topology_.GetRole(node) == runtime::Role::kServer ? Branch::kDamagedCheckpoint
+                                                          : Branch::kDamagedLog,
         message.contains("damaged"));
 }
 

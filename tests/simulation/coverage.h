@@ -31,14 +31,14 @@ enum class Branch {
   kReplay,
   kIncrementalCheckpoint,
   kCheckpointInChunks,
-  kPartnerCheckpoint,
+  kRemoteCheckpoint,
   kFailedCheckpointWrite,
   kDamagedCheckpoint,
   kCoordinatorChange,
   kLateCommit,
   kRecordRepair,
   kSegmentRepair,
-  kLedgerTransfer,
+  kAppliedBatchTableTransfer,
   kDamagedLog,
   kFailedLogWrite,
   kVersionWriteBack,
@@ -57,7 +57,7 @@ std::string_view GetBranchName(size_t branch_index);
 class CoverageObserver final : public Observer {
  public:
   // `topology` must outlive this object.
-  explicit CoverageObserver(const Topology& topology)
+  explicit CoverageObserver(const runtime::Topology& topology)
       : topology_(topology), last_score_rows_(topology.node_count()) {}
 
   const BranchCounts& counts() const { return counts_; }
@@ -74,7 +74,7 @@ class CoverageObserver final : public Observer {
   }
   void ObserveScoringPass(NodeId gateway, const wire::PassStart& start);
 
-  const Topology& topology_;
+  const runtime::Topology& topology_;
   BranchCounts counts_ = {};
   wire::Decision decision_;
   // For each gateway, the id and rows of its last pass, until a result for that pass is sent.

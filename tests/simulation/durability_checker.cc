@@ -13,7 +13,7 @@ bool DurabilityChecker::IsPublished(uint64_t version) const {
 void DurabilityChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers*/,
                                const wire::Envelope& message) {
   if (message.has_segment_stored()) {
-    segment_holders_[GetSegmentKey(message.segment_stored())].insert(sender);
+    segment_replicas_[runtime::GetSegmentKey(message.segment_stored())].insert(sender);
   }
   if (message.heartbeat().has_durable_version()) {
     uint64_t& version = durable_versions_[sender];
@@ -34,9 +34,9 @@ void DurabilityChecker::OnDecision(const wire::Decision& decision, bool /*is_lat
                     "version {} was committed before a majority had synced its predecessor",
                     record.version());
   for (const wire::SegmentReference& segment : record.segments()) {
-    scheduler_.Expect(segment_holders_[GetSegmentKey(segment)].size() >= topology_.majority(),
-                      "version {} was committed before a majority had synced its segments",
-                      record.version());
+    scheduler_.Expect(
+        segment_replicas_[runtime::GetSegmentKey(segment)].size() >= topology_.majority(),
+        "version {} was committed before a majority had synced its segments", record.version());
   }
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/identifiers.h"
+#include "runtime/identifiers.h"
 #include "tests/simulation/observer.h"
 #include "tests/simulation/scheduler.h"
 
@@ -15,7 +15,7 @@ namespace neurocut::simulation {
 class DurabilityChecker final : public Observer {
  public:
   // The reference arguments must outlive this object.
-  DurabilityChecker(Scheduler& scheduler, const Topology& topology)
+  DurabilityChecker(Scheduler& scheduler, const runtime::Topology& topology)
       : scheduler_(scheduler), topology_(topology) {}
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
@@ -26,8 +26,8 @@ class DurabilityChecker final : public Observer {
   bool IsPublished(uint64_t version) const;
 
   Scheduler& scheduler_;
-  const Topology& topology_;
-  std::map<SegmentKey, std::set<NodeId>> segment_holders_;
+  const runtime::Topology& topology_;
+  std::map<runtime::SegmentKey, std::set<NodeId>> segment_replicas_;
   std::map<NodeId, uint64_t> durable_versions_;  // The highest that each controller has reported.
 };
 

@@ -18,7 +18,7 @@ uint64_t GetEpoch(const Simulation& run) { return run.cluster.decision().epoch()
 
 // The first candidate after the coordinator.
 NodeId GetSuccessor(const Simulation& run) {
-  const Topology& topology = run.cluster.topology();
+  const runtime::Topology& topology = run.cluster.topology();
   return topology.GetController((topology.GetControllerIndex(run.cluster.GetCoordinator()) + 1) %
                                 topology.controller_count);
 }
@@ -32,7 +32,7 @@ void CutLinks(Simulation& run, NodeId node, const std::vector<NodeId>& peers, Du
 // The coordinator, its successor if there are 5 controllers, and the last gateway and model
 // replica.
 std::vector<NodeId> ListCoordinatorZone(const Simulation& run) {
-  const Topology& topology = run.cluster.topology();
+  const runtime::Topology& topology = run.cluster.topology();
   std::vector<NodeId> zone = {run.cluster.GetCoordinator(), topology.GetGateway(kZoneCount - 1)};
   if (topology.controller_count == 5) zone.push_back(GetSuccessor(run));
   for (uint32_t index = 0; index < topology.partition_count; ++index) {
@@ -91,7 +91,7 @@ TEST_P(ElectionTest, StallsOfSingleLinksCauseNoTakeover) {
 
 TEST_P(ElectionTest, FailedGatewaysAndServersCauseNoTakeover) {
   RunInThreeZones([](Simulation& run) {
-    const Topology& topology = run.cluster.topology();
+    const runtime::Topology& topology = run.cluster.topology();
     const uint64_t initial_epoch = GetEpoch(run);
     for (uint32_t index = 0; index < 2; ++index) {
       run.cluster.Pause(topology.GetGateway(index), 5s);
@@ -104,7 +104,7 @@ TEST_P(ElectionTest, FailedGatewaysAndServersCauseNoTakeover) {
 
 TEST_P(ElectionTest, CoordinatorCutOffFromTheHealthyGatewaysResigns) {
   RunInThreeZones([](Simulation& run) {
-    const Topology& topology = run.cluster.topology();
+    const runtime::Topology& topology = run.cluster.topology();
     run.cluster.Pause(topology.GetGateway(2), 20s);
     CutLinks(run, run.cluster.GetCoordinator(), {topology.GetGateway(0), topology.GetGateway(1)},
              20s);

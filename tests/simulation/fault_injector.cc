@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/timing.h"
+#include "runtime/timing.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -18,7 +18,7 @@ constexpr std::array kStageMessages = {
     Envelope::kCoordinatorHint, Envelope::kDeltaRequest,   Envelope::kDeltaReply,
     Envelope::kSnapshotRequest, Envelope::kSnapshotReply,  Envelope::kCheckpointWrite,
     Envelope::kCheckpointAck,   Envelope::kLogRequest,     Envelope::kLogReply,
-    Envelope::kVersionReply,    Envelope::kDirective,      Envelope::kHeartbeat};
+    Envelope::kVersionReply,    Envelope::kDesiredState,   Envelope::kHeartbeat};
 
 constexpr std::array kCutKinds = {CutKind::kDelay, CutKind::kDrop, CutKind::kReset};
 
@@ -94,8 +94,9 @@ void FaultInjector::Isolate(const std::vector<NodeId>& nodes) {
   const Duration duration = DrawFaultDuration();
   const uint64_t direction = random_.DrawBelow(3);
   scheduler_.Trace("fault: cut of kind {} for {:.3f} s: {} {} {}", std::to_underlying(kind),
-                   ToSeconds(duration), DescribeNodes(topology_, nodes),
-                   std::array{"->", "<-", "<->"}[direction], DescribeNodes(topology_, others));
+                   ToSeconds(duration), runtime::DescribeNodes(topology_, nodes),
+                   std::array{"->", "<-", "<->"}[direction],
+                   runtime::DescribeNodes(topology_, others));
   if (direction != 1) cluster_.network().AddCut(nodes, others, kind, duration);
   if (direction != 0) cluster_.network().AddCut(others, nodes, kind, duration);
 }
@@ -188,7 +189,7 @@ void FaultInjector::FillDisk() {
   disk.set_full(true);
   const Duration duration = DrawFaultDuration();
   scheduler_.Schedule(duration, [&disk] { disk.set_full(false); });
-  if (topology_.GetRole(node) == Role::kController) {
+  if (topology_.GetRole(node) == runtime::Role::kController) {
     controller_disk_release_time_ =
         std::max(controller_disk_release_time_, scheduler_.now() + duration);
   }
@@ -196,11 +197,12 @@ void FaultInjector::FillDisk() {
 
 void FaultInjector::DamageDisk() {
   const NodeId node = DrawNode();
-  const Role role = topology_.GetRole(node);
+  const runtime::Role role = topology_.GetRole(node);
   const std::vector<uint32_t>& domains = topology_.failure_domains;
-  const size_t copy_count = role == Role::kServer ? std::set(domains.begin(), domains.end()).size()
-                                                  : topology_.controller_count;
-  if (role == Role::kGateway || copy_count == 1) return;
+  const size_t copy_count = role == runtime::Role::kServer
+                                ? std::set(domains.begin(), domains.end()).size()
+                                : topology_.controller_count;
+  if (role == runtime::Role::kGateway || copy_count == 1) return;
   SimulatedDisk& disk = cluster_.GetMachine(node).disk;
   const SimulatedDisk::Image& old_image =
       old_images_.try_emplace(node, disk.CopyImage()).first->second;
@@ -214,11 +216,11 @@ void FaultInjector::DamageDisk() {
   // A controller reads its whole log when it starts. A server reads a checkpoint only to restore
   // it.
   const bool restarts = !is_corruption || random_.DrawBool(0.5);
-  if (is_corruption && (role == Role::kServer || !restarts))
+  if (is_corruption && (role == runtime::Role::kServer || !restarts))
     roles_with_latent_damage_.push_back(role);
   const Duration downtime = scheduler_.DrawDuration(10ms, 2s);
   if (restarts) cluster_.Kill(node, Crash::kPower, downtime);
-  damage_visible_time_ = scheduler_.now() + downtime + GetStatusTimeout(topology_);
+  damage_visible_time_ = scheduler_.now() + downtime + runtime::GetStatusTimeout(topology_);
   if (is_corruption) return CorruptFile(node);
   const bool is_wipe = fraction < 0.7;
   scheduler_.Trace("fault: {} gets an {} disk", topology_.GetName(node), is_wipe ? "empty" : "old");

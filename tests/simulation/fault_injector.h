@@ -60,7 +60,7 @@ class FaultInjector final : public Observer {
   Scheduler& scheduler_;
   Random& random_;
   SimulatedCluster& cluster_;
-  const Topology& topology_;
+  const runtime::Topology& topology_;
   const TimePoint end_time_;
 
   std::vector<wire::Envelope::BodyCase> message_triggers_;
@@ -70,7 +70,7 @@ class FaultInjector final : public Observer {
   TimePoint controller_disk_release_time_ = kDistantPast;
   TimePoint damage_visible_time_ = kDistantPast;  // When reports show the last damage.
   // Damage that no node may have noticed yet rules out more damage to disks of that role.
-  std::vector<Role> roles_with_latent_damage_;
+  std::vector<runtime::Role> roles_with_latent_damage_;
 };
 
 }  // namespace neurocut::simulation

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/routing.h"
+#include "dataflow/routing.h"
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
@@ -77,15 +77,15 @@ TEST_P(FrameCountTest, DoesNotDependOnNeurons) {
 
 TEST_P(FrameCountTest, GrowsByOneExchangeForEachLayerAndDirection) {
   const auto [partition_count, is_training] = GetParam();
-  const Route route = ChooseRoute(partition_count, 0);
+  const dataflow::Route route = dataflow::ChooseRoute(partition_count, 0);
   uint64_t pair_count = 0;
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    for (const Hop& hop : route.PlanAllToAll(PartitionId(partition))) {
+    for (const dataflow::Hop& hop : route.PlanAllToAll(PartitionId(partition))) {
       pair_count += hop.receivers.size();
     }
   }
   if (!is_training &&
-      UsesStarForScoring({.partition_count = partition_count, .replica_count = 1})) {
+      dataflow::UsesStarForScoring({.partition_count = partition_count, .replica_count = 1})) {
     pair_count = partition_count;
   }
   EXPECT_GT(pair_count, 0);

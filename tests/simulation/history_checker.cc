@@ -15,7 +15,8 @@ bool AreBitsEqual(const std::vector<float>& left, const std::vector<float>& righ
 
 }  // namespace
 
-HistoryChecker::HistoryChecker(Scheduler& scheduler, const Network& model, RowBatch score_rows)
+HistoryChecker::HistoryChecker(Scheduler& scheduler, const model::Network& model,
+                               model::RowBatch score_rows)
     : scheduler_(scheduler),
       settings_(model.settings()),
       reference_(model, threads_),
@@ -28,7 +29,7 @@ Duration HistoryChecker::TakeMaxCommitGap() {
 void HistoryChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
                             const wire::Envelope& message) {
   if (!message.has_segment()) return;
-  proposed_segments_.try_emplace(GetSegmentKey(message.segment()), message.segment());
+  proposed_segments_.try_emplace(runtime::GetSegmentKey(message.segment()), message.segment());
 }
 
 void HistoryChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
@@ -62,9 +63,9 @@ void HistoryChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/
 
 void HistoryChecker::ApplyRecord(const wire::Record& record) {
   std::vector<std::pair<wire::Batch, bool>> batches;  // With whether the record rejects each.
-  std::vector<LabelledRows> rows;
+  std::vector<model::LabelledRows> rows;
   for (const wire::SegmentReference& reference : record.segments()) {
-    auto segment = proposed_segments_.extract(GetSegmentKey(reference));
+    auto segment = proposed_segments_.extract(runtime::GetSegmentKey(reference));
     if (!scheduler_.Expect(!segment.empty(), "version {} names a segment that was not proposed",
                            record.version())) {
       return;
@@ -77,14 +78,14 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
                            std::ranges::count(reference.rejected_batches(), index++) != 0);
     }
   }
-  const ReferenceStepResult result = reference_.ApplyStep(rows);
+  const reference::ReferenceStepResult result = reference_.ApplyStep(rows);
   for (size_t index = 0; index < batches.size(); ++index) {
     ApplyBatch(batches[index].first, result.batches[index], batches[index].second);
   }
 }
 
-void HistoryChecker::ApplyBatch(const wire::Batch& batch, const ReferenceBatchResult& result,
-                                bool is_rejected) {
+void HistoryChecker::ApplyBatch(const wire::Batch& batch,
+                                const reference::ReferenceBatchResult& result, bool is_rejected) {
   const BatchId id(batch.producer_id(), batch.sequence());
   Content& content = contents_[{id, batch.rows(), batch.labels()}];
   scheduler_.Expect(is_rejected == result.is_rejected,
@@ -100,7 +101,7 @@ void HistoryChecker::ApplyBatch(const wire::Batch& batch, const ReferenceBatchRe
                     "batch {}/{} was applied although it was refused or never sent", id.first,
                     id.second);
   content.applied_version = reference_.version();
-  for (const ReferenceRowResult& row : result.rows) content.logits.push_back(row.logit);
+  for (const reference::ReferenceRowResult& row : result.rows) content.logits.push_back(row.logit);
   applied_row_count_ += result.rows.size();
 }
 
@@ -115,13 +116,13 @@ const HistoryChecker::Commit* HistoryChecker::CheckVersion(Version version, Vers
              : nullptr;
 }
 
-void HistoryChecker::ObserveTrainRequest(const TrainRequest& request) {
+void HistoryChecker::ObserveTrainRequest(const runtime::TrainRequest& request) {
   ++contents_[{{request.producer_id, request.sequence}, request.rows, request.labels}]
         .unrefused_request_count;
 }
 
-void HistoryChecker::CheckTrainReply(const TrainRequest& request, Version floor,
-                                     const StatusOr<TrainReply>& reply) {
+void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Version floor,
+                                     const StatusOr<runtime::TrainReply>& reply) {
   const BatchId id(request.producer_id, request.sequence);
   Content& content = contents_[{id, request.rows, request.labels}];
   const auto expect = [&](bool condition, std::string_view problem) {
@@ -157,7 +158,8 @@ void HistoryChecker::CheckTrainReply(const TrainRequest& request, Version floor,
 }
 
 void HistoryChecker::CheckScoreReply(const std::vector<uint32_t>& row_indices, Version floor,
-                                     Duration clock_offset, const StatusOr<ScoreReply>& reply) {
+                                     Duration clock_offset,
+                                     const StatusOr<runtime::ScoreReply>& reply) {
   const auto is_over_work_limit = [&](const Commit& commit) {
     return std::ranges::any_of(
         row_indices, [&](uint32_t index) { return commit.scores[index].is_over_work_limit; });
@@ -185,7 +187,7 @@ void HistoryChecker::CheckScoreReply(const std::vector<uint32_t>& row_indices, V
                     "a score understates the age of version {}", version.value());
 }
 
-void HistoryChecker::CheckStatusReply(Version floor, const StatusReply& reply) {
+void HistoryChecker::CheckStatusReply(Version floor, const runtime::StatusReply& reply) {
   if (!reply.current) return;
   const Commit* commit = CheckVersion(reply.current->version, floor);
   scheduler_.Expect(commit != nullptr && reply.digest == commit->digest &&
@@ -195,7 +197,7 @@ void HistoryChecker::CheckStatusReply(Version floor, const StatusReply& reply) {
 }
 
 void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version floor,
-                                        const ProducerReply& reply) {
+                                        const runtime::ProducerReply& reply) {
   CheckVersion(reply.version, floor);
   uint64_t unmatched_count = 0;
   for (const wire::SequenceRange& range : reply.ranges) {

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/thread_pool.h"
-#include "protocol/identifiers.h"
 #include "reference/reference.h"
 #include "runtime/gateway_service.h"
+#include "runtime/identifiers.h"
 #include "tests/simulation/observer.h"
 #include "tests/simulation/scheduler.h"
 
@@ -21,9 +21,9 @@ namespace neurocut::simulation {
 class HistoryChecker final : public Observer {
  public:
   // The reference arguments must outlive this object. Clients score only rows of `score_rows`.
-  HistoryChecker(Scheduler& scheduler, const Network& model, RowBatch score_rows);
+  HistoryChecker(Scheduler& scheduler, const model::Network& model, model::RowBatch score_rows);
 
-  const RowBatch& score_rows() const { return score_rows_; }
+  const model::RowBatch& score_rows() const { return score_rows_; }
   // The newest version in any reply so far. A request that is sent now must get it or a later one.
   Version seen_version() const { return seen_version_; }
   TimePoint last_commit_time() const {
@@ -37,16 +37,16 @@ class HistoryChecker final : public Observer {
   void OnDecision(const wire::Decision& decision, bool is_late) override;
 
   // Call it for each sending of a batch.
-  void ObserveTrainRequest(const TrainRequest& request);
+  void ObserveTrainRequest(const runtime::TrainRequest& request);
   // In these, `floor` is seen_version() at the time of the request, and `clock_offset` that of the
   // gateway.
-  void CheckTrainReply(const TrainRequest& request, Version floor,
-                       const StatusOr<TrainReply>& reply);
+  void CheckTrainReply(const runtime::TrainRequest& request, Version floor,
+                       const StatusOr<runtime::TrainReply>& reply);
   void CheckScoreReply(const std::vector<uint32_t>& row_indices, Version floor,
-                       Duration clock_offset, const StatusOr<ScoreReply>& reply);
-  void CheckStatusReply(Version floor, const StatusReply& reply);
+                       Duration clock_offset, const StatusOr<runtime::ScoreReply>& reply);
+  void CheckStatusReply(Version floor, const runtime::StatusReply& reply);
   void CheckProducerReply(const std::string& producer_id, Version floor,
-                          const ProducerReply& reply);
+                          const runtime::ProducerReply& reply);
 
  private:
   using BatchId = std::pair<std::string, uint64_t>;
@@ -60,23 +60,24 @@ class HistoryChecker final : public Observer {
   };
   struct Commit {
     TimePoint time;
-    Digest digest = 0;
+    model::Digest digest = 0;
     uint64_t applied_rows = 0;
-    std::vector<ReferenceRowResult> scores;  // Of score_rows_.
+    std::vector<reference::ReferenceRowResult> scores;  // Of score_rows_.
   };
 
   void ApplyRecord(const wire::Record& record);
-  void ApplyBatch(const wire::Batch& batch, const ReferenceBatchResult& result, bool is_rejected);
+  void ApplyBatch(const wire::Batch& batch, const reference::ReferenceBatchResult& result,
+                  bool is_rejected);
   // Returns nullptr, after recording a failure, if `version` was not committed.
   const Commit* CheckVersion(Version version, Version floor);
 
   Scheduler& scheduler_;
-  const ModelSettings& settings_;
+  const model::ModelSettings& settings_;
   ThreadPool threads_{1};
-  Reference reference_;
-  const RowBatch score_rows_;
+  reference::Reference reference_;
+  const model::RowBatch score_rows_;
 
-  std::map<SegmentKey, wire::Segment> proposed_segments_;
+  std::map<runtime::SegmentKey, wire::Segment> proposed_segments_;
   std::map<ContentKey, Content> contents_;
   std::map<BatchId, Version> applied_;
   uint64_t applied_row_count_ = 0;

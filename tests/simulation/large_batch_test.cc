@@ -8,17 +8,18 @@ namespace neurocut::simulation {
 namespace {
 
 // Row `heavy_row_index` is MakeHeavyRow. Every other row has one input.
-TrainRequest MakeBatch(Simulation& run, uint64_t sequence, uint32_t row_count,
-                       std::optional<uint32_t> heavy_row_index = std::nullopt) {
-  const ModelSettings& settings = run.model->settings();
+runtime::TrainRequest MakeBatch(Simulation& run, uint64_t sequence, uint32_t row_count,
+                                std::optional<uint32_t> heavy_row_index = std::nullopt) {
+  const model::ModelSettings& settings = run.model->settings();
   Random& random = run.scheduler.random();
-  RowBatch rows;
+  model::RowBatch rows;
   std::string labels;
   for (uint32_t index = 0; index < row_count; ++index) {
-    std::vector<Input> inputs = {{static_cast<NeuronId>(random.DrawBelow(settings.input_count())),
-                                  static_cast<float>(1 + random.DrawBelow(1000)) / 1000}};
+    std::vector<model::Input> inputs = {
+        {static_cast<model::NeuronId>(random.DrawBelow(settings.input_count())),
+         static_cast<float>(1 + random.DrawBelow(1000)) / 1000}};
     if (index == heavy_row_index) {
-      const RowBatch heavy = MakeHeavyRow(settings);
+      const model::RowBatch heavy = MakeHeavyRow(settings);
       inputs.assign(heavy.GetRow(0).begin(), heavy.GetRow(0).end());
     }
     NEUROCUT_CHECK(rows.AppendRow(inputs, settings.input_count()).ok());
@@ -29,13 +30,13 @@ TrainRequest MakeBatch(Simulation& run, uint64_t sequence, uint32_t row_count,
 
 // Sends `requests` at once, expects a final answer to each, and returns the counters of the
 // answers.
-ClientCounters SendBatches(Simulation& run, const std::vector<TrainRequest>& requests) {
+ClientCounters SendBatches(Simulation& run, const std::vector<runtime::TrainRequest>& requests) {
   run.clients.set_producing(false);
   run.scheduler.RunUntil([&] { return run.clients.open_batch_count() == 0; }, 10s);
   run.scheduler.RunFor(1s);
   run.clients.TakeCounters();
   const auto answer_count = std::make_shared<size_t>(0);
-  for (const TrainRequest& request : requests) {
+  for (const runtime::TrainRequest& request : requests) {
     run.clients.SendBatch(request, [=](bool is_final) { *answer_count += is_final ? 1 : 0; });
   }
   EXPECT_TRUE(run.scheduler.RunUntil([&] { return *answer_count == requests.size(); }, 10s));
@@ -44,7 +45,7 @@ ClientCounters SendBatches(Simulation& run, const std::vector<TrainRequest>& req
 }
 
 // A row visits 16 connections for each input, whatever the weights.
-std::unique_ptr<Network> MakeLimitedModel(uint64_t /*seed*/) {
+std::unique_ptr<model::Network> MakeLimitedModel(uint64_t /*seed*/) {
   return MakeDenseModel(/*layer_count=*/2, /*layer_size=*/16, /*max_visits_per_row=*/200);
 }
 
@@ -78,11 +79,13 @@ TEST_P(LargeBatchTest, EveryOwnerComputesPartOfBatch) {
       const size_t row_count = message.pass_start().labels().size();
       if (row_count > 100) trainers.insert(receiver);
       max_pass_row_count = std::max(max_pass_row_count, row_count);
-      if (message.has_prepare()) owners = ServerSet(message.prepare().owners()).ListServers();
+      if (message.has_prepare())
+        owners = runtime::ServerSet(message.prepare().owners()).ListServers();
       return true;
     });
-    EXPECT_EQ(SendBatches(run, {MakeBatch(run, 0, kMaxRowsPerRequest)}).acknowledged_batch_count,
-              1);
+    EXPECT_EQ(
+        SendBatches(run, {MakeBatch(run, 0, model::kMaxRowsPerRequest)}).acknowledged_batch_count,
+        1);
     run.cluster.set_interceptor(nullptr);
     EXPECT_EQ(trainers, std::set(owners.begin(), owners.end()));
     EXPECT_EQ(max_pass_row_count, 512);
@@ -91,8 +94,9 @@ TEST_P(LargeBatchTest, EveryOwnerComputesPartOfBatch) {
 
 TEST_P(LargeBatchTest, RowOverWorkLimitRejectsWholeBatch) {
   RunAndReplay([](Simulation& run) {
-    for (const uint32_t heavy_row_index : {0U, 5000U, kMaxRowsPerRequest - 1}) {
-      const TrainRequest request = MakeBatch(run, 0, kMaxRowsPerRequest, heavy_row_index);
+    for (const uint32_t heavy_row_index : {0U, 5000U, model::kMaxRowsPerRequest - 1}) {
+      const runtime::TrainRequest request =
+          MakeBatch(run, 0, model::kMaxRowsPerRequest, heavy_row_index);
       EXPECT_EQ(SendBatches(run, {request}).rejected_batch_count, 1);
     }
     EXPECT_LT(run.history.TakeMaxCommitGap(), 1s);
@@ -102,7 +106,7 @@ TEST_P(LargeBatchTest, RowOverWorkLimitRejectsWholeBatch) {
 TEST_P(LargeBatchTest, OtherBatchesOfStepAreApplied) {
   RunAndReplay([](Simulation& run) {
     // This raises the step row limit, so that the later batches share steps.
-    SendBatches(run, {MakeBatch(run, 0, kMaxRowsPerRequest)});
+    SendBatches(run, {MakeBatch(run, 0, model::kMaxRowsPerRequest)});
     const ClientCounters counters = SendBatches(
         run, {MakeBatch(run, 1, 5), MakeBatch(run, 2, 1500, 1499), MakeBatch(run, 3, 7),
               MakeBatch(run, 4, 1025), MakeBatch(run, 5, 9, 3), MakeBatch(run, 6, 2000, 600),
@@ -120,9 +124,9 @@ TEST(SlowBatchTest, CommitsAfterSmallBatchOfSameStep) {
       {.replica_count = 1, .gateway_count = 1, .slice_duration = 3ms},
       [](Simulation& run) {
         // All three join one step, and the last alone takes longer than the attempt timeout.
-        const ClientCounters counters = SendBatches(
-            run,
-            {MakeBatch(run, 0, 1), MakeBatch(run, 1, 1), MakeBatch(run, 2, kMaxRowsPerRequest)});
+        const ClientCounters counters =
+            SendBatches(run, {MakeBatch(run, 0, 1), MakeBatch(run, 1, 1),
+                              MakeBatch(run, 2, model::kMaxRowsPerRequest)});
         EXPECT_EQ(counters.acknowledged_batch_count, 3);
         EXPECT_EQ(run.coverage.GetCount(Branch::kStepSplit), 1);
         EXPECT_GT(run.history.TakeMaxCommitGap(), 1300ms);

@@ -24,7 +24,7 @@ LivenessChecker::LivenessChecker(Simulation& simulation, uint32_t min_gateway_co
 
 void LivenessChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
                              const wire::Envelope& message) {
-  is_recovering_ |= message.directive().is_restoring();
+  is_recovering_ |= message.desired_state().is_restoring();
   if (is_recovering_ && message.prepare().result().version() > replayed_version_) {
     replayed_version_ = message.prepare().result().version();
     is_replaying_ = true;
@@ -38,26 +38,28 @@ void LivenessChecker::OnDecision(const wire::Decision& /*decision*/, bool /*is_l
 }
 
 void LivenessChecker::SendProbe() {
-  const Topology& topology = simulation_.cluster.topology();
+  const runtime::Topology& topology = simulation_.cluster.topology();
   const std::vector<bool> no_gateways(topology.gateway_count);
   const auto probe = probes_.emplace_back(std::make_shared<Probe>(
       Probe{simulation_.scheduler.now(), is_recovering_, std::exchange(is_replaying_, false),
             no_gateways, no_gateways}));
-  RowBatch rows;
+  model::RowBatch rows;
   NEUROCUT_CHECK(rows.AppendRow({}, 0).ok());
-  const ScoreRequest request{.rows = rows.Encode(), .row_count = 1, .timeout = kProbeTimeout};
+  const runtime::ScoreRequest request{
+      .rows = rows.Encode(), .row_count = 1, .timeout = kProbeTimeout};
   for (uint32_t index = 0; index < topology.gateway_count; ++index) {
     simulation_.cluster.CallGateway(
         topology.GetGateway(index),
-        [probe, index, request, &simulation = simulation_](GatewayService& gateway) {
-          gateway.Score(request, [probe, index](const StatusOr<ScoreReply>& reply) {
+        [probe, index, request, &simulation = simulation_](runtime::GatewayService& gateway) {
+          gateway.Score(request, [probe, index](const StatusOr<runtime::ScoreReply>& reply) {
             probe->is_served[index] = reply.ok() || absl::IsOutOfRange(reply.status());
           });
-          gateway.GetStatus([probe, index, &simulation](const StatusOr<StatusReply>& reply) {
-            const NodeId node = simulation.cluster.topology().GetGateway(index);
-            probe->can_score[index] = reply->CanScore(
-                simulation.scheduler.now() + simulation.cluster.GetMachine(node).clock_offset);
-          });
+          gateway.GetStatus(
+              [probe, index, &simulation](const StatusOr<runtime::StatusReply>& reply) {
+                const NodeId node = simulation.cluster.topology().GetGateway(index);
+                probe->can_score[index] = reply->CanScore(
+                    simulation.scheduler.now() + simulation.cluster.GetMachine(node).clock_offset);
+              });
         });
   }
 }

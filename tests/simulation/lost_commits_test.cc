@@ -14,7 +14,7 @@ constexpr std::string_view kLossMessage = "the controllers have lost commits";
 
 struct ControllerBackup {
   std::vector<SimulatedDisk::Image> logs;
-  RegisterValue value;
+  runtime::RegisterValue value;
 };
 
 ControllerBackup BackUpControllers(SimulatedCluster& cluster) {
@@ -25,7 +25,7 @@ ControllerBackup BackUpControllers(SimulatedCluster& cluster) {
   return backup;
 }
 
-std::vector<NodeId> ListRole(const SimulatedCluster& cluster, Role role) {
+std::vector<NodeId> ListRole(const SimulatedCluster& cluster, runtime::Role role) {
   std::vector<NodeId> nodes = cluster.ListNodes();
   std::erase_if(nodes, [&](NodeId node) { return cluster.topology().GetRole(node) != role; });
   return nodes;
@@ -66,7 +66,7 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
     auto result = std::make_shared<std::optional<StatusOr<Reply>>>();
     const NodeId node = topology_.GetGateway(index);
     scheduler_.RunUntil([&] { return cluster_.IsUp(node); }, kTimeout);
-    cluster_.CallGateway(node, [call, result](GatewayService& gateway) {
+    cluster_.CallGateway(node, [call, result](runtime::GatewayService& gateway) {
       call(gateway, [result](StatusOr<Reply> reply) { *result = std::move(reply); });
     });
     scheduler_.RunUntil([&] { return result->has_value(); }, kTimeout);
@@ -74,25 +74,25 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
   }
 
   Status TrainBatch(uint32_t gateway_index) {
-    const TrainRequest request{"producer", next_sequence_++, rows_, std::string(1, 1)};
-    return CallGateway<TrainReply>(
+    const runtime::TrainRequest request{"producer", next_sequence_++, rows_, std::string(1, 1)};
+    return CallGateway<runtime::TrainReply>(
                gateway_index,
                [request](auto& gateway, const auto& on_reply) { gateway.Train(request, on_reply); })
         .status();
   }
 
   Status ScoreRow(uint32_t gateway_index) {
-    return CallGateway<ScoreReply>(
+    return CallGateway<runtime::ScoreReply>(
                gateway_index,
                [this](auto& gateway, const auto& on_reply) { gateway.Score({rows_, 1}, on_reply); })
         .status();
   }
 
-  StatusReply GetStatus(uint32_t gateway_index) {
-    return CallGateway<StatusReply>(
+  runtime::StatusReply GetStatus(uint32_t gateway_index) {
+    return CallGateway<runtime::StatusReply>(
                gateway_index,
                [](auto& gateway, const auto& on_reply) { gateway.GetStatus(on_reply); })
-        .value_or(StatusReply());
+        .value_or(runtime::StatusReply());
   }
 
   void TrainBatches(int batch_count) {
@@ -135,7 +135,7 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
 
   void ExpectStop(std::string_view witness_name) {
     for (uint32_t index = 0; index < topology_.gateway_count; ++index) {
-      const StatusReply status = GetStatus(index);
+      const runtime::StatusReply status = GetStatus(index);
       EXPECT_FALSE(status.current);
       ASSERT_TRUE(status.report);
       EXPECT_EQ(status.report->phase(), "blocked");
@@ -158,7 +158,7 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
   void ForkWithout(NodeId witness, int lost_batch_count, Duration lost_duration,
                    Duration cut_duration) {
     std::vector<SimulatedDisk::Image> server_disks;
-    for (const NodeId server : ListRole(cluster_, Role::kServer)) {
+    for (const NodeId server : ListRole(cluster_, runtime::Role::kServer)) {
       server_disks.push_back(cluster_.GetMachine(server).disk.CopyImage());
     }
     TrainBatches(lost_batch_count);
@@ -169,7 +169,7 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
     cluster_.network().AddCut({witness}, others, CutKind::kReset, cut_duration);
     cluster_.network().AddCut(others, {witness}, CutKind::kReset, cut_duration);
     LoseCommits(others);
-    for (const NodeId server : ListRole(cluster_, Role::kServer)) {
+    for (const NodeId server : ListRole(cluster_, runtime::Role::kServer)) {
       if (server != witness)
         cluster_.GetMachine(server).disk.RestoreImage(server_disks[server.value()]);
     }
@@ -178,10 +178,10 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
     scheduler_.RunFor(end_time - 1s - scheduler_.now());
   }
 
-  const std::unique_ptr<Network> model_ = MakeScenarioModel(1);
+  const std::unique_ptr<model::Network> model_ = MakeScenarioModel(1);
   Scheduler scheduler_{static_cast<uint64_t>(GetParam()), nullptr};
   SimulatedCluster cluster_{scheduler_, *model_, {}};
-  const Topology& topology_ = cluster_.topology();
+  const runtime::Topology& topology_ = cluster_.topology();
   Random row_random_{1};
   const std::string rows_ = MakeRandomRows(model_->settings(), 1, row_random_).rows.Encode();
   ControllerBackup backup_;
@@ -194,8 +194,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LostCommitsTest, testing::Range(1, 4));
 
 TEST_P(LostCommitsTest, OnlyGatewaysKeepRunning) {
   TrainBatches(10);
-  LoseCommits(ListRole(cluster_, Role::kServer));
-  for (const NodeId server : ListRole(cluster_, Role::kServer)) {
+  LoseCommits(ListRole(cluster_, runtime::Role::kServer));
+  for (const NodeId server : ListRole(cluster_, runtime::Role::kServer)) {
     cluster_.GetMachine(server).disk.RestoreImage({});
   }
   ExpectStopBeforeAnyWrite("gateway-");
@@ -294,7 +294,7 @@ TEST(LostCommitsScenarioTest, RestoringTheNewestDisksResumesWithEveryPromiseKept
     const ControllerBackup old_backup = BackUpControllers(run.cluster);
     run.scheduler.RunFor(run.scheduler.DrawDuration(200ms, 8s));
     const ControllerBackup newest_backup = RestoreControllers(
-        run.scheduler, run.cluster, old_backup, ListRole(run.cluster, Role::kServer));
+        run.scheduler, run.cluster, old_backup, ListRole(run.cluster, runtime::Role::kServer));
     run.scheduler.RunFor(10s);
     EXPECT_THAT(run.clients.DescribeStatus(), HasSubstr(kLossMessage));
     RestoreControllers(run.scheduler, run.cluster, newest_backup);

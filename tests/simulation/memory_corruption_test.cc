@@ -1,5 +1,5 @@
 // Bits of a server's memory flip.
-#include "protocol/server/server_node.h"
+#include "roles/server_node.h"
 #include "tests/simulation/scenario.h"
 #include "tests/support/random_network.h"
 
@@ -27,35 +27,39 @@ class LogRecorder final : public Observer {
   std::vector<std::string> lines_;
 };
 
-Replica& GetReplica(SimulatedCluster& cluster, NodeId server) {
-  return static_cast<ServerNode&>(cluster.GetNode(server)).replica();
+state::Replica& GetReplica(SimulatedCluster& cluster, NodeId server) {
+  return static_cast<roles::ServerNode&>(cluster.GetNode(server)).replica();
 }
 
-CellStore& GetStore(SimulatedCluster& cluster, NodeId server) {
-  Replica& replica = GetReplica(cluster, server);
+engine::CellStore& GetStore(SimulatedCluster& cluster, NodeId server) {
+  state::Replica& replica = GetReplica(cluster, server);
   NEUROCUT_CHECK(replica.is_open());
-  return const_cast<CellStore&>(replica.partition().store());
+  return const_cast<engine::CellStore&>(replica.partition().store());
 }
 
 // Adds `change` to the value of `field` of every neuron.
-void CorruptNeurons(CellStore& store, NeuronField field, float change) {
-  for (LocalIndex neuron = 0; neuron < store.layer_offsets.back(); ++neuron) {
+void CorruptNeurons(engine::CellStore& store, engine::NeuronField field, float change) {
+  for (engine::LocalIndex neuron = 0; neuron < store.layer_offsets.back(); ++neuron) {
     store.cells[store.GetNeuronCell(neuron, field)].value += change;
   }
 }
 
-std::unique_ptr<Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
+std::unique_ptr<model::Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
 
 // No pass reads this memory, so every score and digest must equal the reference's.
-constexpr void (*kCorruptions[])(CellStore&) = {
+constexpr void (*kCorruptions[])(engine::CellStore&) = {
     // Training never changes an input's bias.
-    [](CellStore& store) { store.cells[store.GetNeuronCell(0)].value = 1; },
-    [](CellStore& store) { store.cells[store.GetNeuronCell(0, kSquareSumField)].key ^= 1 << 30; },
-    [](CellStore& store) { const_cast<char&>(store.sources.ListArrays().back().back()) ^= 1; },
+    [](engine::CellStore& store) { store.cells[store.GetNeuronCell(0)].value = 1; },
+    [](engine::CellStore& store) {
+      store.cells[store.GetNeuronCell(0, engine::kSquareSumField)].key ^= 1 << 30;
+    },
+    [](engine::CellStore& store) {
+      const_cast<char&>(store.sources.ListArrays().back().back()) ^= 1;
+    },
     // The next delta is computed from these.
-    [](CellStore& store) { CorruptNeurons(store, kSquareSumField, 1); },
+    [](engine::CellStore& store) { CorruptNeurons(store, engine::kSquareSumField, 1); },
     // The next delta gives values that are out of range.
-    [](CellStore& store) { CorruptNeurons(store, kSquareSumField, -1e6F); },
+    [](engine::CellStore& store) { CorruptNeurons(store, engine::kSquareSumField, -1e6F); },
 };
 
 // (index in kCorruptions, replica_count).
@@ -85,23 +89,26 @@ INSTANTIATE_TEST_SUITE_P(Kinds, ReplicaCorruptionTest,
 
 // A cluster that may commit wrong versions, and so has no HistoryChecker. Each batch is one step.
 struct UncheckedRun {
-  UncheckedRun(uint64_t seed, std::unique_ptr<Network> network, const ClusterOptions& options)
+  UncheckedRun(uint64_t seed, std::unique_ptr<model::Network> network,
+               const ClusterOptions& options)
       : model(std::move(network)), scheduler(seed, nullptr), cluster(scheduler, *model, options) {}
 
   // Resends each batch until it is acknowledged or rejected.
   void TrainBatches(size_t batch_count) {
     for (size_t index = 0; index < batch_count; ++index) {
-      const LabelledRows rows = MakeRandomRows(model->settings(), 3, scheduler.random());
-      const TrainRequest request{"producer", next_sequence++, rows.rows.Encode(),
-                                 std::string(rows.labels.begin(), rows.labels.end())};
+      const model::LabelledRows rows = MakeRandomRows(model->settings(), 3, scheduler.random());
+      const runtime::TrainRequest request{"producer", next_sequence++, rows.rows.Encode(),
+                                          std::string(rows.labels.begin(), rows.labels.end())};
       const auto status = std::make_shared<Status>(absl::UnknownError("no reply"));
       const auto is_final = [&] { return status->ok() || absl::IsOutOfRange(*status); };
       for (int count = 0; !is_final(); ++count) {
         ASSERT_LT(count, 60) << *status;
-        cluster.CallGateway(cluster.topology().GetGateway(0), [=](GatewayService& gateway) {
-          gateway.Train(request,
-                        [=](const StatusOr<TrainReply>& reply) { *status = reply.status(); });
-        });
+        cluster.CallGateway(
+            cluster.topology().GetGateway(0), [=](runtime::GatewayService& gateway) {
+              gateway.Train(request, [=](const StatusOr<runtime::TrainReply>& reply) {
+                *status = reply.status();
+              });
+            });
         scheduler.RunUntil(is_final, 1s);
       }
       if (status->ok()) reference.ApplyStep({&rows, 1});
@@ -120,12 +127,12 @@ struct UncheckedRun {
     return cluster.decision().record().digest() == reference.GetDigest();
   }
 
-  std::unique_ptr<Network> model;
+  std::unique_ptr<model::Network> model;
   Scheduler scheduler;
   SimulatedCluster cluster;
   LogRecorder log{cluster};
   ThreadPool threads{1};
-  Reference reference{*model, threads};
+  reference::Reference reference{*model, threads};
   uint64_t next_sequence = 0;
 };
 
@@ -141,7 +148,7 @@ TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
   while (run.HasReferenceDigest() && !HasFailure()) {
     for (uint32_t index = 0; index < run.cluster.topology().server_count(); ++index) {
       if (!GetReplica(run.cluster, NodeId(index)).is_open()) continue;
-      CorruptNeurons(GetStore(run.cluster, NodeId(index)), kOutputWeightField, 0.001F);
+      CorruptNeurons(GetStore(run.cluster, NodeId(index)), engine::kOutputWeightField, 0.001F);
     }
     run.TrainBatches(1);
   }
@@ -170,7 +177,7 @@ TEST(MemoryCorruptionTest, FallbackCheckpointPredatesEveryCorruptOne) {
   const uint64_t fallback_version = decision.record().previous_checkpoint().version();
   while (decision.record().previous_checkpoint().version() == fallback_version) run.TrainBatches(1);
   for (const NodeId server : {NodeId(0), NodeId(1)}) {
-    CorruptNeurons(GetStore(run.cluster, server), kOutputWeightField, 0.001F);
+    CorruptNeurons(GetStore(run.cluster, server), engine::kOutputWeightField, 0.001F);
   }
   for (int count = 0; count < 2; ++count) {
     const uint64_t version = decision.record().version();

@@ -11,13 +11,14 @@ namespace neurocut::simulation {
 
 // A small random network. If `has_work_limit`, MakeHeavyRow starts out over the limit, and about
 // nine in ten of MakeRandomRows within it.
-std::unique_ptr<Network> MakeModel(uint64_t seed, bool has_work_limit);
+std::unique_ptr<model::Network> MakeModel(uint64_t seed, bool has_work_limit);
 
 // Every hidden neuron is active and connects to the whole next layer.
-std::unique_ptr<Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size,
-                                        std::optional<uint64_t> max_visits_per_row = std::nullopt);
+std::unique_ptr<model::Network> MakeDenseModel(
+    uint32_t layer_count, uint32_t layer_size,
+    std::optional<uint64_t> max_visits_per_row = std::nullopt);
 
 // The row with every input set.
-RowBatch MakeHeavyRow(const ModelSettings& settings);
+model::RowBatch MakeHeavyRow(const model::ModelSettings& settings);
 
 }  // namespace neurocut::simulation

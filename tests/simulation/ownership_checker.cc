@@ -17,7 +17,7 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
       // Only a server's own report counts, not one that a subtree's leader passes on.
       for (const wire::Prepared::Entry& entry : message.prepared().entries()) {
         if (NodeId(entry.server()) != sender) continue;
-        attempts_[message.prepared().attempt()].staged_servers.Insert(sender);
+        attempts_[message.prepared().attempt()].prepared_servers.Insert(sender);
       }
       return;
     case wire::Envelope::kPassStart:
@@ -41,8 +41,8 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
 }
 
 void OwnershipChecker::CheckPrepare(const wire::Prepare& prepare) {
-  ServerSet& owners = attempts_[prepare.attempt()].owners;
-  if (owners.bytes().empty()) owners = ServerSet(prepare.owners());
+  runtime::ServerSet& owners = attempts_[prepare.attempt()].owners;
+  if (owners.bytes().empty()) owners = runtime::ServerSet(prepare.owners());
   scheduler_.Expect(owners.bytes() == prepare.owners(), "attempt {}.{} has two sets of owners",
                     prepare.attempt().epoch(), prepare.attempt().number());
 }
@@ -53,10 +53,11 @@ void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) 
                     "{} sent a delta without owning a shard, or twice", topology_.GetName(sender));
   attempt.delta_senders.Insert(sender);
   const PartitionId partition = topology_.GetPartition(sender);
-  const ParsedLists lists = ParsedLists::Parse({&delta.changes(), 1}).value();
-  for (ListMerger<CellDifference> merger(lists, 0, kNoParameterIndex); !merger.is_complete();) {
-    const std::span<const CellDifference> changes = merger.MergeNext().value();
-    for (const CellDifference& change : changes) {
+  const engine::ParsedLists lists = engine::ParsedLists::Parse({&delta.changes(), 1}).value();
+  for (engine::ListMerger<engine::CellDifference> merger(lists, 0, engine::kNoParameterIndex);
+       !merger.is_complete();) {
+    const std::span<const engine::CellDifference> changes = merger.MergeNext().value();
+    for (const engine::CellDifference& change : changes) {
       scheduler_.Expect(attempt.written_parameters.emplace(partition, change.index).second,
                         "two owners computed parameter {} of partition {}", change.index,
                         partition.value());
@@ -65,7 +66,7 @@ void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) 
 }
 
 void OwnershipChecker::CheckCommitted(NodeId sender, const wire::StateId& state) {
-  if (IsInitialState(state)) return;
+  if (runtime::IsInitialState(state)) return;
   const auto found = committed_attempts_.find(state.version());
   scheduler_.Expect(found != committed_attempts_.end() && found->second == state.attempt(),
                     "{} exposed version {} of an attempt that was not committed",
@@ -74,15 +75,16 @@ void OwnershipChecker::CheckCommitted(NodeId sender, const wire::StateId& state)
 
 void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
   const wire::StateId& state = decision.record().state();
-  if (IsInitialState(state) ||
+  if (runtime::IsInitialState(state) ||
       !committed_attempts_.try_emplace(state.version(), state.attempt()).second) {
     return;
   }
   Attempt& attempt = attempts_[state.attempt()];
   attempt.written_parameters = {};
-  for (const ServerSet& servers : {attempt.owners, ServerSet(decision.record().view())}) {
+  for (const runtime::ServerSet& servers :
+       {attempt.owners, runtime::ServerSet(decision.record().view())}) {
     for (const NodeId server : servers.ListServers()) {
-      scheduler_.Expect(attempt.staged_servers.Contains(server),
+      scheduler_.Expect(attempt.prepared_servers.Contains(server),
                         "version {} was committed before {} had staged it", state.version(),
                         topology_.GetName(server));
     }

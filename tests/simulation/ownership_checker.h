@@ -5,20 +5,20 @@
 #include <map>
 
 #include "engine/change_set.h"
-#include "protocol/identifiers.h"
-#include "protocol/server_set.h"
+#include "runtime/identifiers.h"
+#include "runtime/server_set.h"
 #include "tests/simulation/observer.h"
 #include "tests/simulation/scheduler.h"
 
 namespace neurocut::simulation {
 
 // Checks, from the messages and the register, that in each attempt one owner computes each
-// parameter, that an attempt commits only after its whole view has staged it, and that no node
+// parameter, that an attempt commits only after its whole view has prepared it, and that no node
 // names or serves a state that was not committed.
 class OwnershipChecker final : public Observer {
  public:
   // The reference arguments must outlive this object.
-  OwnershipChecker(Scheduler& scheduler, const Topology& topology)
+  OwnershipChecker(Scheduler& scheduler, const runtime::Topology& topology)
       : scheduler_(scheduler), topology_(topology) {}
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
@@ -27,10 +27,10 @@ class OwnershipChecker final : public Observer {
 
  private:
   struct Attempt {
-    ServerSet owners;
-    ServerSet delta_senders;
-    ServerSet staged_servers;
-    absl::flat_hash_set<std::pair<PartitionId, ParameterIndex>> written_parameters;
+    runtime::ServerSet owners;
+    runtime::ServerSet delta_senders;
+    runtime::ServerSet prepared_servers;
+    absl::flat_hash_set<std::pair<PartitionId, engine::ParameterIndex>> written_parameters;
   };
 
   void CheckPrepare(const wire::Prepare& prepare);
@@ -38,7 +38,7 @@ class OwnershipChecker final : public Observer {
   void CheckCommitted(NodeId sender, const wire::StateId& state);
 
   Scheduler& scheduler_;
-  const Topology& topology_;
+  const runtime::Topology& topology_;
   std::map<wire::AttemptId, Attempt> attempts_;
   std::map<uint64_t, wire::AttemptId> committed_attempts_;  // By version.
 };

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/identifiers.h"
-#include "protocol/timing.h"
+#include "runtime/identifiers.h"
+#include "runtime/timing.h"
 #include "tests/simulation/liveness_checker.h"
 
 namespace neurocut::simulation {
@@ -18,7 +18,7 @@ class CheckpointObserver final : public Observer {
   explicit CheckpointObserver(const SimulatedCluster& cluster)
       : topology_(cluster.topology()), state_(cluster.decision().record().checkpoint().state()) {}
 
-  const ServerSet& servers() const { return servers_; }
+  const runtime::ServerSet& servers() const { return servers_; }
 
   void OnSend(NodeId sender, std::span<const NodeId> /*receivers*/,
               const wire::Envelope& message) override {
@@ -26,21 +26,21 @@ class CheckpointObserver final : public Observer {
       return PartitionId(checkpoint.partition()) == topology_.GetPartition(sender) &&
              checkpoint.state().version() >= state_.version();
     };
-    if (IsInitialState(state_) ||
+    if (runtime::IsInitialState(state_) ||
         std::ranges::any_of(message.server_status().checkpoints(), is_newest)) {
       servers_.Insert(sender);
     }
   }
 
  private:
-  const Topology& topology_;
+  const runtime::Topology& topology_;
   const wire::StateId state_;
-  ServerSet servers_;
+  runtime::ServerSet servers_;
 };
 
 class PartialFaults {
  public:
-  PartialFaults(Simulation& simulation, const ServerSet& checkpoint_replicas)
+  PartialFaults(Simulation& simulation, const runtime::ServerSet& checkpoint_replicas)
       : scheduler_(simulation.scheduler),
         random_(scheduler_.random()),
         cluster_(simulation.cluster),
@@ -49,7 +49,8 @@ class PartialFaults {
         gateway_count_(1 + random_.DrawBelow(topology_.gateway_count)),
         checker_(simulation, gateway_count_) {
     std::vector<NodeId> gateways = cluster_.ListNodes();
-    std::erase_if(gateways, [&](NodeId node) { return topology_.GetRole(node) != Role::kGateway; });
+    std::erase_if(gateways,
+                  [&](NodeId node) { return topology_.GetRole(node) != runtime::Role::kGateway; });
     AddHealthyNodes(gateways, gateway_count_);
     AddHealthyNodes(topology_.ListControllers(), topology_.majority());
     for (uint32_t index = 0; index < topology_.partition_count; ++index) {
@@ -86,7 +87,7 @@ class PartialFaults {
   }
 
   // Calls `start_fault` now or in the first half of the minute.
-  void ScheduleFault(Callback start_fault) {
+  void ScheduleFault(runtime::Callback start_fault) {
     const Duration delay =
         random_.DrawBool(0.3) ? 0s : scheduler_.DrawDuration(1s, kFaultDuration / 2);
     checker_.AddFaultTime(scheduler_.now() + delay);
@@ -133,14 +134,14 @@ class PartialFaults {
     ScheduleFault([this] {
       const NodeId node = scheduler_.DrawElement(cluster_.ListNodes());
       // A controller rejoins only through a majority of the others, which may not exist.
-      if (topology_.GetRole(node) != Role::kController || !healthy_nodes_.Contains(node)) {
+      if (topology_.GetRole(node) != runtime::Role::kController || !healthy_nodes_.Contains(node)) {
         RestartNode(node);
       }
       const Duration delay =
           std::min(scheduler_.DrawDuration(10s, 2 * kFaultDuration), end_time_ - scheduler_.now());
       const std::vector<NodeId> peers = DrawFaultyNodes();
       scheduler_.Trace("fault: the links of {} to {} open after {:.1f} s", topology_.GetName(node),
-                       DescribeNodes(topology_, peers), ToSeconds(delay));
+                       runtime::DescribeNodes(topology_, peers), ToSeconds(delay));
       cluster_.network().AddCut({node}, peers, CutKind::kDelay, delay);
       cluster_.network().AddCut(peers, {node}, CutKind::kDelay, delay);
       checker_.AddFaultTime(scheduler_.now() + delay);
@@ -157,11 +158,11 @@ class PartialFaults {
   Scheduler& scheduler_;
   Random& random_;
   SimulatedCluster& cluster_;
-  const Topology& topology_;
+  const runtime::Topology& topology_;
   const TimePoint end_time_;
   const uint32_t gateway_count_;
   LivenessChecker checker_;
-  ServerSet healthy_nodes_;  // Their disks, and the links between them, keep working.
+  runtime::ServerSet healthy_nodes_;  // Their disks, and the links between them, keep working.
 };
 
 }  // namespace
@@ -169,7 +170,7 @@ class PartialFaults {
 Duration ExpectServiceUnderPartialFaults(Simulation& simulation) {
   CheckpointObserver checkpoints(simulation.cluster);
   simulation.cluster.AddObserver(checkpoints);
-  simulation.scheduler.RunFor(2 * GetStatusInterval(simulation.cluster.topology()));
+  simulation.scheduler.RunFor(2 * runtime::GetStatusInterval(simulation.cluster.topology()));
   simulation.cluster.RemoveObserver(checkpoints);
   simulation.scheduler.Trace("phase: partial faults");
   return PartialFaults(simulation, checkpoints.servers()).RunAndCheck();

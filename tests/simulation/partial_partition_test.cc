@@ -6,7 +6,7 @@ namespace {
 
 // Drops what a random half of the other servers send to each server of the last model replica.
 void CutHalfOfOneReplicasLinks(Simulation& simulation, Duration duration) {
-  const Topology& topology = simulation.cluster.topology();
+  const runtime::Topology& topology = simulation.cluster.topology();
   const NodeId first_receiver(topology.server_count() - topology.partition_count);
   for (NodeId receiver = first_receiver; receiver.value() < topology.server_count();
        receiver = receiver.GetNext()) {

@@ -31,8 +31,9 @@ TEST(PlantedBugsTest, CommitBeforeEveryServerIsPrepared) {
   // The first report of a group to its leader also speaks for the members that come later.
   ExpectCaught("had staged it", [](Simulation& run) {
     run.cluster.set_interceptor([&run](NodeId sender, NodeId receiver, wire::Envelope& message) {
-      const Topology& topology = run.cluster.topology();
-      if (topology.replica_count != 3 || topology.GetRole(receiver) != Role::kServer) return true;
+      const runtime::Topology& topology = run.cluster.topology();
+      if (topology.replica_count != 3 || topology.GetRole(receiver) != runtime::Role::kServer)
+        return true;
       if (message.has_shard_delta()) return topology.GetReplicaIndex(receiver) != 2;
       if (!message.has_prepared() || topology.GetReplicaIndex(sender) != 1) return true;
       wire::Prepared::Entry forged = message.prepared().entries(0);
@@ -63,7 +64,7 @@ TEST(PlantedBugsTest, VersionReadFromOneController) {
   });
 }
 
-TEST(PlantedBugsTest, AgeThatIgnoresTheControllersStamp) {
+TEST(PlantedBugsTest, AgeThatIgnoresTheControllersTimestamp) {
   ExpectCaught("understates the age", [](Simulation& run) {
     run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
       if (message.has_version_reply()) message.mutable_version_reply()->set_age_ns(0);

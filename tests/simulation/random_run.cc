@@ -12,10 +12,11 @@ class MessageTracer final : public Observer {
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override {
-    const Topology& topology = simulation_.cluster.topology();
-    simulation_.scheduler.Trace("message: {} -> {}: type {}, {} bytes", topology.GetName(sender),
-                                DescribeNodes(topology, {receivers.begin(), receivers.end()}),
-                                static_cast<int>(message.body_case()), message.ByteSizeLong());
+    const runtime::Topology& topology = simulation_.cluster.topology();
+    simulation_.scheduler.Trace(
+        "message: {} -> {}: type {}, {} bytes", topology.GetName(sender),
+        runtime::DescribeNodes(topology, {receivers.begin(), receivers.end()}),
+        static_cast<int>(message.body_case()), message.ByteSizeLong());
   }
 
  private:
@@ -67,10 +68,10 @@ void AddClients(Simulation& simulation, int scale) {
   simulation.clients.AddScorer(scale * scheduler.DrawDuration(30ms, 200ms));
 }
 
-// As many controllers as the start gate can do without, and the servers of one failure domain,
-// except the last of each group.
+// As many controllers as the bootstrap protocol can do without, and the servers of one failure
+// domain, except the last of each group.
 std::vector<NodeId> DrawDispensableNodes(Simulation& simulation, bool needs_cold_start) {
-  const Topology& topology = simulation.cluster.topology();
+  const runtime::Topology& topology = simulation.cluster.topology();
   Random& random = simulation.scheduler.random();
   std::vector<NodeId> nodes = topology.ListControllers();
   std::ranges::rotate(nodes, nodes.begin() + random.DrawBelow(nodes.size()));

@@ -38,7 +38,7 @@ TEST_P(WipeTest, EveryDiskInTurnAndThenAllPower) {
       WipeDisk(run, count < nodes.size() ? nodes[count] : run.scheduler.DrawElement(nodes));
       run.ExpectHealth();
     }
-    ExpectBranch(run, Branch::kLedgerTransfer);
+    ExpectBranch(run, Branch::kAppliedBatchTableTransfer);
     run.LoseAllPower(100ms);
   });
 }
@@ -47,17 +47,17 @@ INSTANTIATE_TEST_SUITE_P(Shapes, WipeTest,
                          testing::Combine(testing::Values(2U, 3U), testing::Values(1U, 2U),
                                           testing::Bool()));
 
-TEST(RecoveryTest, ClusterIsNotHealthyUntilAPartnersCopyIsReplaced) {
+TEST(RecoveryTest, ClusterIsNotHealthyUntilARemoteReplicasCopyIsReplaced) {
   RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
     run.scheduler.RunFor(7s);
     run.cluster.Kill(NodeId(1), Crash::kPower, 100ms);
-    Machine& partner = run.cluster.GetMachine(NodeId(1));
-    SimulatedDisk::Image image = partner.disk.CopyImage();
+    Machine& remote_replica = run.cluster.GetMachine(NodeId(1));
+    SimulatedDisk::Image image = remote_replica.disk.CopyImage();
     std::erase_if(image,
                   [](const auto& file) { return file.first.starts_with("checkpoint-00000"); });
-    partner.disk.RestoreImage(image);
+    remote_replica.disk.RestoreImage(image);
     // The recovery is quick, and the next checkpoint takes seconds.
-    partner.max_disk_job_duration = 1s;
+    remote_replica.max_disk_job_duration = 1s;
     run.ExpectHealth();
     WipeDisk(run, NodeId(0));
   });
@@ -72,9 +72,9 @@ TEST(RecoveryTest, RecoversWhileMostServersStayDown) {
   });
 }
 
-TEST(RecoveryTest, CheckpointsGoOnAfterAPartnerDiesDuringOne) {
+TEST(RecoveryTest, CheckpointsGoOnAfterARemoteReplicaDiesDuringOne) {
   RunScenario({.partition_count = 3, .replica_count = 2, .zone_count = 3}, [](Simulation& run) {
-    // Each group lies within one zone, so each needs a partner.
+    // Each group lies within one zone, so each needs a remote replica.
     bool has_killed = false;
     run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
       if (message.has_checkpoint_write() && sender != receiver &&
@@ -90,7 +90,7 @@ TEST(RecoveryTest, CheckpointsGoOnAfterAPartnerDiesDuringOne) {
   });
 }
 
-TEST(RecoveryTest, CheckpointsGoOnAfterSilentLossToOrFromTheOnlyPartner) {
+TEST(RecoveryTest, CheckpointsGoOnAfterSilentLossToOrFromTheOnlyRemoteReplica) {
   for (const auto lost_case : {wire::Envelope::kCheckpointWrite, wire::Envelope::kCheckpointAck}) {
     RunScenario({.partition_count = 2, .replica_count = 1}, [lost_case](Simulation& run) {
       bool has_lost = false;
@@ -106,7 +106,7 @@ TEST(RecoveryTest, CheckpointsGoOnAfterSilentLossToOrFromTheOnlyPartner) {
   }
 }
 
-TEST(RecoveryTest, UnreachablePartnerIsReplaced) {
+TEST(RecoveryTest, UnreachableRemoteReplicaIsReplaced) {
   RunScenario({.partition_count = 3, .replica_count = 1}, [](Simulation& run) {
     run.cluster.set_interceptor([](NodeId sender, NodeId receiver, wire::Envelope& message) {
       return !message.has_checkpoint_write() || sender != NodeId(0) || receiver != NodeId(1);
@@ -116,7 +116,7 @@ TEST(RecoveryTest, UnreachablePartnerIsReplaced) {
   });
 }
 
-TEST(RecoveryTest, PartnerWithASlowDiskIsAwaited) {
+TEST(RecoveryTest, RemoteReplicaWithASlowDiskIsAwaited) {
   RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
     run.cluster.GetMachine(NodeId(1)).max_disk_job_duration = 100us;
     run.cluster.GetMachine(NodeId(1)).disk_slowdown = 20'000;  // Each job takes 2 s.
@@ -183,7 +183,7 @@ TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
     *header.mutable_state() = run.cluster.decision().record().checkpoint().state();
     for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
       SimulatedDisk& disk = run.cluster.GetMachine(server).disk;
-      const std::string name = GetCheckpointName(header);
+      const std::string name = storage::GetCheckpointName(header);
       disk.FlipBit(name, disk.GetFileSize(name).value() - 1);
     }
     run.ExpectProgress();
@@ -241,7 +241,7 @@ TEST(RecoveryTest, DiskUseIsBounded) {
             uint64_t byte_count = 0;
             for (const NodeId node : run.cluster.ListNodes()) {
               SimulatedDisk& disk = run.cluster.GetMachine(node).disk;
-              // Receipts expire only beyond 65,536 batches; see LedgerTest.
+              // IdempotencyRecords expire only beyond 65,536 batches; see AppliedBatchTableTest.
               byte_count += disk.CountBytes() - disk.GetFileSize("ledger").value_or(0);
             }
             peak_byte_count = std::max(peak_byte_count, byte_count);
@@ -258,16 +258,16 @@ TEST(RecoveryTest, DiskUseIsBounded) {
       1);
 }
 
-// Kills each server with probability 0.5 once half of them have staged a step.
-class StagingKiller final : public Observer {
+// Kills each server with probability 0.5 once half of them have prepared a step.
+class PreparationKiller final : public Observer {
  public:
-  explicit StagingKiller(Simulation& run) : run_(run) {}
+  explicit PreparationKiller(Simulation& run) : run_(run) {}
 
   bool has_fired() const { return has_fired_; }
 
   void OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
               const wire::Envelope& message) override {
-    const Topology& topology = run_.cluster.topology();
+    const runtime::Topology& topology = run_.cluster.topology();
     if (has_fired_ || !message.has_prepared() ||
         ++report_counts_[message.prepared().attempt()] < topology.server_count() / 2) {
       return;
@@ -284,12 +284,12 @@ class StagingKiller final : public Observer {
   bool has_fired_ = false;
 };
 
-TEST(RecoveryTest, HalfOfAThousandServersDieAfterStagingAStep) {
+TEST(RecoveryTest, HalfOfAThousandServersDieAfterPreparationAStep) {
   const ClusterOptions options{.partition_count = 100, .replica_count = 10, .controller_count = 5};
   RunScenario(
       options,
       [](Simulation& run) {
-        StagingKiller killer(run);
+        PreparationKiller killer(run);
         run.cluster.AddObserver(killer);
         run.scheduler.Expect(run.scheduler.RunUntil([&] { return killer.has_fired(); }, 10s),
                              "no step was staged");

@@ -9,14 +9,16 @@
 
 namespace neurocut::simulation {
 
-inline std::unique_ptr<Network> MakeScenarioModel(uint64_t seed) { return MakeModel(seed, true); }
+inline std::unique_ptr<model::Network> MakeScenarioModel(uint64_t seed) {
+  return MakeModel(seed, true);
+}
 
 // Runs `scenario` on a healthy cluster under load, once for each of a few seeds, and then expects
 // progress. SCENARIO_SEED_COUNT sets the number of seeds, and SCENARIO_TRACE_SEED traces one.
 inline void RunScenario(
     const ClusterOptions& options, absl::FunctionRef<void(Simulation&)> scenario,
     uint64_t default_seed_count = 2,
-    absl::FunctionRef<std::unique_ptr<Network>(uint64_t)> make_model = MakeScenarioModel) {
+    absl::FunctionRef<std::unique_ptr<model::Network>(uint64_t)> make_model = MakeScenarioModel) {
   // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
   const char* seed_count = std::getenv("SCENARIO_SEED_COUNT");
   const char* trace_seed = std::getenv("SCENARIO_TRACE_SEED");

@@ -11,7 +11,7 @@ Duration Scheduler::DrawDuration(Duration minimum, Duration maximum) {
   return low + Duration(random_.DrawBelow((std::min(2 * low, maximum) - low).count() + 1));
 }
 
-void Scheduler::ScheduleAt(TimePoint time, Callback callback) {
+void Scheduler::ScheduleAt(TimePoint time, runtime::Callback callback) {
   if (free_callback_indices_.empty()) {
     free_callback_indices_.push_back(callbacks_.size());
     callbacks_.emplace_back();

@@ -34,8 +34,8 @@ class Scheduler {
   }
 
   // Events of equal time run in the order in which they were scheduled.
-  void ScheduleAt(TimePoint time, Callback callback);
-  void Schedule(Duration delay, Callback callback) {
+  void ScheduleAt(TimePoint time, runtime::Callback callback);
+  void Schedule(Duration delay, runtime::Callback callback) {
     ScheduleAt(now_ + delay, std::move(callback));
   }
 
@@ -74,7 +74,7 @@ class Scheduler {
   std::FILE* trace_file_;
   TimePoint now_;
   std::vector<Event> events_;  // A min-heap.
-  std::vector<Callback> callbacks_;
+  std::vector<runtime::Callback> callbacks_;
   std::vector<uint32_t> free_callback_indices_;
   uint64_t event_count_ = 0;
   uint64_t time_hash_ = 0;

@@ -1,15 +1,15 @@
 #include "tests/simulation/simulated_cluster.h"
 
-#include "protocol/controller/controller_node.h"
-#include "protocol/gateway/gateway_node.h"
-#include "protocol/server/server_node.h"
+#include "roles/controller_node.h"
+#include "roles/gateway_node.h"
+#include "roles/server_node.h"
 
 namespace neurocut::simulation {
 namespace {
 
-Topology BuildTopology(const ClusterOptions& options) {
-  Topology topology{options.partition_count, options.replica_count, options.controller_count,
-                    options.gateway_count};
+runtime::Topology BuildTopology(const ClusterOptions& options) {
+  runtime::Topology topology{options.partition_count, options.replica_count,
+                             options.controller_count, options.gateway_count};
   for (uint32_t index = 0; index < topology.server_count(); ++index) {
     topology.names.push_back(fmt::format("server-{}", index));
     topology.failure_domains.push_back(options.zone_count == 0 ? index
@@ -26,7 +26,7 @@ Topology BuildTopology(const ClusterOptions& options) {
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const Network& model,
+SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& model,
                                    const ClusterOptions& options)
     : scheduler_(scheduler),
       model_(model),
@@ -71,14 +71,14 @@ void SimulatedCluster::Start(NodeId node) {
   processes_[node.value()] = process;
   has_power_[node.value()] = true;
   switch (topology_.GetRole(node)) {
-    case Role::kServer:
-      return process->Start(std::make_unique<ServerNode>(*process, model_, machine.disk, 1));
-    case Role::kController:
-      return process->Start(std::make_unique<ControllerNode>(
+    case runtime::Role::kServer:
+      return process->Start(std::make_unique<roles::ServerNode>(*process, model_, machine.disk, 1));
+    case runtime::Role::kController:
+      return process->Start(std::make_unique<roles::ControllerNode>(
           *process, model_.settings(), machine.disk, consensus_.Connect(process),
-          ControllerOptions{.checkpoint_interval = checkpoint_interval_}));
-    case Role::kGateway:
-      return process->Start(std::make_unique<GatewayNode>(*process, model_.settings()));
+          roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_}));
+    case runtime::Role::kGateway:
+      return process->Start(std::make_unique<roles::GatewayNode>(*process, model_.settings()));
   }
 }
 
@@ -108,11 +108,11 @@ void SimulatedCluster::Pause(NodeId node, Duration duration) {
 }
 
 void SimulatedCluster::CallGateway(NodeId gateway,
-                                   std::move_only_function<void(GatewayService&)> call) {
+                                   std::move_only_function<void(runtime::GatewayService&)> call) {
   if (!IsUp(gateway)) return;
   SimulatedProcess& process = *processes_[gateway.value()];
   process.Post([&process, call = std::move(call)]() mutable {
-    call(static_cast<GatewayNode&>(process.node()));
+    call(static_cast<roles::GatewayNode&>(process.node()));
   });
 }
 

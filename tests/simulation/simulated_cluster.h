@@ -39,15 +39,16 @@ class SimulatedCluster final : private ProcessHost {
   using Interceptor = std::function<bool(NodeId sender, NodeId receiver, wire::Envelope& message)>;
 
   // The reference arguments must outlive this object. The nodes start once `scheduler` runs.
-  SimulatedCluster(Scheduler& scheduler, const Network& model, const ClusterOptions& options);
+  SimulatedCluster(Scheduler& scheduler, const model::Network& model,
+                   const ClusterOptions& options);
 
-  const Topology& topology() const override { return topology_; }
+  const runtime::Topology& topology() const override { return topology_; }
   SimulatedNetwork& network() { return network_; }
   SimulatedRegister& consensus() { return consensus_; }
   Machine& GetMachine(NodeId node) { return machines_[node.value()]; }
   bool IsUp(NodeId node) const { return processes_[node.value()] != nullptr; }
   // Requires IsUp(node).
-  Node& GetNode(NodeId node) { return processes_[node.value()]->node(); }
+  runtime::Node& GetNode(NodeId node) { return processes_[node.value()]->node(); }
   std::vector<NodeId> ListNodes() const;
   // The register's value.
   const wire::Decision& decision() const { return decision_; }
@@ -64,7 +65,7 @@ class SimulatedCluster final : private ProcessHost {
   void Start(NodeId node);
   void Pause(NodeId node, Duration duration);
   // Runs `call` on the gateway's thread. If the gateway is down or dies, handlers are never called.
-  void CallGateway(NodeId gateway, std::move_only_function<void(GatewayService&)> call);
+  void CallGateway(NodeId gateway, std::move_only_function<void(runtime::GatewayService&)> call);
   // Hands `message` to `receiver` at once, bypassing the network and the interceptor.
   void Deliver(NodeId sender, NodeId receiver, wire::Envelope message);
 
@@ -80,9 +81,9 @@ class SimulatedCluster final : private ProcessHost {
   void HandleWrite(const std::string& bytes, bool is_late);
 
   Scheduler& scheduler_;
-  const Network& model_;
+  const model::Network& model_;
   const Duration checkpoint_interval_;
-  const Topology topology_;
+  const runtime::Topology topology_;
   SimulatedNetwork network_;
   SimulatedRegister consensus_;
   std::vector<Machine> machines_;

@@ -4,7 +4,7 @@
 
 namespace neurocut::simulation {
 
-class SimulatedDisk::File final : public WritableFile {
+class SimulatedDisk::File final : public runtime::WritableFile {
  public:
   File(SimulatedDisk& disk, std::shared_ptr<Inode> inode) : disk_(disk), inode_(std::move(inode)) {}
 
@@ -74,7 +74,8 @@ StatusOr<std::string> SimulatedDisk::ReadFile(const std::string& name, uint64_t 
   return inode->content.substr(std::min<uint64_t>(offset, inode->content.size()), size);
 }
 
-StatusOr<std::unique_ptr<WritableFile>> SimulatedDisk::CreateFile(const std::string& name) {
+StatusOr<std::unique_ptr<runtime::WritableFile>> SimulatedDisk::CreateFile(
+    const std::string& name) {
   auto inode = std::make_shared<Inode>();
   RETURN_IF_ERROR(ChangeNames({{name, inode}}));
   return std::make_unique<File>(*this, std::move(inode));

@@ -14,7 +14,7 @@ namespace neurocut::simulation {
 
 // A directory in memory that keeps only what a file system must keep when power fails. It must
 // outlive the files that it opens. Not thread-safe.
-class SimulatedDisk final : public Directory {
+class SimulatedDisk final : public runtime::Directory {
  public:
   // The content of each file, by name.
   using Image = std::map<std::string, std::string>;
@@ -24,7 +24,7 @@ class SimulatedDisk final : public Directory {
   StatusOr<std::vector<std::string>> ListFiles() override;
   StatusOr<uint64_t> GetFileSize(const std::string& name) override;
   StatusOr<std::string> ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
-  StatusOr<std::unique_ptr<WritableFile>> CreateFile(const std::string& name) override;
+  StatusOr<std::unique_ptr<runtime::WritableFile>> CreateFile(const std::string& name) override;
   Status SyncFile(const std::string& name) override;
   Status RenameFile(const std::string& old_name, const std::string& new_name) override;
   Status RemoveFile(const std::string& name) override;

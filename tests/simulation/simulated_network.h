@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "protocol/server_set.h"
+#include "runtime/server_set.h"
 #include "tests/simulation/scheduler.h"
 
 namespace neurocut::simulation {
@@ -50,8 +50,8 @@ class SimulatedNetwork {
 
  private:
   struct Cut {
-    ServerSet senders;
-    ServerSet receivers;
+    runtime::ServerSet senders;
+    runtime::ServerSet receivers;
     CutKind kind = CutKind::kDrop;
     TimePoint end_time;
   };

@@ -17,12 +17,12 @@ void SimulatedProcess::ScheduleWhileAlive(TimePoint time, Function callback) {
   });
 }
 
-void SimulatedProcess::Start(std::unique_ptr<Node> node) {
+void SimulatedProcess::Start(std::unique_ptr<runtime::Node> node) {
   node_ = std::move(node);
   RequestIteration();
 }
 
-void SimulatedProcess::Post(Callback event) {
+void SimulatedProcess::Post(runtime::Callback event) {
   events_.push_back(std::move(event));
   RequestIteration();
 }
@@ -33,7 +33,7 @@ void SimulatedProcess::Pause(Duration duration) {
 
 void SimulatedProcess::Kill() {
   is_dead_ = true;
-  std::deque<Job>& writes = jobs_[std::to_underlying(JobQueue::kDiskWrite)];
+  std::deque<Job>& writes = jobs_[std::to_underlying(runtime::JobQueue::kDiskWrite)];
   if (writes.empty()) return;
   machine_.disk.set_remaining_write_count(scheduler_.random().DrawBelow(kMaxWritesBeforeDeath));
   writes.front().job();
@@ -49,7 +49,7 @@ void SimulatedProcess::RequestIteration() {
 void SimulatedProcess::RunIteration() {
   Duration duration = kEventDuration;
   if (!is_paused()) {
-    for (Callback& event : std::exchange(events_, {})) {
+    for (runtime::Callback& event : std::exchange(events_, {})) {
       if (is_dead_) return;
       event();
       duration += kEventDuration;
@@ -82,25 +82,28 @@ void SimulatedProcess::Multicast(std::span<const NodeId> peers, const wire::Enve
   if (!is_dead_) host_.Transmit(self_, peers, message);
 }
 
-void SimulatedProcess::RunJob(JobQueue queue, Callback job, Callback on_done) {
+void SimulatedProcess::RunJob(runtime::JobQueue queue, runtime::Callback job,
+                              runtime::Callback on_done) {
   std::deque<Job>& jobs = jobs_[std::to_underlying(queue)];
   jobs.push_back({std::move(job), std::move(on_done)});
   if (jobs.size() == 1) ScheduleJob(queue);
 }
 
-void SimulatedProcess::ScheduleJob(JobQueue queue) {
+void SimulatedProcess::ScheduleJob(runtime::JobQueue queue) {
   const Duration duration =
-      queue == JobQueue::kCompute
+      queue == runtime::JobQueue::kCompute
           ? scheduler_.DrawDuration(1ms, 300ms)
           : scheduler_.DrawDuration(100us, machine_.max_disk_job_duration) * machine_.disk_slowdown;
   TimePoint start_time = std::max(scheduler_.now(), resume_time_);
-  if (queue == JobQueue::kDiskWrite) start_time = std::max(start_time, machine_.write_resume_time);
-  if (queue == JobQueue::kDiskRead) start_time = std::max(start_time, machine_.read_resume_time);
+  if (queue == runtime::JobQueue::kDiskWrite)
+    start_time = std::max(start_time, machine_.write_resume_time);
+  if (queue == runtime::JobQueue::kDiskRead)
+    start_time = std::max(start_time, machine_.read_resume_time);
   ScheduleWhileAlive(start_time + duration,
                      [queue](SimulatedProcess& process) { process.FinishJob(queue); });
 }
 
-void SimulatedProcess::FinishJob(JobQueue queue) {
+void SimulatedProcess::FinishJob(runtime::JobQueue queue) {
   if (is_paused()) return ScheduleJob(queue);
   std::deque<Job>& jobs = jobs_[std::to_underlying(queue)];
   Job job = std::move(jobs.front());
@@ -110,7 +113,7 @@ void SimulatedProcess::FinishJob(JobQueue queue) {
   if (!jobs.empty()) ScheduleJob(queue);
 }
 
-void SimulatedProcess::Log(Severity /*severity*/, std::string_view message) {
+void SimulatedProcess::Log(runtime::Severity /*severity*/, std::string_view message) {
   if (!is_dead_) host_.HandleLog(self_, message);
 }
 

@@ -29,7 +29,7 @@ class ProcessHost {
  public:
   virtual ~ProcessHost() = default;
 
-  virtual const Topology& topology() const = 0;
+  virtual const runtime::Topology& topology() const = 0;
   virtual void Transmit(NodeId sender, std::span<const NodeId> receivers,
                         const wire::Envelope& message) = 0;
   virtual void HandleLog(NodeId node, std::string_view message) = 0;
@@ -37,39 +37,39 @@ class ProcessHost {
 };
 
 // One run of one node: its event loop and its job threads. It must be owned by a shared_ptr.
-class SimulatedProcess final : public Environment,
+class SimulatedProcess final : public runtime::Environment,
                                public std::enable_shared_from_this<SimulatedProcess> {
  public:
   // The reference arguments must outlive every call of this object.
   SimulatedProcess(Scheduler& scheduler, ProcessHost& host, Machine& machine, NodeId self)
       : scheduler_(scheduler), host_(host), machine_(machine), self_(self) {}
 
-  Node& node() { return *node_; }
+  runtime::Node& node() { return *node_; }
   bool is_dead() const { return is_dead_; }
   bool is_paused() const { return scheduler_.now() < resume_time_; }
 
-  void Start(std::unique_ptr<Node> node);
+  void Start(std::unique_ptr<runtime::Node> node);
   // Runs `event` on the node's thread, followed by Advance.
-  void Post(Callback event);
+  void Post(runtime::Callback event);
   // Stops all threads. Events queue up, and the clock goes on.
   void Pause(Duration duration);
   // May be called from within the node. A disk job under way gets part of its writes done.
   void Kill();
 
   NodeId self() const override { return self_; }
-  const Topology& topology() const override { return host_.topology(); }
+  const runtime::Topology& topology() const override { return host_.topology(); }
   TimePoint GetTime() const override { return scheduler_.now() + machine_.clock_offset; }
   uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
   void KeepConnected(std::span<const NodeId> /*peers*/) override {}
-  void RunJob(JobQueue queue, Callback job, Callback on_done) override;
-  void Log(Severity severity, std::string_view message) override;
+  void RunJob(runtime::JobQueue queue, runtime::Callback job, runtime::Callback on_done) override;
+  void Log(runtime::Severity severity, std::string_view message) override;
   void Halt(Status error) override;
 
  private:
   struct Job {
-    Callback job;
-    Callback on_done;
+    runtime::Callback job;
+    runtime::Callback on_done;
   };
 
   // `callback` runs only if the process is still alive.
@@ -78,15 +78,15 @@ class SimulatedProcess final : public Environment,
   void RequestIteration();
   void RunIteration();
   void ArmTimer();
-  void ScheduleJob(JobQueue queue);
-  void FinishJob(JobQueue queue);
+  void ScheduleJob(runtime::JobQueue queue);
+  void FinishJob(runtime::JobQueue queue);
 
   Scheduler& scheduler_;
   ProcessHost& host_;
   Machine& machine_;
   const NodeId self_;
-  std::unique_ptr<Node> node_;
-  std::vector<Callback> events_;
+  std::unique_ptr<runtime::Node> node_;
+  std::vector<runtime::Callback> events_;
   std::array<std::deque<Job>, 3> jobs_;  // By JobQueue. The first of each is under way.
 
   bool is_dead_ = false;

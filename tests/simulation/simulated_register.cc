@@ -10,16 +10,17 @@ constexpr Duration kCallTimeout = 300ms;
 }  // namespace
 
 SimulatedRegister::SimulatedRegister(Scheduler& scheduler, SimulatedNetwork& network,
-                                     const Topology& topology, WriteHandler on_write)
+                                     const runtime::Topology& topology, WriteHandler on_write)
     : scheduler_(scheduler),
       network_(network),
       topology_(topology),
       on_write_(std::move(on_write)),
       members_(topology.controller_count) {
-  RunStartGate();
+  RunBootstrapProtocol();
 }
 
-ConsensusRegister& SimulatedRegister::Connect(const std::shared_ptr<SimulatedProcess>& process) {
+runtime::ConsensusRegister& SimulatedRegister::Connect(
+    const std::shared_ptr<SimulatedProcess>& process) {
   Member& member = members_[topology_.GetControllerIndex(process->self())];
   member.owner = this;
   member.node = process->self();
@@ -50,13 +51,13 @@ bool SimulatedRegister::HasQuorum(const Member& member) const {
   return CountReachable(member, true) >= topology_.majority();
 }
 
-void SimulatedRegister::RunStartGate() {
+void SimulatedRegister::RunBootstrapProtocol() {
   const size_t cold_start_count = std::min(topology_.controller_count, topology_.majority() + 1);
   for (Member& member : members_) {
     if (member.is_voter || !member.IsRunning()) continue;
     member.is_voter = HasQuorum(member) || CountReachable(member, false) >= cold_start_count;
   }
-  scheduler_.Schedule(scheduler_.DrawDuration(50ms, 800ms), [this] { RunStartGate(); });
+  scheduler_.Schedule(scheduler_.DrawDuration(50ms, 800ms), [this] { RunBootstrapProtocol(); });
 }
 
 void SimulatedRegister::Execute(int64_t expected_revision, const std::string& bytes, bool is_late) {
@@ -66,9 +67,9 @@ void SimulatedRegister::Execute(int64_t expected_revision, const std::string& by
 }
 
 void SimulatedRegister::Call(Member& member, int64_t expected_revision, std::string bytes,
-                             ConsensusRegister::Handler on_done) {
+                             runtime::ConsensusRegister::Handler on_done) {
   auto reply = [this, process = member.process, on_done = std::move(on_done)](
-                   Duration delay, StatusOr<RegisterValue> result) mutable {
+                   Duration delay, StatusOr<runtime::RegisterValue> result) mutable {
     scheduler_.Schedule(
         delay, [process, on_done = std::move(on_done), result = std::move(result)]() mutable {
           if (const auto locked = process.lock()) {

@@ -1,6 +1,6 @@
 #include "tests/simulation/simulation.h"
 
-#include "protocol/timing.h"
+#include "runtime/timing.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut::simulation {
@@ -11,7 +11,7 @@ constexpr Duration kProgressTimeout = 60s;
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed, std::unique_ptr<Network> network,
+Simulation::Simulation(uint64_t seed, std::unique_ptr<model::Network> network,
                        const ClusterOptions& options, std::FILE* trace_file)
     : model(std::move(network)),
       scheduler(seed, trace_file),
@@ -43,7 +43,7 @@ void Simulation::ExpectService() {
 
 void Simulation::ExpectHealth() {
   // An earlier report may describe a process that has since died.
-  const TimePoint time = scheduler.now() + GetStatusTimeout(cluster.topology());
+  const TimePoint time = scheduler.now() + runtime::GetStatusTimeout(cluster.topology());
   const bool is_healthy =
       scheduler.RunUntil([&] { return clients.IsHealthySince(time); }, kProgressTimeout);
   scheduler.Expect(is_healthy, "no progress: a node is not healthy; {}", clients.DescribeStatus());

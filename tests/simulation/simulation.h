@@ -17,7 +17,7 @@ namespace neurocut::simulation {
 // scheduler.failure().
 struct Simulation {
   // `trace_file` may be null.
-  Simulation(uint64_t seed, std::unique_ptr<Network> network, const ClusterOptions& options,
+  Simulation(uint64_t seed, std::unique_ptr<model::Network> network, const ClusterOptions& options,
              std::FILE* trace_file = nullptr);
 
   // Runs until every gateway serves scores, which requires a scorer, and every batch has its
@@ -30,7 +30,7 @@ struct Simulation {
   // Cuts the power of every node.
   void LoseAllPower(Duration max_downtime);
 
-  std::unique_ptr<Network> model;
+  std::unique_ptr<model::Network> model;
   Scheduler scheduler;
   SimulatedCluster cluster;
   HistoryChecker history;

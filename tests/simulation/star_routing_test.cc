@@ -28,7 +28,7 @@ Duration RunWithInterceptor(Simulation& simulation, Duration duration,
   return counters.max_score_latency;
 }
 
-std::unique_ptr<Network> MakeDeepModel(uint64_t /*seed*/) { return MakeDenseModel(101, 6); }
+std::unique_ptr<model::Network> MakeDeepModel(uint64_t /*seed*/) { return MakeDenseModel(101, 6); }
 
 TEST(StarRoutingTest, PausedScorerDelaysNoScore) {
   const ClusterOptions options{
@@ -93,7 +93,7 @@ TEST(StarRoutingTest, StageOfOverASecondCompletes) {
 
 TEST(StarRoutingTest, LargePassIsNotRepeatedOnBusyServers) {
   RunScenario({.partition_count = 17, .replica_count = 2}, [](Simulation& simulation) {
-    const Topology& topology = simulation.cluster.topology();
+    const runtime::Topology& topology = simulation.cluster.topology();
     simulation.clients.AddScorer(3ms);  // One request in 100 is large.
     std::map<std::tuple<uint64_t, uint64_t, PartitionId>, int> request_counts;
     simulation.cluster.set_interceptor(
@@ -104,7 +104,7 @@ TEST(StarRoutingTest, LargePassIsNotRepeatedOnBusyServers) {
           }
           const bool is_delayed =
               message.has_round_reply() ||
-              (message.has_probe_reply() && topology.GetRole(receiver) == Role::kGateway &&
+              (message.has_probe_reply() && topology.GetRole(receiver) == runtime::Role::kGateway &&
                topology.GetReplicaIndex(sender) == 0);
           return !is_delayed || DelayMessage(simulation, 300ms, sender, receiver, message);
         });

@@ -4,7 +4,7 @@
 
 #include "tests/storage/damage.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 constexpr const char* kName = "file";
@@ -103,4 +103,4 @@ TEST_F(BlockFileTest, PublishLeavesTheOldFileOrTheWholeNewOne) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::storage

@@ -4,7 +4,7 @@
 
 #include "tests/storage/damage.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -106,4 +106,4 @@ TEST_F(CheckpointFilesTest, FailedRewriteKeepsTheOldFile) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::storage

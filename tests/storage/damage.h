@@ -6,7 +6,7 @@
 #include "storage/block_file.h"
 #include "tests/simulation/simulated_disk.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 
 using simulation::SimulatedDisk;
 
@@ -45,4 +45,4 @@ inline void VisitCrashes(const SimulatedDisk::Image& image, auto write, auto che
   }
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::storage

@@ -8,7 +8,7 @@
 #include "tests/support/temporary_directory.h"
 #include "transport/posix_directory.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 class FailedSyncTest : public testing::Test {
@@ -36,7 +36,7 @@ class FailedSyncTest : public testing::Test {
 // Linux marks the pages of a failed write-back as clean, and reports the error once. A restarted
 // process can then sync and read blocks that are not on the disk.
 TEST_F(FailedSyncTest, ReopenedLogOmitsBlocksThatOnlyThePageCacheHolds) {
-  const auto directory = OpenPosixDirectory(root_.path() / "disk").value();
+  const auto directory = transport::OpenPosixDirectory(root_.path() / "disk").value();
   wire::Segment segment;
   segment.add_batches()->set_rows(std::string(8 << 20, 'x'));
   {
@@ -57,4 +57,4 @@ TEST_F(FailedSyncTest, ReopenedLogOmitsBlocksThatOnlyThePageCacheHolds) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::storage

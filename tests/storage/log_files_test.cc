@@ -4,7 +4,7 @@
 
 #include "tests/storage/damage.h"
 
-namespace neurocut {
+namespace neurocut::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -26,10 +26,10 @@ LogBlock MakeSegmentBlock(uint64_t version) {
   return {BlockType::kSegment, Version(version), segment.SerializeAsString()};
 }
 
-wire::LedgerSnapshot MakeLedger(uint64_t version) {
-  wire::LedgerSnapshot ledger;
-  ledger.set_version(version);
-  return ledger;
+wire::AppliedBatchTableSnapshot MakeAppliedBatchTable(uint64_t version) {
+  wire::AppliedBatchTableSnapshot applied_batch_table;
+  applied_batch_table.set_version(version);
+  return applied_batch_table;
 }
 
 // Appends one record as a new process would.
@@ -54,7 +54,7 @@ class LogFilesTest : public testing::Test {
     locations_ =
         files_.Append(std::array{MakeRecordBlock(1), MakeSegmentBlock(2), MakeRecordBlock(2)})
             .value();
-    ASSERT_TRUE(files_.StoreLedger(MakeLedger(1)).ok());
+    ASSERT_TRUE(files_.StoreAppliedBatchTable(MakeAppliedBatchTable(1)).ok());
   }
 
   LogContents Reopen() { return LogFiles(disk_).Open().value(); }
@@ -68,7 +68,7 @@ TEST_F(LogFilesTest, ReadsBackWhatWasWritten) {
   const LogContents contents = Reopen();
   EXPECT_THAT(contents.damage_reports, IsEmpty());
   EXPECT_THAT(ListVersions(disk_), ElementsAre(1, 2));
-  EXPECT_EQ(contents.ledger.value().version(), 1);
+  EXPECT_EQ(contents.applied_batch_table.value().version(), 1);
   ASSERT_EQ(contents.segments.size(), 1);
   const auto& [header, location] = contents.segments.front();
   EXPECT_EQ(header.batches(0).producer_id(), "producer");
@@ -100,7 +100,8 @@ TEST_F(LogFilesTest, TornTailIsNeitherTruncatedNorAppendedTo) {
 }
 
 TEST_F(LogFilesTest, EmptyFileAndForeignBlockAreReported) {
-  ASSERT_TRUE(files_.Append(std::array{LogBlock{BlockType::kLedger, Version(2), ""}}).ok());
+  ASSERT_TRUE(
+      files_.Append(std::array{LogBlock{BlockType::kAppliedBatchTable, Version(2), ""}}).ok());
   ReplaceContent(disk_, "log-000000000002", "");
   EXPECT_EQ(Reopen().damage_reports.size(), 2);
   EXPECT_THAT(ListVersions(disk_), ElementsAre(1, 2));
@@ -128,9 +129,9 @@ TEST_F(LogFilesTest, OpenMakesTheWritesOfAKilledProcessDurable) {
 TEST_F(LogFilesTest, FullDiskFailsTheWriteAndKeepsEarlierOnes) {
   disk_.set_full(true);
   EXPECT_FALSE(files_.Append(std::array{MakeRecordBlock(3)}).ok());
-  EXPECT_FALSE(LogFiles(disk_).StoreLedger(MakeLedger(2)).ok());
+  EXPECT_FALSE(LogFiles(disk_).StoreAppliedBatchTable(MakeAppliedBatchTable(2)).ok());
   EXPECT_THAT(ListVersions(disk_), ElementsAre(1, 2));
-  EXPECT_EQ(Reopen().ledger.value().version(), 1);
+  EXPECT_EQ(Reopen().applied_batch_table.value().version(), 1);
 }
 
 TEST_F(LogFilesTest, RemovesOnlyFilesWithNothingNeeded) {
@@ -143,8 +144,8 @@ TEST_F(LogFilesTest, RemovesOnlyFilesWithNothingNeeded) {
 
 TEST_F(LogFilesTest, NewerFormatIsRefusedAndLeftAsItIs) {
   const SimulatedDisk::Image original = disk_.CopyImage();
-  for (const auto& [name, version] :
-       {std::pair(kFirstLogName, kDiskFormatVersion), std::pair("ledger", kLedgerFormatVersion)}) {
+  for (const auto& [name, version] : {std::pair(kFirstLogName, kDiskFormatVersion),
+                                      std::pair("ledger", kAppliedBatchTableFormatVersion)}) {
     disk_.RestoreImage(original);
     SetNewerFormat(disk_, name, version);
     const SimulatedDisk::Image image = disk_.CopyImage();
@@ -153,67 +154,72 @@ TEST_F(LogFilesTest, NewerFormatIsRefusedAndLeftAsItIs) {
   }
 }
 
-TEST_F(LogFilesTest, DamagedOrShortLedgerIsReportedAndNotUsed) {
+TEST_F(LogFilesTest, DamagedOrShortAppliedBatchTableIsReportedAndNotUsed) {
   const std::string content = ReadContent(disk_, "ledger");
   for (size_t offset = 0; offset < content.size(); ++offset) {
     ReplaceContent(disk_, "ledger", content);
     disk_.FlipBit("ledger", offset);
-    EXPECT_EQ(Reopen().ledger.has_value(), offset < kFirstBlockOffset);
+    EXPECT_EQ(Reopen().applied_batch_table.has_value(), offset < kFirstBlockOffset);
     EXPECT_EQ(Reopen().damage_reports.size(), 1);
     ReplaceContent(disk_, "ledger", content.substr(0, offset));
-    EXPECT_FALSE(Reopen().ledger.has_value());
+    EXPECT_FALSE(Reopen().applied_batch_table.has_value());
     EXPECT_FALSE(Reopen().damage_reports.empty());
   }
 }
 
-Status StoreLedgerWithPage(LogFiles& files, uint64_t version) {
+Status StoreAppliedBatchTableWithPage(LogFiles& files, uint64_t version) {
   const std::string page = std::to_string(version);
-  RETURN_IF_ERROR(files.StoreLedgerPage(page));
-  wire::LedgerSnapshot ledger = MakeLedger(version);
-  ledger.add_page_hashes(HashBytes(page));
-  return files.StoreLedger(ledger);
+  RETURN_IF_ERROR(files.StoreAppliedBatchTablePage(page));
+  wire::AppliedBatchTableSnapshot applied_batch_table = MakeAppliedBatchTable(version);
+  applied_batch_table.add_page_hashes(HashBytes(page));
+  return files.StoreAppliedBatchTable(applied_batch_table);
 }
 
-TEST_F(LogFilesTest, LedgerWithADamagedOrMissingPageIsReportedAndNotUsed) {
+TEST_F(LogFilesTest, AppliedBatchTableWithADamagedOrMissingPageIsReportedAndNotUsed) {
   const std::string page_name = fmt::format("ledger-page-{:016x}", HashBytes("2"));
   for (const bool is_removed : {false, true}) {
     LogFiles files(disk_);
     ASSERT_TRUE(files.Open().ok());
-    ASSERT_TRUE(StoreLedgerWithPage(files, 2).ok());
-    EXPECT_THAT(Reopen().ledger.value().pages(), ElementsAre("2"));
+    ASSERT_TRUE(StoreAppliedBatchTableWithPage(files, 2).ok());
+    EXPECT_THAT(Reopen().applied_batch_table.value().pages(), ElementsAre("2"));
     disk_.FlipBit(page_name, disk_.GetFileSize(page_name).value() - 1);
     ASSERT_TRUE(!is_removed || disk_.RemoveFile(page_name).ok());
-    EXPECT_FALSE(Reopen().ledger.has_value());
+    EXPECT_FALSE(Reopen().applied_batch_table.has_value());
     EXPECT_THAT(Reopen().damage_reports, ElementsAre(testing::HasSubstr(page_name)));
   }
 }
 
-TEST_F(LogFilesTest, LedgerAndItsPagesAreReplacedAtomically) {
-  ASSERT_TRUE(StoreLedgerWithPage(files_, 2).ok());
+TEST_F(LogFilesTest, AppliedBatchTableAndItsPagesAreReplacedAtomically) {
+  ASSERT_TRUE(StoreAppliedBatchTableWithPage(files_, 2).ok());
   VisitCrashes(
       disk_.CopyImage(),
       [](SimulatedDisk& disk) {
         LogFiles files(disk);
-        return StoreLedgerWithPage(files, 3);
+        return StoreAppliedBatchTableWithPage(files, 3);
       },
       [](SimulatedDisk& disk, bool has_succeeded) {
-        const wire::LedgerSnapshot ledger = LogFiles(disk).Open().value().ledger.value();
-        EXPECT_GE(ledger.version(), has_succeeded ? 3 : 2);
-        EXPECT_THAT(ledger.pages(), ElementsAre(std::to_string(ledger.version())));
+        const wire::AppliedBatchTableSnapshot applied_batch_table =
+            LogFiles(disk).Open().value().applied_batch_table.value();
+        EXPECT_GE(applied_batch_table.version(), has_succeeded ? 3 : 2);
+        EXPECT_THAT(applied_batch_table.pages(),
+                    ElementsAre(std::to_string(applied_batch_table.version())));
       });
   const size_t file_count = disk_.ListFiles()->size();
-  ASSERT_TRUE(StoreLedgerWithPage(files_, 3).ok());
+  ASSERT_TRUE(StoreAppliedBatchTableWithPage(files_, 3).ok());
   EXPECT_EQ(disk_.ListFiles()->size(), file_count);
 }
 
-TEST_F(LogFilesTest, LedgerIsReplacedAtomically) {
+TEST_F(LogFilesTest, AppliedBatchTableIsReplacedAtomically) {
   VisitCrashes(
       disk_.CopyImage(),
-      [](SimulatedDisk& disk) { return LogFiles(disk).StoreLedger(MakeLedger(2)); },
+      [](SimulatedDisk& disk) {
+        return LogFiles(disk).StoreAppliedBatchTable(MakeAppliedBatchTable(2));
+      },
       [](SimulatedDisk& disk, bool has_succeeded) {
-        EXPECT_GE(LogFiles(disk).Open().value().ledger.value().version(), has_succeeded ? 2 : 1);
+        EXPECT_GE(LogFiles(disk).Open().value().applied_batch_table.value().version(),
+                  has_succeeded ? 2 : 1);
       });
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::storage

@@ -13,11 +13,11 @@ namespace neurocut {
 
 struct ExplicitNetworkData {
   // The layers' has_outgoing_connections are ignored, and derived from `edges`.
-  ModelSettings settings;
+  model::ModelSettings settings;
   // One for each neuron. If empty, all parameters are 0.
-  std::vector<NeuronParameters> neurons;
+  std::vector<model::NeuronParameters> neurons;
   // In any order.
-  std::vector<Edge> edges;
+  std::vector<model::Edge> edges;
   // Neuron i belongs to partition `assignment[i] % partition_count`. If empty, each layer is cut
   // into partition_count consecutive ranges.
   std::vector<uint32_t> assignment;
@@ -26,6 +26,6 @@ struct ExplicitNetworkData {
 // Fails with kInvalidArgument for invalid settings, a parameter outside its range, a bias on an
 // input, a positive bias in a regulated layer, a repeated edge, or an edge whose target is not in a
 // later layer than its source.
-StatusOr<std::unique_ptr<Network>> CreateExplicitNetwork(ExplicitNetworkData data);
+StatusOr<std::unique_ptr<model::Network>> CreateExplicitNetwork(ExplicitNetworkData data);
 
 }  // namespace neurocut

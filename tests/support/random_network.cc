@@ -10,15 +10,15 @@ float DrawBetween(Random& random, double minimum, double maximum) {
   return static_cast<float>(minimum + (maximum - minimum) * random.DrawFraction());
 }
 
-ModelSettings DrawSettings(Random& random, const RandomNetworkOptions& options) {
-  ModelSettings settings;
+model::ModelSettings DrawSettings(Random& random, const RandomNetworkOptions& options) {
+  model::ModelSettings settings;
   settings.activation_cap = std::array{1.0F, 1.0F, 0.5F, 4.0F}[random.DrawBelow(4)];
   settings.output_bias_rate = DrawBetween(random, 0.01, 0.2);
   settings.initial_output_bias = {DrawBetween(random, -1, 1), DrawBetween(random, 0, 2)};
   settings.layers.resize(options.min_layer_count +
                          random.DrawBelow(options.max_layer_count - options.min_layer_count + 1));
-  NeuronId next_id = 0;
-  for (LayerSettings& layer : settings.layers) {
+  model::NeuronId next_id = 0;
+  for (model::LayerSettings& layer : settings.layers) {
     layer.begin = next_id;
     layer.end = next_id += 1 + random.DrawBelow(options.max_layer_size);
     layer.output_rate = DrawBetween(random, 0.01, 0.2);
@@ -32,8 +32,8 @@ ModelSettings DrawSettings(Random& random, const RandomNetworkOptions& options) 
   return settings;
 }
 
-NeuronParameters DrawNeuron(Random& random, const LayerSettings& layer) {
-  NeuronParameters neuron;
+model::NeuronParameters DrawNeuron(Random& random, const model::LayerSettings& layer) {
+  model::NeuronParameters neuron;
   if (layer.begin != 0 && random.DrawBool(0.7)) {
     neuron.bias = DrawBetween(random, -0.3, layer.is_regulated() ? 0 : 0.7);
   }
@@ -42,17 +42,18 @@ NeuronParameters DrawNeuron(Random& random, const LayerSettings& layer) {
   return neuron;
 }
 
-std::vector<Edge> DrawEdges(Random& random, const std::vector<LayerSettings>& layers) {
-  std::vector<Edge> edges;
+std::vector<model::Edge> DrawEdges(Random& random,
+                                   const std::vector<model::LayerSettings>& layers) {
+  std::vector<model::Edge> edges;
   for (size_t source_index = 0; source_index < layers.size(); ++source_index) {
     for (size_t target_index = source_index + 1; target_index < layers.size(); ++target_index) {
       const bool is_skip = target_index > source_index + 1;
       if (random.DrawBool(is_skip ? 0.4 : 0.1)) continue;
       const double density = DrawBetween(random, 0.05, is_skip ? 0.3 : 0.7);
-      const LayerSettings& sources = layers[source_index];
-      const LayerSettings& targets = layers[target_index];
-      for (NeuronId source = sources.begin; source < sources.end; ++source) {
-        for (NeuronId target = targets.begin; target < targets.end; ++target) {
+      const model::LayerSettings& sources = layers[source_index];
+      const model::LayerSettings& targets = layers[target_index];
+      for (model::NeuronId source = sources.begin; source < sources.end; ++source) {
+        for (model::NeuronId target = targets.begin; target < targets.end; ++target) {
           if (!random.DrawBool(density)) continue;
           edges.push_back({source, target, DrawBetween(random, -0.8, 1)});
         }
@@ -75,7 +76,7 @@ std::vector<uint32_t> DrawAssignment(Random& random, uint32_t neuron_count) {
 ExplicitNetworkData MakeRandomNetworkData(uint64_t seed, const RandomNetworkOptions& options) {
   Random random(seed);
   ExplicitNetworkData data{.settings = DrawSettings(random, options)};
-  for (const LayerSettings& layer : data.settings.layers) {
+  for (const model::LayerSettings& layer : data.settings.layers) {
     while (data.neurons.size() < layer.end) data.neurons.push_back(DrawNeuron(random, layer));
   }
   data.edges = DrawEdges(random, data.settings.layers);
@@ -83,15 +84,17 @@ ExplicitNetworkData MakeRandomNetworkData(uint64_t seed, const RandomNetworkOpti
   return data;
 }
 
-std::unique_ptr<Network> MakeRandomNetwork(uint64_t seed, const RandomNetworkOptions& options) {
+std::unique_ptr<model::Network> MakeRandomNetwork(uint64_t seed,
+                                                  const RandomNetworkOptions& options) {
   return CreateExplicitNetwork(MakeRandomNetworkData(seed, options)).value();
 }
 
-LabelledRows MakeRandomRows(const ModelSettings& settings, uint32_t row_count, Random& random) {
-  LabelledRows result;
+model::LabelledRows MakeRandomRows(const model::ModelSettings& settings, uint32_t row_count,
+                                   Random& random) {
+  model::LabelledRows result;
   for (uint32_t row_index = 0; row_index < row_count; ++row_index) {
-    std::vector<Input> inputs(random.DrawBelow(9));
-    for (Input& input : inputs) {
+    std::vector<model::Input> inputs(random.DrawBelow(9));
+    for (model::Input& input : inputs) {
       input.neuron = random.DrawBelow(settings.input_count());
       input.value = random.DrawBool(0.6) ? 1 : DrawBetween(random, -1, 2);
     }

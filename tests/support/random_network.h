@@ -22,9 +22,11 @@ struct RandomNetworkOptions {
 ExplicitNetworkData MakeRandomNetworkData(uint64_t seed, const RandomNetworkOptions& options = {});
 
 // CreateExplicitNetwork of MakeRandomNetworkData.
-std::unique_ptr<Network> MakeRandomNetwork(uint64_t seed, const RandomNetworkOptions& options = {});
+std::unique_ptr<model::Network> MakeRandomNetwork(uint64_t seed,
+                                                  const RandomNetworkOptions& options = {});
 
 // Rows of 0 to 8 inputs, with values that are 1, fractional or negative, and random labels.
-LabelledRows MakeRandomRows(const ModelSettings& settings, uint32_t row_count, Random& random);
+model::LabelledRows MakeRandomRows(const model::ModelSettings& settings, uint32_t row_count,
+                                   Random& random);
 
 }  // namespace neurocut

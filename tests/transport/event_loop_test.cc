@@ -7,7 +7,7 @@
 #include "tests/transport/test_node.h"
 #include "transport/frame.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 using testing::ElementsAre;
@@ -181,8 +181,8 @@ TEST(EventLoopTest, RunsJobsAndReturnsHaltError) {
   TestNode node(MakeLoopOptions(0));
   EventLoop& loop = node.loop();
   loop.Send(NodeId(0), MakeEnvelope("before"));
-  RunJobWithResult(
-      loop, JobQueue::kCompute, [] { return absl::DataLossError("job"); },
+  runtime::RunJobWithResult(
+      loop, runtime::JobQueue::kCompute, [] { return absl::DataLossError("job"); },
       [&](Status status) {
         loop.Halt(status);
         loop.Send(NodeId(0), MakeEnvelope("after"));
@@ -204,4 +204,4 @@ TEST(FrameTest, WaitsForTruncatedFrameAndDetectsDamage) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 using google::protobuf::FieldDescriptor;
@@ -77,4 +77,4 @@ TEST(FragmentsTest, RefusesInvalidFragments) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -4,7 +4,7 @@
 
 #include "tests/transport/test_node.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 TEST(PosixDirectoryTest, WritesRenamesReadsAndRemoves) {
@@ -26,4 +26,4 @@ TEST(PosixDirectoryTest, WritesRenamesReadsAndRemoves) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::transport

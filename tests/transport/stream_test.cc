@@ -4,7 +4,7 @@
 
 #include "tests/transport/test_node.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 namespace {
 
 TEST(AddressTest, ParsesAndPrints) {
@@ -61,4 +61,4 @@ TEST_P(StreamTest, RedeliversAfterPauseAndClosesAfterFlush) {
 }
 
 }  // namespace
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -12,7 +12,7 @@
 #include "tests/support/temporary_directory.h"
 #include "transport/event_loop.h"
 
-namespace neurocut {
+namespace neurocut::transport {
 
 class ScratchDirectory : public TemporaryDirectory {
  public:
@@ -45,12 +45,12 @@ inline EventLoopOptions MakeLoopOptions(uint32_t index) {
 
 inline wire::Envelope MakeEnvelope(std::string payload) {
   wire::Envelope message;
-  message.set_start_gate(std::move(payload));
+  message.set_bootstrap_protocol(std::move(payload));
   return message;
 }
 
 // Records events, and runs its loop on a thread from Start until its destruction.
-class TestNode : public Node {
+class TestNode : public runtime::Node {
  public:
   struct Events {
     std::vector<std::string> payloads;
@@ -89,7 +89,7 @@ class TestNode : public Node {
 
   void HandleMessage(NodeId, wire::Envelope& message) override {
     const std::lock_guard lock(mutex_);
-    events_.payloads.push_back(message.start_gate());
+    events_.payloads.push_back(message.bootstrap_protocol());
     changed_.notify_all();
   }
   void HandleLinkFailure(NodeId) override {
@@ -107,4 +107,4 @@ class TestNode : public Node {
   std::jthread thread_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::transport

@@ -2,7 +2,7 @@
 
 #include "base/files.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 uint64_t ComputeChecksum(const DirectoryContents& contents, size_t part_index,
@@ -44,4 +44,4 @@ StatusOr<std::vector<uint64_t>> ReadDestinationFile(const std::filesystem::path&
                    kModelFileName);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

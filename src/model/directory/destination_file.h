@@ -9,7 +9,7 @@
 
 #include "model/directory/model_file.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 std::filesystem::path GetDestinationPath(const std::filesystem::path& directory, size_t part_index);
 
@@ -24,4 +24,4 @@ StatusOr<std::vector<uint64_t>> ReadDestinationFile(const std::filesystem::path&
                                                     const DirectoryContents& contents,
                                                     size_t part_index, size_t neuron_count);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

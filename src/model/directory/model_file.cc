@@ -15,7 +15,7 @@
 #include "model/settings_reader.h"
 #include "model/toml_string.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -177,7 +177,7 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   settings.initial_applied_rows =
       reader.ReadInteger("network.applied_rows", 0, kMaxInteger).value_or(0);
   if (const auto hash = reader.ReadString("network.applied_batches_hash")) {
-    ASSIGN_OR_RETURN(settings.initial_ledger_hash,
+    ASSIGN_OR_RETURN(settings.initial_applied_batch_table_hash,
                      ParseDigest("network.applied_batches_hash", *hash));
   }
   // ReadContents calls reader.Finish(), so every other key is read before it.
@@ -214,8 +214,9 @@ std::string FormatModelFile(const ModelFile& model) {
   if (settings.initial_applied_rows != 0) {
     text += fmt::format("applied_rows = {}\n", settings.initial_applied_rows);
   }
-  if (settings.initial_ledger_hash) {
-    text += fmt::format("applied_batches_hash = {}\n", FormatDigest(*settings.initial_ledger_hash));
+  if (settings.initial_applied_batch_table_hash) {
+    text += fmt::format("applied_batches_hash = {}\n",
+                        FormatDigest(*settings.initial_applied_batch_table_hash));
   }
   text += FormatTraining(settings);
   if (model.contents) text += FormatContents(*model.contents, settings);
@@ -247,4 +248,4 @@ Status CheckDigest(const ModelFile& model) {
                    *model.digest, digest);
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -11,7 +11,7 @@
 #include "base/status.h"
 #include "model/settings.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 inline constexpr std::string_view kModelFileName = "model.toml";
 
@@ -47,4 +47,4 @@ Status WriteModelFile(const std::filesystem::path& directory, const ModelFile& m
 // model.contents.
 Status CheckDigest(const ModelFile& model);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -110,4 +110,4 @@ StatusOr<ModelFile> NetworkWriter::Finish(size_t max_thread_count) {
   return model_;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -10,7 +10,7 @@
 #include "model/directory/model_file.h"
 #include "model/directory/sorted_parts.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // Buffers the elements of one part, and then sorts, validates and writes them. Memory is that
 // buffer and one bit for each neuron. An invalid element may be reported by a later call, and after
@@ -51,4 +51,4 @@ class NetworkWriter {
   std::vector<Edge> edges_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 namespace fs = std::filesystem;
@@ -237,4 +237,4 @@ Status PartWriter::Finish() {
   return file_.Sync();
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

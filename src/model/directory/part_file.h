@@ -14,7 +14,7 @@
 #include "model/edge.h"
 #include "model/network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 struct NeuronRecord {
   NeuronId id = 0;
@@ -78,4 +78,4 @@ class PartWriter {
   uint64_t written_connection_count_ = 0;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

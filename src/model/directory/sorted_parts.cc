@@ -7,7 +7,7 @@
 #include "model/parameter_checks.h"
 #include "model/settings_checks.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -198,4 +198,4 @@ std::vector<NeuronId> SortedParts::SplitSources(uint64_t connection_count,
   return boundaries;
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -12,7 +12,7 @@
 #include "model/directory/part_file.h"
 #include "model/slices.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 void SortEdges(std::span<Edge> edges);
 
@@ -86,4 +86,4 @@ class SortedParts {
   std::vector<SortedPart> parts_;
 };
 
-}  // namespace neurocut
+}  // namespace neurocut::model

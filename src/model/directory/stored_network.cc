@@ -11,7 +11,7 @@
 #include "model/parameter_checks.h"
 #include "model/settings_checks.h"
 
-namespace neurocut {
+namespace neurocut::model {
 namespace {
 
 namespace fs = std::filesystem;
@@ -219,4 +219,4 @@ StatusOr<std::unique_ptr<Network>> LoadNetworkDirectory(const fs::path& director
   return std::make_unique<StoredNetwork>(directory, std::move(model), std::move(parameters));
 }
 
-}  // namespace neurocut
+}  // namespace neurocut::model

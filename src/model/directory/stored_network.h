@@ -6,7 +6,7 @@
 
 #include "model/load_network.h"
 
-namespace neurocut {
+namespace neurocut::model {
 
 // See LoadNetwork. Connections stay on the disk; kWholeNetwork keeps 12 bytes for each neuron in
 // memory, and GetConnections aborts if a file that it has checked can no longer be read.
@@ -20,4 +20,4 @@ namespace neurocut {
 StatusOr<std::unique_ptr<Network>> LoadNetworkDirectory(const std::filesystem::path& directory,
                                                         ParameterAccess access);
 
-}  // namespace neurocut
+}  // namespace neurocut::model

@@ -1,0 +1,5 @@
+neurocut_add_library(api neurocut_model neurocut_runtime neurocut_transport
+                     simdjson::simdjson PkgConfig::nghttp2 ${PROMETHEUS_CORE_LIBRARY})
+set_source_files_properties(inference/inference.cc PROPERTIES COMPILE_DEFINITIONS
+                            NEUROCUT_VERSION="${PROJECT_VERSION}")
+include(status_page/embed.cmake)

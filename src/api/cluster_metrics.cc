@@ -1,0 +1,150 @@
+#include "api/cluster_metrics.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "api/node_health.h"
+
+namespace neurocut::api {
+namespace {
+
+using Families = std::vector<prometheus::MetricFamily>;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// A name that ends in "_total" is a counter. The result is valid until `families` grows again.
+prometheus::MetricFamily& AddFamily(std::string_view name, std::string help, Families& families) {
+  return families.emplace_back(prometheus::MetricFamily{
+      fmt::format("neurocut_{}", name), std::move(help),
+      name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge});
+}
+
+void AddSeries(prometheus::MetricFamily& family, double value, Labels labels = {}) {
+  prometheus::ClientMetric& metric = family.metric.emplace_back();
+  metric.label = std::move(labels);
+  metric.counter.value = metric.gauge.value = value;
+}
+
+void AddValue(std::string_view name, std::string help, double value, Families& families) {
+  AddSeries(AddFamily(name, std::move(help), families), value);
+}
+
+void AddVersionMetrics(const runtime::StatusReply& status, TimePoint now, Families& families) {
+  const auto& current = status.current;
+  AddValue("version_is_fresh", "1 if this gateway can serve the newest version.",
+           status.CanScore(now), families);
+  if (!current) return;
+  AddValue("version", "The newest committed version.", current->version.value(), families);
+  AddValue("applied_rows_total", "Rows applied up to that version.", status.applied_rows, families);
+  if (current->committed_after > kDistantPast) {
+    AddValue("version_age_seconds", "An upper bound on that version's age.",
+             ToSeconds(now - current->committed_after), families);
+  }
+}
+
+void AddStepMetrics(const wire::ClusterReport& report, Families& families) {
+  AddValue("epoch", "Rises with each change of coordinator.", report.epoch(), families);
+  AddValue("view_changes_total", "Changes of the set of in-sync servers.",
+           report.view_change_count(), families);
+  AddValue("backlog_rows", "Rows that wait for a step.", report.backlog_rows(), families);
+  AddValue("step_seconds", "Recent mean duration of a step.", report.step_seconds(), families);
+  AddValue("checkpoint_version", "The newest complete checkpoint.", report.checkpoint_version(),
+           families);
+  AddValue("producers", "Producers with an applied batch.", report.producer_count(), families);
+  AddValue("resident_producers", "Producers that are not archived.",
+           report.resident_producer_count(), families);
+  AddValue("resident_sequence_ranges", "Ranges of applied sequences of the resident producers.",
+           report.resident_range_count(), families);
+  if (report.trained_rows_per_second() == 0) return;
+  AddValue("log_loss", "Recent score-before-learn log loss.", report.log_loss(), families);
+  AddValue("visits_per_row", "Recent mean of the connections that a trained row visits.",
+           report.mean_visits_per_row(), families);
+  auto& activity = AddFamily("active_neurons", "Recent mean for a trained row.", families);
+  for (int layer = 1; layer < report.mean_active_neurons_size(); ++layer) {
+    AddSeries(activity, report.mean_active_neurons(layer), {{"layer", std::to_string(layer)}});
+  }
+}
+
+void AddHealthMetrics(const wire::ClusterReport& report, const runtime::Topology& topology,
+                      Families& families) {
+  const auto get_role = [&](const wire::NodeReport& node) {
+    return topology.GetRole(NodeId(node.node()));
+  };
+  auto& counts = AddFamily("nodes", "Nodes by role and health.", families);
+  for (const runtime::Role role :
+       {runtime::Role::kServer, runtime::Role::kController, runtime::Role::kGateway}) {
+    for (const auto health : {wire::NodeReport::HEALTHY, wire::NodeReport::LAGGING,
+                              wire::NodeReport::LOADING, wire::NodeReport::DOWN}) {
+      const auto count = std::ranges::count_if(report.nodes(), [&](const wire::NodeReport& node) {
+        return get_role(node) == role && node.health() == health;
+      });
+      AddSeries(counts, count,
+                {{"health", std::string(GetHealthName(health))},
+                 {"role", std::string(runtime::GetRoleName(role))}});
+    }
+  }
+
+  auto& healthy = AddFamily("node_is_healthy", "0 if the node is down, loads or lags.", families);
+  std::vector<uint32_t> replica_counts(topology.partition_count);
+  for (const wire::NodeReport& node : report.nodes()) {
+    const bool is_healthy = node.health() == wire::NodeReport::HEALTHY;
+    AddSeries(healthy, is_healthy,
+              {{"node", topology.GetName(NodeId(node.node()))},
+               {"role", std::string(runtime::GetRoleName(get_role(node)))}});
+    if (is_healthy && get_role(node) == runtime::Role::kServer) {
+      ++replica_counts[topology.GetPartition(NodeId(node.node())).value()];
+    }
+  }
+  AddValue("replicas", "Servers in each replica group.", topology.replica_count, families);
+  AddValue("min_healthy_replicas", "Healthy servers in the replica group that has the fewest.",
+           std::ranges::min(replica_counts), families);
+}
+
+void AddServerMetrics(const wire::ClusterReport& report, const runtime::Topology& topology,
+                      Families& families) {
+  const auto add_family = [&](std::string_view name, std::string help, auto get_value) {
+    auto& family = AddFamily(name, std::move(help), families);
+    for (const wire::NodeReport& node : report.nodes()) {
+      const NodeId server(node.node());
+      if (topology.GetRole(server) != runtime::Role::kServer ||
+          node.health() == wire::NodeReport::DOWN) {
+        continue;
+      }
+      AddSeries(family, std::invoke(get_value, node), {{"node", topology.GetName(server)}});
+    }
+  };
+  // The report lists the nodes in the order of their ids.
+  const std::vector<NodeAssessment> assessments = AssessNodes(report, topology);
+  add_family("server_is_slow", "1 if the server is saturated, an outlier, or just left the view.",
+             [&](const wire::NodeReport& node) { return assessments.at(node.node()).is_slow; });
+  add_family("server_busy_ratio", "Recent share of time that the server spent computing.",
+             &wire::NodeReport::busy_fraction);
+  add_family("server_visits_total", "Connections visited.", &wire::NodeReport::visit_count);
+  add_family("server_corruptions_total", "Times that the server found its memory corrupt.",
+             &wire::NodeReport::corruption_count);
+  add_family("server_sent_bytes_total", "Bytes sent to other nodes.",
+             &wire::NodeReport::sent_bytes);
+  add_family("server_parameter_bytes", "Memory of the server's partition.",
+             &wire::NodeReport::parameter_bytes);
+}
+
+}  // namespace
+
+void AppendSample(const MetricSample& sample, Families& families) {
+  families.push_back(
+      {sample.name, sample.help,
+       sample.is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge});
+  AddSeries(families.back(), sample.value);
+}
+
+void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Topology& topology,
+                          TimePoint now, Families& families) {
+  AddVersionMetrics(status, now, families);
+  AddValue("cluster_is_running", "1 if a coordinator answers and commits steps.",
+           status.report && status.report->phase() == "running", families);
+  if (!status.report) return;
+  AddStepMetrics(*status.report, families);
+  AddHealthMetrics(*status.report, topology, families);
+  AddServerMetrics(*status.report, topology, families);
+}
+
+}  // namespace neurocut::api

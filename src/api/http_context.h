@@ -1,0 +1,85 @@
+// The state that sessions share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api/body_parser.h"
+#include "api/http_server.h"
+#include "api/inference/inference.h"
+#include "api/reply_inbox.h"
+#include "api/shared_query.h"
+
+namespace neurocut::api {
+
+class RequestPipeline;
+class Session;
+
+// Shared by all threads of a server.
+struct ServerContext {
+  bool IsOverBufferLimit() const {
+    return buffered_bytes.load(std::memory_order_relaxed) > options.limits.max_buffered_bytes;
+  }
+
+  bool is_draining() const { return grace_end_time.load() != kDistantFuture; }
+  bool HasGracePeriodEnded() const {
+    return is_draining() && BootClock::now() >= grace_end_time.load();
+  }
+  Status CheckNotDraining() const {
+    return is_draining() ? absl::UnavailableError("the gateway is shutting down") : OkStatus();
+  }
+
+  const HttpServerOptions options;
+  runtime::GatewayService& service;
+  const AccessPolicy access{options.tokens};
+  GatewayMetrics metrics;
+  std::atomic<size_t> connection_count = 0;
+  std::atomic<size_t> buffered_bytes = 0;
+  std::atomic<TimePoint> grace_end_time = kDistantFuture;  // Set by HttpServer::Drain.
+};
+
+// Shared by the sessions of one thread, and used on that thread only.
+struct ThreadContext {
+  // Where the reply to a service call goes.
+  struct Recipient {
+    RequestPipeline* pipeline = nullptr;
+    uint64_t request_number = 0;
+  };
+
+  using ParseJob = std::move_only_function<void(BodyParser&)>;
+
+  ServerContext& server;
+  std::shared_ptr<ReplyInbox> inbox;
+  // Runs jobs in order on another thread, with that thread's parser.
+  std::move_only_function<void(ParseJob)> run_in_background;
+  // Calls GatewayService::Score, at once or later on this thread. Keeps the order of the calls.
+  std::move_only_function<void(runtime::ScoreRequest, runtime::ReplyHandler<runtime::ScoreReply>)>
+      submit_score = std::bind_front(&runtime::GatewayService::Score, &server.service);
+  BodyParser parser{server.options.settings, server.options.model_name};
+  // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
+  absl::flat_hash_map<uint64_t, Recipient> recipients;
+  uint64_t last_ticket = 0;
+  uint64_t score_count = 0;
+  SharedQuery status_query{[this] {
+    server.service.GetStatus(inbox->MakeHandler<runtime::StatusReply>(++last_ticket));
+    return last_ticket;
+  }};
+  SharedQuery readiness_query{[this] {
+    server.service.Score(MakeReadinessProbe(),
+                         inbox->MakeHandler<runtime::ScoreReply>(++last_ticket));
+    return last_ticket;
+  }};
+  // Scratch buffers.
+  std::string body;
+  std::string output;
+  std::vector<ReplyInbox::Delivery> deliveries;
+  std::vector<Session*> writable_sessions;
+};
+
+}  // namespace neurocut::api

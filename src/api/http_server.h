@@ -1,0 +1,66 @@
+// A gateway's port for clients: HTTP/1.x and gRPC (docs/http-api.md, docs/inference-protocol.md).
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/access.h"
+#include "api/limits.h"
+#include "api/metrics.h"
+#include "base/status.h"
+#include "model/settings.h"
+#include "runtime/gateway_service.h"
+#include "runtime/topology.h"
+#include "transport/address.h"
+#include "transport/credentials.h"
+
+namespace neurocut::api {
+
+struct HttpServerOptions {
+  // Port 0 picks a free port. An address beyond loopback requires `tls` and `tokens`.
+  transport::Address address = {"127.0.0.1", 8470};
+  size_t thread_count = 1;
+  std::optional<transport::TlsFiles> tls;
+  // If empty, requests need no token.
+  std::vector<BearerToken> tokens;
+  model::ModelSettings settings;
+  runtime::Topology topology;
+  // The model's name in the Open Inference Protocol.
+  std::string model_name;
+  // The TOML text that GET /v1/model returns.
+  std::string model_text;
+  // Network::GetFingerprint, which GET /v1/model returns.
+  uint64_t model_fingerprint = 0;
+  // Optional. Called for each GET /metrics, on any of the server's threads.
+  std::function<std::vector<MetricSample>()> collect_extra_metrics;
+  // Optional and thread-safe. Runs a task on the service's thread after its present work, so that
+  // all replies of that work share one write on each connection.
+  std::function<void(std::move_only_function<void()>)> post_to_service;
+  HttpLimits limits;
+};
+
+// Serves on threads of its own from Start until destruction. The destructor closes all
+// connections and joins the threads.
+class HttpServer {
+ public:
+  // `service` must be thread-safe and outlive the server. It may run or destroy reply handlers on
+  // any thread, also after the server is destroyed.
+  static StatusOr<std::unique_ptr<HttpServer>> Start(HttpServerOptions options,
+                                                     runtime::GatewayService& service);
+
+  virtual ~HttpServer() = default;
+
+  // Has the port that was bound.
+  virtual const transport::Address& address() const = 0;
+
+  // Stops listening, fails readiness probes, and ends each connection after its responses. Calls
+  // `on_done` on one of the server's threads, when no connection is left or after
+  // HttpLimits::drain_timeout. Call it once, from any thread.
+  virtual void Drain(std::move_only_function<void(size_t open_connection_count)> on_done) = 0;
+};
+
+}  // namespace neurocut::api

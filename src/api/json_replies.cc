@@ -1,0 +1,97 @@
+#include "api/json_replies.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <span>
+
+#include "api/http/error_codes.h"
+#include "api/http/json_text.h"
+#include "model/arithmetic.h"
+
+namespace neurocut::api {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+void AppendJson(const Json& json, std::string& output) {
+  output += json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  output += '\n';
+}
+
+void AppendScores(std::span<const float> logits, std::string& output) {
+  output += R"(,"scores":[)";
+  for (const float logit : logits) {
+    AppendFloat(model::ComputeScore(logit), output);
+    output += ',';
+  }
+  output.back() = ']';
+  output += R"(,"logits":[)";
+  for (const float logit : logits) {
+    AppendFloat(logit, output);
+    output += ',';
+  }
+  output.back() = ']';
+}
+
+}  // namespace
+
+int64_t GetAgeMs(const runtime::CurrentVersion& current, TimePoint now) {
+  return std::chrono::ceil<std::chrono::milliseconds>(
+             std::max(now - current.committed_after, Duration::zero()))
+      .count();
+}
+
+void AppendScoreReply(const runtime::ScoreReply& reply, TimePoint now, std::string& output) {
+  output += R"({"version":)";
+  output += fmt::format_int(reply.current.version.value()).c_str();
+  output += R"(,"version_age_ms":)";
+  output += fmt::format_int(GetAgeMs(reply.current, now)).c_str();
+  AppendScores(reply.logits, output);
+  output += "}\n";
+}
+
+void AppendTrainReply(const runtime::TrainReply& reply, std::string& output) {
+  fmt::format_to(std::back_inserter(output),
+                 R"({{"version":{},"applied_version":{},"duplicate":{})", reply.version.value(),
+                 reply.applied_version ? std::to_string(reply.applied_version->value()) : "null",
+                 reply.is_duplicate);
+  if (!reply.logits.empty()) AppendScores(reply.logits, output);
+  output += "}\n";
+}
+
+void AppendProducerReply(const runtime::ProducerReply& reply, std::string& output) {
+  Json ranges = Json::array();
+  for (const wire::SequenceRange& range : reply.ranges) {
+    ranges.push_back({{"first", range.first()}, {"last", range.last()}});
+  }
+  Json json = {{"version", reply.version.value()}, {"ranges", std::move(ranges)}};
+  if (!reply.metadata.empty()) json["metadata"] = absl::BytesToHexString(reply.metadata);
+  AppendJson(json, output);
+}
+
+void AppendModelReply(const model::ModelSettings& settings, std::string_view model_text,
+                      uint64_t fingerprint, std::string& output) {
+  Json features;
+  if (settings.features) {
+    features = {{"categorical", settings.features->categorical},
+                {"numeric", settings.features->numeric}};
+  }
+  AppendJson(
+      {{"features", std::move(features)},
+       {"canonical_categories", settings.features && settings.features->has_canonical_categories},
+       {"input_count", settings.input_count()},
+       {"neuron_count", settings.neuron_count()},
+       {"fingerprint", fmt::format("{:016x}", fingerprint)},
+       {"toml", model_text}},
+      output);
+}
+
+void AppendErrorReply(const Status& error, std::string& output) {
+  const std::string_view name = FindHttpError(&HttpError::code, error.code()).name;
+  AppendJson({{"error", {{"code", name}, {"message", GetMessage(error)}}}}, output);
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,207 @@
+#include "api/json_request_parser.h"
+
+#include <absl/strings/escaping.h>
+
+#include <cstring>
+#include <utility>
+#include <vector>
+
+#include "api/http/json_reader.h"
+#include "api/request_builder.h"
+#include "runtime/producer_metadata.h"
+
+namespace neurocut::api {
+namespace {
+
+Status ReadMetadata(JsonValue& value, std::string& metadata) {
+  std::string_view text;
+  if (value.get_string().get(text) || text.size() != 2 * runtime::kProducerMetadataBytes ||
+      text.find_first_not_of("0123456789abcdef") != std::string_view::npos ||
+      text.find_first_not_of('0') == std::string_view::npos) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "producer_metadata must be {} lower-case hexadecimal digits, not all 0",
+                     2 * runtime::kProducerMetadataBytes);
+  }
+  metadata = absl::HexStringToBytes({text.data(), text.size()});
+  return OkStatus();
+}
+
+// The parser's index takes several times a document's size, so it is freed after a larger one.
+constexpr size_t kRetainedDocumentBytes = 4 << 20;
+
+Status ReadFloat(JsonValue& value, float& number) {
+  const std::string_view token = GetToken(value);
+  ASSIGN_OR_RETURN(number, ParseFloat32(IsJsonNumber(token) ? token : ""));
+  return OkStatus();
+}
+
+Status ReadLabel(JsonValue& value, std::string& labels) {
+  const std::string_view token = GetToken(value);
+  const bool is_positive = token == "1" || token == "true" || token == "1.0";
+  if (!is_positive && token != "0" && token != "false" && token != "0.0") {
+    return MakeError(StatusCode::kInvalidArgument, "a label must be 0 or 1");
+  }
+  labels.push_back(is_positive ? 1 : 0);
+  return OkStatus();
+}
+
+// A field's name as it is spelled in JSON, with the closing quote.
+class RawKey {
+ public:
+  explicit RawKey(std::string_view name) {
+    AppendJsonString(name, text_);
+    text_.erase(0, 1);
+    const size_t prefix_size = std::min(text_.size(), sizeof(prefix_));
+    std::memcpy(&prefix_, text_.data(), prefix_size);
+    std::memset(&prefix_mask_, 0xff, prefix_size);
+  }
+
+  // `remainder` is the rest of a padded document, so 8 bytes can be read from it.
+  bool IsPrefixOf(std::string_view remainder) const {
+    if (text_.size() > sizeof(prefix_)) return remainder.starts_with(text_);
+    uint64_t word = 0;
+    std::memcpy(&word, &remainder.front(), sizeof(word));
+    return (word & prefix_mask_) == prefix_;
+  }
+
+ private:
+  std::string text_;
+  uint64_t prefix_ = 0;
+  uint64_t prefix_mask_ = 0;
+};
+
+class OnDemandParser final : public JsonRequestParser {
+ public:
+  explicit OnDemandParser(const model::ModelSettings& settings) : builder_(settings) {
+    for (const model::Field& field : builder_.fields()) {
+      raw_keys_.emplace_back(field.name);
+      next_field_indices_.push_back(field.index);
+    }
+    next_field_indices_.push_back(0);
+  }
+
+  StatusOr<runtime::ScoreRequest> ParseScoreRequest(std::string& body) override {
+    ScoreParameters parameters;
+    RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
+      if (key == "min_version") return ReadInteger(value, key, parameters.min_version);
+      if (key == "timeout_ms") return ReadInteger(value, key, parameters.timeout_ms.emplace());
+      return MakeUnknownKeyError(key);
+    }));
+    return builder_.BuildScoreRequest(parameters);
+  }
+
+  StatusOr<runtime::TrainRequest> ParseTrainRequest(std::string& body) override {
+    TrainParameters parameters;
+    std::string producer_metadata;
+    RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
+      if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
+      if (key == "labels") {
+        std::string& labels = parameters.labels.emplace();
+        return ReadArray(value, key, [&](JsonValue& label) { return ReadLabel(label, labels); });
+      }
+      if (key == "producer_id") {
+        std::string_view text;
+        if (value.get_string().get(text)) {
+          return MakeError(StatusCode::kInvalidArgument, "producer_id must be a string");
+        }
+        parameters.producer_id = text;
+        return OkStatus();
+      }
+      if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
+      if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
+      if (key == "producer_metadata") return ReadMetadata(value, producer_metadata);
+      return MakeUnknownKeyError(key);
+    }));
+    ASSIGN_OR_RETURN(runtime::TrainRequest request,
+                     builder_.BuildTrainRequest(std::move(parameters)));
+    request.producer_metadata = std::move(producer_metadata);
+    return request;
+  }
+
+ private:
+  // Reads the rows into builder_, and passes all other members to `read_parameter`.
+  template <typename Reader>
+  Status ReadRequest(std::string& body, Reader read_parameter) {
+    builder_.Reset();
+    bool has_rows = false;
+    const auto read_value = [&](std::string_view key, JsonValue& value) -> Status {
+      if (key != "transactions" && key != "inputs") return read_parameter(key, value);
+      if (std::exchange(has_rows, true)) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         R"(the request must not have both "transactions" and "inputs")");
+      }
+      if (key == "inputs") {
+        return ReadArray(value, key, [&](JsonValue& row) { return ReadInputs(row); });
+      }
+      RETURN_IF_ERROR(builder_.CheckAcceptsTransactions());
+      return ReadArray(value, key, [&](JsonValue& row) { return ReadTransaction(row, body); });
+    };
+    Status status = ReadDocument(parser_, body, RequireDistinctKeys(read_value));
+    if (body.size() > kRetainedDocumentBytes) parser_ = simdjson::ondemand::parser();
+    return status;
+  }
+
+  [[gnu::flatten]] Status ReadTransaction(JsonValue& row, std::string_view body) {
+    size_t position = 0;
+    RETURN_IF_ERROR(ReadObject(row, [&](JsonMember& member) -> Status {
+      uint32_t& field_index = next_field_indices_[position];
+      const std::string_view remainder(member.key().raw(), body.end());
+      if (raw_keys_.empty() || !raw_keys_[field_index].IsPrefixOf(remainder)) {
+        std::string_view name;
+        RETURN_IF_ERROR(ReadKey(member, name));
+        ASSIGN_OR_RETURN(const model::Field* found, builder_.FindField(name));
+        field_index = found->index;
+      }
+      const model::Field& field = builder_.fields()[field_index];
+      position = field_index + 1;
+      std::string_view text;
+      if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
+        return AddContext(status, "field " + QuoteExcerpt(field.name));
+      }
+      return builder_.SetField(field, text);
+    }));
+    return builder_.FinishRow();
+  }
+
+  Status ReadInputs(JsonValue& row) {
+    indices_.clear();
+    values_.clear();
+    const auto check_size = [](size_t size) {
+      if (size < model::kMaxInputsPerRow) return OkStatus();
+      return MakeError(StatusCode::kOutOfRange, "the row exceeds the limit of {} inputs",
+                       model::kMaxInputsPerRow);
+    };
+    const auto read_index = [&](JsonValue& element) -> Status {
+      RETURN_IF_ERROR(check_size(indices_.size()));
+      return ReadInteger(element, "the index", indices_.emplace_back());
+    };
+    const auto read_number = [&](JsonValue& element) -> Status {
+      RETURN_IF_ERROR(check_size(values_.size()));
+      return ReadFloat(element, values_.emplace_back());
+    };
+    RETURN_IF_ERROR(
+        ReadObject(row, RequireDistinctKeys([&](std::string_view key, JsonValue& value) {
+                     if (key == "indices") return ReadArray(value, key, read_index);
+                     if (key == "values") return ReadArray(value, key, read_number);
+                     return MakeUnknownKeyError(key);
+                   })));
+    return builder_.AppendInputs(indices_, values_);
+  }
+
+  simdjson::ondemand::parser parser_;
+  RequestBuilder builder_;
+  std::vector<RawKey> raw_keys_;  // By field index.
+  // Entry 0 is the field that came first in the last transaction, and entry i + 1 the field that
+  // last followed field i. A client that keeps any one order thus needs no lookup of names.
+  std::vector<uint32_t> next_field_indices_;
+  std::vector<uint64_t> indices_;
+  std::vector<float> values_;
+};
+
+}  // namespace
+
+std::unique_ptr<JsonRequestParser> JsonRequestParser::Create(const model::ModelSettings& settings) {
+  return std::make_unique<OnDemandParser>(settings);
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,133 @@
+#include "api/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <array>
+
+#include "api/cluster_metrics.h"
+#include "api/http/error_codes.h"
+
+namespace neurocut::api {
+namespace {
+
+constexpr std::array kScoreStageNames = {"parse",        "queue", "batching",
+                                         "version_read", "pass",  "reply"};
+
+}  // namespace
+
+struct GatewayMetrics::State {
+  // Cached, because a lookup by labels takes a lock and allocates.
+  struct RouteMetrics {
+    prometheus::Counter& successes;
+    prometheus::Counter& rows;
+    prometheus::Histogram& latency;
+  };
+
+  prometheus::Family<prometheus::Counter>& AddCounters(const char* name, const char* help) {
+    return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
+  }
+
+  prometheus::Registry registry;
+  prometheus::Family<prometheus::Counter>& responses =
+      AddCounters("neurocut_http_responses_total", "Responses by route and error code.");
+  prometheus::Counter& rescores =
+      AddCounters("neurocut_http_rescores_total", "Requests scored again at a newer version.")
+          .Add({});
+  std::vector<RouteMetrics> routes;                  // Indexed by Operation.
+  std::vector<prometheus::Histogram*> score_stages;  // Parallel to kScoreStageNames.
+};
+
+GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
+  auto& rows = state_->AddCounters("neurocut_http_rows_total", "Rows of successful requests.");
+  auto& latencies = prometheus::BuildHistogram()
+                        .Name("neurocut_http_latency_seconds")
+                        .Help("Time from the end of a successful request to its response.")
+                        .Register(state_->registry);
+  const prometheus::Histogram::BucketBoundaries boundaries = {
+      0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03,
+      0.04,  0.05,  0.075, 0.1,   0.25,   0.5,  1,     2,    5};
+  for (const HttpRoute& route : kRoutes) {
+    const std::string name(route.name);
+    state_->routes.push_back({state_->responses.Add({{"route", name}, {"code", "ok"}}),
+                              rows.Add({{"route", name}}),
+                              latencies.Add({{"route", name}}, boundaries)});
+    if (route.right != Right::kScore && route.right != Right::kTrain) continue;
+    // A series that starts at 0 lets rate() count the first refusal.
+    for (const HttpError& error : kHttpErrors) {
+      state_->responses.Add({{"route", name}, {"code", std::string(error.name)}});
+    }
+  }
+  auto& stages = prometheus::BuildHistogram()
+                     .Name("neurocut_score_stage_seconds")
+                     .Help("Time in each stage, for a sample of the successful scores.")
+                     .Register(state_->registry);
+  prometheus::Histogram::BucketBoundaries stage_boundaries = {5e-6, 1e-5, 2e-5, 5e-5,
+                                                              1e-4, 2e-4, 5e-4};
+  stage_boundaries.insert(stage_boundaries.end(), boundaries.begin(), boundaries.end());
+  for (const char* name : kScoreStageNames) {
+    state_->score_stages.push_back(&stages.Add({{"stage", name}}, stage_boundaries));
+  }
+}
+
+GatewayMetrics::~GatewayMetrics() = default;
+
+void GatewayMetrics::RecordResponse(Operation operation, StatusCode code, size_t row_count,
+                                    Duration latency) {
+  if (code != StatusCode::kOk) {
+    state_->responses
+        .Add({{"route", std::string(GetRoute(operation).name)},
+              {"code", std::string(FindHttpError(&HttpError::code, code).name)}})
+        .Increment();
+    return;
+  }
+  const State::RouteMetrics& route = state_->routes[static_cast<size_t>(operation)];
+  route.successes.Increment();
+  route.rows.Increment(static_cast<double>(row_count));
+  route.latency.Observe(ToSeconds(latency));
+}
+
+void GatewayMetrics::RecordRescore() { state_->rescores.Increment(); }
+
+void GatewayMetrics::RecordScoreStages(TimePoint receive_time, TimePoint parse_end_time,
+                                       const runtime::ScoreStageTimes& times,
+                                       TimePoint write_time) {
+  const std::array<Duration, kScoreStageNames.size()> durations = {
+      parse_end_time - receive_time,
+      times.arrival_time - parse_end_time,
+      times.cut_time - times.arrival_time,
+      times.read_end_time - times.cut_time,
+      times.pass_end_time - times.cut_time,
+      write_time - std::max(times.read_end_time, times.pass_end_time)};
+  for (size_t index = 0; index < durations.size(); ++index) {
+    state_->score_stages[index]->Observe(ToSeconds(durations[index]));
+  }
+}
+
+std::vector<LatencyBucket> GatewayMetrics::GetScoreLatencies() const {
+  std::vector<LatencyBucket> buckets;
+  for (const Operation operation : {Operation::kScore, Operation::kInfer}) {
+    const auto route_buckets =
+        state_->routes[static_cast<size_t>(operation)].latency.Collect().histogram.bucket;
+    buckets.resize(route_buckets.size());
+    for (size_t index = 0; index < buckets.size(); ++index) {
+      buckets[index].upper_bound_seconds = route_buckets[index].upper_bound;
+      buckets[index].cumulative_count += route_buckets[index].cumulative_count;
+    }
+  }
+  return buckets;
+}
+
+std::string GatewayMetrics::Serialize(const runtime::StatusReply& status,
+                                      const runtime::Topology& topology, TimePoint now,
+                                      const std::vector<MetricSample>& samples) const {
+  std::vector<prometheus::MetricFamily> families = state_->registry.Collect();
+  AppendClusterMetrics(status, topology, now, families);
+  for (const MetricSample& sample : samples) AppendSample(sample, families);
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,26 @@
+// The one judgement of node health that the status, the metrics and the status page share.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/topology.h"
+#include "wire/status.pb.h"
+
+namespace neurocut::api {
+
+struct NodeAssessment {
+  // A healthy server that is nearly saturated, far busier than the others, or recently back in the
+  // view.
+  bool is_slow = false;
+  std::string detail;  // Why the node is slow or lags; may be empty.
+};
+
+std::string_view GetHealthName(wire::NodeReport::Health health);
+
+// Returns one assessment for each element of report.nodes().
+std::vector<NodeAssessment> AssessNodes(const wire::ClusterReport& report,
+                                        const runtime::Topology& topology);
+
+}  // namespace neurocut::api

@@ -1,0 +1,131 @@
+#include "api/request_builder.h"
+
+#include "api/http/json_text.h"
+#include "model/categories.h"
+
+namespace neurocut::api {
+
+RequestBuilder::RequestBuilder(const model::ModelSettings& settings)
+    : has_features_(settings.features.has_value()),
+      input_count_(settings.input_count()),
+      encoder_(settings.features.value_or(model::FeatureSettings{}), input_count_),
+      field_row_serials_(encoder_.fields().size()) {}
+
+void RequestBuilder::Reset() {
+  // Copy assignment keeps the capacity, so that small requests allocate nothing.
+  static const model::RowBatch kEmptyBatch;
+  rows_ = kEmptyBatch;
+  inputs_.clear();
+  ++row_serial_;
+}
+
+Status RequestBuilder::CheckAcceptsTransactions() const {
+  if (has_features_) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   R"(the model has no [features], so it takes "inputs" and not "transactions")");
+}
+
+StatusOr<const model::Field*> RequestBuilder::FindField(std::string_view name) const {
+  if (const model::Field* field = encoder_.FindField(name)) return field;
+  return MakeError(StatusCode::kInvalidArgument, "unknown field {}", QuoteExcerpt(name));
+}
+
+Status AddFieldContext(const Status& status, const model::Field& field) {
+  return AddContext(status, "field " + QuoteExcerpt(field.name));
+}
+
+Status RequestBuilder::MakeRepeatedFieldError(const model::Field& field) {
+  return MakeError(StatusCode::kInvalidArgument, "field {} is repeated", QuoteExcerpt(field.name));
+}
+
+Status RequestBuilder::SetNumericField(const model::Field& field, std::string_view text) {
+  const std::optional<double> value = ParseFiniteNumber(text);
+  if (!value) {
+    if (model::IsMissingValue(text)) return OkStatus();
+    return MakeError(StatusCode::kInvalidArgument,
+                     "field {} is numeric, but its value is not a finite float64 number",
+                     QuoteExcerpt(field.name));
+  }
+  inputs_.push_back({encoder_.EncodeNumeric(field, *value), 1});
+  return OkStatus();
+}
+
+Status RequestBuilder::AppendInputs(std::span<const uint64_t> indices,
+                                    std::span<const float> values) {
+  if (indices.size() != values.size()) {
+    return MakeError(StatusCode::kInvalidArgument, "there are {} indices but {} values",
+                     indices.size(), values.size());
+  }
+  for (size_t position = 0; position < indices.size(); ++position) {
+    if (indices[position] >= input_count_) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "input index {} is out of range; the model has {} inputs", indices[position],
+                       input_count_);
+    }
+    inputs_.push_back({static_cast<model::NeuronId>(indices[position]), values[position]});
+  }
+  return FinishRow();
+}
+
+Status RequestBuilder::FinishRow() {
+  if (row_count() == model::kMaxRowsPerRequest) {
+    return MakeError(StatusCode::kOutOfRange, "the request exceeds the limit of {} rows",
+                     model::kMaxRowsPerRequest);
+  }
+  RETURN_IF_ERROR(rows_.AppendRow(inputs_, input_count_));
+  inputs_.clear();
+  ++row_serial_;
+  return OkStatus();
+}
+
+Status RequestBuilder::CheckHasRows() const {
+  if (row_count() > 0) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   R"(the request needs at least one row in "transactions" or "inputs")");
+}
+
+StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
+    const ScoreParameters& parameters) const {
+  RETURN_IF_ERROR(CheckHasRows());
+  runtime::ScoreRequest request{rows_.Encode(), row_count(), Version(parameters.min_version)};
+  if (parameters.timeout_ms) {
+    constexpr uint64_t kMaxTimeoutMs = runtime::kMaxScoreTimeout / 1ms;
+    if (*parameters.timeout_ms == 0 || *parameters.timeout_ms > kMaxTimeoutMs) {
+      return MakeError(StatusCode::kInvalidArgument, "timeout_ms must be from 1 to {}",
+                       kMaxTimeoutMs);
+    }
+    request.timeout = std::chrono::milliseconds(*parameters.timeout_ms);
+  }
+  return request;
+}
+
+StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
+    TrainParameters parameters) const {
+  RETURN_IF_ERROR(CheckHasRows());
+  const auto report_missing = [](std::string_view name) {
+    return MakeError(StatusCode::kInvalidArgument, R"(the request needs "{}")", name);
+  };
+  if (!parameters.producer_id) return report_missing("producer_id");
+  if (!parameters.sequence) return report_missing("sequence");
+  if (!parameters.labels) return report_missing("labels");
+  RETURN_IF_ERROR(ValidateProducerId(*parameters.producer_id));
+  if (*parameters.sequence > runtime::kMaxSequence) {
+    return MakeError(StatusCode::kInvalidArgument, "sequence must be at most {}",
+                     runtime::kMaxSequence);
+  }
+  if (parameters.labels->size() != row_count()) {
+    return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} labels",
+                     row_count(), parameters.labels->size());
+  }
+  return runtime::TrainRequest{
+      *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
+      *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
+}
+
+Status ValidateProducerId(std::string_view producer_id) {
+  if (!producer_id.empty() && producer_id.size() <= runtime::kMaxProducerIdBytes) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "producer_id must have 1 to {} bytes",
+                   runtime::kMaxProducerIdBytes);
+}
+
+}  // namespace neurocut::api

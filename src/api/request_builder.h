@@ -1,0 +1,85 @@
+// Validation and encoding of requests, independent of the protocol that carries them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+#include "model/features.h"
+#include "model/rows.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut::api {
+
+struct ScoreParameters {
+  uint64_t min_version = 0;
+  std::optional<uint64_t> timeout_ms;
+};
+
+struct TrainParameters {
+  std::optional<std::string> producer_id;
+  std::optional<uint64_t> sequence;
+  std::optional<std::string> labels;  // One byte, 0 or 1, for each row.
+  bool return_scores = false;
+  bool only_if_first = false;
+};
+
+Status AddFieldContext(const Status& status, const model::Field& field);
+
+// Collects the rows of one request at a time. Errors are kInvalidArgument or kOutOfRange; those of
+// a row name the field, and the caller adds the row. Not thread-safe.
+class RequestBuilder {
+ public:
+  explicit RequestBuilder(const model::ModelSettings& settings);
+
+  // Starts a request, also after an error.
+  void Reset();
+  uint32_t row_count() const { return rows_.row_count(); }
+
+  // Fails for a network that takes raw inputs only.
+  Status CheckAcceptsTransactions() const;
+  const std::vector<model::Field>& fields() const { return encoder_.fields(); }
+  bool has_canonical_categories() const { return encoder_.has_canonical_categories(); }
+  StatusOr<const model::Field*> FindField(std::string_view name) const;
+
+  // Sets a field of the present row. A missing value sets no input. A numeric field takes the text
+  // of a number.
+  Status SetField(const model::Field& field, std::string_view text) {
+    if (std::exchange(field_row_serials_[field.index], row_serial_) == row_serial_) {
+      return MakeRepeatedFieldError(field);
+    }
+    if (text.empty()) return OkStatus();
+    if (field.is_numeric) return SetNumericField(field, text);
+    const Status status = encoder_.AppendCategory(field, text, inputs_);
+    return status.ok() ? OkStatus() : AddFieldContext(status, field);
+  }
+  Status FinishRow();
+
+  Status AppendInputs(std::span<const uint64_t> indices, std::span<const float> values);
+
+  StatusOr<runtime::ScoreRequest> BuildScoreRequest(const ScoreParameters& parameters) const;
+  StatusOr<runtime::TrainRequest> BuildTrainRequest(TrainParameters parameters) const;
+
+ private:
+  static Status MakeRepeatedFieldError(const model::Field& field);
+  Status SetNumericField(const model::Field& field, std::string_view text);
+  Status CheckHasRows() const;
+
+  const bool has_features_;
+  const uint32_t input_count_;
+  const model::FeatureEncoder encoder_;
+  model::RowBatch rows_;
+  std::vector<model::Input> inputs_;  // Of the present row.
+  // A field is set in the present row if its entry equals row_serial_.
+  std::vector<uint64_t> field_row_serials_;
+  uint64_t row_serial_ = 1;
+};
+
+Status ValidateProducerId(std::string_view producer_id);
+
+}  // namespace neurocut::api

@@ -1,0 +1,288 @@
+#include "api/request_pipeline.h"
+
+#include <algorithm>
+
+namespace neurocut::api {
+namespace {
+
+// What a request and each of its rows hold besides their encoding.
+constexpr size_t kRequestOverheadBytes = 1024;
+constexpr size_t kRowOverheadBytes = 8;
+// Recording a score's stages takes a lock for each stage, so only one score in this many is timed.
+constexpr uint64_t kScoresPerStageSample = 16;
+
+bool IsProbe(Operation operation) {
+  return operation == Operation::kReady || operation == Operation::kModelReady;
+}
+
+bool IsScore(Operation operation) {
+  return operation == Operation::kScore || operation == Operation::kInfer;
+}
+
+bool HasRows(Operation operation) { return IsScore(operation) || operation == Operation::kTrain; }
+
+// Moves from `reply` and returns true if a request awaits `ticket`.
+bool DeliverReply(ThreadContext& thread, uint64_t ticket, ServiceReply& reply) {
+  const auto found = thread.recipients.find(ticket);
+  if (found == thread.recipients.end()) return false;
+  const auto [pipeline, request_number] = found->second;
+  thread.recipients.erase(found);
+  if (pipeline->AcceptReply(request_number, std::move(reply))) {
+    thread.writable_sessions.push_back(&pipeline->session());
+  }
+  return true;
+}
+
+}  // namespace
+
+Status PendingRequest::GetStatus() const {
+  const auto* status = std::get_if<Status>(&reply);
+  return status == nullptr ? OkStatus() : *status;
+}
+
+RequestPipeline::~RequestPipeline() {
+  for (const PendingRequest& request : requests_) thread_.recipients.erase(request.ticket);
+  server_.buffered_bytes -= reported_byte_count_;
+  session_.usage().buffered_bytes -= reported_byte_count_;
+  cancellation_.request_stop();
+}
+
+bool RequestPipeline::IsFull() const {
+  const HttpLimits& limits = server_.options.limits;
+  return is_parsing_ || requests_.size() >= limits.max_pipelined_requests ||
+         row_count_ >= limits.max_pipelined_rows || query_count_ >= limits.max_pipelined_queries ||
+         byte_count_ >= limits.max_connection_bytes / 2;
+}
+
+Status RequestPipeline::CheckBufferLimit() const {
+  const HttpLimits& limits = server_.options.limits;
+  const ConnectionUsage& usage = session_.usage();
+  const auto make_error = [](std::string_view owner, size_t limit) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the {}'s request buffers are at their limit of {} bytes", owner, limit);
+  };
+  // byte_count_ includes the requests since the last UpdateBufferedBytes.
+  const size_t byte_count = std::max(usage.buffered_bytes, byte_count_);
+  if (byte_count > limits.max_connection_bytes) {
+    return make_error("connection", limits.max_connection_bytes);
+  }
+  if (usage.is_authenticated && !server_.IsOverBufferLimit()) return OkStatus();
+  if (byte_count <= limits.GetReservedBytes()) return OkStatus();
+  return usage.is_authenticated
+             ? make_error("gateway", limits.max_buffered_bytes)
+             : make_error("unauthenticated connection", limits.GetReservedBytes());
+}
+
+StatusOr<Rights> RequestPipeline::Authenticate(std::string_view authorization) {
+  StatusOr<Rights> rights = server_.access.Authenticate(authorization);
+  ConnectionUsage& usage = session_.usage();
+  if (rights.ok() && !std::exchange(usage.is_authenticated, true) && usage.on_authenticated) {
+    usage.on_authenticated();
+  }
+  return rights;
+}
+
+PendingRequest& RequestPipeline::AddRequest(Operation operation) {
+  PendingRequest& request = requests_.emplace_back();
+  request.operation = operation;
+  request.received_at = BootClock::now();
+  request.is_query = !HasRows(operation) || !session_.usage().is_authenticated;
+  query_count_ += request.is_query ? 1 : 0;
+  byte_count_ += kRequestOverheadBytes;
+  return request;
+}
+
+void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_view header_length) {
+  const size_t request_index = requests_.size() - 1;
+  if (body.size() <= server_.options.limits.max_inline_body_bytes) {
+    return SubmitBody(request_index, thread_.parser.Parse(type, body, header_length),
+                      requests_.back().received_at);
+  }
+  is_parsing_ = true;
+  // The job charges the body itself, because it may outlive the pipeline.
+  const size_t body_size = body.size();
+  server_.buffered_bytes += body_size;
+  thread_.run_in_background(
+      [&server = server_, type, body = std::exchange(body, {}), body_size,
+       header_length = std::string(header_length),
+       on_parsed = MakeHandler<ParsedBody>(request_index)](BodyParser& parser) mutable {
+        ParsedBody parsed = parser.Parse(type, body, header_length);
+        server.buffered_bytes -= body_size;
+        on_parsed(std::move(parsed));
+      });
+}
+
+void RequestPipeline::StartReadinessProbe() {
+  if (Status status = server_.CheckNotDraining(); !status.ok()) {
+    requests_.back().reply = std::move(status);
+    return;
+  }
+  thread_.readiness_query.AddRequest(IssueTicket(requests_.size() - 1));
+}
+
+void RequestPipeline::StartStatusQuery() {
+  SetSize(requests_.back(), 0, sizeof(wire::NodeReport) * server_.options.topology.node_count());
+  thread_.status_query.AddRequest(IssueTicket(requests_.size() - 1));
+}
+
+void RequestPipeline::StartProducerQuery(std::string producer_id) {
+  server_.service.GetProducer(std::move(producer_id),
+                              MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
+}
+
+void RequestPipeline::StartExport(wire::ExportRequest request) {
+  SetSize(requests_.back(), 0, size_t{256} << 10);  // The size of the reply.
+  server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));
+}
+
+void RequestPipeline::KeepBody(std::string body) {
+  SetSize(requests_.back(), 0, body.size());
+  requests_.back().body = std::move(body);
+}
+
+void RequestPipeline::SetSize(PendingRequest& request, size_t row_count, size_t byte_count) {
+  row_count_ += row_count - std::exchange(request.row_count, row_count);
+  byte_count_ += byte_count - std::exchange(request.byte_count, byte_count);
+}
+
+uint64_t RequestPipeline::IssueTicket(size_t request_index) {
+  uint64_t& ticket = requests_[request_index].ticket;
+  if (ticket != 0) thread_.recipients.erase(ticket);
+  ticket = ++thread_.last_ticket;
+  thread_.recipients[ticket] = {this, first_request_number_ + request_index};
+  return ticket;
+}
+
+template <typename Reply>
+runtime::ReplyHandler<Reply> RequestPipeline::MakeHandler(size_t request_index) {
+  return thread_.inbox->MakeHandler<Reply>(IssueTicket(request_index));
+}
+
+void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoint now) {
+  PendingRequest& request = requests_[request_index];
+  request.format = std::move(body.format);
+  if (auto* score = std::get_if<runtime::ScoreRequest>(&body.content)) {
+    SetSize(request, score->row_count,
+            2 * score->rows.size() + kRowOverheadBytes * score->row_count);
+    request.score = std::move(*score);
+    if (thread_.score_count++ % kScoresPerStageSample == 0) {
+      request.parse_end_time = BootClock::now();
+    }
+    SubmitScore(request_index, Version(), now);
+  } else if (auto* train = std::get_if<runtime::TrainRequest>(&body.content)) {
+    const size_t row_count = train->labels.size();
+    SetSize(request, row_count, train->rows.size() + kRowOverheadBytes * row_count);
+    server_.service.Train(std::move(*train), MakeHandler<runtime::TrainReply>(request_index));
+  } else {
+    request.reply = std::get<Status>(std::move(body.content));
+  }
+}
+
+void RequestPipeline::SubmitScore(size_t request_index, Version min_version, TimePoint now) {
+  const PendingRequest& request = requests_[request_index];
+  runtime::ScoreRequest score = request.score;
+  score.min_version = std::max(score.min_version, min_version);
+  score.timeout -= now - request.received_at;
+  score.cancellation = cancellation_.get_token();
+  thread_.submit_score(std::move(score), MakeHandler<runtime::ScoreReply>(request_index));
+}
+
+bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
+  const size_t request_index = request_number - first_request_number_;
+  PendingRequest& request = requests_[request_index];
+  request.ticket = 0;
+  if (auto* body = std::get_if<ParsedBody>(&reply)) {
+    is_parsing_ = false;
+    SubmitBody(request_index, std::move(*body), BootClock::now());
+    return true;
+  }
+  request.reply = std::move(reply);
+  if (IsProbe(request.operation) && IsReady(request.GetStatus())) request.reply = OkStatus();
+  return request_index == 0;
+}
+
+PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
+  if (requests_.empty() || requests_.front().ticket != 0 || !CheckFirstScore(now)) return nullptr;
+  PendingRequest& request = requests_.front();
+  if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {
+    version_floor_.RecordVersion(score->current.version);
+  } else if (auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
+    train->version = version_floor_.RecordVersion(train->version);
+  }
+  return &request;
+}
+
+bool RequestPipeline::CheckFirstScore(TimePoint now) {
+  PendingRequest& first = requests_.front();
+  const auto* reply = std::get_if<runtime::ScoreReply>(&first.reply);
+  if (reply == nullptr) return true;
+  const std::optional<Version> min_version = version_floor_.GetRescoreVersion(reply->current, now);
+  if (!min_version) return true;
+  const auto has_time = [now](const PendingRequest& request) {
+    return now < request.received_at + request.score.timeout;
+  };
+  if (!has_time(first)) {
+    first.reply = MakeError(StatusCode::kFailedPrecondition,
+                            "the score at version {} became stale before it could be sent, and "
+                            "the request's timeout has passed",
+                            reply->current.version.value());
+    return true;
+  }
+  // The new score will overtake the later requests' versions, so they are all submitted again,
+  // in order. One at a time, each would overtake its successors in turn, without end.
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    const PendingRequest& request = requests_[index];
+    const bool has_failed = request.ticket == 0 && std::holds_alternative<Status>(request.reply);
+    if (request.score.row_count > 0 && !has_failed && has_time(request)) {
+      SubmitScore(index, *min_version, now);
+      server_.metrics.RecordRescore();
+    }
+  }
+  return false;
+}
+
+void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
+  const PendingRequest& request = requests_.front();
+  if (!request.is_interim) {
+    server_.metrics.RecordResponse(request.operation, request.GetStatus().code(), request.row_count,
+                                   now - request.received_at);
+  }
+  if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply);
+      score != nullptr && request.parse_end_time) {
+    server_.metrics.RecordScoreStages(request.received_at, *request.parse_end_time,
+                                      score->stage_times, now);
+  }
+  query_count_ -= request.is_query ? 1 : 0;
+  row_count_ -= request.row_count;
+  byte_count_ -= request.byte_count + kRequestOverheadBytes;
+  requests_.pop_front();
+  ++first_request_number_;
+}
+
+void RequestPipeline::UpdateBufferedBytes(size_t buffer_bytes) {
+  const size_t byte_count = byte_count_ + buffer_bytes;
+  if (byte_count != reported_byte_count_) {
+    session_.usage().buffered_bytes += byte_count - reported_byte_count_;
+    server_.buffered_bytes += byte_count - std::exchange(reported_byte_count_, byte_count);
+  }
+}
+
+void DeliverReplies(ThreadContext& thread) {
+  thread.inbox->TakeDeliveries(thread.deliveries);
+  std::vector<Session*>& sessions = thread.writable_sessions;
+  sessions.clear();
+  for (auto& [ticket, reply] : thread.deliveries) {
+    if (DeliverReply(thread, ticket, reply)) continue;
+    for (SharedQuery* query : {&thread.status_query, &thread.readiness_query}) {
+      for (const uint64_t request_ticket : query->FinishCall(ticket)) {
+        ServiceReply reply_copy = reply;
+        DeliverReply(thread, request_ticket, reply_copy);
+      }
+    }
+  }
+  std::ranges::sort(sessions);
+  sessions.erase(std::ranges::unique(sessions).begin(), sessions.end());
+  for (Session* session : sessions) session->WriteResponses();
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,114 @@
+// The path of a request from its body to its checked reply, for every protocol.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include "api/http_context.h"
+#include "api/routes.h"
+#include "api/session.h"
+#include "api/version_floor.h"
+
+namespace neurocut::api {
+
+struct PendingRequest {
+  // The error to respond with, or OK.
+  Status GetStatus() const;
+
+  Operation operation = Operation::kNone;
+  bool is_interim = false;  // Stands for "100 Continue".
+  bool is_http_1_0 = false;
+  bool is_head = false;
+  bool is_query = false;            // Counts toward HttpLimits::max_pipelined_queries.
+  bool has_inference_path = false;  // Under /v2, whether or not the path is known.
+  TimePoint received_at;
+  std::optional<TimePoint> parse_end_time;  // Set only for a score whose stages are recorded.
+  size_t row_count = 0;
+  size_t byte_count = 0;
+  // Not 0 while parsing or a service call is outstanding; `reply` is valid otherwise.
+  uint64_t ticket = 0;
+  ServiceReply reply;
+  runtime::ScoreRequest score;  // Kept for scoring again. Its timeout counts from `received_at`.
+  InferenceFormat format;
+  std::string body;  // Only after KeepBody.
+};
+
+// The requests of one HTTP/1.x connection or one gRPC call. They run concurrently, and their
+// replies leave in order, fresh, and with versions that never decrease. One thread makes all calls.
+class RequestPipeline {
+ public:
+  // The arguments must outlive the pipeline.
+  RequestPipeline(ThreadContext& thread, Session& session) : thread_(thread), session_(session) {}
+  RequestPipeline(const RequestPipeline&) = delete;
+  RequestPipeline& operator=(const RequestPipeline&) = delete;
+  // Cancels the scores in progress.
+  ~RequestPipeline();
+
+  Session& session() { return session_; }
+  size_t size() const { return requests_.size(); }
+  bool empty() const { return requests_.empty(); }
+  // While this holds, the session must take no more requests from its client.
+  bool IsFull() const;
+  // Fails with kResourceExhausted if the connection may buffer no more input.
+  Status CheckBufferLimit() const;
+  // Calls AccessPolicy::Authenticate, and records a success in the session's usage.
+  StatusOr<Rights> Authenticate(std::string_view authorization);
+
+  // The new request's reply is OK, unless the caller sets it or calls a Start method.
+  PendingRequest& AddRequest(Operation operation);
+  // These start the newest request. StartRows may overwrite or take `body`.
+  void StartRows(BodyType type, std::string& body, std::string_view header_length = {});
+  void StartReadinessProbe();
+  void StartStatusQuery();
+  void StartProducerQuery(std::string producer_id);
+  void StartExport(wire::ExportRequest request);
+  // For a newest request that is answered from its body when its response is written.
+  void KeepBody(std::string body);
+
+  // Returns true if the caller must call Session::WriteResponses.
+  bool AcceptReply(uint64_t request_number, ServiceReply reply);
+
+  // Returns the oldest request if its reply may be written at `now`, which the caller must then do.
+  // Scores it again if it is stale or would go back in version.
+  PendingRequest* GetWritableRequest(TimePoint now);
+  // Also records the response in the metrics.
+  void RemoveWrittenRequest(TimePoint now);
+
+  // Charges the requests and the session's `buffer_bytes` to the buffer limits.
+  void UpdateBufferedBytes(size_t buffer_bytes);
+
+ private:
+  void SetSize(PendingRequest& request, size_t row_count, size_t byte_count);
+  // Supersedes the request's outstanding call, if any.
+  uint64_t IssueTicket(size_t request_index);
+  template <typename Reply>
+  runtime::ReplyHandler<Reply> MakeHandler(size_t request_index);
+  void SubmitBody(size_t request_index, ParsedBody body, TimePoint now);
+  void SubmitScore(size_t request_index, Version min_version, TimePoint now);
+  // Returns false if the first request was submitted again.
+  bool CheckFirstScore(TimePoint now);
+
+  ThreadContext& thread_;
+  Session& session_;
+  ServerContext& server_ = thread_.server;
+
+  // Requests without a written response, oldest first, and their totals.
+  std::deque<PendingRequest> requests_;
+  uint64_t first_request_number_ = 0;
+  size_t query_count_ = 0;
+  size_t row_count_ = 0;
+  size_t byte_count_ = 0;
+  size_t reported_byte_count_ = 0;  // This pipeline's part of ServerContext::buffered_bytes.
+  bool is_parsing_ = false;         // In the background.
+  VersionFloor version_floor_;
+  std::stop_source cancellation_;
+};
+
+// Empties the thread's inbox. Stores all replies first, so that each connection gets one write.
+void DeliverReplies(ThreadContext& thread);
+
+}  // namespace neurocut::api

@@ -1,0 +1,101 @@
+#include "api/status_reply.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/json_replies.h"
+#include "api/node_health.h"
+
+namespace neurocut::api {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json DescribeNode(const wire::NodeReport& report, const NodeAssessment& assessment,
+                  const runtime::Topology& topology) {
+  const NodeId node(report.node());
+  const runtime::Role role = topology.GetRole(node);
+  Json json = {{"name", topology.GetName(node)},
+               {"role", runtime::GetRoleName(role)},
+               {"health", GetHealthName(report.health())},
+               {"is_slow", assessment.is_slow},
+               {"detail", assessment.detail},
+               {"version", report.version()}};
+  if (role == runtime::Role::kServer) {
+    json["partition"] = topology.GetPartition(node).value();
+    json["replica"] = topology.GetReplicaIndex(node);
+    json["busy_fraction"] = report.busy_fraction();
+    json["visit_count"] = report.visit_count();
+    json["sent_bytes"] = report.sent_bytes();
+    json["connection_count"] = report.connection_count();
+    json["parameter_bytes"] = report.parameter_bytes();
+  }
+  return json;
+}
+
+void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology& topology,
+                      Json& json) {
+  json["phase"] = report.phase();
+  json["detail"] = report.detail();
+  json["coordinator"] = topology.GetName(NodeId(report.coordinator()));
+  json["epoch"] = report.epoch();
+  json["checkpoint_version"] = report.checkpoint_version();
+  json["has_user_batches"] = report.has_user_batches();
+  json["backlog_rows"] = report.backlog_rows();
+  json["trained_rows_per_second"] = report.trained_rows_per_second();
+  json["scored_rows_per_second"] = report.scored_rows_per_second();
+  json["log_loss"] = report.log_loss();
+  json["step_seconds"] = report.step_seconds();
+  json["mean_active_neurons"] =
+      std::vector<double>(report.mean_active_neurons().begin(), report.mean_active_neurons().end());
+  json["mean_visits_per_row"] = report.mean_visits_per_row();
+  json["view_change_count"] = report.view_change_count();
+  const std::vector<NodeAssessment> assessments = AssessNodes(report, topology);
+  Json& nodes = json["nodes"] = Json::array();
+  for (int index = 0; index < report.nodes_size(); ++index) {
+    nodes.push_back(DescribeNode(report.nodes(index), assessments[index], topology));
+  }
+}
+
+}  // namespace
+
+void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topology& topology,
+                       std::span<const LatencyBucket> score_latencies, TimePoint now,
+                       std::string& output) {
+  Json json = {{"version", nullptr},
+               {"version_age_ms", nullptr},
+               {"digest", nullptr},
+               {"applied_rows", nullptr},
+               {"is_fresh", reply.CanScore(now)},
+               {"partitions", topology.partition_count},
+               {"replicas", topology.replica_count}};
+  if (const auto& current = reply.current) {
+    json["version"] = current->version.value();
+    if (current->committed_after > kDistantPast) json["version_age_ms"] = GetAgeMs(*current, now);
+    json["digest"] = fmt::format("{:016x}", reply.digest);
+    json["applied_rows"] = reply.applied_rows;
+  }
+  if (reply.report) {
+    AddClusterReport(*reply.report, topology, json);
+  } else {
+    json["phase"] = "unknown";
+    json["detail"] = "no coordinator answers";
+    json["nodes"] = Json::array();
+  }
+  if (reply.unreachable_partition && json["phase"] == "running") {
+    json["phase"] = "blocked";
+    json["detail"] =
+        fmt::format("this gateway reaches no server of partition {} that holds the newest version",
+                    reply.unreachable_partition->value());
+  }
+  Json& buckets = json["score_latency_buckets"] = Json::array();
+  for (const LatencyBucket& bucket : score_latencies) {
+    // The infinite bound is written as null.
+    buckets.push_back(Json::array({bucket.upper_bound_seconds, bucket.cumulative_count}));
+  }
+  output += json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  output += '\n';
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,311 @@
+#include "consensus/bootstrap_protocol.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/status.h"
+#include "consensus/naming.h"
+
+namespace neurocut::consensus {
+namespace {
+
+// These times affect progress only, never safety.
+constexpr Duration kReportInterval = 100ms;
+constexpr Duration kReportLifetime = 2s;
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 10s;
+// How long an outage must last before a cold start: when all controllers confirm it, when some are
+// unreachable or a voter asks for it, and when only a bare majority is reachable.
+constexpr Duration kConfirmedOutageDelay = 100ms;
+constexpr Duration kSuspectedOutageDelay = 1s;
+constexpr Duration kBareMajorityDelay = 5s;
+// How long a proposer waits for reachable controllers beyond the quorum.
+constexpr Duration kPromiseTimeout = 1s;
+
+bool IsPresent(const gate::Report* report) { return report != nullptr; }
+
+auto GetPosition(const gate::Copy& copy) {
+  return std::tuple(copy.generation(), copy.term(), copy.index());
+}
+
+}  // namespace
+
+BootstrapProtocol::BootstrapProtocol(GateHost& host, GateOptions options)
+    : host_(host),
+      options_(options),
+      random_(options.random_seed),
+      peers_(options.controller_count) {}
+
+void BootstrapProtocol::HandleReport(uint32_t controller_index, gate::Report report,
+                                     TimePoint now) {
+  const int controller_count = static_cast<int>(options_.controller_count);
+  if (const gate::Generation& generation = report.generation();
+      generation.number() > generation_.number() &&
+      generation.founder_tokens_size() == controller_count &&
+      generation.peer_urls_size() == controller_count) {
+    generation_ = generation;
+  }
+  Peer& peer = peers_[controller_index];
+  const bool was_reachable = now - peer.echoed_time < kReportLifetime;
+  const TimePoint echoed_time{Duration(report.echoed_timestamp())};
+  const bool has_echo = report.has_echoed_timestamp() && echoed_time <= now;
+  peer.echoed_time = has_echo ? echoed_time : kDistantPast;
+  if (has_echo) {
+    // Follows lower samples at once and higher ones slowly, so that a pause does not count.
+    peer.round_trip_time = std::min(now - echoed_time - Duration(report.echo_delay()),
+                                    peer.round_trip_time * 9 / 8 + 1ms);
+  }
+  // Answers a new peer at once, which completes the round trip sooner.
+  if (!peer.report || (!was_reachable && now - peer.echoed_time < kReportLifetime)) {
+    next_report_time_ = now;
+  }
+  peer.report = std::move(report);
+  peer.arrival_time = now;
+}
+
+void BootstrapProtocol::HandleStopped(gate::DiskState disk) {
+  is_host_busy_ = false;
+  report_.set_phase(gate::STOPPED);
+  report_.set_token(random_.DrawBits() | 1);
+  *report_.mutable_disk() = std::move(disk);
+}
+
+void BootstrapProtocol::HandleStarted() { is_host_busy_ = false; }
+
+void BootstrapProtocol::HandleFailure(TimePoint now) {
+  backoff_ =
+      report_.is_serving() ? Duration(0) : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+  backoff_end_time_ = now + backoff_;
+  is_host_busy_ = false;
+  if (report_.phase() == gate::STOPPING) {
+    stop_retry_time_ = backoff_end_time_;
+    proposed_ballot_ = 0;
+  } else {
+    StopMember(promised_ballot());
+  }
+}
+
+void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
+  if (report_.member_id() == 0) return;
+  if (status.is_voter) report_.set_phase(gate::VOTER);
+  report_.set_is_serving(status.is_serving);
+  if (status.is_serving) options_.accept_bare_majority = false;
+  report_.set_leader_term(status.leader_term);
+  report_.set_requests_cold_start(status.requests_cold_start);
+  report_.clear_admission();
+  if (status.admission) *report_.mutable_admission() = *status.admission;
+}
+
+TimePoint BootstrapProtocol::Advance(TimePoint now) {
+  const ReportList reports = ListReports(now);
+  report_.set_is_backing_off(now < backoff_end_time_);
+  report_.set_can_propose(CanColdStart(now) && !report_.is_backing_off());
+
+  uint64_t highest_ballot = std::max(promised_ballot(), generation_.number());
+  for (const gate::Report* report : reports) {
+    if (report) highest_ballot = std::max(highest_ballot, report->disk().promised_ballot());
+  }
+  if (is_host_busy_ || now < stop_retry_time_) {
+    outage_start_time_.reset();
+  } else if (report_.phase() == gate::STOPPING || highest_ballot > promised_ballot()) {
+    StopMember(highest_ballot);
+  } else if (proposed_ballot_ == promised_ballot() && proposed_ballot_ > generation_.number()) {
+    CreateGenerationIfPromised(reports, now);
+  } else {
+    ProposeIfNeeded(reports, now);
+  }
+  if (!is_host_busy_ && report_.phase() == gate::STOPPED) StartMemberIfAdmitted(reports);
+  SendReports(now);
+  return next_report_time_;
+}
+
+ReportList BootstrapProtocol::ListReports(TimePoint now) const {
+  ReportList reports;
+  for (const Peer& peer : peers_) {
+    reports.push_back(now - peer.echoed_time < kReportLifetime ? &*peer.report : nullptr);
+  }
+  reports[options_.self_index] = &report_;
+  return reports;
+}
+
+bool BootstrapProtocol::IsCurrentVoter(const gate::Report* report) const {
+  return report && report->phase() == gate::VOTER &&
+         report->disk().promised_ballot() == generation_.number() &&
+         promised_ballot() <= generation_.number();
+}
+
+bool BootstrapProtocol::IsCandidate(const gate::Report* report) const {
+  return report && report->phase() == gate::STOPPED && !report->is_backing_off() &&
+         report->disk().promised_ballot() == generation_.number() && !IsFounder(report);
+}
+
+bool BootstrapProtocol::IsFounder(const gate::Report* report) const {
+  return report && report->phase() == gate::STOPPED &&
+         report->disk().promised_ballot() == generation_.number() &&
+         std::ranges::count(generation_.founder_tokens(), report->token()) > 0;
+}
+
+std::optional<gate::Admission> BootstrapProtocol::FindAdmission(const ReportList& reports,
+                                                                uint64_t token) const {
+  for (const gate::Report* report : reports) {
+    if (IsCurrentVoter(report) && report->admission().token() == token) return report->admission();
+  }
+  return std::nullopt;
+}
+
+// A write is on a majority of disks. Any majority + 1 disks include two of those, so one is intact.
+uint32_t BootstrapProtocol::GetColdStartQuorum() const {
+  if (options_.accept_bare_majority) return majority();
+  return std::min(majority() + 1, options_.controller_count);
+}
+
+// A lost disk may have held any write, so only a majority of copies is sure to include the newest.
+uint32_t BootstrapProtocol::GetRequiredCopyCount() const {
+  return options_.accept_bare_majority ? 1 : majority();
+}
+
+bool BootstrapProtocol::CanColdStart(TimePoint now) const {
+  return std::ranges::count_if(ListReports(now), IsPresent) >= GetColdStartQuorum();
+}
+
+Duration BootstrapProtocol::GetRoundTripTime(TimePoint now) const {
+  Duration highest{};
+  for (const Peer& peer : peers_) {
+    if (now - peer.echoed_time < kReportLifetime) highest = std::max(highest, peer.round_trip_time);
+  }
+  return highest;
+}
+
+void BootstrapProtocol::StopMember(uint64_t ballot) {
+  const uint64_t durable_ballot = promised_ballot();
+  report_.Clear();
+  report_.mutable_disk()->set_promised_ballot(durable_ballot);
+  outage_start_time_.reset();
+  is_host_busy_ = true;
+  host_.StopMember(ballot);
+}
+
+void BootstrapProtocol::StartMemberIfAdmitted(const ReportList& reports) {
+  if (promised_ballot() != generation_.number()) return;
+  const std::optional<gate::Admission> admission = FindAdmission(reports, report_.token());
+  if (!admission && !IsFounder(&report_)) return;
+
+  report_.set_phase(admission ? gate::LEARNER : gate::VOTER);
+  report_.set_member_id(admission ? admission->member_id()
+                                  : GetFounderId(generation_.number(), options_.self_index));
+  report_.clear_token();
+  report_.mutable_disk()->clear_copy();
+  report_.mutable_disk()->clear_is_damaged();
+  is_host_busy_ = true;
+  host_.StartMember(generation_, admission);
+}
+
+void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now) {
+  const bool has_quorum = std::ranges::count_if(reports, [&](const gate::Report* report) {
+                            return IsCurrentVoter(report) || IsFounder(report);
+                          }) >= majority();
+  const bool is_requested = std::ranges::any_of(reports, [&](const gate::Report* report) {
+    return IsCurrentVoter(report) && report->requests_cold_start();
+  });
+  const auto proposer = std::ranges::find_if(
+      reports, [](const gate::Report* report) { return report && report->can_propose(); });
+  if ((has_quorum && !is_requested) || proposer == reports.end() || *proposer != &report_) {
+    outage_start_time_.reset();
+    return;
+  }
+
+  const uint32_t present_count = std::ranges::count_if(reports, IsPresent);
+  Duration delay = present_count > majority() ? kSuspectedOutageDelay : kBareMajorityDelay;
+  if (present_count == options_.controller_count && !has_quorum) delay = kConfirmedOutageDelay;
+  if (!outage_start_time_) outage_start_time_ = now;
+  if (now - *outage_start_time_ < delay) return;
+
+  const uint64_t round = promised_ballot() / options_.controller_count + 1;
+  proposed_ballot_ = round * options_.controller_count + options_.self_index;
+  proposal_time_ = now;
+  StopMember(proposed_ballot_);
+}
+
+void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, TimePoint now) {
+  gate::Generation generation;
+  const gate::Copy* freshest = nullptr;
+  uint32_t intact_count = 0;
+  uint32_t damaged_count = 0;
+  uint32_t copy_count = 0;
+  for (const gate::Report* report : reports) {
+    const bool has_promised = report && report->phase() == gate::STOPPED &&
+                              report->disk().promised_ballot() == proposed_ballot_;
+    if (report && !has_promised && now - proposal_time_ < kPromiseTimeout) return;
+    generation.add_founder_tokens(has_promised ? report->token() : 0);
+    if (!has_promised) continue;
+    const gate::DiskState& disk = report->disk();
+    ++(disk.is_damaged() ? damaged_count : intact_count);
+    if (!disk.has_copy()) continue;
+    ++copy_count;
+    if (!freshest || GetPosition(disk.copy()) > GetPosition(*freshest)) freshest = &disk.copy();
+  }
+  // One damaged disk is the bad disk that the quorum allows for.
+  const uint32_t promise_count = intact_count + (freshest ? std::min(damaged_count, 1U) : 0);
+  const bool can_cold_start =
+      promise_count >= GetColdStartQuorum() && copy_count >= GetRequiredCopyCount();
+  // An interrupted first start leaves some copies, but no write.
+  const bool is_first_start = promise_count == options_.controller_count &&
+                              (!freshest || freshest->value().revision() == 0);
+  if (!can_cold_start && !is_first_start) return;
+  generation.set_number(proposed_ballot_);
+  if (freshest) *generation.mutable_seed() = freshest->value();
+  for (std::string& url : host_.ListPeerUrls()) generation.add_peer_urls(std::move(url));
+  generation_ = std::move(generation);
+}
+
+void BootstrapProtocol::SendReports(TimePoint now) {
+  report_.set_generation_number(generation_.number());
+  std::string serialized = report_.SerializeAsString();
+  if (now < next_report_time_ && serialized == sent_report_) return;
+  sent_report_ = std::move(serialized);
+  next_report_time_ = now + kReportInterval;
+  for (uint32_t index = 0; index < options_.controller_count; ++index) {
+    if (index == options_.self_index) continue;
+    gate::Report report = report_;
+    report.set_timestamp(now.time_since_epoch().count());
+    if (const Peer& peer = peers_[index]; peer.report) {
+      report.set_echoed_timestamp(peer.report->timestamp());
+      report.set_echo_delay((now - peer.arrival_time).count());
+      if (peer.report->generation_number() < generation_.number()) {
+        *report.mutable_generation() = generation_;
+      }
+    }
+    host_.SendReport(index, report);
+  }
+}
+
+std::string BootstrapProtocol::DescribeState(TimePoint now) const {
+  if (report_.phase() == gate::STOPPING) return "reading the disk";
+  if (report_.phase() != gate::STOPPED) {
+    return fmt::format("{} in generation {}",
+                       report_.is_serving()             ? "voting"
+                       : report_.phase() == gate::VOTER ? "starting"
+                                                        : "catching up",
+                       promised_ballot());
+  }
+  const ReportList reports = ListReports(now);
+  const auto count_reports = [&](auto predicate) {
+    return std::ranges::count_if(reports, [&](auto* each) { return each && predicate(*each); });
+  };
+  if (count_reports([&](auto& each) { return IsCurrentVoter(&each); }) >= majority()) {
+    return fmt::format("waiting for admission to generation {}", generation_.number());
+  }
+  const auto copy_count =
+      count_reports([](auto& each) { return each.member_id() != 0 || each.disk().has_copy(); });
+  const bool has_data = copy_count > 0;
+  std::string state = fmt::format(
+      "waiting for a {} start, which needs {} of {} controllers ({} reachable, {} damaged)",
+      has_data ? "cold" : "first", has_data ? GetColdStartQuorum() : options_.controller_count,
+      options_.controller_count, std::ranges::count_if(reports, IsPresent),
+      count_reports([](auto& each) { return each.disk().is_damaged(); }));
+  if (!has_data) return state;
+  return fmt::format("{}; {} must have a copy, and {} do", state, GetRequiredCopyCount(),
+                     copy_count);
+}
+
+}  // namespace neurocut::consensus

@@ -1,0 +1,114 @@
+#include "dataflow/failure_detector.h"
+
+#include <algorithm>
+
+#include "runtime/server_set.h"
+#include "runtime/timing.h"
+
+namespace neurocut::dataflow {
+namespace {
+
+// The least count that includes one whole tick interval.
+constexpr int64_t kTicksBeforePing = 2;
+// Limits the handshakes of a link scan, which would otherwise stall a server of a large cluster.
+constexpr uint32_t kScannedLinksPerTick = 16;
+
+}  // namespace
+
+FailureDetector::FailureDetector(runtime::Environment& base)
+    : base_(base),
+      tick_interval_(runtime::GetStatusInterval(base.topology())),
+      peers_(base.topology().node_count()),
+      link_scan_cursor_(base.self().value()) {}
+
+bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& message) {
+  // A ping is no reply: its sender may be pinging because it does not hear this node.
+  if (message.has_ping()) {
+    wire::Envelope reply;
+    reply.mutable_ping_reply();
+    base_.Send(sender, reply);
+    return true;
+  }
+  peers_[sender.value()] = {.reply_tick = tick_};
+  is_link_scan_requested_ |= message.has_link_scan_request();
+  return message.has_ping_reply() || message.has_link_scan_request();
+}
+
+void FailureDetector::Multicast(std::span<const NodeId> peers, const wire::Envelope& message) {
+  for (const NodeId peer : peers) WatchPeer(peer);
+  base_.Multicast(peers, message);
+}
+
+void FailureDetector::RunJob(runtime::JobQueue queue, runtime::Callback job,
+                             runtime::Callback on_done) {
+  if (queue == runtime::JobQueue::kCompute)
+    return base_.RunJob(queue, std::move(job), std::move(on_done));
+  DiskQueue& disk_queue = disk_queues_[queue == runtime::JobQueue::kDiskWrite ? 0 : 1];
+  if (disk_queue.job_count++ == 0) disk_queue.start_tick = tick_;
+  base_.RunJob(queue, std::move(job), [this, &disk_queue, on_done = std::move(on_done)]() mutable {
+    disk_queue = {disk_queue.job_count - 1, tick_};
+    on_done();
+  });
+}
+
+void FailureDetector::WatchPeer(NodeId peer) {
+  std::optional<int64_t>& request_tick = peers_[peer.value()].request_tick;
+  if (!request_tick && peer != self()) request_tick = tick_;
+}
+
+void FailureDetector::WatchOneOf(std::span<const NodeId> peers) {
+  if (std::ranges::any_of(peers, [this](NodeId peer) { return IsUnreachable(peer); })) {
+    for (const NodeId peer : peers) WatchPeer(peer);
+  } else if (!peers.empty()) {
+    WatchPeer(std::ranges::max(peers, {},
+                               [this](NodeId peer) { return peers_[peer.value()].reply_tick; }));
+  }
+}
+
+bool FailureDetector::IsUnreachable(NodeId peer) const {
+  const int64_t silent_tick_count = tick_ - peers_[peer.value()].request_tick.value_or(tick_);
+  return (silent_tick_count - kTicksBeforePing) * tick_interval_ >= runtime::kPingTimeout;
+}
+
+wire::FailureReport FailureDetector::MakeReport() const {
+  runtime::ServerSet unreachable_nodes;
+  for (NodeId peer; peer.value() < peers_.size(); peer = peer.GetNext()) {
+    if (IsUnreachable(peer)) unreachable_nodes.Insert(peer);
+  }
+  wire::FailureReport report;
+  report.set_unreachable_nodes(unreachable_nodes.bytes());
+  report.set_is_disk_stalled(std::ranges::any_of(disk_queues_, [this](const DiskQueue& queue) {
+    return queue.job_count != 0 &&
+           (tick_ - queue.start_tick) * tick_interval_ >= runtime::GetStatusTimeout(topology());
+  }));
+  return report;
+}
+
+void FailureDetector::ContinueLinkScan() {
+  for (uint32_t count = 0; count < kScannedLinksPerTick; ++count) {
+    link_scan_cursor_ = (link_scan_cursor_ + 1) % peers_.size();
+    WatchPeer(NodeId(link_scan_cursor_));
+  }
+}
+
+TimePoint FailureDetector::Advance() {
+  const TimePoint now = GetTime();
+  if (now < next_tick_time_) return next_tick_time_;
+  next_tick_time_ = now + tick_interval_;
+  if (std::exchange(is_link_scan_requested_, false)) ContinueLinkScan();
+  ++tick_;
+  std::vector<NodeId> silent_peers;
+  for (NodeId peer; peer.value() < peers_.size(); peer = peer.GetNext()) {
+    if (tick_ - peers_[peer.value()].request_tick.value_or(tick_) >= kTicksBeforePing) {
+      silent_peers.push_back(peer);
+    }
+  }
+  if (!silent_peers.empty()) {
+    wire::Envelope message;
+    message.mutable_ping();
+    base_.Multicast(silent_peers, message);
+  }
+  return next_tick_time_;
+}
+
+}  // namespace neurocut::dataflow

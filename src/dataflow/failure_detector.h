@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace neurocut::dataflow {
+
+// An Environment that forwards every call, and finds the peers and the disk that do not answer.
+//
+// A peer that was sent a message and has sent none since is pinged, and is unreachable if it stays
+// silent. So a link with traffic in both directions needs no ping, and an unused link is opened
+// only at a controller's request. Time counts in ticks of Advance, so a pause of this process makes
+// no peer unreachable.
+class FailureDetector final : public runtime::Environment {
+ public:
+  // `base` must outlive this object.
+  explicit FailureDetector(runtime::Environment& base);
+
+  // The node must pass on every message that it receives. Returns whether `message` was only for
+  // the detector.
+  bool ConsumeMessage(NodeId sender, const wire::Envelope& message);
+  TimePoint Advance();
+
+  // Checks the link to the most recently heard of `peers`, or to all if one is unreachable.
+  void WatchOneOf(std::span<const NodeId> peers);
+  bool IsUnreachable(NodeId peer) const;
+  wire::FailureReport MakeReport() const;
+
+  void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
+  void RunJob(runtime::JobQueue queue, runtime::Callback job, runtime::Callback on_done) override;
+
+  NodeId self() const override { return base_.self(); }
+  const runtime::Topology& topology() const override { return base_.topology(); }
+  TimePoint GetTime() const override { return base_.GetTime(); }
+  uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
+  void FlushMessages() override { base_.FlushMessages(); }
+  void KeepConnected(std::span<const NodeId> peers) override { base_.KeepConnected(peers); }
+  uint64_t GetSentByteCount() const override { return base_.GetSentByteCount(); }
+  void Log(runtime::Severity severity, std::string_view message) override {
+    base_.Log(severity, message);
+  }
+  void Halt(Status error) override { base_.Halt(std::move(error)); }
+
+ private:
+  struct Peer {
+    std::optional<int64_t> request_tick;  // Of the first message to it since `reply_tick`.
+    int64_t reply_tick = -1;
+  };
+  struct DiskQueue {
+    uint32_t job_count = 0;
+    int64_t start_tick = 0;  // Of the running job.
+  };
+
+  void WatchPeer(NodeId peer);
+  void ContinueLinkScan();
+
+  runtime::Environment& base_;
+  const Duration tick_interval_;
+  int64_t tick_ = 0;
+  TimePoint next_tick_time_ = kDistantPast;
+  std::vector<Peer> peers_;               // By node id.
+  std::array<DiskQueue, 2> disk_queues_;  // For writes and for reads.
+  bool is_link_scan_requested_ = false;
+  uint32_t link_scan_cursor_;
+};
+
+}  // namespace neurocut::dataflow

@@ -1,1 +1,0 @@
-neurocut_add_library(exchange neurocut_base)

@@ -1,1 +1,0 @@
-neurocut_add_library(export neurocut_client neurocut_cluster neurocut_protocol)

@@ -1,1 +1,0 @@
-neurocut_add_library(inspect neurocut_client neurocut_cluster neurocut_gateway neurocut_reference)

@@ -1,1 +1,0 @@
-neurocut_add_library(partition neurocut_model ${METIS_LIBRARY})

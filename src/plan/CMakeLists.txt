@@ -1,0 +1,1 @@
+neurocut_add_library(plan neurocut_model ${METIS_LIBRARY})

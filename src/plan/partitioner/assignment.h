@@ -1,0 +1,30 @@
+// Which partition owns each neuron, and the file that stores it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace neurocut::plan {
+
+inline constexpr uint32_t kMaxPartitionCount = 4096;
+
+struct Assignment {
+  uint32_t partition_count = 1;
+  std::vector<uint32_t> partitions;  // By neuron id; each is below partition_count.
+};
+
+// Where a network directory keeps its assignment for `partition_count`.
+std::filesystem::path GetAssignmentPath(const std::filesystem::path& directory,
+                                        uint32_t partition_count);
+
+// The format is that of gpmetis: line i + 1 holds the partition of neuron i.
+std::string FormatAssignment(const Assignment& assignment);
+// Errors name the file and the line.
+StatusOr<Assignment> ReadAssignment(const std::filesystem::path& path, uint32_t neuron_count,
+                                    uint32_t partition_count);
+
+}  // namespace neurocut::plan

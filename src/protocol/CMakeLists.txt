@@ -1,1 +1,0 @@
-neurocut_add_library(protocol neurocut_engine neurocut_exchange neurocut_runtime neurocut_storage)

@@ -1,0 +1,1 @@
+neurocut_add_library(replication neurocut_runtime neurocut_storage)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "replication/peer_tracker.h"
+#include "replication/report_table.h"
+#include "replication/view_policy.h"
+
+namespace neurocut::replication {
+
+// Applies the view policy to the nodes' reports, as if this controller were the coordinator, and
+// compares the result with those of the other controllers. A failed node is silent for every
+// controller, so only a difference shows a fault of one's own links or disk.
+class ConnectivityMonitor {
+ public:
+  // The arguments must outlive this object.
+  ConnectivityMonitor(runtime::Environment& environment, const PeerTracker& peers,
+                      const ReportTable& reports)
+      : environment_(environment), peers_(peers), reports_(reports) {}
+
+  const ReportTable& reports() const { return reports_; }
+  // The reporting servers that must stay out of the view because of their broken links.
+  const runtime::ServerSet& disconnected_servers() const { return disconnected_servers_; }
+
+  // `head` is empty before the first commit. The servers of `view` hold `state`; both are the
+  // coordinator's own, and on another controller those of `head`.
+  TimePoint Advance(const wire::Record& head, const wire::StateId& state,
+                    const runtime::ServerSet& view);
+  wire::Connectivity GetConnectivity() const;
+
+  // Whether a controller other than `coordinator` reports a higher connectivity than this one has.
+  bool HasBetterConnectedPeer(NodeId coordinator) const;
+  // Returns whether this controller, the coordinator since `takeover_time`, has been worse
+  // connected than another at every call for a second.
+  bool DecideResignation(TimePoint takeover_time);
+
+ private:
+  ViewCandidates ListCandidates(const wire::Record& head, const wire::StateId& state,
+                                const runtime::ServerSet& view) const;
+  void RequestLinkScans();
+
+  runtime::Environment& environment_;
+  const PeerTracker& peers_;
+  const ReportTable& reports_;
+  runtime::ServerSet disconnected_servers_;
+  wire::Connectivity connectivity_;  // The fields that Advance computes.
+  TimePoint next_update_time_ = kDistantPast;
+  TimePoint last_well_connected_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::replication

@@ -1,0 +1,193 @@
+#include "replication/election.h"
+
+#include <algorithm>
+
+namespace neurocut::replication {
+namespace {
+
+constexpr uint32_t kDecisionFormatVersion = 1;
+constexpr Duration kCoordinatorTimeout = 150ms;
+// Shorter by two heartbeat intervals, so that the votes arrive before the first candidate needs
+// them.
+constexpr Duration kPreVoteTimeout = 100ms;
+// Frequent epochs mean that the timeout is too short for these machines. From the third epoch
+// within the window on, each doubles it.
+constexpr Duration kChurnWindow = 10s;
+constexpr size_t kMaxCountedEpochs = 5;
+// Controllers become candidates in turn, starting after the last coordinator.
+constexpr Duration kCandidacyStagger = 50ms;
+// For a controller whose log lags, or that is worse connected than another.
+constexpr Duration kFallbackCandidateDelay = 300ms;
+constexpr Duration kResignationDelay = 1s;
+constexpr Duration kConnectivityCheckInterval = 100ms;
+constexpr Duration kRetryDelay = 10ms;
+
+}  // namespace
+
+Election::Election(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
+                   LogReplica& log, const PeerTracker& peers, ConnectivityMonitor& connectivity,
+                   uint64_t incarnation)
+    : environment_(environment),
+      consensus_(consensus),
+      log_(log),
+      peers_(peers),
+      incarnation_(incarnation),
+      locator_(environment.topology()),
+      connectivity_(connectivity),
+      last_coordinator_activity_time_(environment.GetTime()) {}
+
+void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
+  const bool is_new_epoch =
+      ObserveEpoch(Epoch(heartbeat.hint().epoch()), NodeId(heartbeat.hint().coordinator()));
+  if (is_new_epoch) is_coordinator_ = false;
+  if (is_new_epoch ||
+      (heartbeat.is_coordinator() && Epoch(heartbeat.hint().epoch()) == locator_.epoch())) {
+    last_coordinator_activity_time_ = environment_.GetTime();
+  }
+}
+
+void Election::FillHeartbeat(wire::Heartbeat& heartbeat) const {
+  heartbeat.set_has_lost_coordinator(!is_coordinator_ &&
+                                     environment_.GetTime() - last_coordinator_activity_time_ >=
+                                         kPreVoteTimeout);
+  *heartbeat.mutable_connectivity() = connectivity_.GetConnectivity();
+}
+
+bool Election::ObserveEpoch(Epoch epoch, NodeId coordinator) {
+  if (!locator_.Observe(epoch, coordinator)) return false;
+  epoch_start_times_.push_back(environment_.GetTime());
+  if (epoch_start_times_.size() > kMaxCountedEpochs) epoch_start_times_.pop_front();
+  return true;
+}
+
+Duration Election::GetCoordinatorTimeout() const {
+  const auto recent_count = std::ranges::count_if(epoch_start_times_, [this](TimePoint time) {
+    return environment_.GetTime() - time < kChurnWindow;
+  });
+  return kCoordinatorTimeout * (1 << std::max<int64_t>(0, recent_count - 2));
+}
+
+void Election::Commit(const wire::Record& record) {
+  NEUROCUT_CHECK(is_coordinator_ && !operation_);
+  Write(&record, locator_.epoch());
+}
+
+void Election::Resign() {
+  is_coordinator_ = false;
+  earliest_candidacy_time_ = environment_.GetTime() + GetCoordinatorTimeout() + kResignationDelay;
+}
+
+void Election::ResignIfPoorlyConnected() {
+  if (environment_.GetTime() < next_connectivity_check_time_) return;
+  next_connectivity_check_time_ = environment_.GetTime() + kConnectivityCheckInterval;
+  if (!connectivity_.DecideResignation(epoch_start_times_.back())) return;
+  environment_.Log(runtime::Severity::kWarning,
+                   "resigning: another controller has better links or a more responsive disk");
+  Resign();
+}
+
+void Election::Write(const wire::Record* record, Epoch epoch) {
+  wire::Decision decision;
+  decision.set_format_version(kDecisionFormatVersion);
+  decision.set_epoch(epoch.value());
+  decision.set_coordinator(environment_.self().value());
+  decision.set_incarnation(incarnation_);
+  if (record != nullptr) *decision.mutable_record() = *record;
+  StartOperation(revision_, decision.SerializeAsString());
+  operation_->is_claim = !is_coordinator_;
+}
+
+void Election::StartOperation(int64_t expected_revision, std::string bytes) {
+  operation_ = {expected_revision, std::move(bytes)};
+  if (log_.head() != nullptr) operation_->known_version = Version(log_.head()->version());
+}
+
+TimePoint Election::GetCandidacyTime() const {
+  const runtime::Topology& topology = environment_.topology();
+  const uint32_t rank =
+      (topology.GetControllerIndex(environment_.self()) + topology.controller_count - 1 -
+       topology.GetControllerIndex(locator_.coordinator())) %
+      topology.controller_count;
+  const bool is_lagging = log_.head() != nullptr && log_.applied_batch_table().version().GetNext() <
+                                                        Version(log_.head()->version());
+  const bool is_fallback =
+      is_lagging || connectivity_.HasBetterConnectedPeer(locator_.coordinator());
+  // A fallback that has long been cut off from the coordinator must still let the others go first.
+  const TimePoint start_time = is_fallback
+                                   ? std::max(last_coordinator_activity_time_,
+                                              last_failed_pre_vote_time_ - kPreVoteTimeout) +
+                                         kFallbackCandidateDelay
+                                   : last_coordinator_activity_time_;
+  return std::max(earliest_candidacy_time_,
+                  start_time + GetCoordinatorTimeout() + rank * kCandidacyStagger);
+}
+
+bool Election::HasPreVoteMajority() const {
+  const runtime::Topology& topology = environment_.topology();
+  return std::ranges::count_if(topology.ListControllers(), [this](NodeId controller) {
+           const wire::Heartbeat& heartbeat = peers_.GetHeartbeat(controller);
+           return peers_.IsAlive(controller) && heartbeat.has_lost_coordinator() &&
+                  Epoch(heartbeat.hint().epoch()) == locator_.epoch();
+         }) >= topology.majority();
+}
+
+TimePoint Election::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (is_coordinator_) ResignIfPoorlyConnected();
+  if (!is_coordinator_ && !HasPreVoteMajority()) last_failed_pre_vote_time_ = now;
+  // Waiting for a majority's heartbeats makes known_version cover every published record.
+  if (!operation_ && !is_coordinator_ && peers_.IsMajorityAlive()) {
+    if (is_caught_up_ && now < GetCandidacyTime()) return GetCandidacyTime();
+    if (is_caught_up_ && !HasPreVoteMajority()) return kDistantFuture;
+    StartOperation(runtime::ConsensusRegister::kImpossibleRevision, "");
+  }
+  if (!operation_ || is_call_outstanding_) return kDistantFuture;
+  if (now < next_call_time_) return next_call_time_;
+  is_call_outstanding_ = true;
+  consensus_.CompareAndSwap(operation_->expected_revision, operation_->bytes,
+                            [this](StatusOr<runtime::RegisterValue> value) {
+                              is_call_outstanding_ = false;
+                              if (value.ok()) return FinishOperation(*value);
+                              next_call_time_ = environment_.GetTime() + kRetryDelay;
+                            });
+  return kDistantFuture;
+}
+
+void Election::FinishOperation(const runtime::RegisterValue& value) {
+  const Operation operation = *std::exchange(operation_, std::nullopt);
+  wire::Decision decision;
+  if (!decision.ParseFromString(value.bytes) ||
+      (value.revision != 0 && decision.format_version() != kDecisionFormatVersion)) {
+    return environment_.Halt(
+        MakeError(StatusCode::kUnimplemented,
+                  "etcd holds a decision of format {}; this build reads format {}",
+                  decision.format_version(), kDecisionFormatVersion));
+  }
+  if (operation.known_version &&
+      (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {
+    return environment_.Halt(MakeError(
+        StatusCode::kDataLoss,
+        "etcd is at version {}, behind the committed version {}; it has lost data, and going on "
+        "would fork the history",
+        decision.record().version(), operation.known_version->value()));
+  }
+  revision_ = value.revision;
+  const wire::Record* record = decision.has_record() ? &decision.record() : nullptr;
+  if (record != nullptr) log_.AddRecord(*record);
+  const Epoch epoch(decision.epoch());
+  const bool is_new_epoch = ObserveEpoch(epoch, NodeId(decision.coordinator()));
+
+  const TimePoint now = environment_.GetTime();
+  const bool is_read = operation.bytes.empty();
+  if (is_read && is_caught_up_ && !is_new_epoch && epoch == locator_.epoch() &&
+      now >= GetCandidacyTime() && HasPreVoteMajority()) {
+    return Write(record, epoch.GetNext());
+  }
+  is_caught_up_ = true;
+  const bool has_written = !is_read && value.bytes == operation.bytes && epoch == locator_.epoch();
+  // A commit that lands after Resign must not bring the role back.
+  is_coordinator_ = has_written && (operation.is_claim || is_coordinator_);
+  last_coordinator_activity_time_ = now;
+}
+
+}  // namespace neurocut::replication

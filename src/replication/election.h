@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "replication/connectivity_monitor.h"
+#include "replication/coordinator_locator.h"
+#include "replication/log_replica.h"
+#include "replication/peer_tracker.h"
+#include "runtime/consensus_register.h"
+
+namespace neurocut::replication {
+
+// All use of the consensus register: reading it at the start, claiming an epoch, and committing.
+//
+// Safety rests on compare-and-swap alone. A claim changes the register's revision, so every write
+// of an earlier coordinator that has not landed by then never will. Timeouts, pre-votes and
+// connectivity only decide who tries.
+class Election {
+ public:
+  // The reference arguments must outlive this object.
+  Election(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
+           LogReplica& log, const PeerTracker& peers, ConnectivityMonitor& connectivity,
+           uint64_t incarnation);
+
+  // True once the log's head is at least every record that was committed before this process began.
+  bool is_caught_up() const { return is_caught_up_; }
+  bool IsMemberVoting() const { return consensus_.IsMemberVoting(); }
+  bool is_coordinator() const { return is_coordinator_; }
+  const CoordinatorLocator& locator() const { return locator_; }
+  // Whether the outcome of the last Commit is still unknown.
+  bool is_committing() const { return is_coordinator_ && operation_.has_value(); }
+
+  void ObserveHeartbeat(const wire::Heartbeat& heartbeat);
+  // Sets the pre-vote and the connectivity fields.
+  void FillHeartbeat(wire::Heartbeat& heartbeat) const;
+  // Requires is_coordinator() and not is_committing(). The write is repeated until its outcome is
+  // known. Then either the record is in the log, or this controller is no longer the coordinator.
+  void Commit(const wire::Record& record);
+  // Leaves the next epoch to another controller.
+  void Resign();
+
+  TimePoint Advance();
+
+ private:
+  struct Operation {
+    int64_t expected_revision = runtime::ConsensusRegister::kImpossibleRevision;
+    std::string bytes;  // Empty for a read.
+    // The register must not be behind this, the log's head when the operation began.
+    std::optional<Version> known_version;
+    bool is_claim = false;
+  };
+
+  void Write(const wire::Record* record, Epoch epoch);
+  void StartOperation(int64_t expected_revision, std::string bytes);
+  void FinishOperation(const runtime::RegisterValue& value);
+  bool ObserveEpoch(Epoch epoch, NodeId coordinator);
+  Duration GetCoordinatorTimeout() const;
+  TimePoint GetCandidacyTime() const;
+  bool HasPreVoteMajority() const;
+  void ResignIfPoorlyConnected();
+
+  runtime::Environment& environment_;
+  runtime::ConsensusRegister& consensus_;
+  LogReplica& log_;
+  const PeerTracker& peers_;
+  const uint64_t incarnation_;
+  CoordinatorLocator locator_;
+  ConnectivityMonitor& connectivity_;
+  bool is_caught_up_ = false;
+  bool is_coordinator_ = false;
+  int64_t revision_ = 0;
+  TimePoint last_coordinator_activity_time_;
+  TimePoint last_failed_pre_vote_time_ = kDistantPast;
+  TimePoint earliest_candidacy_time_ = kDistantPast;
+  TimePoint next_connectivity_check_time_ = kDistantPast;
+  std::deque<TimePoint> epoch_start_times_;
+
+  std::optional<Operation> operation_;
+  bool is_call_outstanding_ = false;
+  TimePoint next_call_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::replication

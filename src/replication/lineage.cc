@@ -1,0 +1,46 @@
+#include "replication/lineage.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "base/status.h"
+
+namespace neurocut::replication {
+
+uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
+
+wire::RecordId MakeRecordId(const wire::Record& record) {
+  wire::RecordId id;
+  id.set_version(record.version());
+  id.set_hash(HashRecord(record));
+  if (const wire::EpochStart* start = FindEpochStart(record, record.version())) {
+    id.set_epoch_id(start->id());
+  }
+  return id;
+}
+
+void AppendEpochStart(uint64_t epoch_id, wire::Record& record) {
+  if (record.lineage_size() >= kMaxLineageSize) record.mutable_lineage()->DeleteSubrange(0, 1);
+  wire::EpochStart& start = *record.add_lineage();
+  start.set_epoch(record.epoch());
+  start.set_version(record.version());
+  start.set_id(epoch_id);
+}
+
+const wire::EpochStart* FindEpochStart(const wire::Record& record, uint64_t version) {
+  NEUROCUT_CHECK(version <= record.version());
+  for (const wire::EpochStart& start : std::views::reverse(record.lineage())) {
+    if (start.version() <= version) return &start;
+  }
+  return nullptr;
+}
+
+bool HaveDiverged(const wire::Record& left, const wire::Record& right) {
+  const uint64_t version = std::min(left.version(), right.version());
+  const wire::EpochStart* left_start = FindEpochStart(left, version);
+  const wire::EpochStart* right_start = FindEpochStart(right, version);
+  return left_start != nullptr && right_start != nullptr && left_start->id() != right_start->id();
+}
+
+}  // namespace neurocut::replication

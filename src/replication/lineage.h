@@ -1,0 +1,32 @@
+// Identifies records across histories. A version number alone does not: controllers that return
+// with old disks would commit other records under the same versions and epochs.
+//
+// One coordinator commits one sequence of records, so histories can diverge only where an epoch
+// starts. Each record lists the starts of the latest epochs, each with a random id, and so shows
+// whether it descends from a record that the log no longer has.
+#pragma once
+
+#include <cstdint>
+
+#include "wire/messages.pb.h"
+
+namespace neurocut::replication {
+
+inline constexpr int kMaxLineageSize = 16;
+
+// The hash that the next record carries.
+uint64_t HashRecord(const wire::Record& record);
+
+wire::RecordId MakeRecordId(const wire::Record& record);
+
+// Marks `record`, whose version and epoch are set, as the first of its epoch.
+void AppendEpochStart(uint64_t epoch_id, wire::Record& record);
+
+// The epoch that committed `version` in the history of `record`, or nullptr if its lineage does not
+// reach back that far. Requires version <= record.version().
+const wire::EpochStart* FindEpochStart(const wire::Record& record, uint64_t version);
+
+// Whether their lineages prove that neither record descends from the other.
+bool HaveDiverged(const wire::Record& left, const wire::Record& right);
+
+}  // namespace neurocut::replication

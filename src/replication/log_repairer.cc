@@ -1,0 +1,86 @@
+#include "replication/log_repairer.h"
+
+#include <set>
+
+namespace neurocut::replication {
+namespace {
+
+constexpr Duration kCheckInterval = 15ms;
+constexpr Duration kReplyTimeout = 1s;
+// A reply exceeds this by one segment at most. The peer then requests the rest.
+constexpr size_t kTargetReplyBytes = 32 << 20;
+constexpr int kMaxReplyPageCount = 4;
+
+// Adds the next pages that the peer lacks, and the snapshot with the last of them.
+void AddAppliedBatchTable(const AppliedBatchTable& applied_batch_table,
+                          const wire::LogRequest& request, wire::LogReply& reply) {
+  const std::set<uint64_t> known_hashes(request.known_page_hashes().begin(),
+                                        request.known_page_hashes().end());
+  for (const auto& page : applied_batch_table.pages()) {
+    if (known_hashes.contains(page->hash())) continue;
+    if (reply.applied_batch_table_pages_size() == kMaxReplyPageCount) return;
+    reply.add_applied_batch_table_pages()->assign(page->bytes());
+  }
+  *reply.mutable_applied_batch_table() = applied_batch_table.MakeSnapshot();
+}
+
+}  // namespace
+
+void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
+  wire::Envelope message;
+  wire::LogReply& reply = *message.mutable_log_reply();
+  for (const uint64_t version : request.versions()) {
+    if (const wire::Record* record = log_.FindRecord(Version(version))) {
+      *reply.add_records() = *record;
+    }
+  }
+  if (request.has_min_applied_batch_table_version() &&
+      log_.applied_batch_table().version() >= Version(request.min_applied_batch_table_version())) {
+    AddAppliedBatchTable(log_.applied_batch_table(), request, reply);
+  }
+  std::vector<runtime::SegmentKey> keys;
+  for (const wire::SegmentId& id : request.segments()) keys.push_back(runtime::GetSegmentKey(id));
+  log_.ReadSegments(keys, [this, peer, message = std::move(message)](
+                              std::vector<wire::Segment> segments) mutable {
+    for (wire::Segment& segment : segments) {
+      *message.mutable_log_reply()->add_segments() = std::move(segment);
+      if (message.ByteSizeLong() >= kTargetReplyBytes) break;
+    }
+    environment_.Send(peer, message);
+  });
+}
+
+void LogRepairer::HandleReply(const wire::LogReply& reply) {
+  for (const std::string& page : reply.applied_batch_table_pages())
+    log_.AddAppliedBatchTablePage(page);
+  if (reply.has_applied_batch_table()) log_.InstallAppliedBatchTable(reply.applied_batch_table());
+  for (const wire::Record& record : reply.records()) log_.AddRecord(record);
+  for (const wire::Segment& segment : reply.segments()) log_.AddSegment(segment, std::nullopt);
+  is_source_useful_ = reply.ByteSizeLong() != 0;
+  next_check_time_ = environment_.GetTime() + (is_source_useful_ ? 0ms : kCheckInterval);
+}
+
+TimePoint LogRepairer::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (now < next_check_time_) return next_check_time_;
+  next_check_time_ = now + kCheckInterval;
+  wire::Envelope message;
+  *message.mutable_log_request() = log_.ListMissing();
+  const bool is_incomplete = message.log_request().ByteSizeLong() != 0;
+  // A hole that has only just appeared is usually a message that is still on its way.
+  if (!std::exchange(was_incomplete_, is_incomplete) || !is_incomplete) return next_check_time_;
+
+  const runtime::Topology& topology = environment_.topology();
+  if (!is_source_useful_) ++source_index_;
+  for (uint32_t count = 0; count < topology.controller_count; ++count, ++source_index_) {
+    const NodeId source = topology.GetController(source_index_ % topology.controller_count);
+    if (source == environment_.self() || !peers_.IsLogAvailable(source)) continue;
+    environment_.Send(source, message);
+    is_source_useful_ = false;
+    next_check_time_ = now + kReplyTimeout;
+    break;
+  }
+  return next_check_time_;
+}
+
+}  // namespace neurocut::replication

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replication/log_replica.h"
+#include "replication/peer_tracker.h"
+
+namespace neurocut::replication {
+
+// Fills the holes in this controller's log from its peers, and serves their requests. One mechanism
+// covers lost messages, damaged blocks, old disks and empty disks.
+class LogRepairer {
+ public:
+  // The arguments must outlive this object.
+  LogRepairer(runtime::Environment& environment, LogReplica& log, const PeerTracker& peers)
+      : environment_(environment), log_(log), peers_(peers) {}
+
+  void HandleRequest(NodeId peer, const wire::LogRequest& request);
+  void HandleReply(const wire::LogReply& reply);
+  TimePoint Advance();
+
+ private:
+  runtime::Environment& environment_;
+  LogReplica& log_;
+  const PeerTracker& peers_;
+  uint32_t source_index_ = 0;
+  bool was_incomplete_ = false;
+  bool is_source_useful_ = true;
+  TimePoint next_check_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::replication

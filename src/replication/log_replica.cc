@@ -1,0 +1,351 @@
+#include "replication/log_replica.h"
+
+#include <algorithm>
+
+#include "replication/lineage.h"
+
+namespace neurocut::replication {
+namespace {
+
+constexpr uint64_t kMaxQueuedBytes = 256 << 20;
+constexpr int kMaxRequestedRecords = 512;
+constexpr int kMaxRequestedSegments = 32;
+
+Status CheckArithmeticVersion(const wire::Record& record) {
+  if (record.arithmetic_version() == model::kArithmeticVersion) return OkStatus();
+  return MakeError(StatusCode::kUnimplemented,
+                   "version {} uses arithmetic version {}; this build has {}", record.version(),
+                   record.arithmetic_version(), model::kArithmeticVersion);
+}
+
+}  // namespace
+
+LogReplica::LogReplica(runtime::Environment& environment, runtime::Directory& directory,
+                       AppliedBatchTable initial_applied_batch_table)
+    : environment_(environment),
+      files_(directory),
+      initial_version_(initial_applied_batch_table.version()),
+      applied_batch_table_(std::move(initial_applied_batch_table)),
+      stored_applied_batch_table_version_(initial_version_) {
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite, [this] { return files_.Open(); },
+      [this](StatusOr<storage::LogContents> contents) {
+        if (!contents.ok()) return environment_.Halt(contents.status());
+        Load(*std::move(contents));
+      });
+}
+
+void LogReplica::Load(storage::LogContents contents) {
+  for (const std::string& report : contents.damage_reports) {
+    environment_.Log(runtime::Severity::kWarning,
+                     report + "; peers will supply whatever is missing");
+  }
+  if (contents.applied_batch_table) {
+    InstallAppliedBatchTable(*contents.applied_batch_table);
+    stored_applied_batch_table_version_ = applied_batch_table_.version();
+  }
+  for (wire::Record& record : contents.records) {
+    if (Status status = CheckArithmeticVersion(record); !status.ok()) {
+      return environment_.Halt(status);
+    }
+    const Version version(record.version());
+    const uint64_t hash = HashRecord(record);
+    records_[version] = {std::move(record), hash, true};
+  }
+  for (auto& [header, location] : contents.segments) {
+    const runtime::SegmentKey key = runtime::GetSegmentKey(header);
+    segments_[key] = {.header = std::move(header), .location = location};
+  }
+  is_open_ = true;
+  AdvanceAppliedBatchTable();
+}
+
+const wire::Record* LogReplica::head() const {
+  return records_.empty() ? nullptr : &records_.rbegin()->second.record;
+}
+
+const wire::Record* LogReplica::FindRecord(Version version) const {
+  const auto found = records_.find(version);
+  return found == records_.end() ? nullptr : &found->second.record;
+}
+
+std::optional<uint64_t> LogReplica::FindHash(Version version) const {
+  const auto found = records_.find(version);
+  return found == records_.end() ? std::nullopt : std::optional(found->second.hash);
+}
+
+Version LogReplica::GetOldestNeededVersion() const {
+  return records_.empty() ? initial_version_ : Version(head()->previous_checkpoint().version());
+}
+
+Version LogReplica::GetOldestKeptVersion() const {
+  return std::min(GetOldestNeededVersion(), stored_applied_batch_table_version_);
+}
+
+void LogReplica::AddRecord(const wire::Record& record) {
+  const Version version(record.version());
+  if (version < GetOldestKeptVersion()) return;
+  const uint64_t hash = HashRecord(record);
+  const auto same = records_.find(version);
+  const auto previous = records_.find(Version(version.value() - 1));
+  const wire::Record* next = FindRecord(version.GetNext());
+  if ((same != records_.end() && same->second.hash != hash) ||
+      (previous != records_.end() && previous->second.hash != record.previous_record_hash()) ||
+      (next != nullptr && next->previous_record_hash() != hash)) {
+    return environment_.Halt(MakeError(
+        StatusCode::kDataLoss,
+        "the history has forked at version {}: a record contradicts this controller's log",
+        record.version()));
+  }
+  if (same != records_.end()) return;
+  if (Status status = CheckArithmeticVersion(record); !status.ok())
+    return environment_.Halt(status);
+  records_[version] = {record, hash};
+  QueueBlock(storage::BlockType::kRecord, version, record.SerializeAsString(), {});
+  AdvanceAppliedBatchTable();
+}
+
+void LogReplica::AddSegment(const wire::Segment& segment, std::optional<NodeId> proposer) {
+  const Version version(segment.version());
+  if (version < GetOldestKeptVersion()) return;
+  const runtime::SegmentKey key = runtime::GetSegmentKey(segment);
+  const auto [found, is_new] = segments_.try_emplace(key);
+  SegmentEntry& entry = found->second;
+  if (is_new) entry.header = storage::CopyWithoutRows(segment);
+  if (proposer) entry.proposer = proposer;
+  if (entry.location) {
+    if (proposer) ReportStored(key, *proposer);
+  } else if (!entry.is_queued && queued_byte_count_ < kMaxQueuedBytes) {
+    entry.is_queued = true;
+    QueueBlock(storage::BlockType::kSegment, version, segment.SerializeAsString(), key);
+  }
+  AdvanceAppliedBatchTable();
+}
+
+void LogReplica::AddAppliedBatchTablePage(std::string_view bytes) {
+  if (applied_batch_table_.version() >= GetOldestNeededVersion()) return;
+  const auto page = AppliedBatchTablePage::FromBytes(bytes);
+  if (!page.ok()) return environment_.Log(runtime::Severity::kWarning, GetMessage(page.status()));
+  received_pages_.emplace((*page)->hash(), *page);
+}
+
+AppliedBatchTablePagesByHash LogReplica::ListKnownPages() const {
+  AppliedBatchTablePagesByHash pages = received_pages_;
+  for (const auto& page : applied_batch_table_.pages()) pages.emplace(page->hash(), page);
+  return pages;
+}
+
+void LogReplica::InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot) {
+  if (Version(snapshot.version()) <= applied_batch_table_.version()) return;
+  StatusOr<AppliedBatchTable> applied_batch_table =
+      AppliedBatchTable::FromSnapshot(snapshot, ListKnownPages());
+  if (!applied_batch_table.ok())
+    return environment_.Log(runtime::Severity::kWarning, GetMessage(applied_batch_table.status()));
+  applied_batch_table_ = *std::move(applied_batch_table);
+  received_pages_.clear();
+  stored_page_count_ = 0;
+  AdvanceAppliedBatchTable();
+}
+
+void LogReplica::AdvanceAppliedBatchTable() {
+  while (const wire::Record* record = FindRecord(applied_batch_table_.version().GetNext())) {
+    std::vector<const wire::Segment*> headers;
+    for (const wire::SegmentReference& reference : record->segments()) {
+      const auto found = segments_.find(runtime::GetSegmentKey(reference));
+      if (found == segments_.end()) return;
+      headers.push_back(&found->second.header);
+    }
+    applied_batch_table_.ApplyRecord(*record, headers);
+  }
+}
+
+void LogReplica::QueueBlock(storage::BlockType type, Version version, std::string payload,
+                            runtime::SegmentKey key) {
+  queued_byte_count_ += payload.size();
+  queued_blocks_.push_back({type, version, std::move(payload)});
+  queued_keys_.push_back(key);
+}
+
+void LogReplica::Advance() {
+  if (!is_writing_ && !queued_blocks_.empty()) WriteQueuedBlocks();
+  StoreAppliedBatchTableAndTrim();
+  AdvanceDurableVersion();
+}
+
+void LogReplica::WriteQueuedBlocks() {
+  is_writing_ = true;
+  queued_byte_count_ = 0;
+  auto blocks = std::make_shared<std::vector<storage::LogBlock>>(std::exchange(queued_blocks_, {}));
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [this, blocks] { return files_.Append(*blocks); },
+      [this, blocks, keys = std::exchange(queued_keys_, {})](
+          StatusOr<std::vector<storage::LogLocation>> locations) {
+        if (!locations.ok()) {
+          return environment_.Halt(AddContext(locations.status(), "cannot write the training log"));
+        }
+        is_writing_ = false;
+        for (size_t index = 0; index < blocks->size(); ++index) {
+          const storage::LogBlock& block = (*blocks)[index];
+          if (block.type == storage::BlockType::kSegment) {
+            MarkSegmentDurable(keys[index], (*locations)[index]);
+          } else if (const auto found = records_.find(block.version); found != records_.end()) {
+            found->second.is_durable = true;
+          }
+        }
+      });
+}
+
+void LogReplica::MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocation location) {
+  const auto found = segments_.find(key);
+  if (found == segments_.end()) return;
+  found->second.is_queued = false;
+  found->second.location = location;
+  if (found->second.proposer) ReportStored(key, *found->second.proposer);
+}
+
+void LogReplica::ReportStored(runtime::SegmentKey key, NodeId proposer) {
+  wire::Envelope message;
+  runtime::SetSegmentKey(*message.mutable_segment_stored(), key);
+  environment_.Send(proposer, message);
+}
+
+void LogReplica::AdvanceDurableVersion() {
+  const Version oldest = GetOldestKeptVersion();
+  // Replay starts after the oldest record, so that record's own segments are not needed.
+  if (!durable_version_ || *durable_version_ < oldest) {
+    const auto first = records_.find(oldest);
+    if (first == records_.end() || !first->second.is_durable) return;
+    durable_version_ = oldest;
+  }
+  const auto is_durable = [this](const wire::SegmentReference& reference) {
+    const auto found = segments_.find(runtime::GetSegmentKey(reference));
+    return found != segments_.end() && found->second.location.has_value();
+  };
+  for (auto next = records_.upper_bound(*durable_version_);
+       next != records_.end() && next->first == durable_version_->GetNext() &&
+       next->second.is_durable && std::ranges::all_of(next->second.record.segments(), is_durable);
+       ++next) {
+    durable_version_ = next->first;
+  }
+}
+
+void LogReplica::StoreNextAppliedBatchTableFile() {
+  const auto start_write = [this](auto write, auto on_stored) {
+    is_storing_applied_batch_table_ = true;
+    runtime::RunJobWithResult(
+        environment_, runtime::JobQueue::kDiskWrite, std::move(write),
+        [this, on_stored](const Status& status) {
+          if (!status.ok()) return environment_.Halt(AddContext(status, "cannot store the ledger"));
+          is_storing_applied_batch_table_ = false;
+          on_stored();
+        });
+  };
+  if (stored_page_count_ < applied_batch_table_.pages().size()) {
+    const auto& page = applied_batch_table_.pages()[stored_page_count_++];
+    return start_write([this, page] { return files_.StoreAppliedBatchTablePage(page->bytes()); },
+                       [] {});
+  }
+  const Version needed = GetOldestNeededVersion();
+  if (stored_applied_batch_table_version_ < needed && needed <= applied_batch_table_.version()) {
+    start_write(
+        [this, snapshot = applied_batch_table_.MakeSnapshot()] {
+          return files_.StoreAppliedBatchTable(snapshot);
+        },
+        [this, version = applied_batch_table_.version()] {
+          stored_applied_batch_table_version_ = version;
+        });
+  }
+}
+
+void LogReplica::StoreAppliedBatchTableAndTrim() {
+  if (!is_storing_applied_batch_table_) StoreNextAppliedBatchTableFile();
+  // The record that permits the trim must be on this disk first, or a restart would not know of it.
+  const Version oldest = GetOldestKeptVersion();
+  if (oldest <= trimmed_version_ || !durable_version_) return;
+  const wire::Record* durable_record = FindRecord(*durable_version_);
+  if (durable_record == nullptr ||
+      Version(durable_record->previous_checkpoint().version()) < oldest) {
+    return;
+  }
+  trimmed_version_ = oldest;
+  records_.erase(records_.begin(), records_.lower_bound(oldest));
+  std::erase_if(segments_, [oldest](const auto& entry) {
+    return Version(entry.second.header.version()) < oldest;
+  });
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [this, oldest] { return files_.RemoveBefore(oldest); },
+      [this](const Status& status) {
+        if (!status.ok()) environment_.Halt(AddContext(status, "cannot trim the training log"));
+      });
+}
+
+void LogReplica::ReadSegments(const std::vector<runtime::SegmentKey>& keys,
+                              SegmentHandler on_done) {
+  using Read = std::pair<runtime::SegmentKey, StatusOr<wire::Segment>>;
+  std::vector<std::pair<runtime::SegmentKey, storage::LogLocation>> locations;
+  for (const runtime::SegmentKey& key : keys) {
+    const auto found = segments_.find(key);
+    if (found != segments_.end() && found->second.location) {
+      locations.emplace_back(key, *found->second.location);
+    }
+  }
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskRead,
+      [this, locations = std::move(locations)] {
+        std::vector<Read> reads;
+        reads.reserve(locations.size());
+        for (const auto& [key, location] : locations) {
+          reads.emplace_back(key, files_.ReadSegment(location));
+        }
+        return reads;
+      },
+      [this, on_done = std::move(on_done)](std::vector<Read> reads) mutable {
+        std::vector<wire::Segment> segments;
+        for (auto& [key, segment] : reads) {
+          if (segment.ok() && runtime::GetSegmentKey(*segment) == key) {
+            segments.push_back(*std::move(segment));
+          } else if (const auto found = segments_.find(key); found != segments_.end()) {
+            environment_.Log(
+                runtime::Severity::kWarning,
+                fmt::format("cannot read a log segment: {}", GetMessage(segment.status())));
+            found->second.location.reset();
+            durable_version_.reset();
+          }
+        }
+        on_done(std::move(segments));
+      });
+}
+
+wire::LogRequest LogReplica::ListMissing() const {
+  wire::LogRequest request;
+  if (records_.empty()) return request;
+  // Peers may have trimmed what lies before `needed`, so an applied batch table that is older is
+  // replaced.
+  const Version needed = GetOldestNeededVersion();
+  if (applied_batch_table_.version() < needed) {
+    request.set_min_applied_batch_table_version(needed.value());
+    for (const auto& [hash, page] : ListKnownPages()) request.add_known_page_hashes(hash);
+  }
+  for (Version version = std::max(needed, durable_version_.value_or(needed));
+       version <= records_.rbegin()->first && request.versions_size() < kMaxRequestedRecords &&
+       request.segments_size() < kMaxRequestedSegments;
+       version = version.GetNext()) {
+    const wire::Record* record = FindRecord(version);
+    if (record == nullptr) {
+      request.add_versions(version.value());
+      continue;
+    }
+    if (version == needed) continue;
+    for (const wire::SegmentReference& reference : record->segments()) {
+      const auto found = segments_.find(runtime::GetSegmentKey(reference));
+      if (found == segments_.end() || !(found->second.location || found->second.is_queued)) {
+        runtime::SetSegmentKey(*request.add_segments(), runtime::GetSegmentKey(reference));
+      }
+    }
+  }
+  return request;
+}
+
+}  // namespace neurocut::replication

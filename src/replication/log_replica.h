@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "replication/applied_batch_table.h"
+#include "runtime/environment.h"
+#include "runtime/identifiers.h"
+#include "storage/log_files.h"
+
+namespace neurocut::replication {
+
+// One controller's copy of the training log, and the applied batch table that follows from it.
+//
+// Every record has been committed, so records may arrive from anyone, in any order, and none is
+// ever withdrawn. The copy may have holes; LogRepairer fills them. A failed write halts the node.
+class LogReplica {
+ public:
+  using SegmentHandler = std::move_only_function<void(std::vector<wire::Segment>)>;
+
+  // The reference arguments must outlive this object.
+  LogReplica(runtime::Environment& environment, runtime::Directory& directory,
+             AppliedBatchTable initial_applied_batch_table);
+
+  // The other methods may be called only once the files have been read.
+  bool is_open() const { return is_open_; }
+  // The newest known record, or nullptr.
+  const wire::Record* head() const;
+  const wire::Record* FindRecord(Version version) const;
+  std::optional<uint64_t> FindHash(Version version) const;
+  const AppliedBatchTable& applied_batch_table() const { return applied_batch_table_; }
+  // The disk alone suffices to recover the applied batch table and to replay up to this version.
+  std::optional<Version> durable_version() const { return durable_version_; }
+
+  // Halts the node if `record` contradicts a known one.
+  void AddRecord(const wire::Record& record);
+  // Tells `proposer`, if any, once the segment is durable. May drop it while the disk lags.
+  void AddSegment(const wire::Segment& segment, std::optional<NodeId> proposer);
+  // Keeps the page for a later InstallAppliedBatchTable.
+  void AddAppliedBatchTablePage(std::string_view bytes);
+  void InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot);
+
+  // Passes on, in order, those of `keys` that are on the disk and intact. A damaged one becomes a
+  // hole.
+  void ReadSegments(const std::vector<runtime::SegmentKey>& keys, SegmentHandler on_done);
+  // The first few things that are needed and missing.
+  wire::LogRequest ListMissing() const;
+
+  void Advance();
+
+ private:
+  struct RecordEntry {
+    wire::Record record;
+    uint64_t hash = 0;
+    bool is_durable = false;
+  };
+  struct SegmentEntry {
+    wire::Segment header;  // Without rows.
+    bool is_queued = false;
+    std::optional<storage::LogLocation> location;  // Present once it is durable.
+    std::optional<NodeId> proposer;
+  };
+
+  void Load(storage::LogContents contents);
+  // Replay needs the log from here on.
+  Version GetOldestNeededVersion() const;
+  // The copy is kept from here on, which also covers the stored applied batch table.
+  Version GetOldestKeptVersion() const;
+  void QueueBlock(storage::BlockType type, Version version, std::string payload,
+                  runtime::SegmentKey key);
+  void WriteQueuedBlocks();
+  void MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocation location);
+  void ReportStored(runtime::SegmentKey key, NodeId proposer);
+  void AdvanceAppliedBatchTable();
+  void AdvanceDurableVersion();
+  AppliedBatchTablePagesByHash ListKnownPages() const;
+  // Writes one file, so that log blocks do not wait long: a page, or else a due snapshot.
+  void StoreNextAppliedBatchTableFile();
+  void StoreAppliedBatchTableAndTrim();
+
+  runtime::Environment& environment_;
+  storage::LogFiles files_;  // Used by disk jobs only.
+  const Version initial_version_;
+  bool is_open_ = false;
+  std::map<Version, RecordEntry> records_;
+  std::map<runtime::SegmentKey, SegmentEntry> segments_;
+  AppliedBatchTable applied_batch_table_;
+  Version stored_applied_batch_table_version_;
+  size_t stored_page_count_ =
+      0;  // The first pages of applied_batch_table_; the last may be in progress.
+  AppliedBatchTablePagesByHash received_pages_;
+  bool is_storing_applied_batch_table_ = false;
+  Version trimmed_version_;
+  std::optional<Version> durable_version_;
+
+  std::vector<storage::LogBlock> queued_blocks_;
+  std::vector<runtime::SegmentKey> queued_keys_;  // One for each block; used for segments only.
+  uint64_t queued_byte_count_ = 0;
+  bool is_writing_ = false;
+};
+
+}  // namespace neurocut::replication

@@ -1,0 +1,89 @@
+#include "replication/peer_tracker.h"
+
+#include <algorithm>
+
+#include "runtime/server_set.h"
+
+namespace neurocut::replication {
+namespace {
+
+constexpr Duration kPeerTimeout = 500ms;
+constexpr Duration kStabilityWindow = 10s;
+
+}  // namespace
+
+PeerTracker::PeerTracker(runtime::Environment& environment)
+    : environment_(environment),
+      peers_(environment.topology().controller_count + environment.topology().gateway_count) {}
+
+void PeerTracker::ObserveHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat) {
+  Peer& peer = peers_[GetIndex(controller)];
+  // The silence before a restart says nothing about the link.
+  if (peer.heartbeat.timestamp().incarnation() == heartbeat.timestamp().incarnation()) {
+    if (peer.heartbeat.timestamp().time_ns() > heartbeat.timestamp().time_ns()) return;
+    if (!IsAlive(controller)) peer.last_timeout_end_time = environment_.GetTime();
+  }
+  if (heartbeat.failures().is_disk_stalled()) peer.last_timeout_end_time = environment_.GetTime();
+  peer.last_message_time = environment_.GetTime();
+  peer.heartbeat = heartbeat;
+}
+
+void PeerTracker::ObserveGateway(NodeId gateway) {
+  peers_[GetIndex(gateway)].last_message_time = environment_.GetTime();
+}
+
+bool PeerTracker::IsAlive(NodeId node) const {
+  return environment_.GetTime() - peers_[GetIndex(node)].last_message_time < kPeerTimeout;
+}
+
+bool PeerTracker::IsMajorityAlive() const {
+  return HasHeardMajorityAfter(environment_.GetTime() - kPeerTimeout);
+}
+
+bool PeerTracker::HasHeardMajorityAfter(TimePoint time) const {
+  const runtime::Topology& topology = environment_.topology();
+  return std::ranges::count_if(topology.ListControllers(), [&](NodeId controller) {
+           return peers_[GetIndex(controller)].last_message_time > time;
+         }) >= topology.majority();
+}
+
+bool PeerTracker::IsLogAvailable(NodeId controller) const {
+  const wire::FailureReport& failures = GetHeartbeat(controller).failures();
+  return IsAlive(controller) && !failures.is_disk_stalled() &&
+         !runtime::ServerSet(failures.unreachable_nodes()).Contains(environment_.self());
+}
+
+bool PeerTracker::HasLogMajoritySince(TimePoint time) const {
+  const runtime::Topology& topology = environment_.topology();
+  const auto is_available = [&](NodeId controller) {
+    return IsLogAvailable(controller) && peers_[GetIndex(controller)].last_timeout_end_time < time;
+  };
+  return is_available(environment_.self()) &&
+         std::ranges::count_if(topology.ListControllers(), is_available) >= topology.majority();
+}
+
+bool PeerTracker::HasStableLogMajority() const {
+  return HasLogMajoritySince(environment_.GetTime() - kStabilityWindow);
+}
+
+std::optional<Version> PeerTracker::GetDurableVersion(NodeId controller) const {
+  const wire::Heartbeat& heartbeat = GetHeartbeat(controller);
+  if (!heartbeat.has_durable_version()) return std::nullopt;
+  return Version(heartbeat.durable_version());
+}
+
+bool PeerTracker::IsPublished(Version version) const {
+  return std::ranges::count_if(peers_, [version](const Peer& peer) {
+           return peer.heartbeat.has_durable_version() &&
+                  Version(peer.heartbeat.durable_version()) >= version;
+         }) >= environment_.topology().majority();
+}
+
+void PeerTracker::CopyTimestamps(wire::Record& record) const {
+  record.clear_timestamps();
+  for (uint32_t index = 0; index < environment_.topology().controller_count; ++index) {
+    *record.add_timestamps() = peers_[index].heartbeat.timestamp();
+  }
+}
+
+}  // namespace neurocut::replication

@@ -1,0 +1,108 @@
+#include "replication/query_runner.h"
+
+#include <algorithm>
+
+namespace neurocut::replication {
+namespace {
+
+constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kProducerTimeout = 2s;
+constexpr Duration kResendInterval = 100ms;
+// Controllers answer on the thread that commits steps.
+constexpr ptrdiff_t kMaxProducerQueriesInFlight = 8;
+
+}  // namespace
+
+void QueryRunner::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) {
+  const uint64_t request_id = environment_.DrawRandomBits();
+  Query& query = queries_[request_id];
+  query.message.mutable_report_query()->set_request_id(request_id);
+  query.read_id = versions_.StartRead();
+  query.deadline = environment_.GetTime() + kStatusTimeout;
+  query.on_done = [on_reply = std::move(on_reply)](std::optional<VersionSnapshot> version,
+                                                   std::optional<wire::QueryReply> answer) mutable {
+    runtime::StatusReply reply;
+    if (version) {
+      reply.current = version->current;
+      reply.digest = version->record->digest();
+      reply.applied_rows = version->record->applied_rows();
+    }
+    if (answer) reply.report = std::move(*answer->mutable_report());
+    on_reply(std::move(reply));
+  };
+}
+
+void QueryRunner::GetProducer(std::string producer_id,
+                              runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
+  Query& query = queued_producer_queries_.emplace_back();
+  query.message.mutable_producer_query()->set_request_id(environment_.DrawRandomBits());
+  query.message.mutable_producer_query()->set_producer_id(std::move(producer_id));
+  query.deadline = environment_.GetTime() + kProducerTimeout;
+  query.on_done = [on_reply = std::move(on_reply)](const std::optional<VersionSnapshot>& version,
+                                                   std::optional<wire::QueryReply> answer) mutable {
+    if (!answer || !version) {
+      return on_reply(absl::UnavailableError("no majority of controllers answered in time"));
+    }
+    const auto& ranges = answer->producer().ranges();
+    on_reply(runtime::ProducerReply{Version(answer->applied_batch_table_version()),
+                                    {ranges.begin(), ranges.end()},
+                                    answer->producer().metadata()});
+  };
+  StartQueuedQueries();
+}
+
+bool QueryRunner::StartQueuedQueries() {
+  if (queued_producer_queries_.empty()) return false;
+  const ptrdiff_t in_flight_count = std::ranges::count_if(
+      queries_, [](const auto& entry) { return entry.second.message.has_producer_query(); });
+  const ptrdiff_t start_count =
+      std::min(kMaxProducerQueriesInFlight - in_flight_count, std::ssize(queued_producer_queries_));
+  for (ptrdiff_t index = 0; index < start_count; ++index) {
+    Query& query = queued_producer_queries_.front();
+    query.read_id = versions_.StartRead();
+    const uint64_t request_id = query.message.producer_query().request_id();
+    queries_.emplace(request_id, std::move(query));
+    queued_producer_queries_.pop_front();
+  }
+  return start_count > 0;
+}
+
+void QueryRunner::HandleReply(wire::QueryReply& reply) {
+  const auto found = queries_.find(reply.request_id());
+  if (found != queries_.end()) found->second.reply = std::move(reply);
+}
+
+TimePoint QueryRunner::Advance() {
+  const TimePoint now = environment_.GetTime();
+  TimePoint deadline = kDistantFuture;
+  for (auto entry = queries_.begin(); entry != queries_.end();) {
+    Query& query = entry->second;
+    if (!query.version && versions_.IsComplete(query.read_id)) query.version = versions_.snapshot();
+    if (query.version && query.reply &&
+        query.version->record->version() < query.reply->applied_batch_table_version()) {
+      // A client may see a version only once a majority of controllers holds it.
+      query.version.reset();
+      query.read_id = versions_.StartRead();
+    }
+    if ((query.version && query.reply) || now >= query.deadline) {
+      query.on_done(std::move(query.version), std::move(query.reply));
+      entry = queries_.erase(entry);
+      continue;
+    }
+    ++entry;
+    deadline = std::min(deadline, query.deadline);
+    if (query.reply || (query.message.has_producer_query() && !query.version)) continue;
+    if (now >= query.send_time + kResendInterval) {
+      if (query.message.has_producer_query()) {
+        query.message.mutable_producer_query()->set_min_version(query.version->record->version());
+      }
+      // Only a controller that can answer does.
+      environment_.Multicast(environment_.topology().ListControllers(), query.message);
+      query.send_time = now;
+    }
+    deadline = std::min(deadline, query.send_time + kResendInterval);
+  }
+  return StartQueuedQueries() ? now : deadline;
+}
+
+}  // namespace neurocut::replication

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/view_policy.h"
+#include "runtime/environment.h"
+
+namespace neurocut::replication {
+
+// What each server and gateway last told this controller about its links, its disk and its data.
+// Every controller has one, so each can tell how well it would coordinate.
+class ReportTable {
+ public:
+  // `environment` must outlive this object.
+  explicit ReportTable(runtime::Environment& environment);
+
+  void ObserveServerStatus(NodeId server, const wire::ServerStatus& status);
+  void ObserveVersionRead(NodeId gateway, const wire::VersionRead& read);
+
+  const LinkGraph& links() const { return links_; }
+  // Since the node's last report, or else since this table was created.
+  Duration GetSilenceDuration(NodeId node) const;
+  bool IsReporting(NodeId node) const;
+  // Whether the node has reported without a recent gap. Only then does its silence toward a peer
+  // show a broken link, and not a pause or a restart.
+  bool IsReportingSteadily(NodeId node) const;
+  // Whether the server is reporting and holds `state`. One in the view may still report its base.
+  bool HoldsState(NodeId server, const wire::StateId& state, const runtime::ServerSet& view) const;
+  // For each partition, the reporting servers that can read its checkpoint of `state`.
+  std::vector<std::vector<NodeId>> ListCheckpointReplicas(const wire::StateId& state) const;
+
+ private:
+  struct Entry {
+    wire::Timestamp timestamp;
+    TimePoint report_time;
+    TimePoint gap_end_time;
+    bool is_disk_stalled = false;
+    std::optional<wire::StateId> state;
+    bool has_missing_state = false;
+    google::protobuf::RepeatedPtrField<wire::HeldCheckpoint> checkpoints;
+  };
+
+  // Returns false, with no effect, if a later report has arrived.
+  bool ObserveReport(NodeId node, const wire::Timestamp& timestamp,
+                     const wire::FailureReport& report);
+
+  runtime::Environment& environment_;
+  // A node must be silent for at least this long before a peer finds it unreachable.
+  const Duration min_gap_;
+  std::vector<Entry> entries_;  // By node id.
+  LinkGraph links_;
+};
+
+}  // namespace neurocut::replication

@@ -1,0 +1,283 @@
+#include "roles/controller_node.h"
+
+#include <algorithm>
+
+#include "replication/lineage.h"
+
+namespace neurocut::roles {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 25ms;
+
+}  // namespace
+
+ControllerNode::ControllerNode(
+    runtime::Environment& environment, const model::ModelSettings& settings,
+    runtime::Directory& log, runtime::ConsensusRegister& consensus, ControllerOptions options,
+    std::optional<replication::AppliedBatchTable> initial_applied_batch_table)
+    : environment_(environment),
+      settings_(settings),
+      options_(options),
+      clock_(environment_),
+      log_(environment_, log,
+           std::move(initial_applied_batch_table)
+               .value_or(replication::AppliedBatchTable(settings.initial_version))),
+      peers_(environment_),
+      reports_(environment_),
+      connectivity_(environment_, peers_, reports_),
+      repairer_(environment_, log_, peers_),
+      election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
+      history_(environment_, consensus, log_) {}
+
+void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
+  UpdateRole();
+  if (message.has_server_status()) reports_.ObserveServerStatus(sender, message.server_status());
+  if (message.has_version_read()) reports_.ObserveVersionRead(sender, message.version_read());
+  const bool is_in_history = CheckHistory(sender, message);
+  if (!history_.status().ok()) return SendHistoryError(sender, message);
+  switch (message.body_case()) {
+    case wire::Envelope::kHeartbeat:
+      if (environment_.topology().GetRole(sender) != runtime::Role::kController) return;
+      peers_.ObserveHeartbeat(sender, message.heartbeat());
+      election_.ObserveHeartbeat(message.heartbeat());
+      if (message.heartbeat().has_head()) log_.AddRecord(message.heartbeat().head());
+      return;
+    case wire::Envelope::kSegment:
+      return log_.AddSegment(message.segment(), sender);
+    case wire::Envelope::kLogRequest:
+      return repairer_.HandleRequest(sender, message.log_request());
+    case wire::Envelope::kLogReply:
+      return repairer_.HandleReply(message.log_reply());
+    case wire::Envelope::kVersionRead:
+      return HandleVersionRead(sender, message.version_read());
+    case wire::Envelope::kExportRequest:
+      if (message.export_request().action() == wire::ExportRequest::READ_LEDGER_PAGE) {
+        return HandleAppliedBatchTablePageRead(sender, message.export_request());
+      }
+      return HandleExportStart(sender, message.export_request());
+    case wire::Envelope::kProducerQuery:
+      return HandleProducerQuery(sender, message.producer_query());
+    default:
+      return coordinator_ && is_in_history ? coordinator_->HandleMessage(sender, message)
+                                           : Redirect(sender, message);
+  }
+}
+
+void ControllerNode::HandleLinkFailure(NodeId peer) {
+  if (coordinator_) coordinator_->HandleLinkFailure(peer);
+}
+
+// Returns false if the message shows that its sender has seen a commit that the log lacks.
+bool ControllerNode::CheckHistory(NodeId sender, const wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kServerStatus:
+      return history_.CheckServer(sender, message.server_status());
+    case wire::Envelope::kVersionRead:
+      return history_.CheckGateway(sender, message.version_read().seen_record());
+    case wire::Envelope::kSubmissions:
+      return history_.CheckGateway(sender, message.submissions().seen_record());
+    case wire::Envelope::kHeartbeat:
+      history_.CheckController(sender, message.heartbeat());
+      return history_.status().ok();
+    default:
+      return true;
+  }
+}
+
+// The process keeps running, so that clients and operators get the error instead of a timeout.
+void ControllerNode::SendHistoryError(NodeId sender, const wire::Envelope& request) {
+  const std::string error(GetMessage(history_.status()));
+  wire::Envelope message;
+  if (request.has_version_read()) {
+    *message.mutable_version_reply()->mutable_timestamp() = request.version_read().timestamp();
+    message.mutable_version_reply()->set_history_error(error);
+    return environment_.Send(sender, message);
+  }
+  if (!request.has_report_query()) return;
+  message.mutable_query_reply()->set_request_id(request.report_query().request_id());
+  wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
+  report.set_coordinator(election_.locator().coordinator().value());
+  report.set_epoch(election_.locator().epoch().value());
+  report.set_phase("blocked");
+  report.set_detail(error);
+  report.set_has_user_batches(log_.applied_batch_table().has_user_batches());
+  for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
+    wire::NodeReport& entry = *report.add_nodes();
+    entry.set_node(node.value());
+    if (node == environment_.self() || history_.IsReporting(node)) {
+      entry.set_health(wire::NodeReport::LOADING);
+    }
+  }
+  environment_.Send(sender, message);
+}
+
+// Returns kDistantPast unless the head is known to have been committed after this process started.
+TimePoint ControllerNode::UpdateHeadCommitTime() {
+  if (const wire::Record* head = log_.head()) {
+    for (const wire::Timestamp& timestamp : head->timestamps()) {
+      head_committed_after_ = std::max(head_committed_after_, clock_.GetTimestampTime(timestamp));
+    }
+  }
+  return head_committed_after_;
+}
+
+void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& read) {
+  if (environment_.topology().GetRole(gateway) != runtime::Role::kGateway) return;
+  peers_.ObserveGateway(gateway);
+  // A lost record must not enter the log, which lacks its segments. The successor of a head from
+  // before this process's start may be one.
+  if (read.has_write_back() && UpdateHeadCommitTime() != kDistantPast &&
+      !replication::HaveDiverged(*log_.head(), read.write_back())) {
+    log_.AddRecord(read.write_back());
+  }
+  // Until then, this controller may know less than it told gateways before its restart.
+  if (!history_.is_confirmed()) return;
+  wire::Envelope message;
+  wire::VersionReply& reply = *message.mutable_version_reply();
+  *reply.mutable_timestamp() = read.timestamp();
+  reply.set_sequence(read.sequence());
+  *reply.mutable_hint() = election_.locator().MakeHint();
+  if (const wire::Record* head = log_.head()) {
+    *reply.mutable_head() = *head;
+    if (const TimePoint commit_time = UpdateHeadCommitTime(); commit_time != kDistantPast) {
+      reply.set_age_ns((environment_.GetTime() - commit_time).count());
+    }
+  }
+  environment_.Send(gateway, message);
+}
+
+void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query) {
+  if (log_.applied_batch_table().version() < Version(query.min_version())) return;
+  wire::Envelope message;
+  message.mutable_query_reply()->set_request_id(query.request_id());
+  message.mutable_query_reply()->set_applied_batch_table_version(
+      log_.applied_batch_table().version().value());
+  *message.mutable_query_reply()->mutable_producer() =
+      log_.applied_batch_table().GetProducer(query.producer_id());
+  environment_.Send(gateway, message);
+}
+
+// The applied batch table selects the exported version, because it cannot be read at an earlier
+// one.
+void ControllerNode::HandleExportStart(NodeId gateway, const wire::ExportRequest& request) {
+  const wire::Record* record = log_.FindRecord(log_.applied_batch_table().version());
+  if (record == nullptr || record->version() < request.min_version()) return;
+  wire::Envelope message;
+  wire::ExportReply& reply = *message.mutable_export_reply();
+  reply.set_request_id(request.request_id());
+  *reply.mutable_record() = *record;
+  *reply.mutable_applied_batch_table() = log_.applied_batch_table().MakeSnapshot();
+  environment_.Send(gateway, message);
+}
+
+void ControllerNode::HandleAppliedBatchTablePageRead(NodeId gateway,
+                                                     const wire::ExportRequest& request) {
+  const auto& pages = log_.applied_batch_table().pages();
+  const auto page =
+      std::ranges::find(pages, request.page_hash(), &replication::AppliedBatchTablePage::hash);
+  if (page == pages.end()) return;
+  wire::Envelope message;
+  message.mutable_export_reply()->set_request_id(request.request_id());
+  message.mutable_export_reply()->mutable_applied_batch_table_page()->assign((*page)->bytes());
+  environment_.Send(gateway, message);
+}
+
+void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {
+  if (!message.has_server_status() && !message.has_submissions()) return;
+  wire::Envelope reply;
+  *reply.mutable_coordinator_hint() = election_.locator().MakeHint();
+  environment_.Send(sender, reply);
+  if (!message.has_submissions()) return;
+  for (const wire::Submission& submission : message.submissions().submissions()) {
+    wire::Outcome& outcome = *reply.mutable_outcomes()->add_outcomes();
+    outcome.set_request_id(submission.request_id());
+    outcome.set_kind(wire::Outcome::NOT_COORDINATOR);
+  }
+  environment_.Send(sender, reply);
+}
+
+void ControllerNode::UpdateRole() {
+  if (!history_.status().ok() && election_.is_coordinator()) election_.Resign();
+  if (coordinator_ &&
+      (!election_.is_coordinator() || coordinator_->epoch() != election_.locator().epoch())) {
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("no longer coordinating epoch {}", coordinator_->epoch().value()));
+    coordinator_.reset();
+  }
+  if (coordinator_ || !election_.is_coordinator()) return;
+  coordinator_.emplace(environment_, settings_, log_, election_, peers_, connectivity_,
+                       options_.checkpoint_interval);
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    if (topology.GetRole(node) != runtime::Role::kController) nodes.push_back(node);
+  }
+  // Gateways come last by id, and their news is the most urgent.
+  std::ranges::reverse(nodes);
+  wire::Envelope message;
+  *message.mutable_coordinator_hint() = election_.locator().MakeHint();
+  environment_.Multicast(nodes, message);
+}
+
+// A heartbeat also publishes a new record and acknowledges a synced one, so news is sent at once.
+void ControllerNode::SendHeartbeatIfDue() {
+  wire::Heartbeat& heartbeat = *heartbeat_.mutable_heartbeat();
+  const wire::Record* head = log_.head();
+  // Elections need a majority's pre-votes, and commits and acknowledgements its durable versions.
+  // An unconfirmed controller withholds both.
+  const std::optional<Version> durable_version =
+      history_.is_confirmed() ? log_.durable_version() : std::nullopt;
+  // A coordinator that hears no majority cannot commit, so it must not keep the others from trying.
+  const bool is_coordinator = election_.is_coordinator() && peers_.IsMajorityAlive();
+  const bool has_news =
+      heartbeat.is_coordinator() != is_coordinator ||
+      (coordinator_ && head != nullptr &&
+       (!heartbeat.has_head() || heartbeat.head().version() != head->version())) ||
+      (durable_version && durable_version->value() != heartbeat.durable_version());
+  if (!has_news && environment_.GetTime() < next_heartbeat_time_) return;
+  next_heartbeat_time_ = environment_.GetTime() + kHeartbeatInterval;
+
+  heartbeat.Clear();
+  *heartbeat.mutable_timestamp() = clock_.TakeTimestamp();
+  *heartbeat.mutable_hint() = election_.locator().MakeHint();
+  heartbeat.set_is_coordinator(is_coordinator);
+  heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
+  election_.FillHeartbeat(heartbeat);
+  *heartbeat.mutable_failures() = environment_.MakeReport();
+  if (!history_.is_confirmed()) heartbeat.set_has_lost_coordinator(false);
+  heartbeat.mutable_history_error()->assign(GetMessage(history_.status()));
+  if (head != nullptr) *heartbeat.mutable_head() = *head;
+  if (durable_version) heartbeat.set_durable_version(durable_version->value());
+  peers_.ObserveHeartbeat(environment_.self(), heartbeat);
+  std::vector<NodeId> others = environment_.topology().ListControllers();
+  std::erase(others, environment_.self());
+  environment_.Multicast(others, heartbeat_);
+}
+
+TimePoint ControllerNode::AdvanceConnectivity() {
+  const wire::Record& head =
+      log_.head() == nullptr ? wire::Record::default_instance() : *log_.head();
+  if (!coordinator_)
+    return connectivity_.Advance(head, head.state(), runtime::ServerSet(head.view()));
+  const training::Membership& membership = coordinator_->membership();
+  return connectivity_.Advance(head, membership.state(), membership.view());
+}
+
+TimePoint ControllerNode::Advance() {
+  if (!log_.is_open()) return kDistantFuture;
+  if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
+  UpdateRole();
+  log_.Advance();
+  const TimePoint connectivity_time = AdvanceConnectivity();
+  SendHeartbeatIfDue();
+  // A coordinator whose log is behind another node awaits its own write, has been replaced, or has
+  // lost commits.
+  const TimePoint coordinator_time =
+      coordinator_ && !history_.has_pending_claims() ? coordinator_->Advance() : kDistantFuture;
+  log_.Advance();
+  return std::min({coordinator_time, election_.Advance(), repairer_.Advance(),
+                   environment_.Advance(), connectivity_time, next_heartbeat_time_});
+}
+
+}  // namespace neurocut::roles

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+
+#include "dataflow/failure_detector.h"
+#include "model/settings.h"
+#include "replication/election.h"
+#include "replication/history_guard.h"
+#include "replication/log_repairer.h"
+#include "replication/log_replica.h"
+#include "replication/peer_tracker.h"
+#include "runtime/consensus_register.h"
+#include "runtime/directory.h"
+#include "runtime/environment.h"
+#include "runtime/timestamp_clock.h"
+#include "training/coordinator.h"
+
+namespace neurocut::roles {
+
+struct ControllerOptions {
+  // Replay after a power failure covers about this much training.
+  Duration checkpoint_interval = 10s;
+};
+
+// The controller role: a copy of the log, a source of version reads, and at times the coordinator.
+class ControllerNode final : public runtime::Node {
+ public:
+  // The reference arguments must outlive this object. `initial_applied_batch_table` has the batches
+  // that were applied up to settings.initial_version, if any.
+  ControllerNode(
+      runtime::Environment& environment, const model::ModelSettings& settings,
+      runtime::Directory& log, runtime::ConsensusRegister& consensus,
+      ControllerOptions options = {},
+      std::optional<replication::AppliedBatchTable> initial_applied_batch_table = std::nullopt);
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override;
+  void HandleLinkFailure(NodeId peer) override;
+  TimePoint Advance() override;
+
+ private:
+  bool CheckHistory(NodeId sender, const wire::Envelope& message);
+  void SendHistoryError(NodeId sender, const wire::Envelope& request);
+  TimePoint UpdateHeadCommitTime();
+  void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
+  void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
+  void HandleAppliedBatchTablePageRead(NodeId gateway, const wire::ExportRequest& request);
+  void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
+  void Redirect(NodeId sender, const wire::Envelope& message);
+  void UpdateRole();
+  TimePoint AdvanceConnectivity();
+  void SendHeartbeatIfDue();
+
+  dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
+  const model::ModelSettings& settings_;
+  const ControllerOptions options_;
+  runtime::TimestampClock clock_;
+  replication::LogReplica log_;
+  replication::PeerTracker peers_;
+  replication::ReportTable reports_;
+  replication::ConnectivityMonitor connectivity_;
+  replication::LogRepairer repairer_;
+  replication::Election election_;
+  replication::HistoryGuard history_;
+  std::optional<training::Coordinator> coordinator_;
+
+  wire::Envelope heartbeat_;  // The last one sent.
+  TimePoint next_heartbeat_time_ = kDistantPast;
+  // The log's head was committed after this time.
+  TimePoint head_committed_after_ = kDistantPast;
+};
+
+}  // namespace neurocut::roles

@@ -1,0 +1,67 @@
+#include "roles/data_directory.h"
+
+#include <absl/strings/str_split.h>
+
+#include <string>
+#include <vector>
+
+#include "cluster/files.h"
+#include "engine/snapshot.h"
+#include "model/arithmetic.h"
+
+namespace neurocut::roles {
+namespace {
+
+constexpr uint32_t kDataDirectoryVersion = 1;
+
+std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
+                           uint64_t model_fingerprint) {
+  return fmt::format(
+      "format_version = {}\ncluster_id = \"{}\"\nnode = \"{}\"\npartitions = {}\nreplicas = {}\n"
+      "controllers = {}\nnode_id = {}\nmodel_fingerprint = \"{:016x}\"\n"
+      "arithmetic_version = {}\nsnapshot_format_version = {}\n",
+      kDataDirectoryVersion, config.cluster_id, config.nodes[self.value()].name,
+      config.partition_count, config.replica_count, config.CountNodes(runtime::Role::kController),
+      self.value(), model_fingerprint, model::kArithmeticVersion, engine::kSnapshotFormatVersion);
+}
+
+Status CompareIdentities(const std::string& stored, const std::string& expected) {
+  std::vector<std::string> stored_lines = absl::StrSplit(stored, '\n');
+  const std::vector<std::string> expected_lines = absl::StrSplit(expected, '\n');
+  stored_lines.resize(expected_lines.size());
+  for (size_t index = 0; index < expected_lines.size(); ++index) {
+    if (stored_lines[index] == expected_lines[index]) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the data directory has '{}', but this node has '{}'", stored_lines[index],
+                     expected_lines[index]);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& directory,
+                                           const cluster::ClusterConfig& config, NodeId self,
+                                           uint64_t model_fingerprint) {
+  ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(directory));
+  const std::filesystem::path path = directory / "identity";
+  const std::string identity = FormatIdentity(config, self, model_fingerprint);
+  if (PathExists(path)) {
+    ASSIGN_OR_RETURN(const std::string stored, ReadWholeFile(path));
+    if (const Status status = CompareIdentities(stored, identity); !status.ok()) {
+      return AddContext(status, path.string());
+    }
+    return lock;
+  }
+  for (const std::string_view name :
+       {kCheckpointDirectoryName, kLogDirectoryName, kEtcdDirectoryName}) {
+    if (!PathExists(directory / name)) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} exists without the file {}; use an empty data directory",
+                     (directory / name).string(), path.string());
+  }
+  RETURN_IF_ERROR(cluster::WriteFileAtomically(path, identity));
+  return lock;
+}
+
+}  // namespace neurocut::roles

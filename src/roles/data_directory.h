@@ -1,0 +1,24 @@
+// A node's data directory: `neurocut.lock`, `identity`, and the subdirectories of its role.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+
+#include "base/status.h"
+#include "cluster/cluster_config.h"
+#include "roles/directory_lock.h"
+
+namespace neurocut::roles {
+
+inline constexpr std::string_view kCheckpointDirectoryName = "checkpoints";
+inline constexpr std::string_view kLogDirectoryName = "log";
+inline constexpr std::string_view kEtcdDirectoryName = "etcd";
+
+// Locks `directory` for node `self`, and records its identity there on first use. Fails, changing
+// no data, if the directory was used by another format version, cluster, node, layout or model.
+StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& directory,
+                                           const cluster::ClusterConfig& config, NodeId self,
+                                           uint64_t model_fingerprint);
+
+}  // namespace neurocut::roles

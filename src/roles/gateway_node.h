@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "model/settings.h"
+#include "replication/coordinator_locator.h"
+#include "replication/query_runner.h"
+#include "replication/version_reader.h"
+#include "runtime/environment.h"
+#include "runtime/gateway_service.h"
+#include "scoring/partition_monitor.h"
+#include "scoring/score_batcher.h"
+#include "state/export_relay.h"
+#include "training/batch_forwarder.h"
+
+namespace neurocut::roles {
+
+// The gateway role behind the public interfaces. Only the node's thread may call it, and Advance
+// must follow a GatewayService call. Handlers run on that thread and must not call back into it.
+class GatewayNode final : public runtime::Node, public runtime::GatewayService {
+ public:
+  // The arguments must outlive this object.
+  GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings);
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override;
+  void HandleLinkFailure(NodeId peer) override;
+  TimePoint Advance() override;
+
+  void Score(runtime::ScoreRequest request,
+             runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+    scores_.Score(std::move(request), std::move(on_reply));
+  }
+  void Train(runtime::TrainRequest request,
+             runtime::ReplyHandler<runtime::TrainReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+    batches_.Train(std::move(request), std::move(on_reply));
+  }
+  void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) override;
+  void GetProducer(std::string producer_id,
+                   runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+    queries_.GetProducer(std::move(producer_id), std::move(on_reply));
+  }
+  void Export(wire::ExportRequest request,
+              runtime::ReplyHandler<wire::ExportReply> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+    exports_.Export(std::move(request), std::move(on_reply));
+  }
+
+ private:
+  void ObserveHint(const wire::CoordinatorHint& hint);
+
+  dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
+  replication::CoordinatorLocator locator_;
+  replication::VersionReader versions_;
+  scoring::PartitionMonitor partitions_;
+  std::unique_ptr<scoring::ScoreDispatcher> dispatcher_;
+  scoring::ScoreBatcher scores_;
+  training::BatchForwarder batches_;
+  replication::QueryRunner queries_;
+  state::ExportRelay exports_;
+  TimePoint next_detection_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::roles

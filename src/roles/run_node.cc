@@ -1,0 +1,252 @@
+#include "roles/run_node.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "api/http_server.h"
+#include "base/allocator.h"
+#include "base/thread_pool.h"
+#include "cluster/cluster_file.h"
+#include "cluster/credential_files.h"
+#include "cluster/files.h"
+#include "consensus/etcd_consensus.h"
+#include "model/directory/applied_batch_table_file.h"
+#include "model/load_network.h"
+#include "roles/cluster_file_watcher.h"
+#include "roles/controller_node.h"
+#include "roles/data_directory.h"
+#include "roles/gateway_node.h"
+#include "roles/posting_gateway_service.h"
+#include "roles/server_node.h"
+#include "transport/event_loop.h"
+#include "transport/posix_directory.h"
+
+namespace neurocut::roles {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What every role needs.
+struct NodeContext {
+  const NodeOptions& options;
+  const cluster::ClusterConfig& config;
+  const cluster::NodeConfig& node;
+  const model::Network& network;
+  transport::EventLoop& loop;
+  fs::path config_directory;
+  std::optional<transport::TlsFiles> tls;
+  size_t thread_count = 1;
+};
+
+// A controller and its etcd member share one event loop.
+class ControllerProcess final : public runtime::Node {
+ public:
+  ControllerProcess(runtime::Node& controller, runtime::Node& consensus)
+      : controller_(controller), consensus_(consensus) {}
+
+  void HandleMessage(NodeId sender, wire::Envelope& message) override {
+    (message.has_bootstrap_protocol() ? consensus_ : controller_).HandleMessage(sender, message);
+  }
+  void HandleLinkFailure(NodeId peer) override {
+    consensus_.HandleLinkFailure(peer);
+    controller_.HandleLinkFailure(peer);
+  }
+  TimePoint Advance() override {
+    const TimePoint consensus_time = consensus_.Advance();
+    const TimePoint controller_time = controller_.Advance();
+    // The controller may have started a write, whose deadline only this second call reports.
+    return std::min({consensus_time, controller_time, consensus_.Advance()});
+  }
+
+ private:
+  runtime::Node& controller_;
+  runtime::Node& consensus_;
+};
+
+// In a virtual machine the first touch of a page can take 100 us, so a pass or step that is larger
+// than any before it would stall the server. The heap keeps these pages; see RetainFreedMemory.
+void TouchHeap(size_t byte_count) {
+  constexpr size_t kBlockBytes = 1 << 20;
+  const std::vector<std::string> blocks(byte_count / kBlockBytes, std::string(kBlockBytes, '\1'));
+}
+
+// A machine's own name often resolves to a loopback address there, so names listen everywhere.
+std::string ChooseListenHost(const NodeOptions& options, const cluster::NodeConfig& node) {
+  if (!options.listen_host.empty()) return options.listen_host;
+  return transport::IsIpAddress(node.host) || transport::Address{node.host}.IsLoopback()
+             ? node.host
+             : transport::GetWildcardHost();
+}
+
+Status RunLoop(const NodeContext& context, runtime::Node& node,
+               consensus::EtcdConsensus* consensus = nullptr) {
+  const ClusterFileWatcher watcher(
+      context.loop, context.options.cluster_file, context.config,
+      [&](const cluster::ClusterConfig& config) {
+        context.loop.UpdateAddresses(cluster::ListNodeAddresses(config));
+        if (consensus != nullptr) {
+          consensus->UpdateAddresses(cluster::ListEtcdAddresses(config));
+        }
+      });
+  context.loop.Log(
+      runtime::Severity::kInfo,
+      fmt::format("started in cluster {} on {} with {} threads", context.config.cluster_id,
+                  context.loop.listen_address().ToString(), context.thread_count));
+  return context.loop.Run(node);
+}
+
+Status RunServer(const NodeContext& context) {
+  ASSIGN_OR_RETURN(
+      const auto checkpoints,
+      transport::OpenPosixDirectory(context.options.data_directory / kCheckpointDirectoryName));
+  const size_t local_neuron_count =
+      context.network.settings().neuron_count() / context.loop.topology().partition_count;
+  const auto prepare_heap = [local_neuron_count] {
+    malloc_trim(0);  // Releases the read buffers, up to 150 MB, and every other free page.
+    TouchHeap(std::min<size_t>(64 << 20, 128 * local_neuron_count));
+  };
+  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count,
+                    prepare_heap);
+  return RunLoop(context, server);
+}
+
+StatusOr<replication::AppliedBatchTable> LoadInitialAppliedBatchTable(const NodeContext& context) {
+  const model::ModelSettings& settings = context.network.settings();
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   model::ReadAppliedBatchTableFile(
+                       context.config_directory / context.config.model_path, settings));
+  wire::AppliedBatchTableSnapshot snapshot;
+  if (!snapshot.ParseFromString(bytes)) {
+    return MakeError(StatusCode::kDataLoss, "{} is malformed", model::kAppliedBatchTableFileName);
+  }
+  snapshot.set_version(settings.initial_version.value());
+  return replication::AppliedBatchTable::FromSnapshot(snapshot);
+}
+
+Status RunController(const NodeContext& context) {
+  ASSIGN_OR_RETURN(replication::AppliedBatchTable initial_applied_batch_table,
+                   LoadInitialAppliedBatchTable(context));
+  const fs::path& data_directory = context.options.data_directory;
+  ASSIGN_OR_RETURN(const auto log,
+                   transport::OpenPosixDirectory(data_directory / kLogDirectoryName));
+  consensus::EtcdOptions etcd_options{
+      .data_directory = data_directory / kEtcdDirectoryName,
+      .addresses = cluster::ListEtcdAddresses(context.config),
+      .listen_host = ChooseListenHost(context.options, context.node),
+      .tls = context.tls,
+      .cluster_id = context.config.cluster_id,
+      .accept_bare_majority = context.options.accept_bare_majority};
+  ASSIGN_OR_RETURN(const auto consensus,
+                   consensus::EtcdConsensus::Create(context.loop, std::move(etcd_options)));
+  ControllerNode controller(
+      context.loop, context.network.settings(), *log, *consensus,
+      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)},
+      std::move(initial_applied_batch_table));
+  ControllerProcess process(controller, *consensus);
+  return RunLoop(context, process, consensus.get());
+}
+
+std::vector<api::MetricSample> CollectTransportMetrics(const transport::EventLoop& loop) {
+  const transport::TransportCounters counters = loop.GetCounters();
+  const auto make_counter = [](std::string_view name, std::string help, uint64_t value) {
+    return api::MetricSample{fmt::format("neurocut_link_{}_total", name), std::move(help),
+                             static_cast<double>(value), true};
+  };
+  return {make_counter("sent_frames", "Frames sent to other nodes.", counters.sent_frames),
+          make_counter("received_frames", "Frames received from other nodes.",
+                       counters.received_frames),
+          make_counter("failures", "Links that closed or did not open.", counters.link_failures)};
+}
+
+// The first signal drains `server` and then stops `loop`. A second one stops `loop` at once.
+void DrainOnSignal(boost::asio::signal_set& signals, api::HttpServer& server,
+                   transport::EventLoop& loop) {
+  signals.async_wait([&](boost::system::error_code error, int) {
+    if (error) return;
+    loop.Log(runtime::Severity::kInfo, "draining client connections");
+    server.Drain([&loop](size_t open_connection_count) {
+      loop.Post([&loop, open_connection_count] {
+        loop.Log(
+            open_connection_count == 0 ? runtime::Severity::kInfo : runtime::Severity::kWarning,
+            fmt::format("stopping with {} open client connections", open_connection_count));
+        loop.Stop();
+      });
+    });
+    signals.async_wait([&loop](boost::system::error_code, int) { loop.Stop(); });
+  });
+}
+
+Status RunGateway(const NodeContext& context) {
+  api::HttpServerOptions http_options{
+      .address = {ChooseListenHost(context.options, context.node), context.node.http_port},
+      // The event loop is one of the node's threads.
+      .thread_count = std::max<size_t>(1, context.thread_count - 1),
+      .tls = context.tls,
+      .settings = context.network.settings(),
+      .topology = context.loop.topology(),
+      .model_name = context.config.model_name,
+      .model_fingerprint = context.network.GetFingerprint(),
+      .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); },
+      .post_to_service = std::bind_front(&transport::EventLoop::Post, &context.loop)};
+  ASSIGN_OR_RETURN(http_options.model_text,
+                   cluster::ReadModelText(context.config_directory / context.config.model_path));
+  if (context.config.is_secure()) {
+    ASSIGN_OR_RETURN(http_options.tokens, cluster::ReadTokens(context.config_directory /
+                                                              context.config.credentials_path));
+  }
+  GatewayNode gateway(context.loop, context.network.settings());
+  PostingGatewayService service(context.loop, gateway);
+  ASSIGN_OR_RETURN(const auto http_server,
+                   api::HttpServer::Start(std::move(http_options), service));
+  boost::asio::signal_set signals(context.loop.io_context(), SIGTERM, SIGINT);
+  DrainOnSignal(signals, *http_server, context.loop);
+  return RunLoop(context, gateway);
+}
+
+}  // namespace
+
+Status RunNode(const NodeOptions& options) {
+  RetainFreedMemory();
+  std::signal(SIGHUP, SIG_IGN);  // Until the watcher handles it.
+  ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
+                   cluster::ReadClusterFile(options.cluster_file));
+  ASSIGN_OR_RETURN(const NodeId self, config.FindNode(options.name));
+  const cluster::NodeConfig& node = config.nodes[self.value()];
+  const fs::path config_directory = options.cluster_file.parent_path();
+  ASSIGN_OR_RETURN(const auto network,
+                   model::LoadInstalledNetwork(config_directory / config.model_path));
+  malloc_trim(0);  // Releases the tables of the threshold calibration.
+  ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
+                                                                self, network->GetFingerprint()));
+
+  std::optional<transport::TlsFiles> tls;
+  if (config.is_secure())
+    tls = cluster::GetTlsFiles(config_directory / config.credentials_path, node.name);
+  transport::EventLoopOptions loop_options{
+      .self = self,
+      .topology = cluster::BuildTopology(config),
+      .addresses = cluster::ListNodeAddresses(config),
+      .listen_address = {ChooseListenHost(options, node), node.port},
+      .tls = tls,
+      .cluster_id = cluster::GetLayoutId(config),
+      .model_fingerprint = network->GetFingerprint(),
+      .stop_on_signals = node.role != runtime::Role::kGateway};
+  ASSIGN_OR_RETURN(const auto loop, transport::EventLoop::Create(std::move(loop_options)));
+
+  size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
+  if (thread_count == 0) {
+    const size_t host_node_count =
+        std::ranges::count(config.nodes, node.host, &cluster::NodeConfig::host);
+    thread_count = std::max<size_t>(1, CountAvailableCores() / host_node_count);
+  }
+  const NodeContext context{options, config,           node, *network,
+                            *loop,   config_directory, tls,  thread_count};
+  if (node.role == runtime::Role::kServer) return RunServer(context);
+  return node.role == runtime::Role::kController ? RunController(context) : RunGateway(context);
+}
+
+}  // namespace neurocut::roles

@@ -1,0 +1,25 @@
+// The wiring of one node process: a role's state machine on real sockets and disks.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/status.h"
+
+namespace neurocut::roles {
+
+struct NodeOptions {
+  std::filesystem::path cluster_file;
+  std::string name;
+  std::filesystem::path data_directory;
+  // If empty: the node's host if it is an IP address or loopback, else GetWildcardHost().
+  std::string listen_host;
+  uint32_t thread_count = 0;          // 0 selects the cluster file's value.
+  bool accept_bare_majority = false;  // See EtcdOptions.
+};
+
+// Returns on SIGTERM or SIGINT, or with the error that stopped the node. Changes process-wide
+// settings: the allocator's thresholds, signal handlers and the open file limit.
+Status RunNode(const NodeOptions& options);
+
+}  // namespace neurocut::roles

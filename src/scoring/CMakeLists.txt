@@ -1,0 +1,1 @@
+neurocut_add_library(scoring neurocut_dataflow neurocut_replication)

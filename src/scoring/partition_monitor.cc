@@ -1,0 +1,31 @@
+#include "scoring/partition_monitor.h"
+
+#include <algorithm>
+
+#include "runtime/server_set.h"
+
+namespace neurocut::scoring {
+
+std::vector<NodeId> PartitionMonitor::ListViewMembers(PartitionId partition) const {
+  const auto& record = versions_.snapshot().record;
+  if (!record) return {};
+  return runtime::ServerSet(record->view()).ListGroupMembers(detector_.topology(), partition);
+}
+
+std::optional<PartitionId> PartitionMonitor::FindUnreachablePartition() const {
+  for (uint32_t index = 0; index < detector_.topology().partition_count; ++index) {
+    if (std::ranges::all_of(ListViewMembers(PartitionId(index)),
+                            [this](NodeId server) { return detector_.IsUnreachable(server); })) {
+      return PartitionId(index);
+    }
+  }
+  return std::nullopt;
+}
+
+void PartitionMonitor::WatchView() {
+  for (uint32_t index = 0; index < detector_.topology().partition_count; ++index) {
+    detector_.WatchOneOf(ListViewMembers(PartitionId(index)));
+  }
+}
+
+}  // namespace neurocut::scoring

@@ -1,0 +1,1 @@
+neurocut_add_library(state neurocut_engine neurocut_replication)

@@ -1,0 +1,262 @@
+#include "state/checkpoint_store.h"
+
+#include <algorithm>
+#include <set>
+
+namespace neurocut::state {
+namespace {
+
+constexpr Duration kStreamTimeout = 60s;
+constexpr Duration kScrubInterval = 1s;
+// A cursor is a file's index in the chain, followed by this many bits of file offset.
+constexpr int kOffsetBits = 48;
+
+}  // namespace
+
+CheckpointStore::CheckpointStore(runtime::Environment& environment, runtime::Directory& directory,
+                                 std::function<void()> report_change)
+    : environment_(environment), directory_(directory), report_change_(std::move(report_change)) {
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [&directory] { return storage::ScanCheckpoints(directory); },
+      [this](StatusOr<storage::CheckpointListing> listing) {
+        if (!listing.ok()) return environment_.Halt(listing.status());
+        for (const std::string& report : listing->damage_reports) {
+          environment_.Log(runtime::Severity::kWarning, report);
+        }
+        for (const wire::CheckpointHeader& header : listing->headers) {
+          files_[GetKey(header)] = header;
+        }
+        is_scanned_ = true;
+      });
+}
+
+CheckpointStore::Key CheckpointStore::GetKey(const wire::CheckpointHeader& header) {
+  return {PartitionId(header.partition()), Version(header.state().version())};
+}
+
+std::vector<const wire::CheckpointHeader*> CheckpointStore::FindChain(
+    PartitionId partition, const wire::StateId& state) const {
+  std::vector<const wire::CheckpointHeader*> chain;
+  for (const wire::StateId* next = &state;; next = &chain.back()->parent()) {
+    const auto file = files_.find({partition, Version(next->version())});
+    if (file == files_.end() || file->second.state() != *next) return {};
+    chain.push_back(&file->second);
+    if (!file->second.has_parent()) break;
+  }
+  std::ranges::reverse(chain);
+  return chain;
+}
+
+bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) const {
+  return !FindChain(partition, state).empty();
+}
+
+Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
+  Version version;
+  for (const auto& [key, header] : files_) {
+    if (key.first == partition) version = key.second;
+  }
+  return version;
+}
+
+bool CheckpointStore::IsNeeded(Version version) const {
+  return version >= removal_version_ || std::ranges::count(retained_versions_, version) != 0;
+}
+
+void CheckpointStore::ListCheckpoints(
+    google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const {
+  for (const auto& [key, header] : files_) {
+    if (!IsNeeded(key.second) || !Holds(key.first, header.state())) continue;
+    wire::HeldCheckpoint& checkpoint = *output.Add();
+    checkpoint.set_partition(header.partition());
+    *checkpoint.mutable_state() = header.state();
+  }
+}
+
+void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
+  const uint64_t stream_id = write.stream_id();
+  if (write.is_poll()) return HandlePoll(writer, stream_id);
+  if (write.has_header() && is_scanned_) {
+    const wire::CheckpointHeader& header = write.header();
+    if (!header.has_parent() || (header.parent().version() < header.state().version() &&
+                                 Holds(PartitionId(header.partition()), header.parent()))) {
+      streams_[stream_id].file =
+          std::make_shared<storage::CheckpointFileWriter>(directory_, header, stream_id);
+    }
+  }
+  const auto stream = streams_.find(stream_id);
+  if (stream == streams_.end()) return Acknowledge(writer, stream_id, true);
+  stream->second.last_write_time = environment_.GetTime();
+  stream->second.is_write_pending = true;
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [file = stream->second.file, chunk = std::move(*write.mutable_chunk()),
+       is_last = write.is_last()] { return file->AppendChunk(chunk, is_last); },
+      std::bind_front(&CheckpointStore::FinishWrite, this, writer, stream_id, write.is_last()));
+}
+
+void CheckpointStore::HandlePoll(NodeId writer, uint64_t stream_id) {
+  const auto stream = streams_.find(stream_id);
+  if (stream == streams_.end() || !stream->second.is_write_pending) return;
+  wire::Envelope message;
+  message.mutable_checkpoint_ack()->set_stream_id(stream_id);
+  message.mutable_checkpoint_ack()->set_is_pending(true);
+  environment_.Send(writer, message);
+}
+
+void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_last,
+                                  const Status& status) {
+  const auto stream = streams_.find(stream_id);
+  if (stream == streams_.end()) return;
+  stream->second.is_write_pending = false;
+  if (!status.ok()) {
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("cannot write a checkpoint: {}", GetMessage(status)));
+    has_disk_error_ = true;
+    DiscardStream(stream_id);
+  } else if (is_last) {
+    const wire::CheckpointHeader& header = stream->second.file->header();
+    files_[GetKey(header)] = header;
+    has_disk_error_ = false;
+    streams_.erase(stream);
+    report_change_();
+  }
+  Acknowledge(writer, stream_id, !status.ok());
+}
+
+void CheckpointStore::Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed) {
+  wire::Envelope message;
+  message.mutable_checkpoint_ack()->set_stream_id(stream_id);
+  message.mutable_checkpoint_ack()->set_is_failed(is_failed);
+  environment_.Send(writer, message);
+}
+
+void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request) {
+  const auto chain = FindChain(PartitionId(request.partition()), request.state());
+  if (!request.damage_report().empty()) {
+    if (chain.empty()) return;
+    return ReportDamage(GetKey(*chain.back()), absl::DataLossError(request.damage_report()));
+  }
+  wire::Envelope message;
+  message.mutable_snapshot_reply()->set_transfer_id(request.transfer_id());
+  const uint64_t file_index = request.cursor() >> kOffsetBits;
+  if (file_index >= chain.size()) return environment_.Send(reader, message);
+  const wire::CheckpointHeader& header = *chain[file_index];
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskRead,
+      [&directory = directory_, header, offset = request.cursor() - (file_index << kOffsetBits)] {
+        return storage::ReadCheckpointChunk(directory, header, offset);
+      },
+      [this, reader, message = std::move(message), key = GetKey(header), newest = *chain.back(),
+       file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
+        wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
+        if (chunk.ok()) {
+          const bool ends_file = chunk->next_offset == 0;
+          *reply.mutable_state() = newest.state();
+          reply.set_digest(newest.digest());
+          reply.set_chunk(std::move(chunk->bytes));
+          reply.set_next_cursor((file_index + (ends_file ? 1 : 0)) << kOffsetBits |
+                                chunk->next_offset);
+          reply.set_is_last(ends_file && key == GetKey(newest));
+        } else {
+          ReportDamage(key, chunk.status());
+        }
+        environment_.Send(reader, message);
+      });
+}
+
+// The file stays on the disk for an operator, but is no longer offered.
+void CheckpointStore::ReportDamage(Key key, const Status& error) {
+  environment_.Log(runtime::Severity::kWarning, GetMessage(error));
+  files_.erase(key);
+  report_change_();
+}
+
+void CheckpointStore::WithdrawAfter(PartitionId partition, Version version) {
+  std::erase_if(files_, [&](const auto& file) {
+    return file.first.first == partition && file.first.second > version;
+  });
+  for (auto stream = streams_.begin(); stream != streams_.end();) {
+    const auto& [stream_id, entry] = *stream++;
+    if (GetKey(entry.file->header()).first == partition) DiscardStream(stream_id);
+  }
+  report_change_();
+}
+
+bool CheckpointStore::IsListed(const wire::CheckpointHeader& header) const {
+  const auto file = files_.find(GetKey(header));
+  return file != files_.end() && file->second.SerializeAsString() == header.SerializeAsString();
+}
+
+void CheckpointStore::ScrubNextChunkIfDue() {
+  if (files_.empty() || environment_.GetTime() < next_scrub_time_) return;
+  next_scrub_time_ = kDistantFuture;
+  if (scrub_offset_ == 0 || !IsListed(scrubbed_header_)) {
+    const auto next = files_.upper_bound(GetKey(scrubbed_header_));
+    scrubbed_header_ = (next == files_.end() ? files_.begin() : next)->second;
+    scrub_offset_ = 0;
+  }
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskRead,
+      [&directory = directory_, header = scrubbed_header_, offset = scrub_offset_] {
+        return storage::ReadCheckpointChunk(directory, header, offset);
+      },
+      [this](const StatusOr<storage::CheckpointChunk>& chunk) {
+        next_scrub_time_ = environment_.GetTime() + kScrubInterval;
+        scrub_offset_ = chunk.ok() ? chunk->next_offset : 0;
+        // The file may have been removed or replaced during the read.
+        if (!chunk.ok() && IsListed(scrubbed_header_)) {
+          ReportDamage(GetKey(scrubbed_header_), chunk.status());
+        }
+      });
+}
+
+void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retained_versions) {
+  const TimePoint now = environment_.GetTime();
+  for (auto stream = streams_.begin(); stream != streams_.end();) {
+    const auto& [stream_id, entry] = *stream++;
+    if (now - entry.last_write_time > kStreamTimeout) DiscardStream(stream_id);
+  }
+  if (version == removal_version_ && retained_versions == retained_versions_) return;
+  removal_version_ = version;
+  retained_versions_ = std::move(retained_versions);
+
+  std::set<Key> needed;
+  const auto mark_chain = [&](PartitionId partition, const wire::StateId& state) {
+    for (const auto* header : FindChain(partition, state)) needed.insert(GetKey(*header));
+  };
+  for (const auto& [key, header] : files_) {
+    if (IsNeeded(key.second)) mark_chain(key.first, header.state());
+  }
+  for (const auto& [stream_id, stream] : streams_) {
+    const wire::CheckpointHeader& header = stream.file->header();
+    needed.insert(GetKey(header));
+    if (header.has_parent()) mark_chain(PartitionId(header.partition()), header.parent());
+  }
+  for (auto file = files_.begin(); file != files_.end();) {
+    const Key key = (file++)->first;
+    if (!needed.contains(key)) RemoveFile(key);
+  }
+}
+
+void CheckpointStore::DiscardStream(uint64_t stream_id) {
+  RunRemoval([file = streams_.extract(stream_id).mapped().file] { return file->Discard(); });
+}
+
+void CheckpointStore::RemoveFile(Key key) {
+  RunRemoval(
+      [&directory = directory_, name = storage::GetCheckpointName(files_.extract(key).mapped())] {
+        return directory.RemoveFile(name);
+      });
+}
+
+void CheckpointStore::RunRemoval(std::move_only_function<Status()> removal) {
+  runtime::RunJobWithResult(environment_, runtime::JobQueue::kDiskWrite, std::move(removal),
+                            [this](const Status& status) {
+                              if (!status.ok())
+                                environment_.Log(runtime::Severity::kWarning, GetMessage(status));
+                            });
+}
+
+}  // namespace neurocut::state

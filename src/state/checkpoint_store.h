@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "runtime/directory.h"
+#include "runtime/environment.h"
+#include "runtime/identifiers.h"
+#include "storage/checkpoint_files.h"
+
+namespace neurocut::state {
+
+// The checkpoints on this server's disk, of its own partition and of any that it is a remote
+// replica for. A disk error costs only this copy: the server goes on scoring and training.
+class CheckpointStore {
+ public:
+  // The reference arguments must outlive this object. `report_change` asks for a status message.
+  CheckpointStore(runtime::Environment& environment, runtime::Directory& directory,
+                  std::function<void()> report_change);
+
+  bool is_scanned() const { return is_scanned_; }
+  // Whether the last write failed.
+  bool has_disk_error() const { return has_disk_error_; }
+  // Whether the checkpoint and all its ancestors are on the disk.
+  bool Holds(PartitionId partition, const wire::StateId& state) const;
+  // The version of the newest file of `partition`, or 0.
+  Version GetNewestVersion(PartitionId partition) const;
+  void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
+
+  void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
+  void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
+  // Removes abandoned writes, and the files that only checkpoints before `version` need, unless
+  // those are among `retained_versions`.
+  void RemoveBefore(Version version, std::vector<Version> retained_versions = {});
+  // Stops offering the checkpoints of `partition` after `version`. The files stay on the disk.
+  void WithdrawAfter(PartitionId partition, Version version);
+  // Reads one chunk a second, of each file in turn. A damaged file is no longer listed, so the
+  // coordinator has it replaced before a recovery needs it.
+  void ScrubNextChunkIfDue();
+
+ private:
+  using Key = std::pair<PartitionId, Version>;
+  struct Stream {
+    std::shared_ptr<storage::CheckpointFileWriter>
+        file;  // Only disk jobs call its writing methods.
+    TimePoint last_write_time;
+    bool is_write_pending = false;
+  };
+
+  static Key GetKey(const wire::CheckpointHeader& header);
+  // The files that make up a checkpoint, oldest first, or nothing if one is missing.
+  std::vector<const wire::CheckpointHeader*> FindChain(PartitionId partition,
+                                                       const wire::StateId& state) const;
+  bool IsListed(const wire::CheckpointHeader& header) const;
+  bool IsNeeded(Version version) const;
+  void HandlePoll(NodeId writer, uint64_t stream_id);
+  void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
+  void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
+  void ReportDamage(Key key, const Status& error);
+  void DiscardStream(uint64_t stream_id);
+  void RemoveFile(Key key);
+  void RunRemoval(std::move_only_function<Status()> removal);
+
+  runtime::Environment& environment_;
+  runtime::Directory& directory_;
+  std::function<void()> report_change_;
+  bool is_scanned_ = false;
+  bool has_disk_error_ = false;
+  // The arguments of RemoveBefore.
+  Version removal_version_;
+  std::vector<Version> retained_versions_;
+  std::map<Key, wire::CheckpointHeader> files_;
+  std::map<uint64_t, Stream> streams_;  // By stream id.
+
+  wire::CheckpointHeader scrubbed_header_;
+  uint64_t scrub_offset_ = 0;                 // 0 between files.
+  TimePoint next_scrub_time_ = kDistantPast;  // kDistantFuture during a read.
+};
+
+}  // namespace neurocut::state

@@ -1,0 +1,169 @@
+#include "state/checkpoint_writer.h"
+
+#include <algorithm>
+
+namespace neurocut::state {
+namespace {
+
+// Reading a chunk takes about 0.3 ms, so this leaves most of the time to passes.
+constexpr Duration kChunkInterval = 2ms;
+// Polls tell a slow disk, which gets kDiskTimeout, from a lost message or a silent checkpoint
+// replica.
+constexpr Duration kPollInterval = 250ms;
+constexpr uint32_t kMaxUnansweredPollCount = 4;
+constexpr Duration kDiskTimeout = 20s;
+// Long enough for a checkpoint replica's new checkpoint to show in a desired state.
+constexpr Duration kRewriteDelay = 2s;
+// These bound disk use and restore time, and how long undetected damage can stay in a chain.
+constexpr uint32_t kMaxIncrementCount = 30;
+constexpr uint64_t kMaxIncrementsToFullRatio = 3;
+// Each chain ends at a random share of those limits, so that the writers, which all begin together,
+// write their full files at different checkpoints.
+constexpr uint32_t kMinLimitPercent = 50;
+
+}  // namespace
+
+void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
+  if (!desired_state.has_checkpoint_target() ||
+      runtime::IsInitialState(desired_state.checkpoint_target()))
+    return;
+  const wire::StateId& target = desired_state.checkpoint_target();
+  const NodeId self = environment_.self();
+  if (stream_ && stream_->request.state->id.version() >= target.version()) return;
+  // Only a write can show that a disk works again, and an idle cluster names no new state.
+  if (store_.Holds(environment_.topology().GetPartition(self), target) &&
+      !desired_state.remote_replica_lacks_checkpoint() && !store_.has_disk_error()) {
+    return;
+  }
+  if (chain_ &&
+      (target.version() < chain_->state.version() ||
+       (target == chain_->state && environment_.GetTime() < chain_->end_time + kRewriteDelay))) {
+    return;
+  }
+  StateHandle state = replica_.Acquire(target);
+  if (!state) return;
+  std::vector<NodeId> checkpoint_replicas(desired_state.remote_checkpoint_replicas().begin(),
+                                          desired_state.remote_checkpoint_replicas().end());
+  checkpoint_replicas.push_back(self);
+  std::ranges::sort(checkpoint_replicas);
+  request_ = {std::move(state), std::move(checkpoint_replicas)};
+}
+
+void CheckpointWriter::HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack) {
+  if (!stream_ || stream_->id != ack.stream_id()) return;
+  if (ack.is_failed()) return DropCheckpointReplica(checkpoint_replica);
+  const auto entry = stream_->awaited_checkpoint_replicas.find(checkpoint_replica);
+  if (entry == stream_->awaited_checkpoint_replicas.end()) return;
+  if (ack.is_pending()) {
+    entry->second = 0;
+  } else {
+    stream_->awaited_checkpoint_replicas.erase(entry);
+  }
+}
+
+void CheckpointWriter::DropCheckpointReplica(NodeId checkpoint_replica) {
+  if (!stream_) return;
+  stream_->awaited_checkpoint_replicas.erase(checkpoint_replica);
+  std::erase(stream_->request.checkpoint_replicas, checkpoint_replica);
+}
+
+void CheckpointWriter::Reset() {
+  request_.reset();
+  stream_.reset();
+  chain_.reset();
+}
+
+TimePoint CheckpointWriter::Advance() {
+  if (!stream_ && request_) StartStream();
+  if (!stream_) return kDistantFuture;
+  const TimePoint now = environment_.GetTime();
+  if (now >= stream_->next_poll_time) PollCheckpointReplicas();
+  if (!stream_->awaited_checkpoint_replicas.empty()) return stream_->next_poll_time;
+  if (stream_->has_sent_last_chunk || stream_->request.checkpoint_replicas.empty()) {
+    EndStream();
+    return now;
+  }
+  if (!replica_.partition().ComputeCutSlice()) return now;
+  if (now >= stream_->send_time + kChunkInterval) {
+    stream_->send_time = now;
+    SendChunk();
+  }
+  return stream_->send_time + kChunkInterval;
+}
+
+bool CheckpointWriter::CanExtendChain(const Request& request) const {
+  return chain_ && chain_->state.version() < request.state->id.version() &&
+         store_.Holds(environment_.topology().GetPartition(environment_.self()), chain_->state) &&
+         std::ranges::includes(chain_->checkpoint_replicas, request.checkpoint_replicas) &&
+         chain_->increment_count < chain_->max_increment_count &&
+         chain_->increment_byte_count <= chain_->max_increment_byte_count;
+}
+
+void CheckpointWriter::StartStream() {
+  stream_ = {.id = environment_.DrawRandomBits(), .request = *std::exchange(request_, {})};
+  if (CanExtendChain(stream_->request)) stream_->parent = chain_->state;
+  replica_.partition().CutIncrement(stream_->request.state->version());
+}
+
+void CheckpointWriter::SendChunk() {
+  const ReplicaState& state = *stream_->request.state;
+  wire::Envelope message;
+  wire::CheckpointWrite& write = *message.mutable_checkpoint_write();
+  write.set_stream_id(stream_->id);
+  if (!std::exchange(stream_->has_sent_header, true)) {
+    wire::CheckpointHeader& header = *write.mutable_header();
+    header.set_partition(environment_.topology().GetPartition(environment_.self()).value());
+    *header.mutable_state() = state.id;
+    header.set_digest(state.digest);
+    if (stream_->parent) *header.mutable_parent() = *stream_->parent;
+  }
+  engine::SnapshotChunk chunk = replica_.partition().ReadSnapshotChunk(
+      state.version(),
+      stream_->parent ? engine::SnapshotScope::kSinceLastCut : engine::SnapshotScope::kSinceLoad,
+      stream_->cursor);
+  stream_->cursor = chunk.next_cursor;
+  stream_->byte_count += chunk.bytes.size();
+  stream_->has_sent_last_chunk = chunk.is_last;
+  for (const NodeId checkpoint_replica : stream_->request.checkpoint_replicas)
+    stream_->awaited_checkpoint_replicas[checkpoint_replica] = 0;
+  stream_->next_poll_time = stream_->send_time + kPollInterval;
+  write.set_chunk(std::move(chunk.bytes));
+  write.set_is_last(chunk.is_last);
+  environment_.Multicast(stream_->request.checkpoint_replicas, message);
+}
+
+void CheckpointWriter::PollCheckpointReplicas() {
+  const TimePoint now = environment_.GetTime();
+  stream_->next_poll_time = now + kPollInterval;
+  wire::Envelope message;
+  message.mutable_checkpoint_write()->set_stream_id(stream_->id);
+  message.mutable_checkpoint_write()->set_is_poll(true);
+  for (auto entry = stream_->awaited_checkpoint_replicas.begin();
+       entry != stream_->awaited_checkpoint_replicas.end();) {
+    auto& [checkpoint_replica, poll_count] = *entry++;
+    if (++poll_count > kMaxUnansweredPollCount || now - stream_->send_time > kDiskTimeout) {
+      DropCheckpointReplica(checkpoint_replica);
+    } else {
+      environment_.Send(checkpoint_replica, message);
+    }
+  }
+}
+
+void CheckpointWriter::EndStream() {
+  if (stream_->parent) {
+    ++chain_->increment_count;
+    chain_->increment_byte_count += stream_->byte_count;
+  } else {
+    const uint32_t percent =
+        100 - ScaleToRange(environment_.DrawRandomBits(), 101 - kMinLimitPercent);
+    chain_ = {.max_increment_count = kMaxIncrementCount * percent / 100,
+              .max_increment_byte_count =
+                  kMaxIncrementsToFullRatio * stream_->byte_count * percent / 100};
+  }
+  chain_->state = stream_->request.state->id;
+  chain_->checkpoint_replicas = std::move(stream_->request.checkpoint_replicas);
+  chain_->end_time = environment_.GetTime();
+  stream_.reset();
+}
+
+}  // namespace neurocut::state

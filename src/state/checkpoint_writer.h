@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "state/checkpoint_store.h"
+#include "state/replica.h"
+
+namespace neurocut::state {
+
+// Streams the state that the coordinator names to this server's store and to any remote replicas,
+// in paced chunks, while newer states go on being committed.
+class CheckpointWriter {
+ public:
+  // The arguments must outlive this object.
+  CheckpointWriter(runtime::Environment& environment, Replica& replica,
+                   const CheckpointStore& store)
+      : environment_(environment), replica_(replica), store_(store) {}
+
+  bool is_writing() const { return stream_.has_value() || request_.has_value(); }
+
+  void HandleDesiredState(const wire::DesiredState& desired_state);
+  void HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack);
+  // Continues the present stream without `checkpoint_replica`.
+  void DropCheckpointReplica(NodeId checkpoint_replica);
+  TimePoint Advance();
+  // Ends the chain of increments. Call before the replica closes.
+  void Reset();
+
+ private:
+  struct Request {
+    StateHandle state;
+    std::vector<NodeId> checkpoint_replicas;  // Sorted.
+  };
+  struct Stream {
+    uint64_t id = 0;
+    Request request;  // Loses the checkpoint replicas that fail.
+    std::optional<wire::StateId> parent;
+    std::map<NodeId, uint32_t>
+        awaited_checkpoint_replicas;  // With the count of unanswered polls in a row.
+    uint64_t cursor = 0;
+    uint64_t byte_count = 0;
+    bool has_sent_header = false;
+    bool has_sent_last_chunk = false;
+    TimePoint send_time = kDistantPast;
+    TimePoint next_poll_time;
+  };
+  // The last stream that ended. Its state is the partition's last cut.
+  struct Chain {
+    wire::StateId state;
+    std::vector<NodeId> checkpoint_replicas;
+    uint32_t increment_count = 0;
+    uint32_t max_increment_count = 0;
+    uint64_t increment_byte_count = 0;
+    uint64_t max_increment_byte_count = 0;
+    TimePoint end_time;
+  };
+
+  bool CanExtendChain(const Request& request) const;
+  void StartStream();
+  void SendChunk();
+  void PollCheckpointReplicas();
+  void EndStream();
+
+  runtime::Environment& environment_;
+  Replica& replica_;
+  const CheckpointStore& store_;
+  std::optional<Request> request_;
+  std::optional<Stream> stream_;
+  std::optional<Chain> chain_;
+};
+
+}  // namespace neurocut::state

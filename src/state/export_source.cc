@@ -1,0 +1,118 @@
+#include "state/export_source.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "engine/export_chunk.h"
+
+namespace neurocut::state {
+namespace {
+
+// Longer than a client takes to move from a silent gateway to the next.
+constexpr Duration kLeaseDuration = 30s;
+constexpr uint64_t kMinRetainedByteLimit = uint64_t{1} << 30;
+constexpr Duration kBusyReadInterval = 10ms;
+// A busy server waits this many times the duration of a merge slice before the next one. Merging a
+// step costs far less than preparing it, so no backlog grows.
+constexpr int kBusyMergeDelayFactor = 4;
+constexpr size_t kMaxQueuedReadCount = 128;  // A gateway resends a read that is dropped.
+
+}  // namespace
+
+void ExportSource::HandleLease(const wire::ExportLease& lease) {
+  if (!replica_.is_open()) return;
+  const TimePoint expiry_time = environment_.GetTime() + kLeaseDuration;
+  if (lease.is_released()) {
+    leases_.erase(lease.export_id());
+  } else if (const auto found = leases_.find(lease.export_id()); found != leases_.end()) {
+    found->second.expiry_time = expiry_time;
+  } else if (lease.has_state()) {
+    if (StateHandle state = replica_.Acquire(lease.state())) {
+      leases_.emplace(
+          lease.export_id(),
+          Lease{.undo_table = engine::UndoTable(replica_.partition().store().cells.size()),
+                .merged_state = std::move(state),
+                .expiry_time = expiry_time});
+    }
+  }
+}
+
+uint64_t ExportSource::GetMemoryBytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [export_id, lease] : leases_) byte_count += lease.undo_table.GetMemoryBytes();
+  return byte_count;
+}
+
+bool ExportSource::MergeSlice(bool is_idle) {
+  if (leases_.empty()) return false;
+  const TimePoint start_time = environment_.GetTime();
+  if (!is_idle && start_time < next_busy_merge_time_) return false;
+  bool has_merged = false;
+  for (auto& [export_id, lease] : leases_) {
+    if (lease.merged_state == replica_.newest()) continue;
+    const std::span old_values =
+        replica_.partition().GetOverwrittenValues(lease.merged_state->version());
+    lease.merged_change_count +=
+        lease.undo_table.MergeSlice(old_values.subspan(lease.merged_change_count));
+    if (lease.merged_change_count == old_values.size()) {
+      lease.merged_state = replica_.FindSuccessor(lease.merged_state->id);
+      lease.merged_change_count = 0;
+    }
+    has_merged = true;
+  }
+  if (!has_merged) return false;
+  const TimePoint end_time = environment_.GetTime();
+  next_busy_merge_time_ = end_time + kBusyMergeDelayFactor * (end_time - start_time);
+  EnforceMemoryLimit();
+  return true;
+}
+
+void ExportSource::EnforceMemoryLimit() {
+  // `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
+  const uint64_t byte_limit =
+      std::max(replica_.partition().store().GetMemoryBytes() / 4, kMinRetainedByteLimit);
+  if (GetMemoryBytes() <= byte_limit) return;
+  leases_.erase(std::ranges::max_element(
+      leases_, {}, [](const auto& entry) { return entry.second.undo_table.GetMemoryBytes(); }));
+  environment_.Log(runtime::Severity::kWarning,
+                   "ended the lease of an export: the retained values exceed the memory limit");
+}
+
+void ExportSource::HandleRead(NodeId gateway, const wire::ExportRequest& request) {
+  const bool is_queued = std::ranges::any_of(
+      reads_, [&](const auto& read) { return read.second.request_id() == request.request_id(); });
+  if (!is_queued && reads_.size() < kMaxQueuedReadCount) reads_.emplace_back(gateway, request);
+}
+
+bool ExportSource::ServeRead(bool is_idle) {
+  if (reads_.empty() || (!is_idle && environment_.GetTime() < next_busy_read_time_)) return false;
+  next_busy_read_time_ = environment_.GetTime() + kBusyReadInterval;
+  const auto [gateway, request] = std::move(reads_.front());
+  reads_.pop_front();
+  wire::Envelope message;
+  wire::ExportReply& reply = *message.mutable_export_reply();
+  reply.set_request_id(request.request_id());
+  if (const auto found = leases_.find(request.export_id()); found != leases_.end()) {
+    const engine::Partition& partition = replica_.partition();
+    const Lease& lease = found->second;
+    const engine::ExportChunk chunk =
+        engine::ReadExportChunk(partition.OpenVersion(lease.merged_state->version()),
+                                lease.undo_table, request.chunk_index());
+    reply.set_chunk_count(engine::CountExportChunks(partition.store()));
+    reply.set_neuron_chunk_count(engine::CountNeuronChunks(partition.store()));
+    reply.mutable_neurons()->assign(ViewBytes(chunk.neurons));
+    reply.mutable_source_runs()->assign(ViewBytes(chunk.source_runs));
+    reply.mutable_connections()->assign(ViewBytes(chunk.connections));
+  } else {
+    reply.set_is_declined(true);
+  }
+  environment_.Send(gateway, message);
+  return true;
+}
+
+void ExportSource::DiscardExpiredLeases() {
+  const TimePoint now = environment_.GetTime();
+  std::erase_if(leases_, [now](const auto& entry) { return entry.second.expiry_time < now; });
+}
+
+}  // namespace neurocut::state

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+
+#include "engine/undo_table.h"
+#include "state/replica.h"
+
+namespace neurocut::state {
+
+// Keeps the state of each running export readable, and serves its chunks. Ends the largest lease
+// if the undo tables together exceed both 1 GiB and a quarter of the partition.
+class ExportSource {
+ public:
+  // The arguments must outlive this object.
+  ExportSource(runtime::Environment& environment, Replica& replica)
+      : environment_(environment), replica_(replica) {}
+
+  void HandleLease(const wire::ExportLease& lease);
+  void HandleRead(NodeId gateway, const wire::ExportRequest& request);
+  // Merges a part of a committed step or answers a queued read, and returns false if neither is
+  // due. Unless `is_idle`, both have a rate limit.
+  bool ComputeSlice(bool is_idle) { return MergeSlice(is_idle) || ServeRead(is_idle); }
+  uint64_t GetMemoryBytes() const;
+
+  void DiscardExpiredLeases();
+  void DiscardLeases() { leases_.clear(); }
+
+ private:
+  struct Lease {
+    // Has the steps from the exported state to merged_state, and the first merged_change_count
+    // changes of the next one.
+    engine::UndoTable undo_table;
+    StateHandle merged_state;
+    size_t merged_change_count = 0;
+    TimePoint expiry_time;
+  };
+
+  bool MergeSlice(bool is_idle);
+  bool ServeRead(bool is_idle);
+  void EnforceMemoryLimit();
+
+  runtime::Environment& environment_;
+  Replica& replica_;
+  std::map<uint64_t, Lease> leases_;  // By export id.
+  std::deque<std::pair<NodeId, wire::ExportRequest>> reads_;
+  TimePoint next_busy_read_time_ = kDistantPast;
+  TimePoint next_busy_merge_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::state

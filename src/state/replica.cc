@@ -1,0 +1,105 @@
+#include "state/replica.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace neurocut::state {
+namespace {
+
+// Covers every version that is fresh enough to score on, and lets a peer that was paused for 2
+// seconds catch up from deltas.
+constexpr Duration kHistoryRetention = 3s;
+
+void AddElements(const google::protobuf::RepeatedField<uint64_t>& terms,
+                 google::protobuf::RepeatedField<uint64_t>& sums) {
+  sums.Resize(std::max(sums.size(), terms.size()), 0);
+  for (int index = 0; index < terms.size(); ++index) sums[index] += terms[index];
+}
+
+}  // namespace
+
+void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum) {
+  AddElements(changes.digest_changes(), *sum.mutable_digest_changes());
+  AddElements(changes.overwritten_hashes(), *sum.mutable_overwritten_hashes());
+}
+
+void Replica::Open(std::unique_ptr<engine::Partition> partition, ReplicaState state) {
+  partition_ = std::move(partition);
+  history_ = {{std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()}};
+}
+
+std::unique_ptr<engine::Partition> Replica::Close() {
+  history_.clear();
+  prepared_.reset();
+  if (partition_) partition_->DiscardPreparedVersion();
+  return std::move(partition_);
+}
+
+StateHandle Replica::Acquire(const wire::StateId& id) {
+  if (prepared_ && prepared_->id == id && !PromotePreparedState().ok()) return nullptr;
+  for (const HistoryEntry& entry : std::views::reverse(history_)) {
+    if (entry.state->id == id) return entry.state;
+  }
+  return nullptr;
+}
+
+StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
+  for (size_t index = history_.size(); index > 1; --index) {
+    if (history_[index - 2].state->id == id) return history_[index - 1].state;
+  }
+  return nullptr;
+}
+
+void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
+  partition_->PrepareDeltas(state.version(), std::move(deltas));
+  state.range_digests = newest()->range_digests;
+  std::ranges::transform(state.range_digests, state.range_changes.digest_changes(),
+                         state.range_digests.begin(), std::plus());
+  prepared_ = std::move(state);
+}
+
+StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
+  // Acquire discards the prepared state if it cannot complete it.
+  if (!prepared_) return MakeError(StatusCode::kAborted, "the staged state has been discarded");
+  StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads);
+  if (is_complete.ok() && !*is_complete) return false;
+  const std::span hashes = partition_->overwritten_hashes();
+  const auto mismatch =
+      std::ranges::mismatch(hashes, prepared_->range_changes.overwritten_hashes());
+  const bool has_mismatch = mismatch.in1 != hashes.end();
+  if (is_complete.ok() && !has_mismatch) return true;
+  prepared_.reset();
+  partition_->DiscardPreparedVersion();
+  if (!has_mismatch) return is_complete;
+  mismatched_range_ = mismatch.in1 - hashes.begin();
+  return MakeError(StatusCode::kAborted,
+                   "a delta for cell range {} was computed from other values than this replica has",
+                   mismatched_range_);
+}
+
+Status Replica::Append(ReplicaState state, std::vector<std::string> deltas) {
+  Prepare(std::move(state), std::move(deltas));
+  return PromotePreparedState();
+}
+
+Status Replica::PromotePreparedState() {
+  ThreadPool calling_thread(1);
+  for (bool is_complete = false; !is_complete;) {
+    ASSIGN_OR_RETURN(is_complete, ComputePreparationSlice(calling_thread));
+  }
+  RETURN_IF_ERROR(partition_->PromotePreparedVersion());
+  history_.push_back({std::make_shared<ReplicaState>(*std::exchange(prepared_, std::nullopt)),
+                      environment_.GetTime()});
+  return OkStatus();
+}
+
+void Replica::TrimHistory() {
+  const TimePoint horizon = environment_.GetTime() - kHistoryRetention;
+  while (history_.size() > 1 && history_[1].creation_time < horizon &&
+         history_.front().state.use_count() == 1) {
+    history_.pop_front();
+    partition_->DropVersionsBefore(history_.front().state->version());
+  }
+}
+
+}  // namespace neurocut::state

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "engine/partition.h"
+#include "runtime/environment.h"
+#include "runtime/identifiers.h"
+
+namespace neurocut::state {
+
+// A committed state of one partition.
+struct ReplicaState {
+  wire::StateId id;
+  model::Digest digest = 0;          // The partition's share.
+  wire::RangeChanges range_changes;  // Of the deltas that made this state, if any did.
+  // Their sum is `digest`. Stage and Append derive them from `range_changes`.
+  std::vector<model::Digest> range_digests;
+
+  Version version() const { return Version(id.version()); }
+};
+
+// Adds one shard's `changes` to `sum`.
+void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum);
+
+// Keeps its state readable for as long as it exists, unless the replica is closed.
+using StateHandle = std::shared_ptr<const ReplicaState>;
+
+// A server's copy of its partition: the last few committed states, and at most one prepared state.
+class Replica {
+ public:
+  explicit Replica(runtime::Environment& environment) : environment_(environment) {}
+
+  bool is_open() const { return partition_ != nullptr; }
+  // These require is_open().
+  engine::Partition& partition() { return *partition_; }
+  const StateHandle& newest() const { return history_.back().state; }
+
+  void Open(std::unique_ptr<engine::Partition> partition, ReplicaState state);
+  // No user of the partition or of a handle may remain.
+  std::unique_ptr<engine::Partition> Close();
+
+  // `id` must come from a committed record. Naming the prepared state therefore proves that its
+  // attempt committed, and promotes it. Returns nullptr if the state is not readable.
+  StateHandle Acquire(const wire::StateId& id);
+  // The state that followed `id`, or nullptr.
+  StateHandle FindSuccessor(const wire::StateId& id) const;
+
+  // Holds `deltas` to the newest state, invisibly. This discards an earlier prepared state: a later
+  // attempt on the same base starts only once the earlier one can no longer commit.
+  void Prepare(ReplicaState state, std::vector<std::string> deltas);
+  // Writes a part of the prepared changes, so that promoting them takes no time, and returns true
+  // once all are written. Discards the prepared state and fails if the changes are malformed, or
+  // with kAborted if they were computed from other values than this replica holds.
+  StatusOr<bool> ComputePreparationSlice(ThreadPool& threads);
+  // The range of cells in which such values were last found.
+  uint32_t mismatched_range() const { return mismatched_range_; }
+  // Makes a committed successor of the newest state readable. Fails like ComputePreparationSlice.
+  Status Append(ReplicaState state, std::vector<std::string> deltas);
+
+  // Frees the states that are old and have no handle.
+  void TrimHistory();
+
+ private:
+  struct HistoryEntry {
+    StateHandle state;
+    TimePoint creation_time;
+  };
+
+  // Does any remaining slices first, and fails like them.
+  Status PromotePreparedState();
+
+  runtime::Environment& environment_;
+  std::unique_ptr<engine::Partition> partition_;
+  std::deque<HistoryEntry> history_;      // Oldest first. Not empty while the replica is open.
+  std::optional<ReplicaState> prepared_;  // Always based on the newest state.
+  uint32_t mismatched_range_ = 0;
+};
+
+}  // namespace neurocut::state

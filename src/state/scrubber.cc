@@ -1,0 +1,115 @@
+#include "state/scrubber.h"
+
+#include <algorithm>
+
+namespace neurocut::state {
+namespace {
+
+// A slice takes about 0.35 ms with cold caches: 2.3% of a core; see journal/memory-scrub.md.
+constexpr Duration kSliceInterval = 15ms;
+// Makes the scrub of a small partition cheaper still.
+constexpr Duration kMinScanInterval = 1s;
+
+}  // namespace
+
+Scrubber::Scrubber(runtime::Environment& environment, Replica& replica,
+                   CheckpointStore& checkpoints, std::function<void()> discard_replica)
+    : environment_(environment),
+      replica_(replica),
+      checkpoints_(checkpoints),
+      discard_replica_(std::move(discard_replica)),
+      partition_(environment.topology().GetPartition(environment.self())) {}
+
+Version Scrubber::GetScrubbedCheckpointVersion() const {
+  return progress_ ? std::ranges::min(progress_->checkpoint_versions) : Version();
+}
+
+void Scrubber::HandleRequest(const wire::ScrubRequest& request) {
+  if (requested_check_ || !replica_.is_open() ||
+      request.range_index() >= replica_.partition().store().range_count()) {
+    return;
+  }
+  requested_check_ = StartRangeCheck(request.range_index());
+}
+
+void Scrubber::Reset() {
+  progress_.reset();
+  requested_check_.reset();
+}
+
+TimePoint Scrubber::Advance() {
+  if (!replica_.is_open() || !checkpoints_.is_scanned()) return kDistantFuture;
+  if (!progress_) {
+    progress_ = {checkpoints_.GetNewestVersion(partition_),
+                 std::vector<Version>(replica_.partition().store().range_count() + 1)};
+  }
+  const TimePoint now = environment_.GetTime();
+  if (!requested_check_ && now < progress_->next_slice_time) return progress_->next_slice_time;
+  const Status status =
+      requested_check_ ? ComputeRangeSlice(requested_check_) : ComputePacedSlice();
+  if (!status.ok()) {
+    HandleCorruption(status);
+    return kDistantFuture;
+  }
+  return requested_check_ ? now : progress_->next_slice_time;
+}
+
+Scrubber::RangeCheck Scrubber::StartRangeCheck(size_t range_index) {
+  return {range_index, replica_.newest(), {replica_.partition().store(), range_index}};
+}
+
+Status Scrubber::ComputeRangeSlice(std::optional<RangeCheck>& check) {
+  const Version version = check->state->version();
+  const std::optional<model::Digest> digest =
+      check->hasher.ComputeSlice(replica_.partition().OpenVersion(version));
+  if (!digest) return OkStatus();
+  if (const model::Digest expected = check->state->range_digests[check->range_index];
+      digest != expected) {
+    return MakeError(StatusCode::kDataLoss,
+                     "cell range {} has digest {:016x} at version {}, expected {:016x}",
+                     check->range_index, *digest, version.value(), expected);
+  }
+  check.reset();
+  return OkStatus();
+}
+
+Status Scrubber::ComputePacedSlice() {
+  const TimePoint now = environment_.GetTime();
+  Progress& progress = *progress_;
+  progress.next_slice_time = now + kSliceInterval;
+  if (!progress.index_check && !progress.range_check) {
+    progress.pending_checkpoint_version = checkpoints_.GetNewestVersion(partition_);
+    if (progress.part_index == 0) {
+      progress.scan_start_time = now;
+      progress.index_check.emplace(replica_.partition().store());
+    } else {
+      progress.range_check = StartRangeCheck(progress.part_index - 1);
+    }
+  }
+  if (progress.index_check) {
+    ASSIGN_OR_RETURN(const bool is_complete, progress.index_check->ComputeSlice());
+    if (is_complete) progress.index_check.reset();
+  } else {
+    RETURN_IF_ERROR(ComputeRangeSlice(progress.range_check));
+  }
+  if (progress.index_check || progress.range_check) return OkStatus();
+  progress.checkpoint_versions[progress.part_index] = progress.pending_checkpoint_version;
+  if (++progress.part_index == progress.checkpoint_versions.size()) {
+    progress.part_index = 0;
+    progress.next_slice_time =
+        std::max(progress.next_slice_time, progress.scan_start_time + kMinScanInterval);
+  }
+  return OkStatus();
+}
+
+void Scrubber::HandleCorruption(const Status& error) {
+  ++corruption_count_;
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("discarding a corrupt replica: {}", GetMessage(error)));
+  checkpoints_.WithdrawAfter(partition_, std::max(progress_->inherited_checkpoint_version,
+                                                  GetScrubbedCheckpointVersion()));
+  discard_replica_();
+  NEUROCUT_CHECK(!replica_.is_open() && !progress_);
+}
+
+}  // namespace neurocut::state

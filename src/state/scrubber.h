@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "engine/range_digests.h"
+#include "state/checkpoint_store.h"
+#include "state/replica.h"
+
+namespace neurocut::state {
+
+// Checks the replica's memory in paced slices while steps commit: each scan compares the indices
+// with their hashes, and then each range of cells with its committed digest.
+class Scrubber {
+ public:
+  // The reference arguments must outlive this object. `discard_replica` must close the replica.
+  Scrubber(runtime::Environment& environment, Replica& replica, CheckpointStore& checkpoints,
+           std::function<void()> discard_replica);
+
+  uint64_t corruption_count() const { return corruption_count_; }
+  // All memory has been checked since this server's checkpoints up to this version were written.
+  Version GetScrubbedCheckpointVersion() const;
+
+  // Checks the range without pacing, unless an earlier request is still being served.
+  void HandleRequest(const wire::ScrubRequest& request);
+  TimePoint Advance();
+  // Call before the replica closes.
+  void Reset();
+
+ private:
+  struct RangeCheck {
+    size_t range_index;
+    StateHandle state;
+    engine::RangeHasher hasher;
+  };
+  // Part 0 is the indices, and part r + 1 is the range r.
+  struct Progress {
+    // Checkpoints up to this version predate the replica's present memory.
+    Version inherited_checkpoint_version;
+    // By part, the newest checkpoint when its last successful check began.
+    std::vector<Version> checkpoint_versions;
+    size_t part_index = 0;
+    Version pending_checkpoint_version;  // The same for the check in progress.
+    std::optional<engine::IndexChecker> index_check;
+    std::optional<RangeCheck> range_check;
+    TimePoint scan_start_time;
+    TimePoint next_slice_time = kDistantPast;
+  };
+
+  RangeCheck StartRangeCheck(size_t range_index);
+  // Resets `check` once it has succeeded.
+  Status ComputeRangeSlice(std::optional<RangeCheck>& check);
+  Status ComputePacedSlice();
+  void HandleCorruption(const Status& error);
+
+  runtime::Environment& environment_;
+  Replica& replica_;
+  CheckpointStore& checkpoints_;
+  std::function<void()> discard_replica_;
+  const PartitionId partition_;
+  std::optional<Progress> progress_;
+  std::optional<RangeCheck> requested_check_;
+  uint64_t corruption_count_ = 0;
+};
+
+}  // namespace neurocut::state

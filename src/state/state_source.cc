@@ -1,0 +1,69 @@
+#include "state/state_source.h"
+
+namespace neurocut::state {
+namespace {
+
+constexpr Duration kLeaseDuration = 3s;
+// After a snapshot the reader is silent while it computes its digest.
+constexpr Duration kDigestTimePerConnection = 100ns;
+
+}  // namespace
+
+void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
+  if (StateHandle state = replica_.Acquire(request.after())) {
+    leases_[reader] = {std::move(state), environment_.GetTime() + kLeaseDuration, true};
+  } else if (replica_.is_open() && replica_.newest()->id.version() > request.after().version()) {
+    wire::Envelope message;
+    *message.mutable_delta_reply()->mutable_after() = request.after();
+    environment_.Send(reader, message);
+  }
+}
+
+void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request) {
+  wire::Envelope message;
+  wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
+  reply.set_transfer_id(request.transfer_id());
+  StateHandle state;
+  if (replica_.is_open() && PartitionId(request.partition()) ==
+                                environment_.topology().GetPartition(environment_.self())) {
+    state = request.has_state() ? replica_.Acquire(request.state()) : replica_.newest();
+  }
+  if (state) {
+    const engine::Partition& partition = replica_.partition();
+    engine::SnapshotChunk chunk = partition.ReadSnapshotChunk(
+        state->version(), engine::SnapshotScope::kSinceLoad, request.cursor());
+    *reply.mutable_state() = state->id;
+    reply.set_digest(state->digest);
+    reply.set_chunk(std::move(chunk.bytes));
+    reply.set_next_cursor(chunk.next_cursor);
+    reply.set_is_last(chunk.is_last);
+    const Duration digest_time =
+        static_cast<int64_t>(partition.connection_count()) * kDigestTimePerConnection;
+    leases_[reader] = {std::move(state), environment_.GetTime() + kLeaseDuration + digest_time};
+  }
+  environment_.Send(reader, message);
+}
+
+void StateSource::Advance() {
+  if (leases_.empty()) return;
+  const TimePoint now = environment_.GetTime();
+  std::erase_if(leases_, [now](const auto& entry) { return entry.second.expiry_time < now; });
+  for (auto& [reader, lease] : leases_) {
+    if (!lease.awaits_delta) continue;
+    const StateHandle next = replica_.FindSuccessor(lease.state->id);
+    if (!next) continue;
+    wire::Envelope message;
+    wire::DeltaReply& reply = *message.mutable_delta_reply();
+    *reply.mutable_after() = lease.state->id;
+    *reply.mutable_state() = next->id;
+    reply.set_digest(next->digest);
+    *reply.mutable_range_changes() = next->range_changes;
+    const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next->version());
+    reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
+    reply.set_is_newest(next == replica_.newest());
+    environment_.Send(reader, message);
+    lease.awaits_delta = false;
+  }
+}
+
+}  // namespace neurocut::state

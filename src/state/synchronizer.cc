@@ -1,0 +1,270 @@
+#include "state/synchronizer.h"
+
+#include <algorithm>
+
+#include "engine/range_digests.h"
+
+namespace neurocut::state {
+namespace {
+
+constexpr Duration kDeltaTimeout = 1s;
+constexpr Duration kChunkTimeout = 3s;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
+                           Replica& replica, size_t thread_count,
+                           std::function<void()> release_replica,
+                           std::function<void()> report_progress, std::function<void()> on_loaded)
+    : environment_(environment),
+      network_(network),
+      replica_(replica),
+      thread_count_(thread_count),
+      release_replica_(std::move(release_replica)),
+      report_progress_(std::move(report_progress)),
+      on_loaded_(std::move(on_loaded)),
+      source_rotation_(environment.DrawRandomBits()) {}
+
+void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
+  const bool was_restoring = desired_state_ && desired_state_->is_restoring();
+  if (desired_state.is_restoring() &&
+      (!was_restoring || desired_state_->state() != desired_state.state())) {
+    transfer_.reset();
+    retry_time_ = kDistantPast;
+  }
+  // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
+  if (transfer_) {
+    const auto& sources = transfer_->request.snapshot_request().reads_checkpoint()
+                              ? desired_state.checkpoint_replicas()
+                              : desired_state.sources();
+    if (std::ranges::count(sources, transfer_->source.value()) == 0 &&
+        desired_state.sources_size() + desired_state.checkpoint_replicas_size() != 0) {
+      FailTransfer();
+    }
+  }
+  desired_state_ = desired_state;
+  if (desired_state.is_in_view() || desired_state.is_restoring()) is_following_ = false;
+}
+
+TimePoint Synchronizer::Advance() {
+  if (is_job_running_) return kDistantFuture;
+  if (!replica_.is_open() && !unfinished_partition_) {
+    LoadInitialNetwork();
+    return kDistantFuture;
+  }
+  if (environment_.GetTime() < retry_time_) return retry_time_;
+  if (retry_time_ != kDistantPast) {
+    retry_time_ = kDistantPast;
+    transfer_.reset();
+    is_following_ = false;
+    ++source_rotation_;
+  }
+  if (desired_state_) ChooseRequest();
+  return retry_time_ == kDistantPast ? kDistantFuture : retry_time_;
+}
+
+void Synchronizer::ChooseRequest() {
+  const wire::DesiredState& desired_state = *desired_state_;
+  const bool has_sources = !desired_state.sources().empty();
+  if (!desired_state.is_restoring()) {
+    if (!has_sources) return;
+    if (!replica_.is_open() || needs_snapshot_) {
+      StartTransfer(ChooseSource(desired_state.sources()), false);
+    } else if (!desired_state.is_in_view()) {
+      RequestDelta();
+    }
+    return;
+  }
+  if (desired_state.is_in_view() ||
+      (replica_.is_open() && replica_.newest()->id == desired_state.state())) {
+    // The replay may advance the replica before the next desired state, and this one must not undo
+    // it.
+    desired_state_.reset();
+    return;
+  }
+  const auto& checkpoint_replicas = desired_state.checkpoint_replicas();
+  if (runtime::IsInitialState(desired_state.state())) {
+    LoadInitialNetwork();
+  } else if (std::ranges::count(checkpoint_replicas, environment_.self().value()) != 0) {
+    StartTransfer(environment_.self(), true);
+  } else if (has_sources) {
+    StartTransfer(ChooseSource(desired_state.sources()), false);
+  } else if (!checkpoint_replicas.empty()) {
+    StartTransfer(ChooseSource(checkpoint_replicas), true);
+  }
+}
+
+NodeId Synchronizer::ChooseSource(
+    const google::protobuf::RepeatedField<uint32_t>& candidates) const {
+  return NodeId(candidates[static_cast<int>(source_rotation_ % candidates.size())]);
+}
+
+void Synchronizer::LoadInitialNetwork() {
+  release_replica_();
+  if (replica_.is_open()) unfinished_partition_ = replica_.Close();
+  transfer_.reset();
+  is_following_ = false;
+  is_job_running_ = true;
+  const runtime::Topology& topology = environment_.topology();
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kCompute,
+      [&network = network_, partition_id = topology.GetPartition(environment_.self()),
+       partition_count = topology.partition_count, thread_count = thread_count_,
+       old_partition = std::move(unfinished_partition_)]() mutable -> StatusOr<LoadedPartition> {
+        old_partition.reset();
+        ThreadPool threads(thread_count);
+        ASSIGN_OR_RETURN(auto partition,
+                         engine::Partition::Load(network, partition_id, partition_count, threads));
+        partition->ReservePreparationMemory();
+        std::vector<model::Digest> digests =
+            engine::ComputeRangeDigests(partition->store(), threads);
+        return LoadedPartition{std::move(partition), std::move(digests)};
+      },
+      [this](StatusOr<LoadedPartition> loaded) {
+        if (!loaded.ok()) return environment_.Halt(loaded.status());
+        if (on_loaded_) on_loaded_();
+        environment_.Log(
+            runtime::Severity::kInfo,
+            fmt::format("loaded {} connections", loaded->partition->connection_count()));
+        replica_.Open(std::move(loaded->partition), {runtime::MakeInitialState(network_.settings()),
+                                                     engine::SumDigests(loaded->range_digests),
+                                                     {},
+                                                     std::move(loaded->range_digests)});
+        is_job_running_ = false;
+        needs_snapshot_ = false;
+        retry_time_ = kDistantPast;
+        desired_state_.reset();  // It may be as old as the job.
+        report_progress_();
+      });
+}
+
+void Synchronizer::RequestDelta() {
+  wire::Envelope message;
+  *message.mutable_delta_request()->mutable_after() = replica_.newest()->id;
+  environment_.Send(ChooseSource(desired_state_->sources()), message);
+  retry_time_ = environment_.GetTime() + kDeltaTimeout;
+}
+
+void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
+  if (!replica_.is_open() || transfer_) return;
+  retry_time_ = kDistantPast;
+  if (reply.after() != replica_.newest()->id) return;
+  if (!reply.has_state()) {
+    needs_snapshot_ = true;
+    is_following_ = false;
+    return;
+  }
+  if (reply.state().version() <= reply.after().version()) return;
+  if (const Status status = replica_.Append({reply.state(), reply.digest(), reply.range_changes()},
+                                            {reply.deltas().begin(), reply.deltas().end()});
+      !status.ok()) {
+    // Either end may be corrupt, and a snapshot is verified as a whole.
+    environment_.Log(runtime::Severity::kWarning, GetMessage(status));
+    needs_snapshot_ = true;
+    is_following_ = false;
+    return;
+  }
+  if (reply.is_newest() && !is_following_) report_progress_();
+  is_following_ = reply.is_newest();
+}
+
+void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
+  needs_snapshot_ = false;
+  transfer_ = {source};
+  wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
+  request.set_transfer_id(environment_.DrawRandomBits());
+  request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
+  request.set_reads_checkpoint(reads_checkpoint);
+  if (desired_state_->is_restoring()) *request.mutable_state() = desired_state_->state();
+  SendTransferRequest();
+}
+
+void Synchronizer::SendTransferRequest() {
+  environment_.Send(transfer_->source, transfer_->request);
+  retry_time_ = environment_.GetTime() + kChunkTimeout;
+}
+
+void Synchronizer::FailTransfer() {
+  transfer_.reset();
+  retry_time_ = environment_.GetTime() + kRetryDelay;
+}
+
+void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
+  if (!transfer_ || reply.transfer_id() != transfer_->request.snapshot_request().transfer_id()) {
+    return;
+  }
+  if (!reply.has_state()) return FailTransfer();
+  const Version version(reply.state().version());
+  if (replica_.is_open()) {
+    // Only a restore may give up a state for an older one.
+    if (replica_.newest()->version() >= version &&
+        !(desired_state_ && desired_state_->is_restoring())) {
+      return FailTransfer();
+    }
+    release_replica_();
+    newest_written_version_ = replica_.newest()->version();
+    unfinished_partition_ = replica_.Close();
+  }
+  if (newest_written_version_ > version) return LoadInitialNetwork();
+  newest_written_version_ = version;
+  if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());
+      !status.ok()) {
+    RejectCopy(*transfer_, reply.state(), status);
+    return LoadInitialNetwork();
+  }
+  if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
+  wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
+  *request.mutable_state() = reply.state();
+  request.set_cursor(reply.next_cursor());
+  SendTransferRequest();
+}
+
+void Synchronizer::RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error) {
+  const std::string message =
+      fmt::format("the copy of version {} from {} is wrong: {}", state.version(),
+                  environment_.topology().GetName(transfer.source), GetMessage(error));
+  environment_.Log(runtime::Severity::kWarning, message);
+  ++source_rotation_;
+  // A first failure may be due to this server's memory, which each failure replaces.
+  wire::SnapshotRequest& request = *transfer.request.mutable_snapshot_request();
+  if (!std::exchange(has_rejected_copy_, true) || !request.reads_checkpoint()) return;
+  *request.mutable_state() = state;
+  request.set_damage_report(message);
+  environment_.Send(transfer.source, transfer.request);
+}
+
+void Synchronizer::VerifySnapshot(ReplicaState state) {
+  Transfer transfer = *std::exchange(transfer_, std::nullopt);
+  is_job_running_ = true;
+  unfinished_partition_->FinishRestore(state.version());
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kCompute,
+      [partition = std::move(unfinished_partition_), thread_count = thread_count_]() mutable {
+        ThreadPool threads(thread_count);
+        std::vector<model::Digest> digests =
+            engine::ComputeRangeDigests(partition->store(), threads);
+        return LoadedPartition{std::move(partition), std::move(digests)};
+      },
+      [this, transfer = std::move(transfer), state = std::move(state)](LoadedPartition restored) {
+        is_job_running_ = false;
+        retry_time_ = kDistantPast;
+        if (const model::Digest digest = engine::SumDigests(restored.range_digests);
+            digest != state.digest) {
+          return RejectCopy(
+              transfer, state.id,
+              MakeError(StatusCode::kDataLoss, "its digest is {:016x}, expected {:016x}", digest,
+                        state.digest));
+        }
+        environment_.Log(runtime::Severity::kInfo,
+                         fmt::format("copied version {} from {}", state.id.version(),
+                                     environment_.topology().GetName(transfer.source)));
+        has_rejected_copy_ = false;
+        replica_.Open(std::move(restored.partition),
+                      {state.id, state.digest, {}, std::move(restored.range_digests)});
+        if (desired_state_ && desired_state_->is_restoring()) desired_state_.reset();
+        report_progress_();
+      });
+}
+
+}  // namespace neurocut::state

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "model/network.h"
+#include "state/replica.h"
+
+namespace neurocut::state {
+
+// Brings the replica to the state that the coordinator directs: it loads the initial network, and
+// then copies deltas, a peer's snapshot or a checkpoint.
+class Synchronizer {
+ public:
+  // The reference arguments must outlive this object. `release_replica` must discard every user of
+  // the replica's partition, and `report_progress` asks for a status message soon.
+  // `on_loaded`, if set, is called after each load of the initial network.
+  Synchronizer(runtime::Environment& environment, const model::Network& network, Replica& replica,
+               size_t thread_count, std::function<void()> release_replica,
+               std::function<void()> report_progress, std::function<void()> on_loaded);
+
+  // Whether the replica trails a peer by one delta at most.
+  bool is_following() const { return is_following_; }
+
+  void HandleDesiredState(const wire::DesiredState& desired_state);
+  void HandleDeltaReply(const wire::DeltaReply& reply);
+  void HandleSnapshotReply(const wire::SnapshotReply& reply);
+  TimePoint Advance();
+  // Closes the replica, frees its memory and starts again. No job may be running, and none is while
+  // the replica is open.
+  void LoadInitialNetwork();
+
+ private:
+  struct LoadedPartition {
+    std::unique_ptr<engine::Partition> partition;
+    std::vector<model::Digest> range_digests;
+  };
+  struct Transfer {
+    NodeId source;
+    wire::Envelope request;
+  };
+
+  void ChooseRequest();
+  void RequestDelta();
+  void StartTransfer(NodeId source, bool reads_checkpoint);
+  void SendTransferRequest();
+  void FailTransfer();
+  void VerifySnapshot(ReplicaState state);
+  // `error` says what is wrong with the copy of `state` that `transfer` has delivered.
+  void RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error);
+  NodeId ChooseSource(const google::protobuf::RepeatedField<uint32_t>& candidates) const;
+
+  runtime::Environment& environment_;
+  const model::Network& network_;
+  Replica& replica_;
+  size_t thread_count_;
+  std::function<void()> release_replica_;
+  std::function<void()> report_progress_;
+  std::function<void()> on_loaded_;
+
+  std::optional<wire::DesiredState> desired_state_;
+  bool is_job_running_ = false;
+  // The partition while the replica is closed and no job has it. It may mix several versions.
+  std::unique_ptr<engine::Partition> unfinished_partition_;
+  // No parameter in unfinished_partition_ is newer. A snapshot of this version or a later one
+  // overwrites everything that differs from the initial network.
+  Version newest_written_version_;
+  std::optional<Transfer> transfer_;
+  bool has_rejected_copy_ = false;  // Since the last correct one.
+  bool needs_snapshot_ = false;
+  bool is_following_ = false;
+  uint64_t source_rotation_;
+  // A request is outstanding, or has failed, until then.
+  TimePoint retry_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::state

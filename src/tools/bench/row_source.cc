@@ -1,0 +1,104 @@
+#include "tools/bench/row_source.h"
+
+#include <charconv>
+#include <vector>
+
+#include "tools/history/history.h"
+
+namespace neurocut::tools {
+namespace {
+
+class GeneratedRows final : public RowSource {
+ public:
+  explicit GeneratedRows(TrafficGenerator generator) : generator_(std::move(generator)) {}
+
+  void AppendJson(TrafficStream stream, uint64_t row_index, std::string& json) const override {
+    generator_.AppendJson(stream, row_index, json);
+  }
+
+  bool AppendLabelledJson(TrafficStream stream, uint64_t row_index,
+                          std::string& json) const override {
+    return generator_.AppendLabelledJson(stream, row_index, json);
+  }
+
+ private:
+  TrafficGenerator generator_;
+};
+
+class FileRows final : public RowSource {
+ public:
+  FileRows(std::vector<std::string> transactions, std::string labels)
+      : transactions_(std::move(transactions)), labels_(std::move(labels)) {}
+
+  void AppendJson(TrafficStream stream, uint64_t row_index, std::string& json) const override {
+    AppendLabelledJson(stream, row_index, json);
+  }
+
+  bool AppendLabelledJson(TrafficStream stream, uint64_t row_index,
+                          std::string& json) const override {
+    const uint64_t index = GetFileRowIndex(stream.id, row_index, transactions_.size());
+    json += transactions_[index];
+    return labels_[index] != 0;
+  }
+
+ private:
+  std::vector<std::string> transactions_;
+  std::string labels_;
+};
+
+StatusOr<std::vector<model::Input>> EncodeRow(const model::FeatureEncoder& encoder,
+                                              const TableRow& row) {
+  std::vector<model::Input> inputs;
+  for (const model::Field& field : encoder.fields()) {
+    const std::string& text = row.values[field.index];
+    if (text.empty()) continue;
+    if (field.is_numeric) {
+      double value = 0;
+      NEUROCUT_CHECK(std::from_chars(text.data(), text.data() + text.size(), value).ec ==
+                     std::errc());
+      inputs.push_back({encoder.EncodeNumeric(field, value), 1});
+    } else if (const Status status = encoder.AppendCategory(field, text, inputs); !status.ok()) {
+      return AddContext(status, fmt::format("line {}: field \"{}\"", row.line_number, field.name));
+    }
+  }
+  return inputs;
+}
+
+}  // namespace
+
+std::unique_ptr<RowSource> CreateGeneratedRows(const model::FeatureSettings& features,
+                                               uint32_t input_count, uint64_t seed,
+                                               history::History& history) {
+  history.mutable_generated()->set_traffic_version(kTrafficVersion);
+  history.mutable_generated()->set_seed(seed);
+  return std::make_unique<GeneratedRows>(TrafficGenerator(features, input_count, seed));
+}
+
+StatusOr<std::unique_ptr<RowSource>> LoadFileRows(TableReader& table,
+                                                  const model::FeatureSettings& features,
+                                                  uint32_t input_count, history::History& history) {
+  constexpr size_t kMaxEncodedSize = 1 << 30;  // Half of the size limit of a history.
+  const model::FeatureEncoder encoder(features, input_count);
+  const TransactionWriter writer(features);
+  history::FileTraffic& file = *history.mutable_file();
+  std::vector<std::string> transactions;
+  for (TableRow row;;) {
+    ASSIGN_OR_RETURN(const bool has_row, table.ReadRow(row));
+    if (!has_row) break;
+    writer.AppendTransaction(row, transactions.emplace_back());
+    ASSIGN_OR_RETURN(std::vector<model::Input> inputs, EncodeRow(encoder, row));
+    model::RowBatch encoded;
+    RETURN_IF_ERROR(encoded.AppendRow(inputs, input_count));
+    file.mutable_encoded_rows()->append(encoded.Encode());
+    file.mutable_labels()->push_back(row.label ? 1 : 0);
+    if (file.encoded_rows().size() > kMaxEncodedSize) {
+      return MakeError(StatusCode::kOutOfRange,
+                       "line {}: the encoded rows exceed {} bytes; use a part of the file",
+                       row.line_number, kMaxEncodedSize);
+    }
+  }
+  if (transactions.empty()) return MakeError(StatusCode::kInvalidArgument, "the file has no rows");
+  return std::make_unique<FileRows>(std::move(transactions), file.labels());
+}
+
+}  // namespace neurocut::tools

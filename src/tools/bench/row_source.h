@@ -1,0 +1,35 @@
+// The transactions that a run sends. HistoryRows reproduces them from the history.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "tools/client/table_reader.h"
+#include "tools/history/history.pb.h"
+#include "tools/traffic/traffic_generator.h"
+
+namespace neurocut::tools {
+
+// Immutable, and so thread-safe.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+
+  virtual void AppendJson(TrafficStream stream, uint64_t row_index, std::string& json) const = 0;
+  // Also returns the row's label.
+  virtual bool AppendLabelledJson(TrafficStream stream, uint64_t row_index,
+                                  std::string& json) const = 0;
+};
+
+// Both functions set the `traffic` of `history`.
+std::unique_ptr<RowSource> CreateGeneratedRows(const model::FeatureSettings& features,
+                                               uint32_t input_count, uint64_t seed,
+                                               history::History& history);
+// Reads the whole table into memory. Each stream starts at its own row and wraps around.
+StatusOr<std::unique_ptr<RowSource>> LoadFileRows(TableReader& table,
+                                                  const model::FeatureSettings& features,
+                                                  uint32_t input_count, history::History& history);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tools/bench/driver_context.h"
+#include "tools/bench/gateway_pool.h"
+#include "tools/bench/reply_parser.h"
+#include "tools/history/history.h"
+
+namespace neurocut::tools {
+
+// Sends one stream of scoring requests on its schedule, and records their outcomes. A request is
+// resent only if the gateway has declared that it did not run it. Not thread-safe.
+class ScoreDriver {
+ public:
+  explicit ScoreDriver(DriverContext context);
+
+  // Sends the requests that are due.
+  void Tick(TimePoint now);
+  void CancelSchedule() { context_.schedule.Cancel(); }
+  // Whether every scheduled request has an outcome.
+  bool IsFinished() const;
+  // Fails every request that has no outcome yet, including those that were not sent.
+  void AbandonRequests();
+
+  // Call it once, after the last request has an outcome.
+  void MoveToHistory(history::History& history);
+
+ private:
+  struct VersionRecord {
+    history::ScoredVersion message;
+    std::vector<RowRange> ranges;
+  };
+
+  void SendRequest(PoolRequest request);
+  void FailUnprocessedRequests(TimePoint max_scheduled_time, std::string_view code);
+  void HandleOutcome(const PoolOutcome& outcome);
+  void RecordScore(const PoolOutcome& outcome, const ParsedReply& reply);
+  void RecordFailure(TimePoint scheduled_time, std::string_view code);
+
+  DriverContext context_;
+  GatewayPool pool_;
+  // To be resent. Their latency still counts from the scheduled time.
+  std::deque<PoolRequest> unprocessed_requests_;
+  ReplyParser parser_;
+  std::string body_;
+  uint64_t next_row_ = 0;
+  std::map<uint64_t, VersionRecord> versions_;
+  std::vector<uint64_t> connection_versions_;  // Of each connection's last score.
+  uint64_t regression_count_ = 0;
+  std::vector<history::ConnectionRegression> regressions_;
+};
+
+}  // namespace neurocut::tools

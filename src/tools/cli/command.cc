@@ -1,0 +1,23 @@
+#include "tools/cli/command.h"
+
+#include <cstdio>
+#include <cstring>
+
+namespace neurocut::tools {
+
+void SetCommandAction(CLI::App& command, std::function<Status()> action) {
+  command.callback([name = command.get_name(), action = std::move(action)] {
+    if (const Status status = action(); !status.ok()) {
+      fmt::print(stderr, "neurocut {}: {}\n", name, GetMessage(status));
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+Status WriteOutput(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) != EOF && std::fflush(stdout) == 0) return OkStatus();
+  return MakeError(StatusCode::kInternal, "cannot write to standard output: {}",
+                   std::strerror(errno));
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,18 @@
+// Registration of the subcommands of `neurocut`.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+
+#include "base/status.h"
+
+namespace neurocut::tools {
+
+// Runs `action` if `command` is chosen. If it fails, the program prints the message and exits
+// with 1.
+void SetCommandAction(CLI::App& command, std::function<Status()> action);
+
+// Writes `text` to standard output and flushes it.
+Status WriteOutput(const std::string& text);
+
+}  // namespace neurocut::tools

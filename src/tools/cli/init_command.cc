@@ -1,0 +1,157 @@
+#include "tools/cli/init_command.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+#include <memory>
+
+#include "cluster/deployment.h"
+#include "cluster/files.h"
+#include "cluster/placement.h"
+#include "model/load_network.h"
+#include "tools/cli/command.h"
+
+namespace neurocut::tools {
+namespace {
+
+struct InitOptions {
+  std::string model;
+  std::string hosts_file;
+  std::string output_directory;
+  std::string host_memory;
+  cluster::PlacementOptions placement;
+  uint32_t checkpoint_interval_ms = cluster::kDefaultCheckpointIntervalMs;
+};
+
+struct ReplaceOptions {
+  std::string directory;
+  std::string old_host;
+  std::string new_host;
+};
+
+void PrintControllerWarnings(const cluster::ClusterConfig& config) {
+  std::map<std::string, uint32_t> domain_counts;
+  for (const cluster::NodeConfig& node : config.nodes) {
+    if (node.role != runtime::Role::kController) continue;
+    ++domain_counts["host " + node.host];
+    ++domain_counts["zone " + node.zone];
+  }
+  const uint32_t controller_count = config.CountNodes(runtime::Role::kController);
+  for (const auto& [domain, count] : domain_counts) {
+    if (2 * count < controller_count) continue;
+    fmt::print(
+        "Warning:     {} has {} of the {} controllers, so losing its disks can lose acknowledged "
+        "training\n",
+        domain, count, controller_count);
+  }
+}
+
+void PrintPlacement(cluster::ModelSize model, const cluster::Placement& placement,
+                    const std::string& directory) {
+  const cluster::ClusterConfig& config = placement.config;
+  fmt::print("Model:       {} neurons, about {} connections\n", model.neuron_count,
+             model.connection_count);
+  fmt::print("Servers:     {} = {} partitions x {} replicas\n",
+             config.CountNodes(runtime::Role::kServer), config.partition_count,
+             config.replica_count);
+  fmt::print("Memory:      each server needs about {}, and the smallest has {}\n",
+             cluster::FormatBytes(cluster::EstimateServerBytes(model, config.partition_count)),
+             cluster::FormatBytes(placement.smallest_server_bytes));
+  for (const cluster::NodeConfig& node : config.nodes) {
+    if (node.role == runtime::Role::kController) {
+      fmt::print("Controller:  {} on {} in zone {}\n", node.name, node.host, node.zone);
+    } else if (node.role == runtime::Role::kGateway) {
+      fmt::print("Gateway:     {} at {}\n", node.name, config.GetUrl(node));
+    }
+  }
+  for (const cluster::HostEntry& entry : placement.unused_entries) {
+    fmt::print("No server:   {} is left over\n", entry.host);
+  }
+  PrintControllerWarnings(config);
+  if (config.replica_count == 1) {
+    fmt::print("With 1 replica, scoring and training stop while any server is down.\n");
+  }
+  fmt::print(
+      "\nCopy {0}/hosts/HOST to each host. There, for each NAME in its file `nodes`, run:\n"
+      "  neurocut node --cluster cluster.toml --name NAME --data-dir DIR\n"
+      "Clients use {0}/client. Keep {0}/authority secret.\n",
+      directory);
+}
+
+Status RunInit(InitOptions options) {
+  ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(options.model));
+  ASSIGN_OR_RETURN(const std::string hosts_text, ReadWholeFile(options.hosts_file));
+  const StatusOr<std::vector<cluster::HostEntry>> entries = cluster::ParseHostsFile(hosts_text);
+  if (!entries.ok()) return AddContext(entries.status(), options.hosts_file);
+  uint64_t& memory_bytes = options.placement.host_memory_bytes;
+  ASSIGN_OR_RETURN(memory_bytes, options.host_memory.empty()
+                                     ? cluster::GetAvailableMemoryBytes()
+                                     : cluster::ParseMemorySize(options.host_memory));
+  if (options.host_memory.empty() &&
+      std::ranges::count(*entries, 0U, &cluster::HostEntry::memory_bytes) > 0) {
+    fmt::print("Assuming that each host has {} like this machine; --memory states otherwise.\n",
+               cluster::FormatBytes(memory_bytes));
+  }
+  const cluster::ModelSize model = cluster::GetModelSize(*network);
+  ASSIGN_OR_RETURN(cluster::Placement placement,
+                   cluster::PlaceNodes(model, *entries, options.placement));
+  placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
+  RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
+                                           options.output_directory));
+  PrintPlacement(model, placement, options.output_directory);
+  return OkStatus();
+}
+
+}  // namespace
+
+void AddInitCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "init", "Write the cluster file and the credentials for a cluster of machines.");
+  auto options = std::make_shared<InitOptions>();
+  cluster::PlacementOptions& placement = options->placement;
+  command.add_option("--model", options->model, "The model file or network directory")->required();
+  command
+      .add_option("--hosts", options->hosts_file,
+                  "A file with one line for each node: HOST ZONE [role=R] [memory=64G] [cores=N]")
+      ->required();
+  command.add_option("--output", options->output_directory, "The directory to create")->required();
+  command.add_option("--memory", options->host_memory,
+                     "Memory of each host whose lines state none (default: as on this machine)");
+  command
+      .add_option("--partitions", placement.layout.partition_count,
+                  "Partitions (default: servers divided by replicas)")
+      ->check(CLI::Range(1U, cluster::kMaxNodeCount));
+  command
+      .add_option("--replicas", placement.layout.replica_count,
+                  "Copies of each partition (default: as many as the memory holds)")
+      ->check(CLI::Range(1U, cluster::kMaxNodeCount));
+  command.add_option("--port", placement.first_http_port, "The first HTTPS port of each host")
+      ->capture_default_str();
+  command
+      .add_option("--internal-port", placement.first_port, "The first internal port of each host")
+      ->capture_default_str();
+  command
+      .add_option("--checkpoint-interval-ms", options->checkpoint_interval_ms,
+                  "Time between checkpoints")
+      ->capture_default_str();
+  SetCommandAction(command, [options] { return RunInit(*options); });
+}
+
+void AddReplaceCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("replace", "Move the nodes of a lost host to a new host.");
+  auto options = std::make_shared<ReplaceOptions>();
+  command.add_option("DIRECTORY", options->directory, "The output of `neurocut init`")->required();
+  command.add_option("--old-host", options->old_host, "The lost host")->required();
+  command.add_option("--new-host", options->new_host, "Its replacement")->required();
+  SetCommandAction(command, [options]() -> Status {
+    RETURN_IF_ERROR(cluster::ReplaceHost(options->directory, options->old_host, options->new_host));
+    fmt::print(
+        "Copy {0}/cluster.toml to every host; running nodes reload it.\n"
+        "Then copy {0}/hosts/{1} to {1}, and start its nodes with empty data directories.\n",
+        options->directory, options->new_host);
+    return OkStatus();
+  });
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace neurocut::tools {
+
+void AddInitCommand(CLI::App& app);
+void AddReplaceCommand(CLI::App& app);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,44 @@
+#include <CLI/CLI.hpp>
+
+#include "tools/cli/bench_command.h"
+#include "tools/cli/calibrate_command.h"
+#include "tools/cli/command.h"
+#include "tools/cli/down_command.h"
+#include "tools/cli/draft_command.h"
+#include "tools/cli/export_command.h"
+#include "tools/cli/import_command.h"
+#include "tools/cli/init_command.h"
+#include "tools/cli/inspect_command.h"
+#include "tools/cli/node_command.h"
+#include "tools/cli/partition_command.h"
+#include "tools/cli/score_command.h"
+#include "tools/cli/status_command.h"
+#include "tools/cli/train_command.h"
+#include "tools/cli/up_command.h"
+#include "tools/cli/verify_command.h"
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
+int main(int argc, char** argv) {
+  CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
+               "neurocut");
+  app.set_version_flag("--version", "neurocut " NEUROCUT_VERSION);
+  app.require_subcommand(1);
+  neurocut::tools::AddUpCommand(app);
+  neurocut::tools::AddDownCommand(app);
+  neurocut::tools::AddInitCommand(app);
+  neurocut::tools::AddReplaceCommand(app);
+  neurocut::tools::AddNodeCommand(app);
+  neurocut::tools::AddBenchCommand(app);
+  neurocut::tools::AddTrainCommand(app);
+  neurocut::tools::AddScoreCommand(app);
+  neurocut::tools::AddStatusCommand(app);
+  neurocut::tools::AddExportCommand(app);
+  neurocut::tools::AddImportCommand(app);
+  neurocut::tools::AddPartitionCommand(app);
+  neurocut::tools::AddCalibrateCommand(app);
+  neurocut::tools::AddDraftCommand(app);
+  neurocut::tools::AddInspectCommand(app);
+  neurocut::tools::AddVerifyCommand(app);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

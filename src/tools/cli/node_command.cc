@@ -1,0 +1,37 @@
+#include "tools/cli/node_command.h"
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cluster/cluster_config.h"
+#include "roles/run_node.h"
+#include "tools/cli/command.h"
+
+namespace neurocut::tools {
+
+void AddNodeCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster.");
+  auto options = std::make_shared<roles::NodeOptions>();
+  command.add_option("--cluster", options->cluster_file, "The cluster file of `neurocut init`")
+      ->required();
+  command.add_option("--name", options->name, "This node's name in the cluster file")->required();
+  command.add_option("--data-dir", options->data_directory, "This node's own directory")
+      ->required();
+  command.add_option("--listen", options->listen_host,
+                     "The IP address to listen on (default: the node's host if it is an IP "
+                     "address, else every IPv4 and IPv6 address)");
+  command
+      .add_option("--threads", options->thread_count,
+                  "Threads (default: from the cluster file, else this node's share of the cores)")
+      ->check(CLI::Range(1U, cluster::kMaxThreadCount));
+  AddBareMajorityFlag(command, options->accept_bare_majority);
+  SetCommandAction(command, [options] { return roles::RunNode(*options); });
+}
+
+void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {
+  command.add_flag("--accept-bare-majority", accept_bare_majority,
+                   "Start once although only a bare majority of controllers is left, or most of "
+                   "their disks are empty. May lose acknowledged training");
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,126 @@
+#include "tools/cli/train_command.h"
+
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+
+#include "model/rows.h"
+#include "tools/cli/command.h"
+#include "tools/cli/file_options.h"
+#include "tools/client/train_file.h"
+
+namespace neurocut::tools {
+namespace {
+
+// Writes notes to standard error and, if that is a terminal, a progress bar below them.
+class ProgressDisplay {
+ public:
+  ~ProgressDisplay() { EraseBar(); }
+
+  void PrintNote(const std::string& note) {
+    EraseBar();
+    fmt::print(stderr, "{}\n", note);
+  }
+
+  void Update(const TrainSummary& summary) {
+    constexpr uint64_t kBarWidth = 24;
+    const TimePoint now = BootClock::now();
+    started_at_ = std::min(started_at_, now);
+    if (!is_terminal_ || now - drawn_at_ < 100ms) return;
+    drawn_at_ = now;
+    const uint64_t done_count = summary.applied_row_count + summary.skipped_row_count;
+    std::string line = fmt::format("[{:<{}}] {}/{} rows",
+                                   std::string(kBarWidth * done_count / summary.row_count, '#'),
+                                   kBarWidth, done_count, summary.row_count);
+    if (summary.applied_row_count > 0) {
+      line += fmt::format(", {:.0f}/s, log loss {:.4f}",
+                          summary.applied_row_count / GetElapsedSeconds(),
+                          summary.log_loss_sum / summary.applied_row_count);
+    }
+    fmt::print(stderr, "\r{}\033[K", line);
+  }
+
+  void EraseBar() {
+    if (std::exchange(drawn_at_, kDistantPast) != kDistantPast) std::fputs("\r\033[K", stderr);
+  }
+
+  double GetElapsedSeconds() const { return ToSeconds(BootClock::now() - started_at_); }
+
+ private:
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  TimePoint started_at_ = kDistantFuture;
+  TimePoint drawn_at_ = kDistantPast;
+};
+
+void PrintMetrics(std::string_view name, std::span<const Prediction> predictions) {
+  const std::optional<double> log_loss = ComputeMeanLogLoss(predictions);
+  if (!log_loss) return;
+  const std::optional<double> auc = ComputeAuc(predictions);
+  fmt::print("Score before learn, {:<12} log loss {:.4f}, AUC {}\n", name, *log_loss,
+             auc ? fmt::format("{:.4f}", *auc) : "undefined (all labels are equal)");
+}
+
+void PrintSummary(const TrainSummary& summary, double seconds) {
+  fmt::print("Read {} rows, {} positive, as producer {}\n", summary.row_count,
+             summary.positive_count, summary.producer_id);
+  if (summary.skipped_row_count > 0) {
+    fmt::print("Skipped {} rows that were already applied\n", summary.skipped_row_count);
+  }
+  fmt::print("Applied {} rows in {:.1f} s; the model is at version {}\n", summary.applied_row_count,
+             seconds, summary.version);
+  PrintMetrics("all rows:", summary.predictions);
+  PrintMetrics("second half:", std::span(summary.predictions).subspan(summary.second_half_index));
+}
+
+Status RunTrain(const FileOptions& file, TrainFileOptions options) {
+  ProgressDisplay display;
+  options.path = file.path;
+  options.table = file.table;
+  options.on_note = [&](const std::string& note) { display.PrintNote(note); };
+  std::optional<uint64_t> done_count;
+  options.on_progress = [&](const TrainSummary& summary) {
+    done_count = summary.applied_row_count + summary.skipped_row_count;
+    display.Update(summary);
+  };
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ConnectToCluster(file, options.on_note));
+  const StatusOr<TrainSummary> summary = TrainFile(*cluster.client, cluster.model, options);
+  display.EraseBar();
+  if (summary.ok()) {
+    PrintSummary(*summary, display.GetElapsedSeconds());
+  } else if (done_count) {
+    display.PrintNote(fmt::format(
+        "Stopped after {} acknowledged rows; running the same command again applies no row twice",
+        *done_count));
+  }
+  return summary.status();
+}
+
+}  // namespace
+
+void AddTrainCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("train", "Train on the labelled rows of a file");
+  const auto file = std::make_shared<FileOptions>();
+  const auto options = std::make_shared<TrainFileOptions>();
+  AddLabelOptions(command, file->table);
+  file->table.row_order = RowOrder::kFileUnlessGrouped;
+  CLI::Option* shuffle = command.add_flag_callback(
+      "--shuffle", [file] { file->table.row_order = RowOrder::kShuffled; },
+      "Train in a fixed pseudorandom order");
+  command
+      .add_flag_callback(
+          "--keep-order", [file] { file->table.row_order = RowOrder::kFile; },
+          "Train in file order even if the rows are grouped by label")
+      ->excludes(shuffle);
+  command.add_option("--producer-id", options->producer_id,
+                     "Producer id (default: a hash of the rows)");
+  command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")
+      ->check(CLI::Range(1U, model::kMaxRowsPerRequest));
+  command
+      .add_option("--max-rows-in-flight", options->max_rows_in_flight,
+                  "Fewer rows learn better, and more finish sooner (default: by the file's size)")
+      ->check(CLI::Range(1U, model::kMaxRowsPerStep));
+  AddFileOptions(command, *file);
+  SetCommandAction(command, [file, options] { return RunTrain(*file, *options); });
+}
+
+}  // namespace neurocut::tools

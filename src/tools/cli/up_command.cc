@@ -1,0 +1,51 @@
+#include "tools/cli/up_command.h"
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "tools/cli/command.h"
+#include "tools/cli/node_command.h"
+#include "tools/launcher/run_local_cluster.h"
+
+namespace neurocut::tools {
+
+void AddUpCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("up", "Start or recover a whole cluster on this machine, on loopback.");
+  auto options = std::make_shared<UpOptions>();
+  LocalClusterOptions& cluster = options->cluster;
+  const auto add_count = [&](const std::string& name, std::optional<uint32_t>& count,
+                             uint32_t max_count, const std::string& description) {
+    command.add_option(name, count, description)->check(CLI::Range(1U, max_count));
+  };
+  command.add_option("--data-dir", cluster.data_directory, "The cluster's directory")->required();
+  command.add_option("--model", cluster.model,
+                     "The model file or network directory; required for a new cluster");
+  add_count("--servers", cluster.server_count, cluster::kMaxNodeCount,
+            "Servers: partitions times replicas (default: from the cores and the model)");
+  add_count("--replicas", cluster.layout.replica_count, cluster::kMaxNodeCount,
+            "Copies of each partition (default: 3, or 2 or 1 if that divides --servers)");
+  add_count("--partitions", cluster.layout.partition_count, cluster::kMaxNodeCount,
+            "Partitions (default: servers divided by replicas)");
+  add_count("--gateways", cluster.gateway_count, 64, "Gateways (default: 1)");
+  command.add_option("--port", cluster.http_port,
+                     "The first gateway's port; 0 picks free ports (default: 8470)");
+  command.add_flag("--detach", options->is_detached,
+                   "Return once scores are served, and leave the cluster running");
+  command.add_flag("--secure", cluster.is_secure, "Create credentials, and use TLS and tokens");
+  add_count("--threads", cluster.thread_count, cluster::kMaxThreadCount,
+            "Threads of each node (default: the cores divided among the nodes)");
+  add_count(
+      "--gateway-threads", cluster.gateway_thread_count, cluster::kMaxThreadCount,
+      "Threads of each gateway (default: as for other nodes, but a tenth of the cores in all)");
+  add_count("--checkpoint-interval-ms", cluster.checkpoint_interval_ms, UINT32_MAX,
+            "Time between checkpoints (default: 10000)");
+  command
+      .add_option("--start-timeout", options->start_timeout_seconds,
+                  "Seconds after which a cluster that is not ready is stopped")
+      ->capture_default_str();
+  AddBareMajorityFlag(command, options->accept_bare_majority);
+  SetCommandAction(command, [options] { return RunLocalCluster(*options); });
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,52 @@
+// A blocking client with failover between gateways.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "tools/client/endpoint.h"
+
+namespace neurocut::tools {
+
+struct RetryPolicy {
+  // An attempt without a response for this long moves to the next endpoint.
+  Duration attempt_timeout = 15s;
+  // Retries end this long after the first failure. With 0, each endpoint is tried once.
+  Duration retry_timeout = 0s;
+  // Optional. Gets the error that causes each retry.
+  std::function<void(const Status&)> on_retry;
+};
+
+// Resends a request to the next endpoint after a lost connection, a timeout, 429, 503 or 504, and
+// if a score is stale by the time that it would be returned. Every request of the HTTP interface is
+// safe to resend. Not thread-safe.
+class BlockingClient {
+ public:
+  // `endpoints` must not be empty.
+  explicit BlockingClient(std::vector<Endpoint> endpoints, RetryPolicy policy = {});
+  ~BlockingClient();
+
+  // Return the body of a 200 response, or the last error. No other request may be outstanding.
+  StatusOr<std::string> Get(std::string_view path);
+  StatusOr<std::string> Post(std::string_view path, std::string_view json_body);
+
+  // Pipelining. EnqueuePost queues a request until the next call of AwaitResponse, which returns
+  // the outcome of the oldest outstanding request.
+  void EnqueuePost(std::string_view path, std::string json_body);
+  StatusOr<std::string> AwaitResponse();
+  // Whether AwaitResponse has a successful response to return without waiting.
+  bool HasResponse() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace neurocut::tools

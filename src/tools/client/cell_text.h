@@ -1,0 +1,21 @@
+// The meaning of one cell's text, whatever the file format.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace neurocut::tools {
+
+// Lower case, without surrounding white space.
+std::string NormalizeText(std::string_view text);
+
+// True for an empty cell, and for a marker such as NA, NaN or None in any letter case.
+bool IsAbsentCell(std::string_view text);
+
+// Returns nullopt if IsAbsentCell(text).
+StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,188 @@
+#include "tools/client/column_map.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "api/http/json_text.h"
+#include "model/categories.h"
+#include "tools/client/cell_text.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr size_t kMaxListedColumns = 100;
+// Two unrelated optional keys with this many rows each are disjoint in 1 of 92,378 orders.
+constexpr uint64_t kMinRenamedRowCount = 10;
+
+std::string JoinNames(const auto& names) {
+  return fmt::to_string(fmt::join(names | std::views::transform(api::QuoteExcerpt), ", "));
+}
+
+Status MakeDuplicateError(std::string_view name) {
+  return MakeError(StatusCode::kInvalidArgument, "two columns match the name {}",
+                   api::QuoteExcerpt(name));
+}
+
+}  // namespace
+
+bool ColumnMap::Occurrences::AddLine(uint64_t line_number) {
+  if (std::exchange(last_line_number, line_number) == line_number) return false;
+  if (count++ == 0) first_line_number = line_number;
+  return true;
+}
+
+ColumnMap::ColumnMap(TableOptions options)
+    : options_(std::move(options)),
+      field_count_(options_.features.categorical.size() + options_.features.numeric.size()),
+      names_(options_.features.categorical),
+      labels_(options_.positive_value, options_.negative_values),
+      id_occurrences_(options_.id_columns.size()) {
+  names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
+  if (!options_.label_column.empty()) names_.push_back(options_.label_column);
+  slot_occurrences_.resize(names_.size());
+  for (size_t slot = 0; slot < names_.size(); ++slot) {
+    exact_slots_.emplace(names_[slot], slot);
+    const auto [entry, is_new] = normalized_slots_.emplace(NormalizeText(names_[slot]), slot);
+    if (!is_new) entry->second.reset();
+  }
+}
+
+std::optional<size_t> ColumnMap::FindSlot(std::string_view column) const {
+  const auto exact = exact_slots_.find(absl::string_view(column.data(), column.size()));
+  if (exact != exact_slots_.end()) return exact->second;
+  const auto normalized = normalized_slots_.find(NormalizeText(column));
+  return normalized == normalized_slots_.end() ? std::nullopt : normalized->second;
+}
+
+void ColumnMap::StartColumns(uint64_t line_number) {
+  ++line_count_;
+  line_number_ = line_number;
+  has_field_ = false;
+  first_ignored_column_.reset();
+}
+
+StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
+  ColumnUse use{.slot = FindSlot(column)};
+  if (use.slot) {
+    if (!slot_occurrences_[*use.slot].AddLine(line_number_)) {
+      return MakeDuplicateError(names_[*use.slot]);
+    }
+    has_field_ |= *use.slot < field_count_;
+  }
+  for (size_t index = 0; index < id_occurrences_.size() && !use.id_index; ++index) {
+    if (NormalizeText(column) != NormalizeText(options_.id_columns[index])) continue;
+    if (!id_occurrences_[index].AddLine(line_number_)) return MakeDuplicateError(column);
+    use.id_index = index;
+  }
+  if (!use.slot && !use.id_index && !options_.keeps_other_cells) AddIgnoredColumn(column);
+  return use;
+}
+
+void ColumnMap::AddIgnoredColumn(std::string_view column) {
+  if (!has_field_ && !first_ignored_column_) first_ignored_column_ = column;
+  auto entry = std::ranges::find_if(ignored_columns_,
+                                    [&](const auto& ignored) { return ignored.first == column; });
+  if (entry == ignored_columns_.end()) {
+    if (ignored_columns_.size() == kMaxListedColumns) return;
+    entry = ignored_columns_.emplace(entry, column, Occurrences());
+  }
+  entry->second.AddLine(line_number_);
+}
+
+Status ColumnMap::FinishColumns() const {
+  if (!options_.label_column.empty() && slot_occurrences_.back().last_line_number != line_number_) {
+    const bool is_field = FindSlot(options_.label_column) != field_count_;
+    return MakeError(StatusCode::kInvalidArgument, "the label column {} {}",
+                     api::QuoteExcerpt(options_.label_column),
+                     is_field ? "is also a field of the model" : "is missing");
+  }
+  for (size_t index = 0; index < id_occurrences_.size(); ++index) {
+    if (id_occurrences_[index].last_line_number == line_number_) continue;
+    return MakeError(StatusCode::kInvalidArgument, "the id column {} is missing",
+                     api::QuoteExcerpt(options_.id_columns[index]));
+  }
+  if (has_field_ || !first_ignored_column_) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the line has the column {}, but none of the model's fields: {}",
+                   api::QuoteExcerpt(*first_ignored_column_),
+                   JoinNames(names_ | std::views::take(field_count_)));
+}
+
+Status ColumnMap::CheckRenamedFields() const {
+  for (size_t slot = 0; slot < field_count_; ++slot) {
+    const Occurrences& field = slot_occurrences_[slot];
+    for (const auto& [name, other] : ignored_columns_) {
+      const bool is_disjoint = field.last_line_number < other.first_line_number ||
+                               other.last_line_number < field.first_line_number;
+      if (field.count == 0 || !is_disjoint) continue;
+      if (field.count + other.count < line_count_ &&
+          std::min(field.count, other.count) < kMinRenamedRowCount) {
+        continue;
+      }
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "the field {} is only on lines {} to {}, and the unknown key {} only on "
+          "lines {} to {}; rename the key, or write the field as null where it is absent",
+          api::QuoteExcerpt(names_[slot]), field.first_line_number, field.last_line_number,
+          api::QuoteExcerpt(name), other.first_line_number, other.last_line_number);
+    }
+  }
+  return OkStatus();
+}
+
+void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
+  row.values.assign(field_count_, "");
+  row.ids.assign(id_occurrences_.size(), "");
+  row.other_cells.clear();
+  row.line_number = line_number;
+}
+
+Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
+  const Status status = ConvertCell(slot, text, row);
+  return status.ok() ? status : AddContext(status, "column " + api::QuoteExcerpt(names_[slot]));
+}
+
+Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row) {
+  if (slot == field_count_) {
+    ASSIGN_OR_RETURN(row.label, labels_.ParseLabel(text, row.line_number));
+  } else if (IsNumeric(slot)) {
+    ASSIGN_OR_RETURN(const std::optional<double> value,
+                     ParseNumericCell(text, options_.has_decimal_comma));
+    row.values[slot] = value ? fmt::to_string(*value) : "";
+  } else {
+    // A gateway would reject the category too, but only after earlier rows were applied.
+    if (std::string buffer; options_.features.has_canonical_categories) {
+      RETURN_IF_ERROR(model::CanonicalizeCategory(text, buffer).status());
+    }
+    row.values[slot] = text;
+  }
+  return OkStatus();
+}
+
+std::vector<std::string> ColumnMap::ListMissingFields() const {
+  std::vector<std::string> missing_fields;
+  for (size_t slot = 0; slot < field_count_; ++slot) {
+    if (slot_occurrences_[slot].count == 0) missing_fields.push_back(names_[slot]);
+  }
+  return missing_fields;
+}
+
+Status ColumnMap::ReportSummary(const NoteHandler& on_note) const {
+  if (!ignored_columns_.empty()) {
+    on_note("Leaving out columns that are not fields of the model: " +
+            JoinNames(ignored_columns_ | std::views::keys));
+  }
+  if (const std::vector<std::string> fields = ListMissingFields(); !fields.empty()) {
+    if (fields.size() == field_count_) {
+      return MakeError(StatusCode::kInvalidArgument, "the file has none of the model's fields: {}",
+                       JoinNames(fields));
+    }
+    on_note("Warning: the file has no column for these fields of the model: " + JoinNames(fields));
+  }
+  if (!options_.label_column.empty()) on_note("Labels: " + labels_.FormatCounts());
+  return OkStatus();
+}
+
+}  // namespace neurocut::tools

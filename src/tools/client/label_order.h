@@ -1,0 +1,33 @@
+// Detection of rows that are grouped by label. See journal/input-files.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/status.h"
+
+namespace neurocut::tools {
+
+// Online learning follows the latest rows, so a long run of one label biases every score.
+// Not thread-safe.
+class LabelOrderChecker {
+ public:
+  void AddRow(bool label, uint64_t line_number);
+  // Fails for a run that a random order would not have, and that is long enough to matter.
+  Status CheckOrder() const;
+
+ private:
+  struct Run {
+    bool label = false;
+    uint64_t row_count = 0;
+    uint64_t first_line_number = 0;
+    uint64_t last_line_number = 0;
+  };
+
+  Run current_run_;
+  // By label.
+  std::array<Run, 2> longest_runs_;
+  std::array<uint64_t, 2> row_counts_{};
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,44 @@
+// Conversion of a label column's cells to 0 and 1.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace neurocut::tools {
+
+// Accepts a closed set of labels, so that a damaged or undecided label never becomes a negative.
+// Labels match in any letter case, and as numbers: 1, 1.0 and true are equal. Not thread-safe.
+class LabelParser {
+ public:
+  // Without `positive_value` the labels are 0 and 1. With it but without `negative_values`, the
+  // first other label in the file is the only negative one.
+  LabelParser(const std::optional<std::string>& positive_value,
+              const std::vector<std::string>& negative_values);
+
+  // Fails for an absent label, and for one outside the set.
+  StatusOr<bool> ParseLabel(std::string_view text, uint64_t line_number);
+
+  // Such as: 12 "fraud" (positive), 340 "ok" (negative).
+  std::string FormatCounts() const;
+
+ private:
+  struct Label {
+    std::string text;
+    std::string key;  // Equal for all spellings of the label.
+    uint64_t row_count = 0;
+  };
+
+  void AddLabel(std::string_view text);
+  Status InferNegativeLabel(std::string_view text, uint64_t line_number);
+
+  const bool has_positive_value_;
+  std::vector<Label> labels_;  // The positive label, and then the negative ones.
+  std::optional<uint64_t> inferred_line_number_;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <fstream>
+#include <string>
+
+#include "base/status.h"
+
+namespace neurocut::tools {
+
+// Reads the lines of a UTF-8 file or of standard input. Not thread-safe.
+class LineReader {
+ public:
+  // `path` "-" is standard input.
+  static StatusOr<LineReader> Open(const std::string& path);
+
+  // Replaces line() and returns true, or returns false at the end of the input.
+  StatusOr<bool> ReadLine();
+  // Like ReadLine, but skips lines of white space.
+  StatusOr<bool> ReadNonBlankLine();
+
+  // Without the line feed and the byte order mark.
+  std::string& line() { return line_; }
+  // False for a last line that the input does not terminate.
+  bool has_line_feed() const { return !file_.eof(); }
+  uint64_t line_number() const { return line_number_; }
+  const std::string& name() const { return name_; }
+
+  // Returns `error` with the file's name and `line_number` before its message.
+  Status AddLocation(const Status& error, uint64_t line_number) const;
+
+ private:
+  LineReader() = default;
+
+  std::string name_;
+  std::ifstream file_;
+  std::string line_;
+  uint64_t line_number_ = 0;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "model/settings.h"
+#include "tools/client/blocking_client.h"
+
+namespace neurocut::tools {
+
+// The reply to GET /v1/model.
+struct ModelDescription {
+  std::string toml_text;
+  std::optional<model::FeatureSettings>
+      features;  // Absent for a network that takes raw inputs only.
+  uint32_t input_count = 0;
+  std::string fingerprint;  // Network::GetFingerprint as 16 hexadecimal digits.
+};
+
+StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,37 @@
+#include "tools/client/request_rows.h"
+
+#include <fmt/format.h>
+
+namespace neurocut::tools {
+
+StatusOr<RequestRowReader> RequestRowReader::Open(const std::string& path,
+                                                  const ModelDescription& model,
+                                                  TableOptions options) {
+  options.has_array_values = !model.features;
+  options.features =
+      model.features.value_or(model::FeatureSettings{.numeric = {"indices", "values"}});
+  ASSIGN_OR_RETURN(auto table, TableReader::Open(path, options));
+  return RequestRowReader(std::move(table), options.features,
+                          model.features ? "transactions" : "inputs");
+}
+
+StatusOr<bool> RequestRowReader::ReadRow(RequestRow& row) {
+  ASSIGN_OR_RETURN(const bool has_row, table_->ReadRow(table_row_));
+  if (!has_row) return false;
+  row.json.clear();
+  writer_.AppendTransaction(table_row_, row.json);
+  valueless_row_count_ += row.json == "{}" ? 1 : 0;
+  row.label = table_row_.label;
+  row.line_number = table_row_.line_number;
+  return true;
+}
+
+Status RequestRowReader::ReportOmissions(const NoteHandler& on_note) const {
+  RETURN_IF_ERROR(table_->ReportSummary(on_note));
+  if (valueless_row_count_ > 0) {
+    on_note(fmt::format("Warning: {} rows have no value in any field", valueless_row_count_));
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::tools

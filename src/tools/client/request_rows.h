@@ -1,0 +1,53 @@
+// A table's rows in the form that requests carry.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "tools/client/model_description.h"
+#include "tools/client/table_reader.h"
+
+namespace neurocut::tools {
+
+struct RequestRow {
+  std::string json;
+  bool label = false;
+  uint64_t line_number = 0;
+};
+
+// Yields transactions, or raw inputs for a model without features. Not thread-safe.
+class RequestRowReader {
+ public:
+  // Replaces `options.features` with the model's.
+  static StatusOr<RequestRowReader> Open(const std::string& path, const ModelDescription& model,
+                                         TableOptions options);
+
+  // "transactions" or "inputs".
+  std::string_view request_key() const { return request_key_; }
+
+  // Returns false at the end of the input.
+  StatusOr<bool> ReadRow(RequestRow& row);
+  // The cells of the last row.
+  const TableRow& table_row() const { return table_row_; }
+
+  // The TableRow::ids of the last row.
+  const std::vector<std::string>& ids() const { return table_row_.ids; }
+
+  // Reports the table's summary, and how many rows had no value.
+  Status ReportOmissions(const NoteHandler& on_note) const;
+
+ private:
+  RequestRowReader(std::unique_ptr<TableReader> table, const model::FeatureSettings& features,
+                   std::string_view request_key)
+      : table_(std::move(table)), writer_(features), request_key_(request_key) {}
+
+  std::unique_ptr<TableReader> table_;
+  TransactionWriter writer_;
+  std::string_view request_key_;
+  TableRow table_row_;
+  uint64_t valueless_row_count_ = 0;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,76 @@
+#include "tools/client/score_file.h"
+
+#include <deque>
+#include <vector>
+
+#include "tools/client/json_response.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr size_t kMaxRequestRows = 250;
+constexpr size_t kTargetRequestBytes = 1 << 20;
+constexpr size_t kMaxRequestsInFlight = 8;
+
+struct RowRange {
+  size_t row_count = 0;
+  uint64_t first_line_number = 0;
+  uint64_t last_line_number = 0;
+};
+
+// Enqueues a request for the next rows, if there are any. Returns whether more may follow.
+StatusOr<bool> EnqueueRequest(RequestRowReader& reader, BlockingClient& client,
+                              const ScoreFileOptions& options, std::deque<RowRange>& ranges) {
+  std::string body = fmt::format(R"({{"{}":[)", reader.request_key());
+  RowRange range;
+  RequestRow row;
+  StatusOr<bool> has_row = true;
+  while (range.row_count < kMaxRequestRows && body.size() < kTargetRequestBytes) {
+    has_row = reader.ReadRow(row);
+    if (!has_row.value_or(false)) break;
+    if (range.row_count++ == 0) range.first_line_number = row.line_number;
+    range.last_line_number = row.line_number;
+    options.on_ids(reader.ids());
+    body.append(row.json).append(",");
+  }
+  if (range.row_count > 0) {
+    body.back() = ']';
+    client.EnqueuePost("/v1/score", std::move(body) + "}");
+    ranges.push_back(range);
+  }
+  return has_row;
+}
+
+Status AwaitScores(BlockingClient& client, const RowRange& range, const ScoreFileOptions& options) {
+  const auto reply = ConvertResponse(client.AwaitResponse(), [&](const nlohmann::json& json) {
+    std::vector<float> scores(range.row_count);
+    const nlohmann::json& numbers = json.at("scores");
+    for (size_t index = 0; index < scores.size(); ++index) numbers.at(index).get_to(scores[index]);
+    return std::pair(std::move(scores), json.at("version").get<uint64_t>());
+  });
+  if (reply.ok()) return options.on_scores(reply->first, reply->second);
+  return AddContext(reply.status(), fmt::format("the request for lines {} to {}",
+                                                range.first_line_number, range.last_line_number));
+}
+
+}  // namespace
+
+Status ScoreFile(BlockingClient& client, const ModelDescription& model,
+                 const ScoreFileOptions& options) {
+  ASSIGN_OR_RETURN(RequestRowReader reader,
+                   RequestRowReader::Open(options.path, model, options.table));
+  std::deque<RowRange> ranges;
+  StatusOr<bool> has_more_rows = true;
+  while (true) {
+    while (has_more_rows.value_or(false) && ranges.size() < kMaxRequestsInFlight) {
+      has_more_rows = EnqueueRequest(reader, client, options, ranges);
+    }
+    if (ranges.empty()) break;
+    RETURN_IF_ERROR(AwaitScores(client, ranges.front(), options));
+    ranges.pop_front();
+  }
+  RETURN_IF_ERROR(has_more_rows.status());
+  return reader.ReportOmissions(options.on_note);
+}
+
+}  // namespace neurocut::tools

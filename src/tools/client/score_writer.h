@@ -1,0 +1,36 @@
+// The output of `neurocut score`.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <string>
+#include <utility>
+
+namespace neurocut::tools {
+
+// Formats CSV with a header and one record for each row: its ids, score and version.
+// Not thread-safe.
+class ScoreWriter {
+ public:
+  // If `escapes_formulas`, a cell that a spreadsheet would evaluate gets a leading apostrophe.
+  ScoreWriter(std::span<const std::string> id_columns, bool escapes_formulas);
+
+  void AddRow(std::span<const std::string> ids) { pending_ids_.push_back(FormatIds(ids)); }
+  // Completes the oldest rows that have no score yet.
+  void AddScores(std::span<const float> scores, uint64_t version);
+  // Returns the text that was completed since the last call.
+  std::string TakeText() { return std::exchange(text_, ""); }
+
+  uint64_t escaped_cell_count() const { return escaped_cell_count_; }
+
+ private:
+  std::string FormatIds(std::span<const std::string> ids);
+
+  const bool escapes_formulas_;
+  uint64_t escaped_cell_count_ = 0;
+  std::deque<std::string> pending_ids_;
+  std::string text_;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,135 @@
+#include "tools/client/status_summary.h"
+
+#include <fmt/color.h>
+
+#include <algorithm>
+#include <map>
+
+#include "tools/client/json_response.h"
+
+namespace neurocut::tools {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kNameWidth = 13;
+constexpr size_t kLineWidth = 80;
+
+void AppendLine(std::string_view name, std::string_view value, std::string& output) {
+  output += fmt::format("{:<{}}{}\n", name, kNameWidth, value);
+}
+
+void AppendVersion(const Json& json, std::string& output) {
+  if (json.at("version").is_null()) {
+    AppendLine("Version", "none is available; scores are refused", output);
+    return;
+  }
+  const Json& age = json.at("version_age_ms");
+  AppendLine(
+      "Version",
+      fmt::format("{}, {}{}", json.at("version").get<uint64_t>(),
+                  age.is_null() ? "age unknown" : fmt::format("{} ms old", age.get<uint64_t>()),
+                  json.at("is_fresh").get<bool>() ? "" : "; scores are refused"),
+      output);
+  AppendLine("Digest", json.at("digest").get<std::string>(), output);
+  AppendLine("Applied rows", std::to_string(json.at("applied_rows").get<uint64_t>()), output);
+}
+
+void AppendRates(const Json& json, std::string& output) {
+  const auto trained_rate = json.at("trained_rows_per_second").get<double>();
+  const auto log_loss = json.at("log_loss").get<double>();
+  AppendLine("Scoring",
+             fmt::format("{:.0f} rows/s", json.at("scored_rows_per_second").get<double>()), output);
+  AppendLine("Training",
+             fmt::format("{:.0f} rows/s, {} rows waiting, {:.0f} ms a step", trained_rate,
+                         json.at("backlog_rows").get<uint64_t>(),
+                         1e3 * json.at("step_seconds").get<double>()),
+             output);
+  AppendLine("Log loss", log_loss > 0 ? fmt::format("{:.4f}", log_loss) : "no recent training",
+             output);
+}
+
+std::string HighlightText(std::string_view text, fmt::terminal_color color, StatusStyle style) {
+  if (!style.has_color) return std::string(text);
+  return fmt::format(fmt::fg(color) | fmt::emphasis::bold, "{}", text);
+}
+
+// Names the busiest nodes first, so that a shortened list keeps the worst of the slow servers.
+void AppendNodeList(std::string_view name, std::vector<const Json*> nodes,
+                    fmt::terminal_color color, StatusStyle style, std::string& output) {
+  std::ranges::sort(nodes, {}, [](const Json* node) {
+    const bool is_slow = node->at("is_slow").get<bool>();
+    // The nodes are elements of one array, so their addresses keep the cluster's order.
+    return std::pair(is_slow ? -node->at("busy_fraction").get<double>() : 0, node);
+  });
+  std::string line;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const bool is_remainder = index == style.max_named_nodes;
+    std::string item = is_remainder ? fmt::format("and {} more", nodes.size() - index)
+                                    : nodes[index]->at("name").get<std::string>();
+    const auto detail = nodes[index]->at("detail").get<std::string>();
+    if (!is_remainder && !detail.empty()) item += " (" + detail + ")";
+    if (!line.empty() && kNameWidth + line.size() + item.size() + 3 > kLineWidth) {
+      AppendLine(std::exchange(name, ""), HighlightText(line + ",", color, style), output);
+      line.clear();
+    }
+    line += line.empty() ? item : ", " + item;
+    if (is_remainder) break;
+  }
+  if (!line.empty()) AppendLine(name, HighlightText(line, color, style), output);
+}
+
+void AppendServerLoad(const std::vector<const Json*>& nodes, std::string& output) {
+  std::vector<std::pair<double, std::string>> loads;
+  for (const Json* node : nodes) {
+    if (node->at("role") != "server") continue;
+    loads.emplace_back(node->at("busy_fraction").get<double>(), node->at("name"));
+  }
+  if (loads.empty()) return;
+  std::ranges::sort(loads);
+  AppendLine("Server load",
+             fmt::format("median {:.0f}% busy; highest {:.0f}%, on {}",
+                         100 * loads[(loads.size() - 1) / 2].first, 100 * loads.back().first,
+                         loads.back().second),
+             output);
+}
+
+void AppendNodes(const Json& json, StatusStyle style, std::string& output) {
+  std::map<std::string, std::vector<const Json*>> nodes_by_health;
+  std::vector<const Json*> slow_nodes;
+  for (const Json& node : json.at("nodes")) {
+    nodes_by_health[node.at("health").get<std::string>()].push_back(&node);
+    if (node.at("is_slow").get<bool>()) slow_nodes.push_back(&node);
+  }
+  AppendServerLoad(nodes_by_health["healthy"], output);
+  AppendLine("Nodes",
+             fmt::format("{} of {} healthy; {} partitions x {} replicas; coordinator {}",
+                         nodes_by_health["healthy"].size(), json.at("nodes").size(),
+                         json.at("partitions").get<uint32_t>(), json.at("replicas").get<uint32_t>(),
+                         json.at("coordinator").get<std::string>()),
+             output);
+  using enum fmt::terminal_color;
+  AppendNodeList("Down", nodes_by_health["down"], red, style, output);
+  AppendNodeList("Lagging", nodes_by_health["lagging"], magenta, style, output);
+  AppendNodeList("Loading", nodes_by_health["loading"], blue, style, output);
+  AppendNodeList("Slow", slow_nodes, yellow, style, output);
+}
+
+}  // namespace
+
+StatusOr<std::string> SummarizeStatus(const std::string& body, StatusStyle style) {
+  return ConvertResponse(body, [style](const Json& json) {
+    std::string output;
+    const auto detail = json.at("detail").get<std::string>();
+    AppendLine("Phase", json.at("phase").get<std::string>() + (detail.empty() ? "" : ": " + detail),
+               output);
+    AppendVersion(json, output);
+    if (json.contains("coordinator")) {
+      AppendRates(json, output);
+      AppendNodes(json, style, output);
+    }
+    return output;
+  });
+}
+
+}  // namespace neurocut::tools

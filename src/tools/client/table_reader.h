@@ -1,0 +1,90 @@
+// Streaming input of transactions from CSV and JSON Lines files.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+#include "model/settings.h"
+
+namespace neurocut::tools {
+
+// Gets remarks for the user, such as which columns are left out.
+using NoteHandler = std::function<void(const std::string&)>;
+
+enum class RowOrder {
+  kFile,
+  kFileUnlessGrouped,  // The last ReadRow fails if the rows are grouped by label.
+  kShuffled,           // The same permutation in every run.
+};
+
+struct TableOptions {
+  model::FeatureSettings features;
+  // If empty, no label is read.
+  std::string label_column;
+  // The label value that means 1. If absent, labels must be 0, 1, false or true.
+  std::optional<std::string> positive_value;
+  // The label values that mean 0. If empty, the file may have one label beside positive_value.
+  std::vector<std::string> negative_values;
+  // Columns that every row must have, for TableRow::ids.
+  std::vector<std::string> id_columns;
+  // The decimal separator of numbers. If neither is set it is a point, except that a number like
+  // 1.234 is an error in a file with semicolons, where the point may separate thousands.
+  bool has_decimal_comma = false;
+  bool has_decimal_point = false;
+  // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
+  bool has_array_values = false;
+  // Fill TableRow::other_cells.
+  bool keeps_other_cells = false;
+  RowOrder row_order = RowOrder::kFile;
+};
+
+struct TableRow {
+  // One for each field: the categorical fields, then the numeric fields. Empty for an absent
+  // value. A number is spelled as the shortest JSON text of its float64 value.
+  std::vector<std::string> values;
+  bool label = false;
+  uint64_t line_number = 0;
+  std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
+  // The name and text of each scalar cell whose column is neither a field nor the label.
+  std::vector<std::pair<std::string, std::string>> other_cells;
+};
+
+// Reads UTF-8 text. A file whose first character is '{' is JSON Lines, and any other is CSV with a
+// header and commas, semicolons or tabs. Columns match fields whatever their letter case and
+// surrounding spaces. Errors name the file and the line. Not thread-safe.
+class TableReader {
+ public:
+  // `path` "-" is standard input.
+  static StatusOr<std::unique_ptr<TableReader>> Open(const std::string& path, TableOptions options);
+
+  virtual ~TableReader() = default;
+
+  // Returns false at the end of the input. After an error the reader must not be used again.
+  // A CSV row of empty cells is a row with absent values. Only if a label is read, it is skipped.
+  virtual StatusOr<bool> ReadRow(TableRow& row) = 0;
+
+  // Reports what has been left out so far, and the count of each label. Fails if no field of the
+  // model has had a column.
+  virtual Status ReportSummary(const NoteHandler& on_note) const = 0;
+};
+
+// Writes rows as elements of a request's "transactions" array. Immutable, and so thread-safe.
+class TransactionWriter {
+ public:
+  explicit TransactionWriter(const model::FeatureSettings& features);
+
+  void AppendTransaction(const TableRow& row, std::string& output) const;
+
+ private:
+  std::vector<std::string> keys_;  // Quoted, with the colon.
+  size_t categorical_count_;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,50 @@
+// What `neurocut train` does.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tools/client/blocking_client.h"
+#include "tools/client/prediction_metrics.h"
+#include "tools/client/request_rows.h"
+
+namespace neurocut::tools {
+
+struct TrainSummary {
+  std::string producer_id;  // Of the last rows; see file_producers.h.
+  uint64_t row_count = 0;
+  uint64_t positive_count = 0;
+  uint64_t applied_row_count = 0;
+  // Applied by an earlier run, or by an attempt whose acknowledgement was lost.
+  uint64_t skipped_row_count = 0;
+  uint64_t version = 0;
+  // The applied rows before they were learned, in the order of sending.
+  std::vector<Prediction> predictions;
+  // The index in `predictions` at which the second half of the file starts.
+  size_t second_half_index = 0;
+  double log_loss_sum = 0;
+};
+
+struct TrainFileOptions {
+  std::string path;
+  TableOptions table;
+  std::optional<std::string> producer_id;  // By default derived from the content.
+  std::optional<uint32_t> batch_rows;
+  std::optional<uint64_t> max_rows_in_flight;
+  NoteHandler on_note = [](const std::string&) {};
+  // Called before the first batch and after each one.
+  std::function<void(const TrainSummary&)> on_progress = [](const TrainSummary&) {};
+};
+
+// Small steps learn better and large steps finish sooner, so this grows with the square root.
+uint64_t ChooseRowsInFlight(uint64_t row_count);
+
+// Validates the whole input, and then sends the batches that are not applied yet.
+// After an error, another call with the same input applies the rest. `client` must not be reused.
+StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription& model,
+                                 const TrainFileOptions& options);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,1 @@
+neurocut_add_library(export neurocut_client neurocut_cluster neurocut_roles)

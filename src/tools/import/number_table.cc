@@ -1,0 +1,234 @@
+#include "tools/import/number_table.h"
+
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <numeric>
+
+#include "api/http/json_text.h"
+#include "base/text_lines.h"
+#include "model/arithmetic.h"
+#include "tools/client/line_reader.h"
+#include "tools/import/matrix_market.h"
+#include "tools/import/table_header.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+bool IsBlank(char character) { return character == ' ' || character == '\t' || character == '\r'; }
+bool IsDelimiter(char character) { return character == ',' || character == ';'; }
+
+// A run of blanks separates like one delimiter. Removes the quotes around a cell.
+void SplitCells(std::string_view line, std::vector<std::string_view>& cells) {
+  cells.clear();
+  const char* position = std::find_if_not(line.begin(), line.end(), IsBlank);
+  while (position != line.end()) {
+    const char* end = std::find_if(position, line.end(), [](char character) {
+      return IsBlank(character) || IsDelimiter(character);
+    });
+    std::string_view cell(position, end);
+    if (cell.size() >= 2 && cell.front() == '"' && cell.back() == '"') {
+      cell = cell.substr(1, cell.size() - 2);
+    }
+    cells.push_back(cell);
+    position = std::find_if_not(end, line.end(), IsBlank);
+    if (position != line.end() && IsDelimiter(*position)) {
+      position = std::find_if_not(position + 1, line.end(), IsBlank);
+    }
+  }
+}
+
+template <typename Number>
+std::optional<Number> ParseCell(std::string_view cell) {
+  if (cell.starts_with('+') && !cell.starts_with("+-")) cell.remove_prefix(1);
+  Number number{};
+  const auto [end, error] = std::from_chars(cell.begin(), cell.end(), number);
+  return error == std::errc() && end == cell.end() ? std::optional(number) : std::nullopt;
+}
+
+// numpy.savetxt writes ids like 1.200000e+01.
+std::optional<uint64_t> ParseId(std::string_view cell) {
+  if (const auto id = ParseCell<uint64_t>(cell)) return id;
+  const double number = ParseCell<double>(cell).value_or(-1);
+  if (number >= 0 && number < 0x1p53 && number == std::floor(number)) return number;
+  return std::nullopt;
+}
+
+std::optional<float> ParseValue(std::string_view cell) {
+  const std::optional<float> single = ParseCell<float>(cell);
+  // A number too small for float32 becomes 0.
+  const double value = single ? *single : ParseCell<double>(cell).value_or(NAN);
+  return std::abs(value) <= model::kMaxParameter ? std::optional<float>(value) : std::nullopt;
+}
+
+// A spreadsheet's error values, such as #N/A and #REF!, are invalid cells and not comments.
+bool IsComment(std::string_view first_cell) {
+  constexpr auto kErrorValues = std::to_array<std::string_view>(
+      {"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NUM!", "#NAME?", "#NULL!"});
+  return (first_cell.starts_with('#') || first_cell.starts_with('%')) &&
+         std::ranges::count(kErrorValues, first_cell) == 0;
+}
+
+class TableParser {
+ public:
+  TableParser(const NumberTableOptions& options, bool is_matrix,
+              absl::FunctionRef<Status(const NumberRow&)> visit_row)
+      : columns_(options.columns), visit_row_(visit_row), is_matrix_(is_matrix) {}
+
+  const std::optional<MatrixShape>& shape() const { return shape_; }
+
+  Status ParseLine(std::string_view line, bool is_terminated) {
+    RETURN_IF_ERROR(CheckLineEnding(line));
+    if (std::exchange(is_at_first_line_, false) && (is_matrix_ || ResemblesMatrixBanner(line))) {
+      return ParseBanner(line);
+    }
+    SplitCells(line, cells_);
+    if (cells_.empty()) return OkStatus();
+    if (is_matrix_) {
+      if (is_at_first_row_ && cells_[0].starts_with('%')) return OkStatus();
+      RETURN_IF_ERROR(CheckMatrixLine(line, is_at_first_row_ ? MatrixField::kInteger : field_));
+    }
+    if (std::ranges::all_of(cells_, &std::string_view::empty)) return OkStatus();
+    if ((is_at_first_row_ || IsComment(cells_[0])) && ResemblesMatrixBanner(line)) {
+      return MakeError(kInvalid, "a Matrix Market header must be the file's first line");
+    }
+    if (IsComment(cells_[0])) return ParseComment(line);
+    if (!is_terminated) {
+      return MakeError(kInvalid,
+                       "the last line has no line feed, so the file may be truncated; if it is "
+                       "complete, pass --allow-missing-line-feed");
+    }
+    if (std::exchange(is_at_first_row_, false)) {
+      if (is_matrix_) return ParseShape();
+      if (std::ranges::none_of(cells_,
+                               [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
+        ASSIGN_OR_RETURN(header_, ParseTableHeader(line, columns_));
+        return OkStatus();
+      }
+    }
+    // Otherwise the digits after a decimal comma could fill an ignored, empty last column.
+    if (line.contains(';') && line.contains(',')) {
+      return MakeError(kInvalid,
+                       "the row has semicolons and commas; use a point as the decimal mark");
+    }
+    return ParseRow();
+  }
+
+  Status Finish() const {
+    if (is_matrix_ && (!shape_ || row_count_ < entry_count_)) {
+      return MakeError(kInvalid, "the file is truncated: it has {} of its {} entries", row_count_,
+                       entry_count_);
+    }
+    return row_count_ > 0 || is_matrix_ ? OkStatus() : MakeError(kInvalid, "the file has no rows");
+  }
+
+ private:
+  // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
+  Status ParseComment(std::string_view line) {
+    if (!is_at_first_row_) return OkStatus();
+    const auto header = ParseTableHeader(line.substr(line.find_first_of("#%") + 1), columns_);
+    if (header.ok() && header->cell_count == columns_.size() && header->named_column_count >= 2 &&
+        !line.contains('>')) {
+      header_ = *header;
+    }
+    return OkStatus();
+  }
+
+  Status ParseBanner(std::string_view line) {
+    is_matrix_ = true;
+    ASSIGN_OR_RETURN(field_, ParseMatrixBanner(line));
+    if (columns_.size() == 3) return OkStatus();
+    return MakeError(kInvalid, "expected rows of {}, not a matrix", fmt::join(columns_, " and "));
+  }
+
+  Status ParseShape() {
+    if (cells_.size() != 3 ||
+        !std::ranges::all_of(cells_, [](auto cell) { return ParseId(cell).has_value(); })) {
+      return MakeError(kInvalid, "expected the numbers of rows, columns and entries");
+    }
+    shape_ = {*ParseId(cells_[0]), *ParseId(cells_[1])};
+    entry_count_ = *ParseId(cells_[2]);
+    return OkStatus();
+  }
+
+  Status ParseRow() {
+    const bool is_pattern = field_ == MatrixField::kPattern;
+    const size_t id_count = columns_.size() - 1;
+    const size_t cell_count = is_pattern ? id_count : header_.cell_count;
+    if (cells_.size() != cell_count) {
+      return MakeError(
+          kInvalid, "the row has {} values; expected {}, with {}, and a point as the decimal mark",
+          cells_.size(), cell_count,
+          fmt::join(columns_.begin(), columns_.end() - (is_pattern ? 1 : 0), ", "));
+    }
+    NumberRow row;
+    for (size_t column = 0; column < id_count; ++column) {
+      const std::string_view cell = cells_[header_.cell_indices[column]];
+      const std::optional<uint64_t> id = ParseId(cell);
+      if (!id) {
+        return MakeError(kInvalid, "{} {} is not an integer from 0 to 2^64 - 1", columns_[column],
+                         api::QuoteExcerpt(cell));
+      }
+      row.ids[column] = *id;
+    }
+    const std::string_view cell = is_pattern ? "1" : cells_[header_.cell_indices[id_count]];
+    const std::optional<float> value = ParseValue(cell);
+    if (!value) {
+      return MakeError(kInvalid, "{} {} is not a finite number from {} to {}", columns_.back(),
+                       api::QuoteExcerpt(cell), -model::kMaxParameter, model::kMaxParameter);
+    }
+    row.value = *value;
+    ++row_count_;
+    if (is_matrix_) RETURN_IF_ERROR(CheckEntry(row));
+    return visit_row_(row);
+  }
+
+  Status CheckEntry(const NumberRow& row) const {
+    if (row_count_ > entry_count_) {
+      return MakeError(kInvalid, "the file has more than its {} entries", entry_count_);
+    }
+    if (row.ids[0] - 1 < shape_->row_count && row.ids[1] - 1 < shape_->column_count) {
+      return OkStatus();
+    }
+    return MakeError(kInvalid,
+                     "entry ({}, {}) is outside the {} by {} matrix, whose indices start at 1",
+                     row.ids[0], row.ids[1], shape_->row_count, shape_->column_count);
+  }
+
+  const std::vector<std::string_view>& columns_;
+  absl::FunctionRef<Status(const NumberRow&)> visit_row_;
+  std::vector<std::string_view> cells_;
+  TableHeader header_{.cell_count = columns_.size()};
+  bool is_at_first_line_ = true;
+  bool is_at_first_row_ = true;
+  uint64_t row_count_ = 0;
+  bool is_matrix_;
+  MatrixField field_ = MatrixField::kReal;
+  std::optional<MatrixShape> shape_;
+  uint64_t entry_count_ = 0;
+};
+
+}  // namespace
+
+StatusOr<std::optional<MatrixShape>> ReadNumberTable(
+    const std::string& path, const NumberTableOptions& options,
+    absl::FunctionRef<Status(const NumberRow&)> visit_row) {
+  ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
+  TableParser parser(options, /*is_matrix=*/absl::EndsWithIgnoreCase(path, ".mtx"), visit_row);
+  for (bool has_line = true; has_line;) {
+    ASSIGN_OR_RETURN(has_line, lines.ReadLine());
+    const Status status = has_line
+                              ? parser.ParseLine(lines.line(), lines.has_line_feed() ||
+                                                                   options.allows_missing_line_feed)
+                              : parser.Finish();
+    if (!status.ok()) return lines.AddLocation(status, std::max<uint64_t>(lines.line_number(), 1));
+  }
+  return parser.shape();
+}
+
+}  // namespace neurocut::tools

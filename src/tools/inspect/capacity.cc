@@ -1,0 +1,59 @@
+#include "tools/inspect/capacity.h"
+
+#include "cluster/cluster_config.h"
+
+namespace neurocut::tools {
+namespace {
+
+// CPU seconds of one row, summed over the servers. journal/capacity-estimate.md has the
+// measurements.
+struct RowCost {
+  double per_visit = 0;
+  // Each partition receives an activation and looks up its connections.
+  double per_active_neuron_and_partition = 0;
+  // Each replica applies the changes and writes checkpoints.
+  double per_active_neuron_and_replica = 0;
+};
+
+constexpr RowCost kScoringCost = {8e-9, 25e-9, 0};
+constexpr RowCost kTrainingCost = {15e-9, 25e-9, 100e-9};
+// Messages cost each server this much however few rows a pass has.
+constexpr double kMessageCoresPerServer = 0.2;
+
+double EstimateBusyCores(RowWork work, cluster::ServerLayout layout,
+                         const CapacityRequest& request) {
+  const auto get_row_seconds = [&](RowCost cost) {
+    return work.visit_count * cost.per_visit +
+           work.active_neuron_count *
+               (layout.partition_count * cost.per_active_neuron_and_partition +
+                layout.replica_count * cost.per_active_neuron_and_replica);
+  };
+  return request.scored_rows_per_second * get_row_seconds(kScoringCost) +
+         request.trained_rows_per_second * get_row_seconds(kTrainingCost) +
+         layout.server_count() * kMessageCoresPerServer;
+}
+
+}  // namespace
+
+StatusOr<CapacityEstimate> EstimateCapacity(cluster::ModelSize model, RowWork work,
+                                            const CapacityRequest& request) {
+  for (uint32_t server_count = 1; server_count <= cluster::kMaxNodeCount; ++server_count) {
+    const StatusOr<cluster::ServerLayout> layout = cluster::ChooseClusterLayout(
+        model, server_count, request.server_bytes, {.partition_count = request.partition_count});
+    if (!layout.ok() || layout->server_count() != server_count ||
+        layout->replica_count < request.min_replica_count) {
+      continue;
+    }
+    const double busy_core_count = EstimateBusyCores(work, *layout, request);
+    if (busy_core_count <= kTargetUtilization * server_count * request.server_core_count) {
+      return CapacityEstimate{busy_core_count, *layout};
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "no layout of up to {} servers with {} cores and {} holds {} replicas and "
+                   "carries the load; raise --cores or --memory, or lower --replicas",
+                   cluster::kMaxNodeCount, request.server_core_count,
+                   cluster::FormatBytes(request.server_bytes), request.min_replica_count);
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,58 @@
+// Statistics of the columns of a labelled file, from one pass in bounded memory.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "tools/client/table_reader.h"
+#include "tools/inspect/integer_statistics.h"
+
+namespace neurocut::tools {
+
+// How the cells of a column behave under one encoding, in a uniform sample of the rows.
+struct KeyStatistics {
+  uint64_t present_count = 0;
+  uint64_t distinct_count = 0;
+  // Of predicting each half of the sample from the other half's label rate for each key. Absent if
+  // either label is too rare.
+  std::optional<double> auc;
+};
+
+// Cells that are empty or mark absence, such as NA, are not counted.
+struct ColumnProfile {
+  std::string name;
+  bool has_ambiguous_name = false;  // A row has it twice, ignoring letter case.
+  uint64_t number_count = 0;
+  uint64_t text_count = 0;
+  uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
+  uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
+  uint64_t first_text_line_number = 0;
+  bool has_only_dates = true;
+  bool has_only_multiples_of_60 = true;
+  bool has_only_integers = true;  // In any spelling, such as 1002.0.
+  bool has_leading_zero = false;  // Such as 01234.
+  bool has_rise = false;          // A number is above the one before it.
+  bool has_fall = false;
+  double min_number = std::numeric_limits<double>::infinity();
+  double max_number = -std::numeric_limits<double>::infinity();
+  IntegerStatistics integers;  // Of the sample, if has_only_integers.
+  KeyStatistics exact;         // As a categorical field.
+  KeyStatistics bucketed;      // As a numeric field.
+};
+
+struct TableProfile {
+  uint64_t row_count = 0;
+  uint64_t positive_count = 0;
+  std::vector<ColumnProfile> columns;  // Without the label, in the order of first appearance.
+  std::vector<std::string> notes;      // From TableReader::ReportSummary.
+};
+
+// `options` must name the label and no features. The result depends on the rows alone. Fails as
+// TableReader does, and for more columns than a model has fields.
+StatusOr<TableProfile> ProfileTable(const std::string& path, TableOptions options);
+
+}  // namespace neurocut::tools

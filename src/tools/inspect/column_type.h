@@ -1,0 +1,34 @@
+// What a column's values and their relation to the label say about its type. Its name is not used.
+// See journal/model-draft.md.
+#pragma once
+
+#include <string_view>
+
+#include "tools/inspect/column_profile.h"
+
+namespace neurocut::tools {
+
+struct ColumnType {
+  bool is_numeric = false;
+  // The column has integers, and the evidence for its type is weak.
+  bool is_uncertain = false;
+};
+
+ColumnType ChooseColumnType(const ColumnProfile& column);
+
+// Whether most cells are numbers, also with a unit or separators.
+bool HasMostlyNumbers(const ColumnProfile& column);
+
+// Whether the label depends on the value, and adjacent values are unrelated.
+bool IsPredictiveId(const ColumnProfile& column);
+
+// Whether the column has few values, which all repeat often.
+bool IsSmallCodeSet(const ColumnProfile& column);
+
+// Whether all values are dates, date-times or Unix times.
+bool IsTimestampColumn(const ColumnProfile& column);
+
+// Accepts 2024-03-31, 20240331, 31.03.2024, 3/31/24 and 31 Mar 2024, with or without a time.
+bool IsDateText(std::string_view text);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,128 @@
+#include "tools/inspect/model_draft.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "api/http/json_text.h"
+#include "model/toml_string.h"
+#include "tools/inspect/column_type.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr double kMinLeakAuc = 0.99;
+constexpr double kMinRowIdDistinctShare = 0.95;
+// In fewer rows, repeats and disorder can be absent by chance.
+constexpr uint64_t kMinRowIdRowCount = 100;
+constexpr uint64_t kMinDraftNeuronCount = 200'000;
+constexpr uint64_t kMaxDraftNeuronCount = 1'000'000;
+constexpr uint64_t kNeuronsPerValue = 5;
+
+// Returns an empty text for a usable column.
+std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
+  const KeyStatistics& exact = column.exact;
+  if (column.name.empty()) return "it has no name";
+  if (column.has_ambiguous_name) return "two columns have this name";
+  if (column.number_count + column.text_count == 0) return "it has no values";
+  if (exact.distinct_count == 1 && column.number_count + column.text_count == row_count) {
+    return "it has one value only";
+  }
+  const double auc = std::max(exact.auc.value_or(0), column.bucketed.auc.value_or(0));
+  if (auc >= kMinLeakAuc) {
+    return fmt::format("it alone predicts the label (AUC {:.3f}), so it is probably a label leak",
+                       auc);
+  }
+  if (IsTimestampColumn(column)) return "it holds timestamps, which later rows do not repeat";
+  if (exact.present_count < kMinRowIdRowCount) return "";
+  const bool is_numeric = ChooseColumnType(column).is_numeric;
+  if (!is_numeric && exact.distinct_count >= kMinRowIdDistinctShare * exact.present_count) {
+    return column.text_count > 0 && HasMostlyNumbers(column)
+               ? "it is not numeric, and as text nearly every row has its own value"
+               : "nearly every row has its own value, like a row id or a timestamp";
+  }
+  // A file may also be sorted by a code or an id that predicts the label.
+  if (column.text_count == 0 && column.has_rise != column.has_fall && !column.has_leading_zero &&
+      !IsSmallCodeSet(column) && !IsPredictiveId(column)) {
+    return "it follows the order of the rows, like a row id or a timestamp";
+  }
+  // Shuffled row numbers. Quantities that fill their range this densely repeat. The sample
+  // holds 32-bit hashes, of which a few collide.
+  if (is_numeric && column.text_count == 0 && column.has_only_integers &&
+      exact.distinct_count >= 0.999 * exact.present_count &&
+      column.max_number - column.min_number < 10.0 * column.number_count) {
+    return "every row has its own integer, like a row id";
+  }
+  return "";
+}
+
+Status CheckProfile(const TableProfile& profile) {
+  if (profile.row_count == 0) return absl::InvalidArgumentError("the file has no rows");
+  if (profile.positive_count == 0 || profile.positive_count == profile.row_count) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} of the {} rows are positive, and both labels must occur; check --label "
+                     "and --positive",
+                     profile.positive_count, profile.row_count);
+  }
+  for (const ColumnProfile& column : profile.columns) {
+    if (column.text_count > 0 && column.text_count == column.decimal_comma_count) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "line {}: column {} has numbers with a comma; use --decimal-comma if it "
+                       "separates decimals, or remove thousands separators",
+                       column.first_text_line_number, api::QuoteExcerpt(column.name));
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
+  RETURN_IF_ERROR(CheckProfile(profile));
+  ModelDraft draft;
+  std::string categorical_lines;
+  std::string numeric_lines;
+  uint64_t value_count = 0;
+  for (const ColumnProfile& column : profile.columns) {
+    const auto [is_numeric, is_uncertain] = ChooseColumnType(column);
+    std::string& lines = is_numeric ? numeric_lines : categorical_lines;
+    const std::string name = model::QuoteTomlString(column.name);
+    if (column.text_count > 0 && HasMostlyNumbers(column)) {
+      draft.warnings.push_back(fmt::format(
+          "{} looks numeric, but {} cells are not plain numbers, the first on line {}; {}", name,
+          column.text_count, column.first_text_line_number,
+          is_numeric ? "correct them and remove units and separators, or train refuses the file"
+                     : "remove units and separators, or it stays categorical"));
+    }
+    if (const std::string reason = FindReasonToOmit(column, profile.row_count); !reason.empty()) {
+      lines += fmt::format("  # {},  # Left out: {}.\n", name, reason);
+      draft.warnings.push_back(fmt::format("leaving out {}: {}", name, reason));
+      continue;
+    }
+    if (is_uncertain) {
+      draft.warnings.push_back(
+          fmt::format("{} has integers that look like {}; if they are {}", name,
+                      is_numeric ? "quantities" : "ids",
+                      is_numeric ? "ids, make it categorical" : "quantities, make it numeric"));
+    }
+    const uint64_t distinct_count = (is_numeric ? column.bucketed : column.exact).distinct_count;
+    value_count += std::max<uint64_t>(1, distinct_count);
+    lines +=
+        fmt::format("  {},  # {} {}\n", name, distinct_count, is_numeric ? "buckets" : "values");
+  }
+  if (value_count == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "the file has no usable column{}{}",
+                     draft.warnings.empty() ? "" : "; ", fmt::join(draft.warnings, "; "));
+  }
+  draft.toml_text = fmt::format(
+      "# Drafted from {} rows, {} of them positive. Keep only fields that are known when a\n"
+      "# transaction is scored.\n\n"
+      "[features]\ncategorical = [\n{}]\nnumeric = [\n{}]\n\n"
+      "[network]\nneurons = {}\nseed = 1\n",
+      profile.row_count, profile.positive_count, categorical_lines, numeric_lines,
+      std::clamp(kNeuronsPerValue * value_count / 100'000 * 100'000, kMinDraftNeuronCount,
+                 kMaxDraftNeuronCount));
+  return draft;
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,54 @@
+// Creation and recovery of the configuration of a cluster on one machine.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "base/status.h"
+#include "cluster/cluster_config.h"
+#include "cluster/sizing.h"
+#include "roles/directory_lock.h"
+#include "tools/launcher/local_paths.h"
+#include "tools/launcher/port_reservations.h"
+
+namespace neurocut::tools {
+
+// An absent value selects the default for a new cluster, and the stored value for an existing one.
+struct LocalClusterOptions {
+  std::filesystem::path data_directory;
+  // These must match an existing cluster.
+  std::optional<std::string> model;
+  std::optional<uint32_t> gateway_count;
+  bool is_secure = false;
+  // Other values than the stored ones resize the cluster.
+  std::optional<uint32_t> server_count;
+  cluster::LayoutRequest layout;
+  // These may change with each start.
+  std::optional<uint16_t> http_port;  // Of the first gateway; 0 picks free ports.
+  std::optional<uint32_t> thread_count;
+  std::optional<uint32_t> gateway_thread_count;
+  std::optional<uint32_t> checkpoint_interval_ms;
+};
+
+// Holds the data directory and the ports until it is destroyed.
+struct LocalCluster {
+  LocalPaths paths;
+  roles::DirectoryLock lock;
+  cluster::ClusterConfig config;
+  PortReservations ports;
+  bool is_new = false;
+};
+
+// Runs the nodes of a cluster, exports its network into a directory, and stops the nodes.
+using ClusterExporter = std::function<Status(const LocalCluster&, const std::filesystem::path&)>;
+
+// Locks the data directory, creates, checks or resizes its configuration, and reserves its ports.
+StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
+                                        const ClusterExporter& export_cluster);
+
+// Ends the supervisor and all nodes, and returns whether the supervisor was running.
+StatusOr<bool> StopLocalCluster(const std::filesystem::path& data_directory);
+
+}  // namespace neurocut::tools

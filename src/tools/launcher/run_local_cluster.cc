@@ -1,0 +1,202 @@
+#include "tools/launcher/run_local_cluster.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+
+#include "cluster/credential_files.h"
+#include "tools/export/exporter.h"
+#include "tools/launcher/log_files.h"
+#include "tools/launcher/readiness.h"
+#include "tools/launcher/supervisor.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr Duration kProgressInterval = 5s;
+// How long a recovered cluster that serves scores is given to make every node healthy.
+constexpr Duration kRecoveryHealthTimeout = 60s;
+constexpr std::string_view kReadyMessage = "ready";
+
+void PrintLine(const std::string& line) {
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+// Whether the process at the reading end of `pipe`, if there is a pipe, has ended.
+bool IsReaderGone(const FileDescriptor& pipe) {
+  pollfd request{.fd = pipe.get()};
+  return poll(&request, 1, 0) > 0;
+}
+
+// A recovery goes on without failing nodes as long as the others can serve.
+Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>& failing_nodes) {
+  const runtime::Topology topology = cluster::BuildTopology(cluster.config);
+  std::vector<uint32_t> group_counts(topology.partition_count);
+  uint32_t controller_count = 0;
+  uint32_t gateway_count = 0;
+  for (const NodeId node : failing_nodes) {
+    const runtime::Role role = topology.GetRole(node);
+    if (cluster.is_new ||
+        (role == runtime::Role::kServer &&
+         ++group_counts[topology.GetPartition(node).value()] == topology.replica_count) ||
+        (role == runtime::Role::kController && ++controller_count == topology.majority()) ||
+        (role == runtime::Role::kGateway && ++gateway_count == topology.gateway_count)) {
+      const std::filesystem::path log_path = cluster.paths.GetLogFile(topology.GetName(node));
+      return MakeError(StatusCode::kUnavailable,
+                       "the cluster cannot start, because {} keeps failing. {} ends with:{}",
+                       topology.GetName(node), log_path.string(), ReadLogTail(log_path));
+    }
+  }
+  return OkStatus();
+}
+
+Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
+                      const FileDescriptor& ready_pipe) {
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
+  const runtime::Topology topology = cluster::BuildTopology(cluster.config);
+  const TimePoint start_time = BootClock::now();
+  TimePoint progress_time = start_time + kProgressInterval;
+  TimePoint serving_time = kDistantFuture;
+  while (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) {
+    std::vector<NodeId> failing_nodes;
+    for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+      if (supervisor.IsFailing(node)) failing_nodes.push_back(node);
+    }
+    RETURN_IF_ERROR(CheckFailingNodes(cluster, failing_nodes));
+    std::vector<Endpoint> gateways;
+    for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+      if (!supervisor.IsFailing(topology.GetGateway(index)))
+        gateways.push_back(all_gateways[index]);
+    }
+    const Readiness readiness = CheckReadiness(gateways, topology.server_count());
+    const TimePoint now = BootClock::now();
+    if (readiness.serves_scores) {
+      if (readiness.are_nodes_healthy) return OkStatus();
+      serving_time = std::min(serving_time, now);
+      if (!cluster.is_new &&
+          (!failing_nodes.empty() || now - serving_time > kRecoveryHealthTimeout)) {
+        PrintLine("Degraded: " + readiness.detail);
+        return OkStatus();
+      }
+    }
+    if (now - start_time > std::chrono::seconds(options.start_timeout_seconds)) {
+      return MakeError(StatusCode::kDeadlineExceeded,
+                       "the cluster was not ready within --start-timeout {} s: {}",
+                       options.start_timeout_seconds, readiness.detail);
+    }
+    if (now >= progress_time) {
+      progress_time = now + kProgressInterval;
+      PrintLine("Waiting: " + readiness.detail);
+    }
+  }
+  return MakeError(StatusCode::kCancelled, "stopped before the cluster was ready");
+}
+
+void PrintEndpoints(const LocalCluster& cluster) {
+  const std::string urls = absl::StrJoin(cluster.config.ListUrls(), ",");
+  PrintLine("Serving at " + urls);
+  if (!cluster.config.is_secure()) return;
+  const std::filesystem::path directory = cluster.paths.GetClientDirectory();
+  PrintLine(fmt::format("Clients need --ca-file {} --token-file {}",
+                        (directory / cluster::kAuthorityFileName).string(),
+                        (directory / cluster::kAdminTokenFileName).string()));
+}
+
+// Releases the terminal or pipes of the caller, who may be waiting for them to close.
+Status RedirectOutput(const LocalPaths& paths) {
+  ASSIGN_OR_RETURN(const FileDescriptor log,
+                   OpenLogFile(paths.GetLogFile(std::string(kSupervisorLogName))));
+  const FileDescriptor no_input(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (dup2(no_input.get(), STDIN_FILENO) < 0 || dup2(log.get(), STDOUT_FILENO) < 0 ||
+      dup2(log.get(), STDERR_FILENO) < 0 || chdir("/") != 0) {
+    return MakeSystemError("detach from", "the terminal");
+  }
+  return OkStatus();
+}
+
+void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
+  // A failure means that the reader has ended, and then nobody needs the message.
+  std::ignore = write(pipe.get(), message.data(), message.size());
+}
+
+std::vector<std::string> ListNodeArguments(const UpOptions& options) {
+  if (options.accept_bare_majority) return {"--accept-bare-majority"};
+  return {};
+}
+
+Status ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
+                       const std::filesystem::path& directory, const FileDescriptor& ready_pipe) {
+  PrintLine("Resizing: recovering the old layout, without serving clients");
+  Supervisor supervisor(cluster, ListNodeArguments(options));
+  RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  PrintLine("Resizing: exporting the network");
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
+  RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
+  if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return OkStatus();
+  return MakeError(StatusCode::kCancelled, "stopped before the resize was committed");
+}
+
+// If `ready_pipe` is open, detaches once the cluster is ready, says so on the pipe and closes it.
+Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
+  const auto export_cluster = [&](const LocalCluster& old_cluster,
+                                  const std::filesystem::path& directory) {
+    return ExportOldLayout(options, old_cluster, directory, ready_pipe);
+  };
+  ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));
+  const cluster::ClusterConfig& config = cluster.config;
+  PrintLine(fmt::format(
+      "{} the cluster in {}: servers {} (partitions {} x replicas {}), "
+      "controllers {}, gateways {}",
+      cluster.is_new ? "Starting" : "Recovering", cluster.paths.root.string(),
+      config.CountNodes(runtime::Role::kServer), config.partition_count, config.replica_count,
+      config.CountNodes(runtime::Role::kController), config.CountNodes(runtime::Role::kGateway)));
+  Supervisor supervisor(cluster, ListNodeArguments(options));
+  RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  supervisor.ClearNodeArguments();  // --accept-bare-majority applies to this start only.
+  PrintEndpoints(cluster);
+  if (ready_pipe.is_open()) {
+    RETURN_IF_ERROR(RedirectOutput(cluster.paths));
+    WriteMessage(std::exchange(ready_pipe, FileDescriptor()), kReadyMessage);
+  }
+  while (supervisor.RunOnce()) {
+  }
+  return OkStatus();
+}
+
+Status SuperviseInBackground(const UpOptions& options) {
+  // The background process must not keep the caller's descriptors open.
+  closefrom(STDERR_FILENO + 1);
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return MakeSystemError("create", "a pipe");
+  FileDescriptor reader(descriptors[0]);
+  FileDescriptor writer(descriptors[1]);
+  const pid_t pid = fork();
+  if (pid < 0) return MakeSystemError("start", "the supervisor");
+  if (pid == 0) {
+    reader = FileDescriptor();
+    setsid();
+    const Status status = Supervise(options, writer);
+    if (!status.ok()) WriteMessage(writer, GetMessage(status));
+    _exit(status.ok() ? 0 : 1);
+  }
+  writer = FileDescriptor();
+  ASSIGN_OR_RETURN(const std::string message, ReadToEnd(reader, "the supervisor's pipe"));
+  if (message == kReadyMessage) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "{}",
+                   message.empty() ? "the supervisor ended unexpectedly" : message);
+}
+
+}  // namespace
+
+Status RunLocalCluster(const UpOptions& options) {
+  if (options.is_detached) return SuperviseInBackground(options);
+  FileDescriptor no_pipe;
+  return Supervise(options, no_pipe);
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,22 @@
+// `neurocut up`: a whole cluster on this machine, under one supervising process.
+#pragma once
+
+#include "base/status.h"
+#include "base/time.h"
+#include "tools/launcher/local_cluster.h"
+
+namespace neurocut::tools {
+
+struct UpOptions {
+  LocalClusterOptions cluster;
+  bool is_detached = false;
+  bool accept_bare_majority = false;  // See EtcdOptions.
+  uint32_t start_timeout_seconds = 900;
+};
+
+// Supervises the cluster until a signal stops it. If the cluster cannot start, stops it and returns
+// the cause. With `is_detached`, a background process supervises, and the calling process returns
+// once the cluster is ready. The process must have no other threads.
+Status RunLocalCluster(const UpOptions& options);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,224 @@
+#include "tools/verify/replay.h"
+
+#include <algorithm>
+#include <cmath>
+#include <memory>
+#include <vector>
+
+#include "model/load_network.h"
+
+namespace neurocut::tools {
+namespace {
+
+// Scored rows are generated in parallel in chunks, and held in memory one window at a time.
+constexpr uint64_t kRowsPerChunk = 64;
+constexpr size_t kChunksPerWindow = 4096;
+
+struct ScoredChunk {
+  size_t group_index = 0;  // Into VersionRecords::scores.
+  RowRange range;
+};
+
+std::vector<ScoredChunk> SplitIntoChunks(std::span<const ScoresRef> groups) {
+  std::vector<ScoredChunk> chunks;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (const auto [first_row, row_count] : DecodeRowRanges(*groups[index].record)) {
+      for (uint64_t offset = 0; offset < row_count; offset += kRowsPerChunk) {
+        chunks.push_back(
+            {index, {first_row + offset, std::min(kRowsPerChunk, row_count - offset)}});
+      }
+    }
+  }
+  return chunks;
+}
+
+double SumLogLoss(std::span<const uint8_t> labels, const reference::ReferenceBatchResult& result) {
+  double sum = 0;
+  for (size_t index = 0; index < labels.size(); ++index) {
+    const double logit = result.rows[index].logit;
+    const double margin = labels[index] != 0 ? logit : -logit;
+    sum += std::max(-margin, 0.0) + std::log1p(std::exp(-std::abs(margin)));
+  }
+  return sum;
+}
+
+Status CheckContinuation(const Timeline& timeline, const ReplayState& state) {
+  if (!state.last_version) return OkStatus();
+  const Version last_step =
+      state.step_losses.empty() ? Version() : state.step_losses.rbegin()->first;
+  for (const auto& [version, records] : timeline.versions) {
+    if (records.batches.empty() ? version >= last_step : version > *state.last_version) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "an added history has version {}, but the replay has reached version {}; pass "
+                     "histories that overlap in time together",
+                     version.value(), state.last_version->value());
+  }
+  return OkStatus();
+}
+
+class Replayer {
+ public:
+  Replayer(const Timeline& timeline, ReplayState& state, VerificationReport& report)
+      : timeline_(timeline),
+        report_(report),
+        thread_pool_(state.thread_pool),
+        reference_(state.reference),
+        baseline_(state.baseline) {}
+
+  LossSums ApplyStep(std::span<const BatchRef> batches) {
+    std::vector<model::LabelledRows> rows(batches.size());
+    thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
+      rows[index] = GetBatchRows(timeline_, batches[index]);
+    });
+    const reference::ReferenceStepResult result = reference_.ApplyStep(rows);
+    const reference::ReferenceStepResult baseline_result = baseline_.ApplyStep(rows);
+    std::vector<LossSums> batch_losses(batches.size());
+    thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
+      const std::vector<uint8_t>& labels = rows[index].labels;
+      batch_losses[index] = {labels.size(), SumLogLoss(labels, result.batches[index]),
+                             SumLogLoss(labels, baseline_result.batches[index])};
+    });
+    LossSums step_loss;
+    ReplayTotals& totals = report_.totals;
+    for (size_t index = 0; index < batches.size(); ++index) {
+      CheckTrainingScores(batches[index], result.batches[index]);
+      totals.trained_row_count += batches[index]->row_count();
+      step_loss.Add(batch_losses[index]);
+    }
+    ++totals.step_count;
+    totals.training_visit_count += result.totals.visit_count;
+    totals.gradient_connection_count += result.totals.gradient_connection_count;
+    return step_loss;
+  }
+
+  void CheckScores(std::span<const ScoresRef> groups) {
+    std::vector<GroupResult> results(groups.size());
+    const std::vector<ScoredChunk> chunks = SplitIntoChunks(groups);
+    for (size_t begin = 0; begin < chunks.size(); begin += kChunksPerWindow) {
+      const size_t count = std::min(kChunksPerWindow, chunks.size() - begin);
+      ScoreChunks(groups, std::span(chunks).subspan(begin, count), results);
+    }
+    for (size_t index = 0; index < groups.size(); ++index) {
+      const GroupResult& result = results[index];
+      report_.scores.Expect(
+          !result.is_over_work_limit && result.checksum == groups[index]->checksum(), [&] {
+            return DescribeRequest(groups[index]) +
+                   (result.is_over_work_limit ? " include a row that is over the work limit"
+                                              : " differ from the reference at that version");
+          });
+    }
+  }
+
+  void CheckDigest(SampleRef sample) {
+    const model::Digest expected = reference_.GetDigest();
+    report_.digests.Expect(sample->digest() == expected, [&] {
+      return fmt::format("{} has digest {:016x}, but the reference has {:016x}",
+                         DescribeRequest(sample), sample->digest(), expected);
+    });
+  }
+
+ private:
+  struct GroupResult {
+    void Add(GroupResult other) {
+      checksum += other.checksum;
+      is_over_work_limit |= other.is_over_work_limit;
+    }
+
+    uint64_t checksum = 0;
+    bool is_over_work_limit = false;
+  };
+
+  void ScoreChunks(std::span<const ScoresRef> groups, std::span<const ScoredChunk> chunks,
+                   std::vector<GroupResult>& results) {
+    std::vector<model::RowBatch> rows(chunks.size());
+    thread_pool_.RunTasks(chunks.size(), [&](size_t index, size_t) {
+      const ScoresRef group = groups[chunks[index].group_index];
+      timeline_.rows.at(group.source)
+          .AppendRows(group->stream_index(), chunks[index].range, rows[index]);
+    });
+    const std::vector<reference::ReferenceRowResult> scores = reference_.Score(rows);
+    report_.totals.scored_row_count += scores.size();
+    std::vector<size_t> offsets = {0};
+    for (const model::RowBatch& chunk_rows : rows)
+      offsets.push_back(offsets.back() + chunk_rows.row_count());
+    std::vector<GroupResult> chunk_results(chunks.size());
+    thread_pool_.RunTasks(chunks.size(), [&](size_t index, size_t) {
+      const auto [first_row, row_count] = chunks[index].range;
+      GroupResult result;
+      for (uint64_t offset = 0; offset < row_count; ++offset) {
+        const reference::ReferenceRowResult& score = scores[offsets[index] + offset];
+        result.Add({HashScore(first_row + offset, score.logit, model::ComputeScore(score.logit)),
+                    score.is_over_work_limit});
+      }
+      chunk_results[index] = result;
+    });
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      results[chunks[index].group_index].Add(chunk_results[index]);
+    }
+  }
+
+  void CheckTrainingScores(BatchRef batch, const reference::ReferenceBatchResult& result) {
+    const history::TrainingAttempt& acknowledgement = *FindAcknowledgement(batch);
+    if (!result.is_rejected && !acknowledgement.has_score_checksum()) return;
+    uint64_t checksum = 0;
+    for (size_t index = 0; index < result.rows.size(); ++index) {
+      checksum += HashTrainingScore(batch->first_row() + index,
+                                    model::ComputeScore(result.rows[index].logit));
+    }
+    report_.training_scores.Expect(
+        !result.is_rejected && checksum == acknowledgement.score_checksum(), [&] {
+          if (result.is_rejected) {
+            return DescribeRequest(batch) + " was acknowledged with a row over the work limit";
+          }
+          return fmt::format("the scores of {} differ from the reference before step {}",
+                             DescribeRequest(batch), acknowledgement.applied_version());
+        });
+  }
+
+  const Timeline& timeline_;
+  VerificationReport& report_;
+  ThreadPool& thread_pool_;
+  reference::Reference& reference_;
+  reference::Reference& baseline_;
+};
+
+}  // namespace
+
+ReplayState::ReplayState(const model::Network& network, const ReplayOptions& options)
+    : thread_pool(options.thread_count),
+      reference(network, thread_pool, options.cache_limit_bytes),
+      baseline_network(model::CreateBaselineNetwork(network.settings())),
+      baseline(*baseline_network, thread_pool, options.cache_limit_bytes) {}
+
+Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, ReplayState& state,
+                      VerificationReport& report) {
+  RETURN_IF_ERROR(CheckContinuation(timeline, state));
+  uint64_t training_row_count = 0;
+  uint64_t scored_row_count = 0;
+  for (const auto& [version, records] : timeline.versions) {
+    training_row_count += records.batch_row_count;
+    (options.score_sample.Includes(version) ? scored_row_count
+                                            : report.totals.skipped_score_row_count) +=
+        records.scored_row_count;
+  }
+  Replayer replayer(timeline, state, report);
+  const ReplayTotals& totals = report.totals;
+  const uint64_t earlier_row_count = totals.trained_row_count + totals.scored_row_count;
+  const auto report_progress = [&] {
+    if (!options.report_progress) return;
+    options.report_progress(totals.trained_row_count + totals.scored_row_count - earlier_row_count,
+                            training_row_count + scored_row_count);
+  };
+  report_progress();
+  // Empty steps change nothing, so they are skipped.
+  for (const auto& [version, records] : timeline.versions) {
+    if (!records.batches.empty()) state.step_losses[version] = replayer.ApplyStep(records.batches);
+    if (options.score_sample.Includes(version)) replayer.CheckScores(records.scores);
+    for (const SampleRef sample : records.samples) replayer.CheckDigest(sample);
+    state.last_version = std::max(state.last_version.value_or(version), version);
+    report_progress();
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::tools

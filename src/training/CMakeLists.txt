@@ -1,0 +1,1 @@
+neurocut_add_library(training neurocut_dataflow neurocut_state)

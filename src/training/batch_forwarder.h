@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "replication/coordinator_locator.h"
+#include "replication/version_reader.h"
+#include "runtime/environment.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut::training {
+
+// Submits training batches to the coordinator, and again to each new one, until they are answered.
+class BatchForwarder {
+ public:
+  // The arguments must outlive this object.
+  BatchForwarder(runtime::Environment& environment, const replication::CoordinatorLocator& locator,
+                 const replication::VersionReader& versions)
+      : environment_(environment),
+        locator_(locator),
+        versions_(versions),
+        next_request_id_(environment.DrawRandomBits() >> 1) {}
+
+  void Train(runtime::TrainRequest request, runtime::ReplyHandler<runtime::TrainReply> on_reply);
+  void HandleOutcomes(const wire::Outcomes& outcomes);
+  // Submits every open batch again, because the coordinator or the link to it has changed.
+  void ResubmitAll();
+  TimePoint Advance();
+
+ private:
+  struct Request {
+    wire::Submission submission;
+    runtime::ReplyHandler<runtime::TrainReply> on_reply;
+    TimePoint deadline;
+    TimePoint submit_time;  // Of the next submission.
+    // Submissions that have had no answer. Any of them may still be applied.
+    uint32_t open_submission_count = 0;
+  };
+  using RequestMap = std::map<uint64_t, Request>;
+
+  void SendSubmissions(wire::Envelope message);
+  void HandleOutcome(const wire::Outcome& outcome);
+  void ScheduleSubmission(Request& request, TimePoint time);
+  void Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply);
+
+  runtime::Environment& environment_;
+  const replication::CoordinatorLocator& locator_;
+  const replication::VersionReader& versions_;
+  uint64_t next_request_id_;
+  RequestMap requests_;  // By id, and so by age.
+  uint64_t byte_count_ = 0;
+  TimePoint next_scan_time_ = kDistantFuture;
+  TimePoint last_scan_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::training

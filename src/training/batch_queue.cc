@@ -1,0 +1,249 @@
+#include "training/batch_queue.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "model/rows.h"
+#include "replication/applied_batch_table_admission.h"
+
+namespace neurocut::training {
+namespace {
+
+constexpr uint64_t kMaxWaitingBytes = 256 << 20;
+// A burst may exceed max_waiting_rows, which understates the capacity of a cluster that was idle.
+constexpr uint64_t kMaxBurstRows = 2 * model::kMaxRowsPerRequest;
+constexpr Duration kMaxBurstDuration = 2s;
+constexpr uint64_t kMaxStepBytes = 128 << 20;
+constexpr uint64_t kMaxUnassignedAnswers = 100'000;
+constexpr size_t kMaxWaitersPerBatch = 64;
+constexpr Duration kThrottleDuration = 10s;
+constexpr Duration kQuarantineDuration = 10s;
+constexpr int64_t kMaxWaitingThrottledBatches = 4;
+
+}  // namespace
+
+wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
+                                      wire::Outcome::Kind kind) {
+  wire::Outcome& outcome = *answers[waiter.gateway].mutable_outcomes()->add_outcomes();
+  outcome.set_request_id(waiter.request_id);
+  outcome.set_kind(kind);
+  return outcome;
+}
+
+void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows) {
+  Answers refusals;
+  const auto refuse = [&refusals](const Waiter& waiter, std::string_view reason) {
+    AddOutcome(refusals, waiter, wire::Outcome::OVERLOADED).mutable_message()->assign(reason);
+  };
+  for (wire::Submission& submission : *submissions.mutable_submissions()) {
+    wire::Batch& batch = *submission.mutable_batch();
+    const Waiter waiter{gateway, submission.request_id(), batch.content_hash(),
+                        submission.returns_logits()};
+    BatchKey key(batch.producer_id(), batch.sequence());
+    if (const auto found = waiters_.find(key); found != waiters_.end()) {
+      std::vector<Waiter>& waiters = found->second;
+      if (std::ranges::count(waiters, waiter.request_id, &Waiter::request_id) != 0) continue;
+      // The oldest requests have timed out at their gateways.
+      if (waiters.size() >= kMaxWaitersPerBatch) waiters.erase(waiters.begin());
+      waiters.push_back(waiter);
+    } else if (unassigned_answer_count_ >= kMaxUnassignedAnswers) {
+      refuse(waiter, "too many batches are waiting for an answer");
+    } else if (AnswerFromAppliedBatchTable(batch, {&waiter, 1})) {
+      continue;
+    } else if (const Status status = CheckCapacity(batch, max_waiting_rows); !status.ok()) {
+      refuse(waiter, GetMessage(status));
+    } else if (batch.only_if_first() && !ReserveFirstBatch(batch)) {
+      refuse(waiter, "another only_if_first batch of this producer_id is in progress");
+    } else {
+      waiters_[std::move(key)] = {waiter};
+      if (waiting_.empty()) backlog_start_time_ = environment_.GetTime();
+      CountWaiting(batch, 1);
+      waiting_.push_back(std::move(batch));
+    }
+  }
+  for (const auto& [receiver, message] : refusals) environment_.Send(receiver, message);
+}
+
+Status BatchQueue::CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const {
+  if (environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration) {
+    max_waiting_rows = std::max(max_waiting_rows, kMaxBurstRows);
+  }
+  if (waiting_row_count_ >= max_waiting_rows || waiting_byte_count_ >= kMaxWaitingBytes) {
+    return MakeError(StatusCode::kResourceExhausted, "the training backlog is full, with {} rows",
+                     waiting_row_count_);
+  }
+  const auto count = waiting_counts_.find(batch.producer_id());
+  if (count != waiting_counts_.end() && count->second >= kMaxWaitingThrottledBatches &&
+      IsThrottled(batch.producer_id())) {
+    return absl::ResourceExhaustedError(
+        "the producer is throttled, because it has lately sent a row over the work limit");
+  }
+  return OkStatus();
+}
+
+bool BatchQueue::ReserveFirstBatch(const wire::Batch& batch) {
+  const auto [entry, is_new] = first_sequences_.try_emplace(batch.producer_id());
+  if (!is_new && waiters_.contains(BatchKey(*entry))) return false;
+  entry->second = batch.sequence();
+  return true;
+}
+
+bool BatchQueue::IsThrottled(const std::string& producer_id) const {
+  return throttle_end_times_.contains(producer_id);
+}
+
+void BatchQueue::CountWaiting(const wire::Batch& batch, int64_t sign) {
+  waiting_row_count_ += sign * batch.labels().size();
+  waiting_byte_count_ += sign * batch.rows().size();
+  int64_t& count = waiting_counts_[batch.producer_id()];
+  count += sign;
+  if (count == 0) waiting_counts_.erase(batch.producer_id());
+}
+
+bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
+                                             std::span<const Waiter> waiters) {
+  if (!applied_batch_table_.IsApplied(batch)) {
+    if (!batch.only_if_first() || !applied_batch_table_.HasProducer(batch.producer_id()))
+      return false;
+    for (const Waiter& waiter : waiters) {
+      AddOutcome(unassigned_answers_, waiter, wire::Outcome::CONFLICT)
+          .set_message("only_if_first is set, but this producer_id has another applied batch");
+      ++unassigned_answer_count_;
+    }
+    return true;
+  }
+  const replication::AppliedBatchTable::IdempotencyRecord* idempotency_record =
+      applied_batch_table_.FindIdempotencyRecord(batch);
+  for (const Waiter& waiter : waiters) {
+    const bool is_conflict =
+        idempotency_record != nullptr && idempotency_record->content_hash != waiter.content_hash;
+    wire::Outcome& outcome =
+        AddOutcome(unassigned_answers_, waiter,
+                   is_conflict ? wire::Outcome::CONFLICT : wire::Outcome::DUPLICATE);
+    if (idempotency_record != nullptr) outcome.set_applied_version(idempotency_record->version);
+    ++unassigned_answer_count_;
+  }
+  return true;
+}
+
+std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
+  if (has_unassigned_failure_) return {};
+  const TimePoint now = environment_.GetTime();
+  std::erase_if(quarantines_, [now](const auto& entry) { return entry.second.end_time < now; });
+  std::erase_if(throttle_end_times_, [now](const auto& entry) { return entry.second < now; });
+  std::erase_if(first_sequences_,
+                [this](const auto& entry) { return !waiters_.contains(BatchKey(entry)); });
+  std::vector<wire::Batch> taken;
+  std::vector<wire::Batch> postponed;
+  absl::flat_hash_set<std::string> throttled_producers;
+  replication::AppliedBatchTableAdmission admission(applied_batch_table_);
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+  const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
+  while (!waiting_.empty() && taken.size() < max_batch_count && row_count < max_row_count &&
+         byte_count < kMaxStepBytes) {
+    wire::Batch batch = std::move(waiting_.front());
+    waiting_.pop_front();
+    CountWaiting(batch, -1);
+    const auto waiters = waiters_.find(BatchKey(batch.producer_id(), batch.sequence()));
+    if (AnswerFromAppliedBatchTable(batch, waiters->second)) {
+      waiters_.erase(waiters);
+    } else if (const auto found = quarantines_.find(batch.producer_id());
+               found != quarantines_.end()) {
+      Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
+    } else if (IsThrottled(batch.producer_id()) &&
+               // NOLINTNEXTLINE(bugprone-branch-clone): a throttled batch must not be admitted.
+               !throttled_producers.insert(batch.producer_id()).second) {
+      postponed.push_back(std::move(batch));
+    } else if (const StatusOr<bool> is_admitted = admission.AdmitBatch(batch); !is_admitted.ok()) {
+      Reject(unassigned_answers_, batch, wire::Outcome::LIMIT_EXCEEDED,
+             GetMessage(is_admitted.status()));
+    } else if (!*is_admitted) {
+      postponed.push_back(std::move(batch));
+    } else {
+      row_count += batch.labels().size();
+      byte_count += batch.rows().size();
+      taken.push_back(std::move(batch));
+    }
+  }
+  ReturnBatches(std::move(postponed));
+  suspect_count_ = waiting_.empty() ? 0 : suspect_count_ - std::min(suspect_count_, taken.size());
+  return taken;
+}
+
+void BatchQueue::ReturnBatches(std::vector<wire::Batch> batches) {
+  for (const wire::Batch& batch : batches) CountWaiting(batch, 1);
+  waiting_.insert(waiting_.begin(), std::move_iterator(batches.begin()),
+                  std::move_iterator(batches.end()));
+}
+
+void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error) {
+  suspect_count_ = batch_count > 1 ? batch_count : 0;
+  if (batch_count > 1) return;
+  const wire::Batch& batch = waiting_.front();
+  Quarantine& quarantine = quarantines_[batch.producer_id()];
+  quarantine = {environment_.GetTime() + kQuarantineDuration,
+                fmt::format("this producer_id is refused for {} s, because the servers could not "
+                            "compute its batch with sequence {}: {}",
+                            kQuarantineDuration / 1s, batch.sequence(), error)};
+  Reject(unassigned_answers_, batch, wire::Outcome::FAILED, quarantine.reason);
+  CountWaiting(batch, -1);
+  waiting_.pop_front();
+  has_unassigned_failure_ = true;
+}
+
+void BatchQueue::MarkApplied(const wire::Batch& batch, std::span<const float> logits) {
+  auto& [version, answers] = assigned_answers_.back();
+  bool is_first = true;
+  const auto entry = waiters_.extract(BatchKey(batch.producer_id(), batch.sequence()));
+  for (const Waiter& waiter : entry.mapped()) {
+    wire::Outcome& outcome = AddOutcome(answers, waiter, wire::Outcome::DUPLICATE);
+    outcome.set_applied_version(version.value());
+    if (waiter.content_hash != batch.content_hash()) {
+      outcome.set_kind(wire::Outcome::CONFLICT);
+    } else if (std::exchange(is_first, false)) {
+      outcome.set_kind(wire::Outcome::APPLIED);
+      if (waiter.returns_logits) outcome.mutable_logits()->Assign(logits.begin(), logits.end());
+    }
+  }
+}
+
+void BatchQueue::MarkRejected(const wire::Batch& batch, const std::string& reason) {
+  throttle_end_times_[batch.producer_id()] = environment_.GetTime() + kThrottleDuration;
+  Reject(assigned_answers_.back().second, batch, wire::Outcome::LIMIT_EXCEEDED, reason);
+}
+
+void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
+                        std::string_view reason) {
+  const auto entry = waiters_.extract(BatchKey(batch.producer_id(), batch.sequence()));
+  for (const Waiter& waiter : entry.mapped()) {
+    if (waiter.content_hash == batch.content_hash()) {
+      AddOutcome(answers, waiter, kind).mutable_message()->assign(reason);
+    } else {
+      AddOutcome(answers, waiter, wire::Outcome::OVERLOADED)
+          .set_message("another batch with this producer_id and sequence was in progress");
+    }
+  }
+}
+
+void BatchQueue::AssignAnswers(Version version) {
+  assigned_answers_.emplace_back(version, std::exchange(unassigned_answers_, {}));
+  unassigned_answer_count_ = 0;
+  has_unassigned_failure_ = false;
+}
+
+void BatchQueue::ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published) {
+  for (; !assigned_answers_.empty() && is_published(assigned_answers_.front().first);
+       assigned_answers_.pop_front()) {
+    auto& [version, answers] = assigned_answers_.front();
+    for (auto& [gateway, message] : answers) {
+      for (wire::Outcome& outcome : *message.mutable_outcomes()->mutable_outcomes()) {
+        outcome.set_version(version.value());
+      }
+      environment_.Send(gateway, message);
+    }
+  }
+}
+
+}  // namespace neurocut::training

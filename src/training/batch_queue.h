@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "replication/applied_batch_table.h"
+#include "runtime/environment.h"
+
+namespace neurocut::training {
+
+// The coordinator's batches, from submission to answer. Each id is in at most one step at a time
+// and never in a step once it is applied, which makes batches exactly-once.
+//
+// An answer that carries a version is released only with a later commit, once that is published. A
+// deposed coordinator therefore never answers with a version that clients have already passed.
+class BatchQueue {
+ public:
+  // The arguments must outlive this object.
+  BatchQueue(runtime::Environment& environment,
+             const replication::AppliedBatchTable& applied_batch_table)
+      : environment_(environment), applied_batch_table_(applied_batch_table) {}
+
+  uint64_t waiting_row_count() const { return waiting_row_count_; }
+  bool has_waiting_batches() const { return !waiting_.empty(); }
+  bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
+
+  // Refuses batches while `max_waiting_rows` or more are waiting. For 2 s after the queue was
+  // empty, that limit is at least 20,000.
+  void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows);
+
+  // Removes batches of about `max_row_count` rows, oldest first. The applied batch table must be at
+  // the newest version. Each must later be passed to ReturnBatches, MarkApplied or MarkRejected.
+  // After a bisection has refused a batch, this returns nothing until AssignAnswers: the refusal
+  // gets an empty step, so commits go on even if every batch fails.
+  std::vector<wire::Batch> TakeBatches(uint64_t max_row_count);
+  void ReturnBatches(std::vector<wire::Batch> batches);
+  // Call after ReturnBatches of a step that the servers cannot compute, with its batch count. The
+  // next steps bisect those batches. A single batch is refused, and its producer is quarantined.
+  void BisectFailedBatches(size_t batch_count, std::string_view error);
+  // Ties the answers so far to `version`, whose commit must begin after this call.
+  void AssignAnswers(Version version);
+  // Call these once `version`, the last one passed to AssignAnswers, has committed.
+  void MarkApplied(const wire::Batch& batch, std::span<const float> logits);
+  void MarkRejected(const wire::Batch& batch, const std::string& reason);
+  // Sends the answers of the versions for which `is_published` holds.
+  void ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published);
+
+ private:
+  using BatchKey = std::pair<std::string, uint64_t>;
+  struct Waiter {
+    NodeId gateway;
+    uint64_t request_id = 0;
+    uint64_t content_hash = 0;
+    bool returns_logits = false;
+  };
+  // All batches of the producer are refused, because each bisection costs several attempts.
+  struct Quarantine {
+    TimePoint end_time;
+    std::string reason;
+  };
+  using Answers = std::map<NodeId, wire::Envelope>;
+
+  static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
+                                   wire::Outcome::Kind kind);
+  Status CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const;
+  // Returns false while another only_if_first batch of the producer is waiting or in a step.
+  bool ReserveFirstBatch(const wire::Batch& batch);
+  // Answers the batch if the applied batch table settles it, and returns whether it did.
+  bool AnswerFromAppliedBatchTable(const wire::Batch& batch, std::span<const Waiter> waiters);
+  void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
+              std::string_view reason);
+  bool IsThrottled(const std::string& producer_id) const;
+  void CountWaiting(const wire::Batch& batch, int64_t sign);
+
+  runtime::Environment& environment_;
+  const replication::AppliedBatchTable& applied_batch_table_;
+  std::deque<wire::Batch> waiting_;
+  TimePoint backlog_start_time_ = kDistantPast;  // When a submission last found waiting_ empty.
+  uint64_t waiting_row_count_ = 0;
+  uint64_t waiting_byte_count_ = 0;
+  absl::flat_hash_map<std::string, int64_t> waiting_counts_;  // By producer.
+  // For each batch that is waiting or in a step.
+  absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;
+  // By producer, the sequence of its only_if_first batch. Valid while waiters_ has that batch.
+  std::map<std::string, uint64_t> first_sequences_;
+  // A row over the work limit costs as much as a thousand others, so the producers that have lately
+  // sent one get a single batch in each step, until this time.
+  std::map<std::string, TimePoint> throttle_end_times_;
+  std::map<std::string, Quarantine> quarantines_;  // By producer.
+  size_t suspect_count_ = 0;  // One of this many oldest batches makes steps fail.
+  bool has_unassigned_failure_ = false;
+
+  Answers unassigned_answers_;
+  uint64_t unassigned_answer_count_ = 0;
+  std::deque<std::pair<Version, Answers>> assigned_answers_;
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,227 @@
+#include "training/checkpoint_planner.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "runtime/timing.h"
+
+namespace neurocut::training {
+namespace {
+
+// How long a checkpoint with enough copies waits for the remaining ones.
+constexpr Duration kStragglerTimeout = 2s;
+
+// Writing delays scoring passes, so a larger group leaves it to some of its trainers.
+constexpr uint32_t kWriterCount = 3;
+
+}  // namespace
+
+CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
+                                     const Membership& membership, const dataflow::Roster& roster,
+                                     Duration interval)
+    : environment_(environment),
+      membership_(membership),
+      roster_(roster),
+      interval_(interval),
+      writers_(environment.topology().partition_count),
+      target_time_(environment.GetTime()) {
+  for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
+    remote_replica_search_starts_.push_back(
+        environment.topology().GetServer(PartitionId(index), 0));
+  }
+}
+
+bool CheckpointPlanner::HasWorkingDisk(NodeId server) const {
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  return status != nullptr && !status->has_disk_error() && !status->failures().is_disk_stalled();
+}
+
+std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) const {
+  const std::vector<NodeId> members = roster_.ListMembers(partition, membership_.view());
+  std::vector<NodeId> writers;
+  std::set<uint32_t> domains;
+  uint32_t working_count = 0;
+  for (const NodeId member : members | std::views::reverse) {
+    // A server with a disk error always writes, since only that can show that the disk works again.
+    if (HasWorkingDisk(member)) {
+      const bool adds_domain =
+          domains.size() < membership_.required_domain_count() &&
+          domains.insert(environment_.topology().failure_domains[member.value()]).second;
+      if (++working_count > kWriterCount && !adds_domain) continue;
+    }
+    writers.push_back(member);
+  }
+  std::ranges::sort(writers);
+  return writers;
+}
+
+void CheckpointPlanner::UpdateWriters() {
+  for (uint32_t index = 0; index < writers_.size(); ++index) {
+    writers_[index] = ChooseWriters(PartitionId(index));
+  }
+}
+
+bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return false;
+  for (PartitionId partition; partition.value() < environment_.topology().partition_count;
+       partition = partition.GetNext()) {
+    for (const NodeId writer : writers_[partition.value()]) {
+      if (HasWorkingDisk(writer) && !membership_.HoldsCheckpoint(writer, partition, state)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
+                                           bool requires_scrub) const {
+  if (runtime::IsInitialState(checkpoint.state())) return true;
+  const runtime::Topology& topology = environment_.topology();
+  const uint64_t min_version = requires_scrub ? checkpoint.state().version() : 0;
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    const auto is_checkpoint_replica = [&](NodeId server) {
+      return membership_.HoldsCheckpoint(server, partition, checkpoint.state()) &&
+             membership_.FindStatus(server)->scrubbed_checkpoint_version() >= min_version;
+    };
+    if (std::ranges::none_of(topology.ListGroupMembers(partition), is_checkpoint_replica))
+      return false;
+  }
+  return true;
+}
+
+bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partitions) const {
+  return std::ranges::any_of(partitions, [this](PartitionId partition) {
+    return std::ranges::any_of(environment_.topology().ListGroupMembers(partition),
+                               [this](NodeId server) {
+                                 const wire::ServerStatus* status = membership_.FindStatus(server);
+                                 return status != nullptr && status->is_writing_checkpoint() &&
+                                        !status->failures().is_disk_stalled();
+                               });
+  });
+}
+
+void CheckpointPlanner::Advance(const wire::Record& head) {
+  const TimePoint now = environment_.GetTime();
+  // Servers take this long to hear of a target and to report that they are writing it.
+  const bool has_settled = now - target_time_ > runtime::GetStatusTimeout(environment_.topology());
+  if (!target_) {
+    // A new coordinator cannot know how old the last checkpoint is.
+    if (has_settled || now - target_time_ >= interval_) StartCheckpoint(head);
+    return;
+  }
+  const std::vector<PartitionId> under_replicated =
+      membership_.ListUnderReplicated(target_->state());
+  if (is_target_committed_) {
+    // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
+    if (now - target_time_ >= interval_ ||
+        (has_settled &&
+         (!under_replicated.empty() || IsMissingOnHealthyServer(target_->state())))) {
+      StartCheckpoint(head);
+    }
+    return;
+  }
+  if (!under_replicated.empty()) {
+    is_target_complete_ = false;
+    if (!has_settled || IsBeingWritten(under_replicated)) return;
+    // A remote replica may be cut off from its writer, although both reach the coordinator.
+    for (const PartitionId partition : under_replicated) ReplaceRemoteReplicas(partition);
+    return StartCheckpoint(head);
+  }
+  if (!sufficient_time_) sufficient_time_ = now;
+  is_target_complete_ =
+      now - *sufficient_time_ > kStragglerTimeout || !IsMissingOnHealthyServer(target_->state());
+}
+
+void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
+  target_.emplace();
+  target_->set_version(head.version());
+  *target_->mutable_state() = head.state();
+  target_time_ = environment_.GetTime();
+  sufficient_time_.reset();
+  is_target_complete_ = false;
+  is_target_committed_ = false;
+}
+
+void CheckpointPlanner::FillRecord(wire::Record& record) {
+  if (!is_target_complete_ || is_target_committed_) return;
+  is_target_committed_ = true;
+  if (fallback_candidate_.version() <= record.previous_checkpoint().version() ||
+      !IsHeldInEveryGroup(fallback_candidate_, /*requires_scrub=*/false) ||
+      IsHeldInEveryGroup(record.checkpoint(), /*requires_scrub=*/true)) {
+    fallback_candidate_ = record.checkpoint();
+  }
+  if (IsHeldInEveryGroup(fallback_candidate_, /*requires_scrub=*/true)) {
+    *record.mutable_previous_checkpoint() = fallback_candidate_;
+  }
+  *record.mutable_checkpoint() = *target_;
+}
+
+void CheckpointPlanner::FillRetention(const wire::Record& head,
+                                      wire::DesiredState& desired_state) const {
+  desired_state.set_oldest_needed_version(head.previous_checkpoint().state().version());
+  desired_state.set_fallback_candidate_version(fallback_candidate_.state().version());
+  desired_state.set_newest_complete_version(head.checkpoint().state().version());
+}
+
+void CheckpointPlanner::Reset() {
+  fallback_candidate_.Clear();
+  target_.reset();
+  is_target_committed_ = true;
+}
+
+bool CheckpointPlanner::IsWriter(NodeId server) const {
+  const runtime::Topology& topology = environment_.topology();
+  return topology.replica_count <= kWriterCount ||
+         std::ranges::binary_search(writers_[topology.GetPartition(server).value()], server);
+}
+
+void CheckpointPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  if (!target_ || !IsWriter(server)) return;
+  *desired_state.mutable_checkpoint_target() = target_->state();
+  const runtime::Topology& topology = environment_.topology();
+  const PartitionId partition = topology.GetPartition(server);
+  const std::vector<NodeId>& members = writers_[partition.value()];
+  if (members.empty() || members.front() != server) return;
+  for (const NodeId remote_replica : ChooseRemoteReplicas(members)) {
+    desired_state.add_remote_checkpoint_replicas(remote_replica.value());
+    if (!membership_.HoldsCheckpoint(remote_replica, partition, target_->state())) {
+      desired_state.set_remote_replica_lacks_checkpoint(true);
+    }
+  }
+}
+
+std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
+    const std::vector<NodeId>& members) const {
+  if (members.empty()) return {};
+  const runtime::Topology& topology = environment_.topology();
+  std::set<uint32_t> domains;
+  const auto adds_domain = [&](NodeId checkpoint_replica) {
+    return HasWorkingDisk(checkpoint_replica) &&
+           domains.insert(topology.failure_domains[checkpoint_replica.value()]).second;
+  };
+  std::ranges::for_each(members, adds_domain);
+  const NodeId search_start =
+      remote_replica_search_starts_[topology.GetPartition(members.front()).value()];
+  std::vector<NodeId> remote_replicas;
+  for (uint32_t offset = 1;
+       offset <= topology.server_count() && domains.size() < membership_.required_domain_count();
+       ++offset) {
+    const NodeId remote_replica((search_start.value() + offset) % topology.server_count());
+    if (membership_.links().AreConnected(members.front(), remote_replica) &&
+        adds_domain(remote_replica)) {
+      remote_replicas.push_back(remote_replica);
+    }
+  }
+  return remote_replicas;
+}
+
+void CheckpointPlanner::ReplaceRemoteReplicas(PartitionId partition) {
+  const std::vector<NodeId> remote_replicas = ChooseRemoteReplicas(writers_[partition.value()]);
+  if (!remote_replicas.empty())
+    remote_replica_search_starts_[partition.value()] = remote_replicas.front();
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "dataflow/roster.h"
+#include "training/membership.h"
+
+namespace neurocut::training {
+
+// Decides when the servers write a checkpoint, and when it is complete: once every partition is on
+// disk in two failure domains, or in the only one. Three members of each group write their own
+// copy, and a group that spans too few domains also sends it to remote replicas.
+//
+// A copy may hold corrupted values until its writer's memory has been scrubbed. Only then can the
+// checkpoint become the record's previous_checkpoint, to which a recovery falls back.
+class CheckpointPlanner {
+ public:
+  // The reference arguments must outlive this object.
+  CheckpointPlanner(runtime::Environment& environment, const Membership& membership,
+                    const dataflow::Roster& roster, Duration interval);
+
+  // Chooses the writers from the present view, roster and disks. The other methods use this choice.
+  void UpdateWriters();
+  // `head` is the newest record, and the servers in the view hold its state.
+  void Advance(const wire::Record& head);
+  // Whether `server` is to keep a copy of each checkpoint.
+  bool IsWriter(NodeId server) const;
+  void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+  // Enters a checkpoint that has become complete, which lets controllers and servers trim.
+  void FillRecord(wire::Record& record);
+  // Tells a server which checkpoints to keep.
+  void FillRetention(const wire::Record& head, wire::DesiredState& desired_state) const;
+  // Forgets the checkpoints that the newest record does not name.
+  void Reset();
+
+ private:
+  // The members of a group that write its checkpoints, ascending.
+  std::vector<NodeId> ChooseWriters(PartitionId partition) const;
+  bool HasWorkingDisk(NodeId server) const;
+  bool IsMissingOnHealthyServer(const wire::StateId& state) const;
+  // Whether each group has a member that holds `checkpoint`, and that has been scrubbed since it
+  // wrote that if `requires_scrub`.
+  bool IsHeldInEveryGroup(const wire::Checkpoint& checkpoint, bool requires_scrub) const;
+  bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
+  void StartCheckpoint(const wire::Record& head);
+  // The servers of other groups that get a copy from the first of `members`, a group's writers.
+  std::vector<NodeId> ChooseRemoteReplicas(const std::vector<NodeId>& members) const;
+  void ReplaceRemoteReplicas(PartitionId partition);
+
+  runtime::Environment& environment_;
+  const Membership& membership_;
+  const dataflow::Roster& roster_;
+  const Duration interval_;
+  std::vector<std::vector<NodeId>> writers_;  // By partition.
+  // For each partition, the server after which the search for remote replicas starts.
+  std::vector<NodeId> remote_replica_search_starts_;
+  // The next previous_checkpoint. It stays the same for as long as the scrubs take.
+  wire::Checkpoint fallback_candidate_;
+  std::optional<wire::Checkpoint> target_;
+  TimePoint target_time_;
+  std::optional<TimePoint> sufficient_time_;  // When the target first had enough copies.
+  bool is_target_complete_ = false;
+  bool is_target_committed_ = true;
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "replication/election.h"
+#include "training/attempt_driver.h"
+#include "training/batch_queue.h"
+#include "training/checkpoint_planner.h"
+#include "training/desired_state_builder.h"
+#include "training/failure_classifier.h"
+#include "training/membership.h"
+#include "training/recovery.h"
+#include "training/reporter.h"
+#include "training/roster_planner.h"
+#include "training/step.h"
+#include "training/step_pacer.h"
+
+namespace neurocut::training {
+
+// Drives the steps for one epoch. Everything that it holds may be lost: the next coordinator needs
+// only the log.
+//
+// Version n is committed only when
+//   1. every participant of one attempt has prepared it,
+//   2. a majority of controllers has synced its segments, and
+//   3. a majority has synced the log up to version n - 1,
+// and its batches are answered only when a majority has synced the log up to version n.
+class Coordinator {
+ public:
+  // The reference arguments must outlive this object, and election.is_coordinator() must hold for
+  // as long as it is used.
+  Coordinator(runtime::Environment& environment, const model::ModelSettings& settings,
+              replication::LogReplica& log, replication::Election& election,
+              const replication::PeerTracker& peers,
+              const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval);
+
+  Epoch epoch() const { return epoch_; }
+  const Membership& membership() const { return membership_; }
+
+  void HandleMessage(NodeId sender, wire::Envelope& message);
+  void HandleLinkFailure(NodeId peer);
+  TimePoint Advance();
+
+ private:
+  void HandleStatus(NodeId server, wire::ServerStatus status);
+  void SendReport(NodeId gateway, uint64_t request_id);
+  void Supervise();
+  void CommitFirstRecordIfReady();
+
+  TimePoint AdvanceAttempt();
+  void ExcludeSuspects(const StallVerdict& failure);
+  void HandleFailedAttempt();
+  void WithdrawStep();
+  void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
+                    const wire::StateId* replayed_state);
+  bool MayCommit() const;
+  TimePoint AdvanceReplay();
+  TimePoint AdvanceCorrection();
+  TimePoint AdvanceStep();
+  void ProposeStep();
+  void CommitStep();
+  wire::Record MakeNextRecord();
+  void Commit(wire::Record record);
+  void FinishCommit();
+
+  runtime::Environment& environment_;
+  const model::ModelSettings& settings_;
+  replication::LogReplica& log_;
+  replication::Election& election_;
+  const replication::PeerTracker& peers_;
+  const Epoch epoch_;
+  const TimePoint start_time_;
+
+  Membership membership_;
+  BatchQueue queue_;
+  StepPacer pacer_;
+  FailureClassifier failure_classifier_;
+  RosterPlanner roster_planner_;
+  CheckpointPlanner checkpoints_;
+  Recovery recovery_;
+  DesiredStateBuilder desired_states_;
+  Reporter reporter_;
+
+  std::optional<wire::Record> head_;        // The last committed record.
+  std::optional<wire::Record> committing_;  // Its successor, while the outcome is unknown.
+  const uint64_t initial_elapsed_ms_;
+  std::optional<Step> step_;
+  std::optional<AttemptDriver> attempt_;  // For step_, or for a step that is being replayed.
+  StepSummary step_summary_;
+  AttemptTiming timing_;
+  uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
+  uint64_t attempt_count_ = 0;
+  uint64_t handled_view_change_count_ = 0;
+  runtime::SegmentKey next_segment_key_;
+
+  TimePoint last_exclusion_time_ = kDistantPast;
+  TimePoint step_start_time_ = kDistantPast;
+  TimePoint last_commit_time_ = kDistantPast;
+  TimePoint next_supervision_time_ = kDistantPast;
+  TimePoint last_uncovered_time_;  // Before the first record.
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,37 @@
+#include "training/desired_state_builder.h"
+
+#include "replication/lineage.h"
+
+namespace neurocut::training {
+
+wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
+                                                      const wire::Timestamp& timestamp,
+                                                      const wire::Record* head) const {
+  wire::Envelope message;
+  wire::DesiredState& desired_state = *message.mutable_desired_state();
+  *desired_state.mutable_timestamp() = timestamp;
+  desired_state.set_epoch(epoch_.value());
+  *desired_state.mutable_state() = membership_.state();
+  desired_state.set_is_in_view(membership_.view().Contains(server));
+  for (const NodeId peer : roster_planner_.ListPeers(server)) desired_state.add_peers(peer.value());
+  for (const NodeId source : ChooseSources(server)) desired_state.add_sources(source.value());
+  if (head != nullptr) {
+    *desired_state.mutable_head() = replication::MakeRecordId(*head);
+    checkpoints_.FillRetention(*head, desired_state);
+  }
+  recovery_.FillDesiredState(server, desired_state);
+  if (!recovery_.is_active()) checkpoints_.FillDesiredState(server, desired_state);
+  return message;
+}
+
+// Serving a copy delays passes, so scorers are spared while two trainers can do it.
+std::vector<NodeId> DesiredStateBuilder::ChooseSources(NodeId server) const {
+  std::vector<NodeId> members = membership_.ListSources(server);
+  if (recovery_.is_active()) return members;
+  std::vector<NodeId> trainers = members;
+  std::erase_if(trainers,
+                [this](NodeId member) { return !roster_planner_.roster().IsTrainer(member); });
+  return trainers.size() < 2 ? members : trainers;
+}
+
+}  // namespace neurocut::training

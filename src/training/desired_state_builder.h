@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "training/checkpoint_planner.h"
+#include "training/membership.h"
+#include "training/recovery.h"
+#include "training/roster_planner.h"
+
+namespace neurocut::training {
+
+// Builds the coordinator's answers to the servers' status messages.
+class DesiredStateBuilder {
+ public:
+  // The reference arguments must outlive this object.
+  DesiredStateBuilder(const runtime::Topology& topology, Epoch epoch, const Membership& membership,
+                      const RosterPlanner& roster_planner, const CheckpointPlanner& checkpoints,
+                      const Recovery& recovery)
+      : topology_(topology),
+        epoch_(epoch),
+        membership_(membership),
+        roster_planner_(roster_planner),
+        checkpoints_(checkpoints),
+        recovery_(recovery) {}
+
+  // `timestamp` is that of the status. `head` is null before the first commit.
+  wire::Envelope BuildDesiredState(NodeId server, const wire::Timestamp& timestamp,
+                                   const wire::Record* head) const;
+
+ private:
+  // The members of its group from which `server` may copy deltas or a snapshot.
+  std::vector<NodeId> ChooseSources(NodeId server) const;
+
+  const runtime::Topology& topology_;
+  const Epoch epoch_;
+  const Membership& membership_;
+  const RosterPlanner& roster_planner_;
+  const CheckpointPlanner& checkpoints_;
+  const Recovery& recovery_;
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,235 @@
+#include "training/membership.h"
+
+#include <algorithm>
+#include <set>
+
+#include "dataflow/lineup.h"
+#include "runtime/timing.h"
+
+namespace neurocut::training {
+namespace {
+
+// A server that fails again soon after its return waits twice as long as the last time.
+constexpr Duration kMinAdmissionDelay = 200ms;
+constexpr Duration kMaxAdmissionDelay = 10s;
+constexpr Duration kFlappingWindow = 10s;
+
+size_t CountRequiredDomains(const runtime::Topology& topology) {
+  const std::vector<uint32_t>& domains = topology.failure_domains;
+  return std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
+}
+
+}  // namespace
+
+Membership::Membership(runtime::Environment& environment,
+                       const replication::ConnectivityMonitor& connectivity)
+    : environment_(environment),
+      connectivity_(connectivity),
+      required_domain_count_(CountRequiredDomains(environment.topology())),
+      servers_(environment.topology().server_count()),
+      member_counts_(environment.topology().partition_count),
+      uncovered_partition_count_(environment.topology().partition_count) {}
+
+std::vector<PartitionId> Membership::ListUncoveredPartitions() const {
+  std::vector<PartitionId> partitions;
+  for (uint32_t index = 0; index < member_counts_.size(); ++index) {
+    if (member_counts_[index] == 0) partitions.emplace_back(index);
+  }
+  return partitions;
+}
+
+const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
+  const Server& entry = servers_[server.value()];
+  const Duration age = environment_.GetTime() - entry.status_time;
+  return age < runtime::GetStatusTimeout(environment_.topology()) ? &entry.status : nullptr;
+}
+
+std::vector<NodeId> Membership::ListSources(NodeId server) const {
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<NodeId> view_members;
+  std::vector<NodeId> other_members;
+  for (const NodeId member : topology.ListGroupMembers(topology.GetPartition(server))) {
+    if (member == server || !links().AreConnected(server, member)) continue;
+    const wire::ServerStatus* status = FindStatus(member);
+    if (view_.Contains(member)) {
+      view_members.push_back(member);
+    } else if (status != nullptr && status->has_state() && status->state() == state_) {
+      other_members.push_back(member);
+    }
+  }
+  return view_members.empty() ? other_members : view_members;
+}
+
+bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
+                                 const wire::StateId& state) const {
+  const wire::ServerStatus* status = FindStatus(server);
+  return status != nullptr &&
+         std::ranges::any_of(status->checkpoints(), [&](const wire::HeldCheckpoint& checkpoint) {
+           return PartitionId(checkpoint.partition()) == partition && checkpoint.state() == state;
+         });
+}
+
+std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return {};
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<std::set<uint32_t>> domains(topology.partition_count);
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    const wire::ServerStatus* status = FindStatus(server);
+    if (status == nullptr) continue;
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      if (checkpoint.state() == state && checkpoint.partition() < domains.size()) {
+        domains[checkpoint.partition()].insert(topology.failure_domains[server.value()]);
+      }
+    }
+  }
+  std::vector<PartitionId> partitions;
+  for (uint32_t index = 0; index < domains.size(); ++index) {
+    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
+  }
+  return partitions;
+}
+
+void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
+  Server& entry = servers_[server.value()];
+  if (status.timestamp().incarnation() == entry.status.timestamp().incarnation() &&
+      status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
+    return;
+  }
+  entry.status = std::move(status);
+  entry.status_time = environment_.GetTime();
+  // A report of an older missing state may have been sent before the server joined.
+  if (view_.Contains(server) && entry.status.has_missing_state() &&
+      Version(entry.status.missing_state().version()) >= entry.join_version &&
+      entry.status.missing_state().version() <= state_.version()) {
+    Exclude({server}, "it does not hold the committed state");
+  }
+}
+
+void Membership::Reset(const wire::StateId& state, const runtime::ServerSet& view) {
+  state_ = state;
+  view_ = {};
+  joiners_ = {};
+  is_attempt_intact_ = false;
+  std::ranges::fill(member_counts_, 0);
+  uncovered_partition_count_ = member_counts_.size();
+  StartAdmissionDelays();
+  for (Server& server : servers_) server.exclusion_time = kDistantPast;
+  for (const NodeId server : view.ListServers()) {
+    if (server.value() < servers_.size()) Insert(server);
+  }
+}
+
+void Membership::Insert(NodeId server) {
+  view_.Insert(server);
+  servers_[server.value()].join_version = Version(state_.version());
+  if (member_counts_[environment_.topology().GetPartition(server).value()]++ == 0) {
+    --uncovered_partition_count_;
+  }
+}
+
+void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason) {
+  const TimePoint now = environment_.GetTime();
+  std::vector<NodeId> excluded;
+  for (const NodeId server : servers) {
+    if (!view_.Contains(server) && !joiners_.Contains(server)) continue;
+    if (view_.Contains(server) &&
+        --member_counts_[environment_.topology().GetPartition(server).value()] == 0) {
+      ++uncovered_partition_count_;
+    }
+    view_.Erase(server);
+    joiners_.Erase(server);
+    if (owners_.Contains(server)) is_attempt_intact_ = false;
+    Server& entry = servers_[server.value()];
+    const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
+    entry.admission_delay =
+        is_flapping ? std::min(2 * entry.admission_delay, kMaxAdmissionDelay) : kMinAdmissionDelay;
+    entry.exclusion_time = now;
+    entry.is_excluded_since_commit = true;
+    // Only a later report can show that it is back.
+    entry.status.set_is_following(false);
+    if (entry.status.state() == state_) entry.status.clear_state();
+    excluded.push_back(server);
+  }
+  if (excluded.empty()) return;
+  ++view_change_count_;
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("removed {} from the view: {}",
+                               runtime::DescribeNodes(environment_.topology(), excluded), reason));
+}
+
+void Membership::ExcludeUnreachableServers() {
+  std::vector<NodeId> servers = view_.ListServers();
+  std::erase_if(servers,
+                [this](NodeId server) { return connectivity_.reports().IsReporting(server); });
+  Exclude(servers, "it has stopped reporting");
+  Exclude(connectivity_.disconnected_servers().ListServers(),
+          "it has a broken link to the coordinator or to another server");
+}
+
+bool Membership::IsAdmissible(NodeId server) const {
+  if (view_.Contains(server) || FindStatus(server) == nullptr ||
+      connectivity_.disconnected_servers().Contains(server)) {
+    return false;
+  }
+  const Server& entry = servers_[server.value()];
+  return (!entry.is_excluded_since_commit &&
+          environment_.GetTime() >= entry.exclusion_time + entry.admission_delay) ||
+         member_counts_[environment_.topology().GetPartition(server).value()] == 0;
+}
+
+void Membership::StartAdmissionDelays() {
+  for (Server& server : servers_) {
+    if (std::exchange(server.is_excluded_since_commit, false)) {
+      server.exclusion_time = environment_.GetTime();
+    }
+  }
+}
+
+void Membership::AdmitServers() {
+  joiners_ = {};
+  std::vector<NodeId> admitted;
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    const wire::ServerStatus& status = servers_[server.value()].status;
+    if (IsAdmissible(server) && status.has_state() && status.state() == state_) {
+      Insert(server);
+      admitted.push_back(server);
+    }
+  }
+  if (admitted.empty()) return;
+  ++view_change_count_;
+  environment_.Log(runtime::Severity::kInfo,
+                   fmt::format("added {} to the view",
+                               runtime::DescribeNodes(environment_.topology(), admitted)));
+}
+
+Participants Membership::BeginAttempt(runtime::ServerSet owners) {
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
+      joiners_.Insert(server);
+    }
+  }
+  is_attempt_intact_ = true;
+  owners_ = std::move(owners);
+  Participants participants{owners_, GetNextView()};
+  for (const NodeId owner : participants.owners.ListServers()) participants.followers.Erase(owner);
+  return participants;
+}
+
+runtime::ServerSet Membership::GetNextView() const {
+  runtime::ServerSet view = view_;
+  for (const NodeId server : joiners_.ListServers()) view.Insert(server);
+  return view;
+}
+
+void Membership::FinishAttempt(const wire::StateId& result) {
+  state_ = result;
+  const std::vector<NodeId> joiners = std::exchange(joiners_, {}).ListServers();
+  if (joiners.empty()) return;
+  for (const NodeId server : joiners) Insert(server);
+  ++view_change_count_;
+  environment_.Log(runtime::Severity::kInfo,
+                   fmt::format("added {} to the view",
+                               runtime::DescribeNodes(environment_.topology(), joiners)));
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "replication/connectivity_monitor.h"
+#include "runtime/environment.h"
+#include "runtime/identifiers.h"
+#include "training/participants.h"
+
+namespace neurocut::training {
+
+// The coordinator's knowledge of the servers: their last reports, and the view.
+//
+// The view only steers work. Safety never depends on it, because a server declines whatever names a
+// state that it does not hold.
+class Membership {
+ public:
+  // The arguments must outlive this object.
+  Membership(runtime::Environment& environment,
+             const replication::ConnectivityMonitor& connectivity);
+
+  // The state that the servers in the view hold or have prepared.
+  const wire::StateId& state() const { return state_; }
+  const runtime::ServerSet& view() const { return view_; }
+  const replication::LinkGraph& links() const { return connectivity_.reports().links(); }
+  uint64_t view_change_count() const { return view_change_count_; }
+  // kDistantPast if the server was never excluded.
+  TimePoint GetExclusionTime(NodeId server) const {
+    return servers_[server.value()].exclusion_time;
+  }
+  // The partitions that have no server in the view.
+  std::vector<PartitionId> ListUncoveredPartitions() const;
+  bool is_every_partition_covered() const { return uncovered_partition_count_ == 0; }
+
+  // The server's last report, or nullptr if it is not recent.
+  const wire::ServerStatus* FindStatus(NodeId server) const;
+  // The members of its group that `server` is connected to and can copy the state from: those in
+  // the view, or else those outside it.
+  std::vector<NodeId> ListSources(NodeId server) const;
+  bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
+  // How many failure domains must hold each partition of a checkpoint: two, or the only one.
+  size_t required_domain_count() const { return required_domain_count_; }
+  // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
+  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
+
+  void HandleStatus(NodeId server, wire::ServerStatus status);
+  // Replaces the state, and the view with `view`.
+  void Reset(const wire::StateId& state, const runtime::ServerSet& view);
+  // Removes `servers` from the view and from the present attempt, and delays their return.
+  void Exclude(const std::vector<NodeId>& servers, std::string_view reason);
+  // Excludes the servers that have stopped reporting, and those that the view policy omits.
+  void ExcludeUnreachableServers();
+  // Adds the servers that hold the state to the view. No attempt may be in progress.
+  void AdmitServers();
+  // Called after each commit or replayed step. If excluded servers returned sooner, those of a
+  // lossy zone could fail one attempt after another.
+  void StartAdmissionDelays();
+
+  // `owners` are servers of the view. Call AdmitServers before choosing them.
+  Participants BeginAttempt(runtime::ServerSet owners);
+  // Whether every owner of the present attempt is still in the view.
+  bool is_attempt_intact() const { return is_attempt_intact_; }
+  // The view after the present attempt has committed.
+  runtime::ServerSet GetNextView() const;
+  void FinishAttempt(const wire::StateId& result);
+
+ private:
+  struct Server {
+    wire::ServerStatus status;
+    TimePoint status_time = kDistantPast;
+    Version join_version;  // It has held every state since this one.
+    bool is_excluded_since_commit = false;
+    TimePoint exclusion_time = kDistantPast;
+    Duration admission_delay{};
+  };
+
+  bool IsAdmissible(NodeId server) const;
+  void Insert(NodeId server);
+
+  runtime::Environment& environment_;
+  const replication::ConnectivityMonitor& connectivity_;
+  const size_t required_domain_count_;
+  std::vector<Server> servers_;
+  wire::StateId state_;
+  runtime::ServerSet view_;
+  std::vector<uint32_t> member_counts_;  // In the view, for each partition.
+  uint32_t uncovered_partition_count_;
+  runtime::ServerSet owners_;  // Of the last attempt.
+  runtime::ServerSet joiners_;
+  bool is_attempt_intact_ = false;
+  uint64_t view_change_count_ = 0;
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,254 @@
+#include "training/recovery.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/timing.h"
+
+namespace neurocut::training {
+namespace {
+
+// A silent server may be only paused, and still hold the state. Waiting for it is cheaper than a
+// recovery, up to this long after the status timeout.
+constexpr Duration kSilentServerTimeout = 3s;
+// Replay is faster with every model replica, so it waits this long for the last servers to load.
+constexpr Duration kRestoreStragglerTimeout = 3s;
+
+// The new id keeps the step's result apart from the committed state. Rejected batches are removed,
+// since other parameters could bring them within the work limit.
+void MarkDiverged(Recovery::ReplayStep& step, uint64_t random_bits) {
+  step.is_diverged = true;
+  step.record.mutable_state()->mutable_attempt()->set_number(random_bits |
+                                                             runtime::kDivergedStateBit);
+  for (int segment_index = 0; wire::Segment & segment : *step.segments) {
+    const auto& rejected_batches = step.record.segments(segment_index++).rejected_batches();
+    for (const uint32_t index : std::views::reverse(rejected_batches)) {
+      segment.mutable_batches()->DeleteSubrange(index, 1);
+    }
+  }
+  std::erase_if(*step.segments,
+                [](const wire::Segment& segment) { return segment.batches().empty(); });
+}
+
+}  // namespace
+
+bool Recovery::Supervise(const wire::Record& head) {
+  const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
+  if (uncovered.empty()) {
+    detail_.clear();
+    if (is_restoring_) FinishRestoreIfReady(head);
+    return false;
+  }
+  covered_time_.reset();
+  if (is_restoring_) {
+    wire::Checkpoint checkpoint;
+    checkpoint.set_version(position_->version());
+    *checkpoint.mutable_state() = position_->state();
+    if (IsAvailable(checkpoint, uncovered)) return false;
+  } else if (!IsStateLost(uncovered)) {
+    return false;
+  }
+  return StartRestore(head);
+}
+
+bool Recovery::MaySupplyState(NodeId server) const {
+  const replication::ReportTable& reports = connectivity_.reports();
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  if (status == nullptr) {
+    return reports.GetSilenceDuration(server) <
+           runtime::GetStatusTimeout(environment_.topology()) + kSilentServerTimeout;
+  }
+  if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
+      (is_active() && status->state().version() > membership_.state().version())) {
+    return false;
+  }
+  if (!reports.IsReportingSteadily(server)) return true;
+  // A server that gets no desired state never reports a missing state.
+  return (status->state() == membership_.state() ||
+          reports.links().AreConnected(environment_.self(), server)) &&
+         HasConnectedMember(environment_.topology().GetPartition(server), {&server, 1});
+}
+
+bool Recovery::HasConnectedMember(PartitionId partition, std::span<const NodeId> sources) const {
+  return std::ranges::any_of(
+      environment_.topology().ListGroupMembers(partition), [&](NodeId member) {
+        return connectivity_.reports().IsReporting(member) &&
+               !connectivity_.disconnected_servers().Contains(member) &&
+               connectivity_.reports().links().CountConnected(member, sources) != 0;
+      });
+}
+
+bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
+  const runtime::Topology& topology = environment_.topology();
+  bool is_lost = false;
+  for (const PartitionId partition : partitions) {
+    const std::vector<NodeId> members = topology.ListGroupMembers(partition);
+    detail_ = fmt::format("no server of partition {} ({}) holds version {}", partition.value(),
+                          runtime::DescribeNodes(topology, members), membership_.state().version());
+    if (std::ranges::all_of(
+            members, [this](NodeId member) { return membership_.FindStatus(member) == nullptr; })) {
+      return false;
+    }
+    is_lost |=
+        std::ranges::none_of(members, [this](NodeId member) { return MaySupplyState(member); });
+  }
+  return is_lost;
+}
+
+bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
+                           const std::vector<PartitionId>& partitions) {
+  if (log_.FindRecord(Version(checkpoint.version())) == nullptr) {
+    detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
+    return false;
+  }
+  if (runtime::IsInitialState(checkpoint.state())) return true;
+  const auto replicas = connectivity_.reports().ListCheckpointReplicas(checkpoint.state());
+  for (const PartitionId partition : partitions) {
+    if (HasConnectedMember(partition, replicas[partition.value()])) continue;
+    detail_ = fmt::format("no running server has a checkpoint of partition {} at version {}",
+                          partition.value(), checkpoint.version());
+    return false;
+  }
+  return true;
+}
+
+bool Recovery::StartRestore(const wire::Record& head) {
+  std::vector<PartitionId> partitions(environment_.topology().partition_count);
+  for (uint32_t index = 0; index < partitions.size(); ++index)
+    partitions[index] = PartitionId(index);
+  for (const wire::Checkpoint& checkpoint : {head.checkpoint(), head.previous_checkpoint()}) {
+    if (!IsAvailable(checkpoint, partitions)) continue;
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("recovering version {} from the checkpoint at version {}",
+                                 head.version(), checkpoint.version()));
+    position_ = *log_.FindRecord(Version(checkpoint.version()));
+    if (checkpoint.state() != checkpoint_.state()) diverged_version_.reset();
+    checkpoint_ = checkpoint;
+    is_restoring_ = true;
+    next_step_ = prefetched_step_ = nullptr;
+    detail_.clear();
+    membership_.Reset(position_->state(), {});
+    return true;
+  }
+  return false;
+}
+
+void Recovery::FinishRestoreIfReady(const wire::Record& head) {
+  const TimePoint now = environment_.GetTime();
+  if (!covered_time_) covered_time_ = now;
+  if (now - *covered_time_ < kRestoreStragglerTimeout) {
+    for (NodeId server; server.value() < environment_.topology().server_count();
+         server = server.GetNext()) {
+      if (!membership_.view().Contains(server) && membership_.FindStatus(server) != nullptr &&
+          !connectivity_.disconnected_servers().Contains(server)) {
+        return;
+      }
+    }
+  }
+  is_restoring_ = false;
+  covered_time_.reset();
+  if (position_->state() == head.state()) position_.reset();
+}
+
+void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  if (!is_restoring_) return;
+  desired_state.set_is_restoring(true);
+  if (desired_state.is_in_view()) return;
+  const replication::ReportTable& reports = connectivity_.reports();
+  const PartitionId partition = environment_.topology().GetPartition(server);
+  for (const NodeId checkpoint_replica : reports.links().SelectConnected(
+           server, reports.ListCheckpointReplicas(position_->state())[partition.value()])) {
+    desired_state.add_checkpoint_replicas(checkpoint_replica.value());
+  }
+}
+
+std::shared_ptr<Recovery::ReplayStep> Recovery::ReadStepAfter(Version version) {
+  const wire::Record* record = nullptr;
+  do {
+    version = version.GetNext();
+    record = log_.FindRecord(version);
+  } while (record != nullptr && record->segments().empty());
+  if (record == nullptr || log_.durable_version() < version) return nullptr;
+  auto step = std::make_shared<ReplayStep>(ReplayStep{*record});
+  std::vector<runtime::SegmentKey> keys;
+  for (const wire::SegmentReference& reference : record->segments()) {
+    keys.push_back(runtime::GetSegmentKey(reference));
+  }
+  log_.ReadSegments(
+      keys, [step](std::vector<wire::Segment> segments) { step->segments = std::move(segments); });
+  return step;
+}
+
+const Recovery::ReplayStep* Recovery::GetNextStep() {
+  // A damaged segment is read again once the log has repaired it.
+  if (next_step_ && next_step_->segments && !next_step_->is_diverged &&
+      std::cmp_not_equal(next_step_->segments->size(), next_step_->record.segments_size())) {
+    next_step_ = nullptr;
+  }
+  if (!next_step_) next_step_ = ReadStepAfter(Version(position_->version()));
+  if (!next_step_)
+    detail_ = "the log is incomplete after version " + std::to_string(position_->version());
+  if (!next_step_ || !next_step_->segments) return nullptr;
+  if (!prefetched_step_) prefetched_step_ = ReadStepAfter(Version(next_step_->record.version()));
+  if (diverged_version_ && next_step_->record.version() >= *diverged_version_ &&
+      !next_step_->is_diverged) {
+    MarkDiverged(*next_step_, environment_.DrawRandomBits());
+  }
+  return next_step_.get();
+}
+
+StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
+                                    const AttemptResult& result) {
+  wire::Record& record = next_step_->record;
+  wire::Record replayed;
+  RETURN_IF_ERROR(
+      FillRecord(settings, *position_, *next_step_->segments, result, replayed).status());
+  if (next_step_->is_diverged) {
+    record.set_digest(replayed.digest());
+    dataflow::SetGlobalParameters(record, dataflow::GetGlobalParameters(replayed));
+    if (replayed.applied_rows() != record.applied_rows()) {
+      environment_.Log(
+          runtime::Severity::kWarning,
+          fmt::format("{} rows of version {} now exceed the work limit, and are omitted",
+                      record.applied_rows() - replayed.applied_rows(), record.version()));
+    }
+  }
+  if (replayed.digest() == record.digest()) return true;
+  environment_.Log(
+      runtime::Severity::kWarning,
+      fmt::format("replaying version {} gave digest {:016x}, but {:016x} was committed; "
+                  "recomputing the later versions from their batches",
+                  record.version(), replayed.digest(), record.digest()));
+  diverged_version_ = record.version();
+  return false;
+}
+
+bool Recovery::NeedsCorrection(const wire::Record& head) const {
+  for (uint64_t version = position_->version() + 1; version <= head.version(); ++version) {
+    const wire::Record* record = log_.FindRecord(Version(version));
+    if (record == nullptr || !record->segments().empty()) return false;
+  }
+  return true;
+}
+
+void Recovery::FillCorrection(wire::Record& record) const {
+  record.set_digest(position_->digest());
+  dataflow::SetGlobalParameters(record, dataflow::GetGlobalParameters(*position_));
+  *record.mutable_checkpoint() = checkpoint_;
+}
+
+void Recovery::FinishCorrection(const wire::Record& head) {
+  position_.reset();
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("committed the recomputed model as version {}", head.version()));
+}
+
+void Recovery::FinishStep(const wire::Record& head) {
+  position_ = next_step_->record;
+  next_step_ = std::exchange(prefetched_step_, nullptr);
+  if (position_->state() != head.state()) return;
+  position_.reset();
+  environment_.Log(runtime::Severity::kInfo, fmt::format("recovered version {}", head.version()));
+}
+
+}  // namespace neurocut::training

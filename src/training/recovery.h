@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/log_replica.h"
+#include "training/membership.h"
+#include "training/step.h"
+
+namespace neurocut::training {
+
+// Rebuilds the committed state when some partition has lost it from the memory of every connected
+// server: all servers return to a checkpoint, and the coordinator replays the log on them. Steps
+// are deterministic, so this is always safe; it only costs time.
+//
+// A step that was committed with corrupt memory replays to another digest. The replay has then
+// diverged: it goes on with the logged batches under new state ids, and the coordinator commits the
+// result as a new version, the correction.
+class Recovery {
+ public:
+  // The arguments must outlive this object.
+  Recovery(runtime::Environment& environment, replication::LogReplica& log, Membership& membership,
+           const replication::ConnectivityMonitor& connectivity)
+      : environment_(environment),
+        log_(log),
+        membership_(membership),
+        connectivity_(connectivity) {}
+
+  // Whether the servers are at an older state than the log's head.
+  bool is_active() const { return position_.has_value(); }
+  bool is_restoring() const { return is_restoring_; }
+  // What the cluster is waiting for, if anything.
+  const std::string& detail() const { return detail_; }
+
+  // Starts or restarts a recovery if waiting cannot help, and ends the restore once the servers
+  // have the checkpoint. Returns whether the servers' state has been reset.
+  bool Supervise(const wire::Record& head);
+  void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+
+  // A step to replay. GetNextStep returns nullptr until its segments have been read.
+  struct ReplayStep {
+    wire::Record record;
+    std::optional<std::vector<wire::Segment>> segments;
+    bool is_diverged = false;
+  };
+  const ReplayStep* GetNextStep();
+  // The record of the state that the servers hold. Requires is_active().
+  const wire::Record& position() const { return *position_; }
+  // `result` is that of replaying GetNextStep(). Returns false if the replay diverges here, and the
+  // step must be repeated under its new id. Fails if the servers did not hold position().
+  StatusOr<bool> AcceptStep(const model::ModelSettings& settings, const AttemptResult& result);
+  void FinishStep(const wire::Record& head);
+
+  // Whether every logged batch has been replayed without reaching the state of `head`. Requires
+  // is_active().
+  bool NeedsCorrection(const wire::Record& head) const;
+  // Gives `record` the replayed parameters, and the checkpoint that they were replayed from.
+  void FillCorrection(wire::Record& record) const;
+  void FinishCorrection(const wire::Record& head);
+
+ private:
+  bool IsStateLost(const std::vector<PartitionId>& partitions);
+  // Whether waiting may bring `server` into the view, or make it a source of the state.
+  bool MaySupplyState(NodeId server) const;
+  // Whether a server of `partition` that may join the view is connected to one of `sources`.
+  bool HasConnectedMember(PartitionId partition, std::span<const NodeId> sources) const;
+  bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
+  bool StartRestore(const wire::Record& head);
+  void FinishRestoreIfReady(const wire::Record& head);
+  // Starts reading the first step after `version` that is not empty.
+  std::shared_ptr<ReplayStep> ReadStepAfter(Version version);
+
+  runtime::Environment& environment_;
+  replication::LogReplica& log_;
+  Membership& membership_;
+  const replication::ConnectivityMonitor& connectivity_;
+  std::optional<wire::Record> position_;
+  wire::Checkpoint checkpoint_;  // Where position_ started.
+  // The first version that replays from checkpoint_ to another digest than was committed.
+  std::optional<uint64_t> diverged_version_;
+  bool is_restoring_ = false;
+  std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
+  std::shared_ptr<ReplayStep> next_step_;
+  std::shared_ptr<ReplayStep> prefetched_step_;
+  std::string detail_;
+};
+
+}  // namespace neurocut::training

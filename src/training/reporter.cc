@@ -1,0 +1,146 @@
+#include "training/reporter.h"
+
+namespace neurocut::training {
+namespace {
+
+constexpr Duration kWindow = 3s;
+// A controller's disk normally trails the newest version by a step or two.
+constexpr uint64_t kMaxHealthyVersionLag = 20;
+constexpr Duration kMinLoggedCommitGap = 1s;
+
+}  // namespace
+
+void Reporter::ObserveStep(StepSummary summary, Duration duration) {
+  const TimePoint now = environment_.GetTime();
+  samples_.push_back({now, duration, std::move(summary)});
+  while (samples_.front().time < now - kWindow) samples_.pop_front();
+}
+
+void Reporter::ObserveCommitStart(const AttemptDriver* attempt) {
+  attempt_start_time_ = attempt_end_time_ = commit_start_time_ = environment_.GetTime();
+  if (attempt == nullptr) return;
+  attempt_start_time_ = attempt->start_time();
+  attempt_end_time_ = attempt_start_time_ + attempt->duration();
+}
+
+void Reporter::ObserveCommitEnd(Version version) {
+  const TimePoint now = environment_.GetTime();
+  const TimePoint previous_time = std::exchange(commit_end_time_, now);
+  if (now - previous_time < kMinLoggedCommitGap) return;
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("version {} took {} ms: {} before its last attempt, {} in that "
+                               "attempt, {} waiting for the log, {} in etcd",
+                               version.value(), (now - previous_time) / 1ms,
+                               (attempt_start_time_ - previous_time) / 1ms,
+                               (attempt_end_time_ - attempt_start_time_) / 1ms,
+                               (commit_start_time_ - attempt_end_time_) / 1ms,
+                               (now - commit_start_time_) / 1ms));
+}
+
+const char* Reporter::GetPhase(const wire::Record* head) const {
+  if (recovery_.is_active()) return recovery_.is_restoring() ? "restoring" : "replaying";
+  if (head == nullptr) return "starting";
+  return membership_.is_every_partition_covered() ? "running" : "blocked";
+}
+
+wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
+  const runtime::Topology& topology = environment_.topology();
+  wire::ClusterReport report;
+  report.set_coordinator(environment_.self().value());
+  report.set_phase(GetPhase(head));
+  report.set_detail(recovery_.detail());
+  report.set_view_change_count(membership_.view_change_count());
+  if (head != nullptr) {
+    report.set_version(head->version());
+    report.set_digest(head->digest());
+    report.set_applied_rows(head->applied_rows());
+    report.set_checkpoint_version(head->checkpoint().version());
+  }
+  AddStepFigures(report);
+  const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(
+      head == nullptr ? wire::StateId() : head->checkpoint().state());
+  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    if (topology.GetRole(node) == runtime::Role::kServer) {
+      AddServer(node, head, under_replicated, report);
+      continue;
+    }
+    wire::NodeReport& entry = *report.add_nodes();
+    entry.set_node(node.value());
+    if (!peers_.IsAlive(node)) continue;
+    entry.set_health(wire::NodeReport::HEALTHY);
+    if (topology.GetRole(node) != runtime::Role::kController) continue;
+    const std::optional<Version> durable_version = peers_.GetDurableVersion(node);
+    entry.set_version(durable_version.value_or(Version()).value());
+    if (!durable_version || entry.version() + kMaxHealthyVersionLag < report.version() ||
+        !peers_.IsCaughtUp(node)) {
+      entry.set_health(wire::NodeReport::LAGGING);
+    }
+  }
+  return report;
+}
+
+void Reporter::AddServer(NodeId server, const wire::Record* head,
+                         std::span<const PartitionId> under_replicated,
+                         wire::ClusterReport& report) const {
+  const runtime::Topology& topology = environment_.topology();
+  wire::NodeReport& entry = *report.add_nodes();
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  if (status != nullptr) entry = status->report();
+  entry.set_node(server.value());
+  if (const TimePoint time = membership_.GetExclusionTime(server); time > kDistantPast) {
+    entry.set_seconds_since_view_exit(ToSeconds(environment_.GetTime() - time));
+  }
+  if (status == nullptr) return;
+  entry.set_has_disk_error(status->has_disk_error());
+  entry.set_version(status->state().version());
+  report.set_scored_rows_per_second(report.scored_rows_per_second() +
+                                    status->scored_rows_per_second() / topology.partition_count);
+  // Healthy includes a writer's own copy and enough copies of the partition elsewhere, so that an
+  // operator who waits for every server to be healthy may take the next one.
+  const auto holds = [&](const wire::Checkpoint& checkpoint) {
+    return runtime::IsInitialState(checkpoint.state()) ||
+           membership_.HoldsCheckpoint(server, topology.GetPartition(server), checkpoint.state());
+  };
+  if (!status->has_state()) {
+    entry.set_health(wire::NodeReport::LOADING);
+  } else if (head != nullptr && membership_.view().Contains(server) &&
+             membership_.state() == head->state() && !status->has_disk_error() &&
+             !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
+             (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||
+              holds(head->previous_checkpoint()))) {
+    entry.set_health(wire::NodeReport::HEALTHY);
+    entry.set_version(head->version());
+  } else {
+    entry.set_health(wire::NodeReport::LAGGING);
+  }
+}
+
+void Reporter::AddStepFigures(wire::ClusterReport& report) const {
+  const TimePoint now = environment_.GetTime();
+  if (samples_.empty() || samples_.back().time < now - kWindow) return;
+  StepSummary sum;
+  sum.totals.active_counts.resize(samples_.front().summary.totals.active_counts.size());
+  Duration duration{};
+  for (const StepSample& sample : samples_) {
+    if (sample.time < now - kWindow) continue;
+    const model::StepTotals& totals = sample.summary.totals;
+    duration += sample.duration;
+    sum.totals.row_count += totals.row_count;
+    sum.visit_count += sample.summary.visit_count;
+    sum.log_loss_sum += sample.summary.log_loss_sum;
+    for (size_t layer = 0; layer < totals.active_counts.size(); ++layer) {
+      sum.totals.active_counts[layer] += totals.active_counts[layer];
+    }
+  }
+  const auto row_count = static_cast<double>(std::max<uint64_t>(1, sum.totals.row_count));
+  report.set_trained_rows_per_second(
+      sum.totals.row_count / ToSeconds(std::clamp<Duration>(now - start_time_, 1ms, kWindow)));
+  report.set_step_seconds(ToSeconds(duration) / samples_.size());
+  report.set_log_loss(sum.log_loss_sum / row_count);
+  report.set_mean_visits_per_row(sum.visit_count / row_count);
+  for (const uint64_t active_count : sum.totals.active_counts) {
+    report.add_mean_active_neurons(active_count / row_count);
+  }
+}
+
+}  // namespace neurocut::training

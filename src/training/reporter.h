@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "replication/peer_tracker.h"
+#include "training/checkpoint_planner.h"
+#include "training/membership.h"
+#include "training/recovery.h"
+#include "training/step.h"
+
+namespace neurocut::training {
+
+// Collects the figures of a ClusterReport. Nothing in the protocol depends on them.
+class Reporter {
+ public:
+  // The arguments must outlive this object.
+  Reporter(runtime::Environment& environment, const Membership& membership,
+           const CheckpointPlanner& checkpoints, const Recovery& recovery,
+           const replication::PeerTracker& peers)
+      : environment_(environment),
+        membership_(membership),
+        checkpoints_(checkpoints),
+        recovery_(recovery),
+        peers_(peers),
+        start_time_(environment.GetTime()) {}
+
+  void ObserveStep(StepSummary summary, Duration duration);
+  // Call these around each commit. `attempt` is null for an empty step. A gap between commits that
+  // endangers freshness is logged with its phases.
+  void ObserveCommitStart(const AttemptDriver* attempt);
+  void ObserveCommitEnd(Version version);
+  // `head` is null before the first commit.
+  wire::ClusterReport MakeReport(const wire::Record* head) const;
+
+ private:
+  struct StepSample {
+    TimePoint time;
+    Duration duration;
+    StepSummary summary;
+  };
+
+  const char* GetPhase(const wire::Record* head) const;
+  void AddStepFigures(wire::ClusterReport& report) const;
+  void AddServer(NodeId server, const wire::Record* head,
+                 std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;
+
+  runtime::Environment& environment_;
+  const Membership& membership_;
+  const CheckpointPlanner& checkpoints_;
+  const Recovery& recovery_;
+  const replication::PeerTracker& peers_;
+  const TimePoint start_time_;
+  // The boundaries of the phases since the last commit, in their order.
+  TimePoint commit_end_time_ = start_time_;
+  TimePoint attempt_start_time_;
+  TimePoint attempt_end_time_;
+  TimePoint commit_start_time_;
+  std::deque<StepSample> samples_;  // Those of the last few seconds before the newest.
+};
+
+}  // namespace neurocut::training

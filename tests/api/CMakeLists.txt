@@ -1,0 +1,1 @@
+neurocut_add_test(api neurocut_api neurocut_client)

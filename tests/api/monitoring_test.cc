@@ -1,0 +1,117 @@
+#include "api/node_health.h"
+#include "tests/api/fake_service.h"
+#include "tests/api/socket_client.h"
+
+namespace neurocut::api {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+// Four servers in two replica groups, a controller and a gateway.
+runtime::Topology MakeTopology() {
+  return {.partition_count = 2, .replica_count = 2, .names = {"s0", "s1", "s2", "s3", "c", "g"}};
+}
+
+wire::ClusterReport MakeReport(std::vector<float> busy_fractions) {
+  busy_fractions.resize(MakeTopology().node_count());
+  wire::ClusterReport report;
+  report.set_coordinator(4);
+  for (const float busy_fraction : busy_fractions) {
+    wire::NodeReport& node = *report.add_nodes();
+    node.set_node(report.nodes_size() - 1);
+    node.set_health(wire::NodeReport::HEALTHY);
+    node.set_busy_fraction(busy_fraction);
+  }
+  return report;
+}
+
+std::vector<size_t> ListSlowNodes(const wire::ClusterReport& report) {
+  const std::vector<NodeAssessment> assessments = AssessNodes(report, MakeTopology());
+  std::vector<size_t> indices;
+  for (size_t index = 0; index < assessments.size(); ++index) {
+    if (assessments[index].is_slow) indices.push_back(index);
+  }
+  return indices;
+}
+
+TEST(NodeHealthTest, SlowServersAreSaturatedOutliersOrRecentlyExcluded) {
+  EXPECT_THAT(ListSlowNodes(MakeReport({0.01, 0.01, 0.01, 0.4})), ElementsAre());
+  EXPECT_THAT(ListSlowNodes(MakeReport({0.6, 0.7, 0.7, 0.8})), ElementsAre());
+  EXPECT_THAT(ListSlowNodes(MakeReport({0.2, 0.6, 0.2, 0.2})), ElementsAre(1));
+  EXPECT_THAT(ListSlowNodes(MakeReport({0.95, 0.8, 0.8, 0.95})), ElementsAre(0, 3));
+
+  wire::ClusterReport report = MakeReport({});
+  report.mutable_nodes(0)->set_seconds_since_view_exit(100);
+  report.mutable_nodes(1)->set_seconds_since_view_exit(5);
+  report.mutable_nodes(2)->set_seconds_since_view_exit(5);
+  report.mutable_nodes(2)->set_health(wire::NodeReport::DOWN);
+  EXPECT_THAT(ListSlowNodes(report), ElementsAre(1));
+}
+
+using MonitoringTest = GatewayFixture;
+
+TEST_F(MonitoringTest, MetricsDescribeEachNode) {
+  options.topology = MakeTopology();
+  wire::ClusterReport report = MakeReport({});
+  report.mutable_nodes(0)->set_sent_bytes(1234);
+  report.mutable_nodes(3)->set_health(wire::NodeReport::DOWN);
+  service.SetStatus({.report = report});
+  const std::string metrics = SocketClient(GetEndpoint()).Exchange(FormatGet("/metrics")).body;
+  for (const std::string line :
+       {R"(server_sent_bytes_total{node="s0"} 1234)",
+        R"(node_is_healthy{node="s3",role="server"} 0)",
+        R"(nodes{health="healthy",role="server"} 3)",
+        R"(http_responses_total{code="overloaded",route="score"} 0)", "min_healthy_replicas 1"}) {
+    EXPECT_THAT(metrics, HasSubstr("\nneurocut_" + line + "\n"));
+  }
+  // A 0 would look like a counter reset, or like a perfect model.
+  EXPECT_THAT(metrics, Not(HasSubstr(R"(sent_bytes_total{node="s3"})")));
+  EXPECT_THAT(metrics, Not(HasSubstr("neurocut_log_loss")));
+}
+
+TEST_F(MonitoringTest, StatusCountsScoreLatencies) {
+  SocketClient client(GetEndpoint());
+  client.Exchange(FormatScore(1));
+  const auto status = client.Exchange(FormatGet("/v1/status")).ParseBody();
+  EXPECT_EQ(status.at("score_latency_buckets").back().dump(), "[null,1]");
+}
+
+TEST_F(MonitoringTest, OneScoreInSixteenHasItsStagesRecorded) {
+  SocketClient client(GetEndpoint());
+  for (int index = 0; index < 32; ++index) client.Exchange(FormatScore(1));
+  EXPECT_THAT(client.Exchange(FormatGet("/metrics")).body,
+              HasSubstr("neurocut_score_stage_seconds_count{stage=\"pass\"} 2\n"));
+}
+
+TEST(GatewayMetricsTest, TheReplyStageStartsAfterBothTheVersionReadAndThePass) {
+  GatewayMetrics metrics;
+  metrics.RecordScoreStages(TimePoint(1s), TimePoint(2s),
+                            {.arrival_time = TimePoint(4s),
+                             .cut_time = TimePoint(7s),
+                             .read_end_time = TimePoint(12s),
+                             .pass_end_time = TimePoint(11s)},
+                            TimePoint(18s));
+  const std::string text = metrics.Serialize({}, {}, TimePoint(18s), {});
+  int expected_seconds = 0;
+  for (const char* stage : {"parse", "queue", "batching", "pass", "version_read", "reply"}) {
+    EXPECT_THAT(text, HasSubstr(fmt::format("neurocut_score_stage_seconds_sum{{stage=\"{}\"}} {}\n",
+                                            stage, ++expected_seconds)));
+  }
+}
+
+TEST_F(MonitoringTest, PageNeedsNoTokenAndExemptsNoOtherPath) {
+  options.tokens = {{"secret", {.can_score = true}}};
+  SocketClient client(GetEndpoint());
+  const SocketClient::Response page = client.Exchange(FormatGet("/"));
+  EXPECT_EQ(page.status_code, 200);
+  EXPECT_THAT(page.header, HasSubstr("Content-Security-Policy: default-src 'none';"));
+  EXPECT_THAT(page.header, Not(HasSubstr("unsafe")));
+  EXPECT_THAT(page.body, Not(HasSubstr("server-0")));
+  EXPECT_EQ(client.Exchange(FormatGet("/other")).status_code, 401);
+  EXPECT_EQ(client.Exchange(FormatGet("/v1/status")).status_code, 401);
+}
+
+}  // namespace
+}  // namespace neurocut::api

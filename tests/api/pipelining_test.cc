@@ -1,0 +1,114 @@
+// The order and freshness of scores on one connection.
+#include "tests/api/fake_service.h"
+#include "tests/api/socket_client.h"
+
+namespace neurocut::api {
+namespace {
+
+class PipeliningTest : public GatewayFixture {
+ protected:
+  PipeliningTest() { service.HoldScores(); }
+
+  static std::string FormatLongTimeoutScore(int logit) {
+    return FormatScore(logit, R"(,"timeout_ms":60000)");
+  }
+
+  static void ExpectScore(SocketClient& client, int logit, uint64_t version) {
+    const nlohmann::json body = client.Receive().ParseBody();
+    EXPECT_EQ(body.at("logits").at(0), logit);
+    EXPECT_EQ(body.at("version"), version);
+  }
+};
+
+TEST_F(PipeliningTest, RunsRequestsConcurrentlyAndRespondsInOrder) {
+  SocketClient client(GetEndpoint());
+  client.Send(FormatScore(1) + FormatPost("/v1/score", "?") + FormatScore(2));
+  FakeService::ScoreCall first = service.TakeScoreCall();
+  service.TakeScoreCall().Reply(6);
+  first.Reply(5);
+  ExpectScore(client, 1, 5);
+  EXPECT_EQ(client.Receive().status_code, 400);
+  ExpectScore(client, 2, 6);
+}
+
+TEST_F(PipeliningTest, ScoresAgainRatherThanGoBackward) {
+  SocketClient client(GetEndpoint());
+  client.Send(FormatLongTimeoutScore(1) + FormatLongTimeoutScore(2) + FormatLongTimeoutScore(3));
+  FakeService::ScoreCall first = service.TakeScoreCall();
+  FakeService::ScoreCall second = service.TakeScoreCall();
+  FakeService::ScoreCall superseded_third = service.TakeScoreCall();
+  second.Reply(4);
+  first.Reply(5);
+  second = service.TakeScoreCall();
+  FakeService::ScoreCall third = service.TakeScoreCall();
+  EXPECT_EQ(second.request.min_version, Version(5));
+  superseded_third.Reply(9);
+  second.Reply(6);
+  third.Reply(6);
+  ExpectScore(client, 1, 5);
+  ExpectScore(client, 2, 6);
+  ExpectScore(client, 3, 6);
+}
+
+TEST_F(PipeliningTest, ScoresAgainAtANewerVersionWhenStale) {
+  SocketClient client(GetEndpoint());
+  client.Send(FormatLongTimeoutScore(1));
+  service.TakeScoreCall().Reply(5, runtime::kMaxVersionAge);
+  FakeService::ScoreCall retry = service.TakeScoreCall();
+  EXPECT_EQ(retry.request.min_version, Version(6));
+  EXPECT_LT(retry.request.timeout, 60s);
+  retry.Reply(6);
+  ExpectScore(client, 1, 6);
+}
+
+TEST_F(PipeliningTest, RefusesAStaleScoreAfterTheTimeout) {
+  SocketClient client(GetEndpoint());
+  client.Send(FormatScore(1, R"(,"timeout_ms":1)"));
+  FakeService::ScoreCall call = service.TakeScoreCall();
+  for (const TimePoint deadline = BootClock::now() + 1ms; BootClock::now() <= deadline;) {
+  }
+  call.Reply(5, runtime::kMaxVersionAge);
+  const SocketClient::Response response = client.Receive();
+  EXPECT_EQ(response.status_code, 503);
+  EXPECT_EQ(response.ParseBody()["error"]["code"], "stale_version");
+}
+
+TEST_F(PipeliningTest, BoundsTheRequestsInProgress) {
+  options.limits.max_pipelined_requests = 2;
+  SocketClient client(GetEndpoint());
+  std::string requests;
+  for (int logit = 1; logit <= 20; ++logit) requests += FormatScore(logit);
+  client.Send(requests);
+  for (int logit = 1; logit <= 20; ++logit) {
+    FakeService::ScoreCall call = service.TakeScoreCall();
+    EXPECT_LE(service.CountHeldScores(), 1);
+    call.Reply(1);
+    ExpectScore(client, logit, 1);
+  }
+}
+
+TEST_F(PipeliningTest, ResumesAfterAFullPipelineOfRefusals) {
+  options.limits.max_pipelined_requests = 2;
+  SocketClient client(GetEndpoint());
+  std::string requests;
+  for (int index = 0; index < 21; ++index) requests += FormatGet("/unknown");
+  client.Send(requests);
+  for (int index = 0; index < 21; ++index) EXPECT_EQ(client.Receive().status_code, 404);
+}
+
+TEST_F(PipeliningTest, DropsRepliesForAClosedConnectionOrServer) {
+  SocketClient(GetEndpoint()).Send(FormatScore(1) + FormatScore(2));
+  FakeService::ScoreCall first = service.TakeScoreCall();
+  FakeService::ScoreCall second = service.TakeScoreCall();
+  SocketClient client(GetEndpoint());
+  client.Send(FormatScore(3));
+  FakeService::ScoreCall third = service.TakeScoreCall();
+  first.Reply(1);
+  third.Reply(2);
+  ExpectScore(client, 3, 2);
+  server.reset();
+  second.Reply(1);
+}
+
+}  // namespace
+}  // namespace neurocut::api

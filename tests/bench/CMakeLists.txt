@@ -1,1 +1,0 @@
-neurocut_add_test(bench neurocut_bench neurocut_gateway)

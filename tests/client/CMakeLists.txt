@@ -1,1 +1,0 @@
-neurocut_add_test(client neurocut_client neurocut_gateway)

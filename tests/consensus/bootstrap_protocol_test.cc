@@ -1,0 +1,343 @@
+// The real BootstrapProtocol and PlanMembershipChange in one seeded thread, over a model of etcd.
+#include "consensus/bootstrap_protocol.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+
+#include "consensus/membership.h"
+#include "consensus/naming.h"
+
+namespace neurocut::consensus {
+namespace {
+
+// One etcd cluster. Each entry is copied to a random bare quorum of its running voters.
+struct ModelCluster {
+  std::vector<EtcdMember> members;
+  uint64_t marked_member_id = 0;
+  uint64_t mark_version = 0;
+  gate::Copy head;
+};
+
+class Simulation {
+ public:
+  Simulation(uint32_t controller_count, uint64_t seed, bool accept_bare_majority)
+      : accept_bare_majority_(accept_bare_majority), random_(seed), machines_(controller_count) {
+    for (uint32_t index = 0; index < controller_count; ++index) {
+      machines_[index].simulation = this;
+      machines_[index].index = index;
+    }
+  }
+
+  // Returns false unless all controllers vote soon after the faults stop.
+  bool RunRound() {
+    const uint32_t bad_index = random_.DrawBelow(machines_.size());
+    const double fault_rate = random_.DrawBool(0.5) ? 0.05 : 0.005;
+    for (int tick = 0; tick < 500; ++tick) {
+      if (random_.DrawBool(fault_rate)) InjectFault(bad_index);
+      RunTick();
+    }
+    for (Machine& machine : machines_) {
+      machine.cut_receivers = 0;
+      if (!machine.gate) Restart(machine);
+    }
+    for (int tick = 0, stable_count = 0; tick < 3000; ++tick) {
+      RunTick();
+      const bool is_complete = std::ranges::all_of(machines_, [&](const Machine& machine) {
+        return machine.gate->report().is_serving() && HasQuorum(machine);
+      });
+      stable_count = is_complete ? stable_count + 1 : 0;
+      if (stable_count == 50) return true;
+    }
+    return false;
+  }
+
+  // From now on a disk fault empties any disk, and rolls back none.
+  void EnableLossOfSeveralDisks() { empties_several_disks_ = true; }
+
+  bool has_lost_write() const { return has_lost_write_; }
+  bool has_lost_all_disks() const { return has_lost_all_disks_; }
+  size_t generation_count() const { return clusters_.size(); }
+  int promotion_count() const { return promotion_count_; }
+
+ private:
+  struct Machine : GateHost {
+    void SendReport(uint32_t receiver_index, const gate::Report& report) override {
+      if ((cut_receivers >> receiver_index & 1) != 0) return;
+      Machine& receiver = simulation->machines_[receiver_index];
+      simulation->Schedule(receiver, [this, &receiver, report] {
+        receiver.gate->HandleReport(index, report, simulation->now_);
+      });
+    }
+
+    void StopMember(uint64_t ballot) override {
+      member_id = 0;
+      simulation->Schedule(*this, [this, ballot] {
+        disk.set_promised_ballot(std::max(disk.promised_ballot(), ballot));
+        gate->HandleStopped(disk);
+      });
+    }
+
+    void StartMember(const gate::Generation& generation,
+                     const std::optional<gate::Admission>&) override {
+      simulation->Schedule(*this, [this, generation] {
+        disk.clear_copy();
+        disk.mutable_copy()->set_generation(generation.number());
+        *disk.mutable_copy()->mutable_value() = generation.seed();
+        simulation->AddCluster(generation, disk.copy());
+        member_id = gate->report().member_id();
+        gate->HandleStarted();
+      });
+    }
+
+    std::vector<std::string> ListPeerUrls() const override {
+      std::vector<std::string> urls(simulation->machines_.size());
+      for (uint32_t each = 0; each < urls.size(); ++each) urls[each] = GetMemberName(each);
+      return urls;
+    }
+
+    Simulation* simulation = nullptr;
+    uint32_t index = 0;
+    uint32_t cut_receivers = 0;  // A bit mask.
+    TimePoint pause_end_time;
+    gate::DiskState disk;
+    gate::DiskState old_disk;
+    // Lost in a crash.
+    std::unique_ptr<BootstrapProtocol> gate;
+    std::multimap<TimePoint, std::function<void()>> events;
+    uint64_t member_id = 0;
+    MemberStatus status;
+  };
+
+  void Schedule(Machine& machine, std::function<void()> event) {
+    const Duration delay = random_.DrawBelow(random_.DrawBool(0.01) ? 1500 : 40) * 1ms;
+    if (machine.gate) machine.events.emplace(now_ + delay, std::move(event));
+  }
+
+  static void Crash(Machine& machine) {
+    machine.gate.reset();
+    machine.events.clear();
+    machine.member_id = 0;
+  }
+
+  void Restart(Machine& machine) {
+    Crash(machine);
+    machine.gate = std::make_unique<BootstrapProtocol>(
+        machine, GateOptions{machine.index, static_cast<uint32_t>(machines_.size()),
+                             accept_bare_majority_, random_.DrawBits()});
+  }
+
+  void InjectFault(uint32_t bad_index) {
+    Machine& machine = machines_[random_.DrawBelow(machines_.size())];
+    Machine& bad_machine = machines_[bad_index];
+    switch (random_.DrawBelow(10)) {
+      case 0:
+        machine.pause_end_time = now_ + random_.DrawBelow(4000) * 1ms;
+        return;
+      case 1:
+        machine.cut_receivers = random_.DrawBits() & random_.DrawBits();
+        return;
+      case 2:
+        for (Machine& each : machines_) random_.DrawBool(0.8) ? Restart(each) : Crash(each);
+        return;
+      case 3:
+      case 4:
+        if (empties_several_disks_) {
+          machine.disk.Clear();
+          return Restart(machine);
+        }
+        bad_machine.disk = random_.DrawBool(0.5) ? bad_machine.old_disk : gate::DiskState();
+        return Restart(bad_machine);
+      case 5:
+        machine.old_disk = machine.disk;
+        return;
+      case 6:
+        return Crash(machine);
+      default:
+        return Restart(machine);
+    }
+  }
+
+  void RunTick() {
+    now_ += 20ms;
+    // Nothing tells this state from that before a first start.
+    if (empties_several_disks_ && std::ranges::all_of(machines_, [](const Machine& machine) {
+          return machine.disk.copy().value().revision() == 0;
+        })) {
+      has_lost_all_disks_ = true;
+    }
+    for (Machine& machine : machines_) {
+      if (!machine.gate || now_ < machine.pause_end_time) continue;
+      while (!machine.events.empty() && machine.events.begin()->first <= now_) {
+        machine.events.extract(machine.events.begin()).mapped()();
+      }
+      machine.member_id == 0 ? void(machine.status = {}) : RunMember(machine);
+      if (machine.gate) machine.gate->Advance(now_);
+    }
+  }
+
+  void AddCluster(const gate::Generation& generation, const gate::Copy& head) {
+    const auto [entry, is_new] = clusters_.try_emplace(generation.number());
+    if (!is_new) return;
+    entry->second.head = head;
+    for (uint32_t index = 0; index < machines_.size(); ++index) {
+      entry->second.members.push_back(
+          {GetFounderId(generation.number(), index), GetMemberName(index), GetMemberName(index)});
+    }
+  }
+
+  ModelCluster& GetCluster(const Machine& machine) {
+    return clusters_.at(machine.disk.copy().generation());
+  }
+
+  // Returns a random bare quorum, or nothing if too few voters run.
+  std::vector<Machine*> DrawQuorum(const ModelCluster& cluster) {
+    std::vector<Machine*> quorum;
+    size_t voter_count = 0;
+    for (const EtcdMember& member : cluster.members) {
+      if (member.is_learner) continue;
+      ++voter_count;
+      const auto machine = std::ranges::find(machines_, member.id, &Machine::member_id);
+      if (machine == machines_.end()) continue;
+      quorum.insert(quorum.begin() + random_.DrawBelow(quorum.size() + 1), &*machine);
+    }
+    EXPECT_GE(voter_count + 1, machines_.size());
+    quorum.resize(quorum.size() > voter_count / 2 ? voter_count / 2 + 1 : 0);
+    return quorum;
+  }
+
+  bool HasQuorum(const Machine& machine) { return !DrawQuorum(GetCluster(machine)).empty(); }
+
+  // Commits an entry that increments the register. As in RegisterClient, the entries are reads
+  // until all members have served at once.
+  bool Commit(ModelCluster& cluster) {
+    const std::vector<Machine*> quorum = DrawQuorum(cluster);
+    if (quorum.empty()) return false;
+    has_lost_write_ |= cluster.head.value().revision() != acknowledged_revision_;
+    has_seen_all_members_ |= std::ranges::all_of(machines_, [](const Machine& machine) {
+      return machine.gate && machine.gate->report().is_serving();
+    });
+    acknowledged_revision_ = cluster.head.value().revision() + (has_seen_all_members_ ? 1 : 0);
+    cluster.head.mutable_value()->set_revision(acknowledged_revision_);
+    cluster.head.set_index(cluster.head.index() + 1);
+    for (Machine* machine : quorum) *machine->disk.mutable_copy() = cluster.head;
+    return true;
+  }
+
+  void RunMember(Machine& machine) {
+    ModelCluster& cluster = GetCluster(machine);
+    const auto member = std::ranges::find(cluster.members, machine.member_id, &EtcdMember::id);
+    if (member == cluster.members.end()) return machine.gate->HandleFailure(now_);
+    machine.status.is_voter = !member->is_learner;
+    if (machine.status.is_voter && random_.DrawBool(0.1) && Commit(cluster)) {
+      machine.status.is_serving = true;
+      PlanChange(machine, cluster);
+    }
+    machine.gate->HandleMemberStatus(machine.status);
+  }
+
+  // Every voter acts as a reconfiguration leader, and its requests are delayed.
+  void PlanChange(Machine& reconfiguration_leader, ModelCluster& cluster) {
+    MembershipView view{cluster.marked_member_id, cluster.members};
+    if (!AddReports(*reconfiguration_leader.gate, reconfiguration_leader.ListPeerUrls(), now_,
+                    view))
+      return;
+    const MembershipChange change = PlanMembershipChange(view);
+    reconfiguration_leader.status.requests_cold_start =
+        change.kind == MembershipChange::Kind::kColdStart;
+    Schedule(reconfiguration_leader,
+             [this, &reconfiguration_leader, &cluster, change,
+              member_id = reconfiguration_leader.member_id, mark_version = cluster.mark_version] {
+               if (reconfiguration_leader.member_id != member_id || !Commit(cluster)) return;
+               ApplyChange(reconfiguration_leader, cluster, change, mark_version);
+             });
+  }
+
+  void ApplyChange(Machine& reconfiguration_leader, ModelCluster& cluster,
+                   const MembershipChange& change, uint64_t mark_version) {
+    using enum MembershipChange::Kind;
+    auto& members = cluster.members;
+    const auto member = std::ranges::find(members, change.member_id, &EtcdMember::id);
+    const std::string& url = change.candidate.peer_url;
+    if (change.kind == kMarkForRemoval && mark_version == cluster.mark_version) {
+      cluster.marked_member_id = change.member_id;
+      ++cluster.mark_version;
+    } else if (change.kind == kRemove && member != members.end()) {
+      members.erase(member);
+    } else if (change.kind == kPromote && member != members.end()) {
+      promotion_count_ += std::exchange(member->is_learner, false) ? 1 : 0;
+    } else if (change.kind == kAddLearner && std::ranges::none_of(members, [&](const auto& each) {
+                 return each.is_learner || each.peer_url == url;
+               })) {
+      members.push_back({random_.DrawBits(), "", url, true});
+      reconfiguration_leader.status.admission.emplace().set_token(change.candidate.token);
+      reconfiguration_leader.status.admission->set_member_id(members.back().id);
+      reconfiguration_leader.gate->HandleMemberStatus(reconfiguration_leader.status);
+    }
+  }
+
+  const bool accept_bare_majority_;
+  Random random_;
+  TimePoint now_;
+  std::vector<Machine> machines_;
+  std::map<uint64_t, ModelCluster> clusters_;
+  int64_t acknowledged_revision_ = 0;
+  bool has_seen_all_members_ = false;
+  bool empties_several_disks_ = false;
+  bool has_lost_all_disks_ = false;
+  bool has_lost_write_ = false;
+  int promotion_count_ = 0;
+};
+
+constexpr int kRoundCount = 4;
+
+TEST(BootstrapProtocolTest, LosesNoWriteAndRecoversUnaided) {
+  constexpr uint64_t kSeedCount = 300;
+  for (const uint32_t controller_count : {3, 5}) {
+    size_t generation_count = 0;
+    int promotion_count = 0;
+    for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+      SCOPED_TRACE(fmt::format("controller_count {}, seed {}", controller_count, seed));
+      Simulation simulation(controller_count, seed, /*accept_bare_majority=*/false);
+      for (int round = 0; round < kRoundCount; ++round) ASSERT_TRUE(simulation.RunRound());
+      ASSERT_FALSE(simulation.has_lost_write());
+      generation_count += simulation.generation_count();
+      promotion_count += simulation.promotion_count();
+    }
+    EXPECT_GT(generation_count, 2 * kSeedCount);
+    EXPECT_GT(promotion_count, kSeedCount);
+  }
+}
+
+TEST(BootstrapProtocolTest, ForksNoHistoryUnlessAllDisksAreEmpty) {
+  constexpr int kSeedCount = 150;
+  for (const uint32_t controller_count : {3, 5}) {
+    int recovery_count = 0;
+    for (int seed = 0; seed < kSeedCount; ++seed) {
+      SCOPED_TRACE(fmt::format("controller_count {}, seed {}", controller_count, seed));
+      Simulation simulation(controller_count, seed, /*accept_bare_majority=*/false);
+      ASSERT_TRUE(simulation.RunRound());
+      simulation.EnableLossOfSeveralDisks();
+      recovery_count += simulation.RunRound() ? 1 : 0;
+      ASSERT_TRUE(!simulation.has_lost_write() || simulation.has_lost_all_disks());
+    }
+    EXPECT_GT(recovery_count, 0);
+    EXPECT_LT(recovery_count, kSeedCount);
+  }
+}
+
+// Shows that the simulation detects a lost write, and why the option is off by default.
+TEST(BootstrapProtocolTest, BareMajorityCanLoseWrites) {
+  bool has_lost_write = false;
+  for (uint64_t seed = 0; seed < 3000 && !has_lost_write; ++seed) {
+    Simulation simulation(3, seed, /*accept_bare_majority=*/true);
+    for (int round = 0; round < kRoundCount; ++round) simulation.RunRound();
+    has_lost_write = simulation.has_lost_write();
+  }
+  EXPECT_TRUE(has_lost_write);
+}
+
+}  // namespace
+}  // namespace neurocut::consensus

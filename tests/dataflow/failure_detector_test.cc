@@ -1,0 +1,68 @@
+#include "dataflow/failure_detector.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/server_set.h"
+#include "runtime/timing.h"
+#include "tests/simulation/fake_environment.h"
+
+namespace neurocut::dataflow {
+namespace {
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  void RunFor(Duration duration) {
+    const Duration interval = runtime::GetStatusInterval(base_.topology());
+    for (; duration >= interval; duration -= interval) {
+      base_.AdvanceTime(interval);
+      detector_.Advance();
+    }
+  }
+
+  const NodeId peer_{1};
+  FakeEnvironment base_{{.replica_count = 3}, NodeId(0)};
+  FailureDetector detector_{base_};
+};
+
+TEST_F(FailureDetectorTest, PingsNeitherAnAnsweringPeerNorAnUnusedOne) {
+  for (int count = 0; count < 20; ++count) {
+    detector_.Send(peer_, {});
+    RunFor(100ms);
+    EXPECT_FALSE(detector_.ConsumeMessage(peer_, {}));
+  }
+  RunFor(5s);
+  EXPECT_EQ(base_.TakeMessages().size(), 20);
+}
+
+TEST_F(FailureDetectorTest, SilentPeerIsUnreachableUntilItSendsMoreThanAPing) {
+  detector_.Send(peer_, {});
+  RunFor(1s);
+  const wire::Envelope ping = base_.TakeMessages().back().message;
+  EXPECT_TRUE(detector_.ConsumeMessage(peer_, ping));
+  EXPECT_EQ(runtime::ServerSet(detector_.MakeReport().unreachable_nodes()).ListServers(),
+            std::vector{peer_});
+  EXPECT_TRUE(detector_.ConsumeMessage(peer_, base_.TakeMessages().at(0).message));
+  EXPECT_FALSE(detector_.IsUnreachable(peer_));
+}
+
+TEST_F(FailureDetectorTest, OwnPauseCausesNoReport) {
+  detector_.Send(peer_, {});
+  detector_.RunJob(runtime::JobQueue::kDiskWrite, [] {}, [] {});
+  base_.AdvanceTime(60s);
+  RunFor(100ms);
+  EXPECT_EQ(detector_.MakeReport().ByteSizeLong(), 0);
+}
+
+TEST_F(FailureDetectorTest, DiskIsStalledUntilItsJobEnds) {
+  for (const runtime::JobQueue queue :
+       {runtime::JobQueue::kDiskWrite, runtime::JobQueue::kDiskRead, runtime::JobQueue::kCompute}) {
+    detector_.RunJob(queue, [] {}, [] {});
+    RunFor(2s);
+    EXPECT_EQ(detector_.MakeReport().is_disk_stalled(), queue != runtime::JobQueue::kCompute);
+    base_.RunAllJobs();
+    EXPECT_FALSE(detector_.MakeReport().is_disk_stalled());
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::dataflow

@@ -1,1 +1,0 @@
-neurocut_add_test(exchange neurocut_exchange)

@@ -1,1 +1,0 @@
-neurocut_add_test(gateway neurocut_gateway neurocut_client)

@@ -1,1 +1,0 @@
-neurocut_add_test(partition neurocut_partition neurocut_reference neurocut_test_support)

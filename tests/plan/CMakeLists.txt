@@ -1,0 +1,1 @@
+neurocut_add_test(plan neurocut_plan neurocut_reference neurocut_test_support)

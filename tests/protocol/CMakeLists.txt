@@ -1,1 +1,0 @@
-neurocut_add_test(protocol neurocut_protocol neurocut_simulation)

@@ -1,0 +1,118 @@
+#include "replication/history_guard.h"
+
+#include <gmock/gmock.h>
+
+#include "replication/lineage.h"
+#include "runtime/timing.h"
+#include "tests/simulation/fake_environment.h"
+#include "tests/simulation/simulated_disk.h"
+
+namespace neurocut::replication {
+namespace {
+
+using testing::HasSubstr;
+
+// Each record starts an epoch.
+wire::Record MakeSuccessor(const wire::Record& previous, uint64_t epoch_id) {
+  wire::Record record = previous;
+  record.set_version(previous.version() + 1);
+  record.set_epoch(previous.epoch() + 1);
+  record.set_previous_record_hash(HashRecord(previous));
+  record.set_arithmetic_version(model::kArithmeticVersion);
+  AppendEpochStart(epoch_id, record);
+  return record;
+}
+
+class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister {
+ protected:
+  HistoryGuardTest() {
+    environment_.RunAllJobs();
+    log_.AddRecord(head_);
+  }
+
+  void CompareAndSwap(int64_t expected_revision, std::string /*bytes*/, Handler on_done) override {
+    EXPECT_EQ(expected_revision, kImpossibleRevision);
+    on_read_ = std::move(on_done);
+  }
+
+  void AdvanceGuard(Duration duration) {
+    environment_.AdvanceTime(duration);
+    guard_.Advance(/*has_recent_commit=*/false);
+  }
+
+  void FinishRead(const wire::Record& record) {
+    ASSERT_TRUE(on_read_);
+    wire::Decision decision;
+    *decision.mutable_record() = record;
+    std::exchange(on_read_, nullptr)(runtime::RegisterValue{1, decision.SerializeAsString()});
+  }
+
+  const runtime::Topology topology_{
+      .controller_count = 2, .names = {"server-0", "controller-0", "controller-1", "gateway-0"}};
+  const NodeId gateway_ = topology_.GetGateway(0);
+  const Duration timeout_ = runtime::GetStatusTimeout(topology_);
+  FakeEnvironment environment_{topology_, topology_.GetController(0)};
+  simulation::SimulatedDisk disk_;
+  LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
+  HistoryGuard guard_{environment_, *this, log_};
+  const wire::Record head_ = MakeSuccessor({}, 1);
+  Handler on_read_;
+};
+
+TEST_F(HistoryGuardTest, ConfirmsWhenEveryNodeHasReported) {
+  EXPECT_TRUE(guard_.CheckGateway(gateway_, MakeRecordId(head_)));
+  AdvanceGuard(0s);
+  EXPECT_FALSE(guard_.is_confirmed());
+  EXPECT_TRUE(guard_.CheckServer(NodeId(0), {}));
+  AdvanceGuard(0s);
+  EXPECT_TRUE(guard_.is_confirmed());
+}
+
+TEST_F(HistoryGuardTest, ConfirmsWithoutSilentNodesAfterTheTimeout) {
+  AdvanceGuard(0s);
+  AdvanceGuard(timeout_ - 1ms);
+  EXPECT_FALSE(guard_.is_confirmed());
+  AdvanceGuard(1ms);
+  EXPECT_TRUE(guard_.is_confirmed());
+}
+
+TEST_F(HistoryGuardTest, LaggingLogAndClaimAfterTheReadAreNoLoss) {
+  const wire::Record next = MakeSuccessor(head_, 2);
+  EXPECT_FALSE(guard_.CheckGateway(gateway_, MakeRecordId(next)));
+  AdvanceGuard(timeout_);
+  wire::ServerStatus status;
+  *status.mutable_seen_record() = MakeRecordId(MakeSuccessor(next, 3));
+  EXPECT_FALSE(guard_.CheckServer(NodeId(0), status));
+  FinishRead(next);
+  EXPECT_TRUE(guard_.status().ok());
+
+  AdvanceGuard(timeout_);
+  EXPECT_FALSE(guard_.is_confirmed());
+  FinishRead(next);
+  EXPECT_THAT(GetMessage(guard_.status()),
+              HasSubstr("server-0 has seen version 3, but their log ends at version 2"));
+}
+
+TEST_F(HistoryGuardTest, FailsOnAControllerOfAnotherHistory) {
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_head() = MakeSuccessor(head_, 2);
+  guard_.CheckController(topology_.GetController(1), heartbeat);
+  EXPECT_TRUE(guard_.status().ok());
+  *heartbeat.mutable_head() = MakeSuccessor(MakeSuccessor({}, 3), 4);
+  guard_.CheckController(topology_.GetController(1), heartbeat);
+  EXPECT_THAT(GetMessage(guard_.status()), HasSubstr("controller-1 has seen version 2"));
+}
+
+TEST_F(HistoryGuardTest, AcceptsARecordThatPrecedesTheLineage) {
+  const wire::Record old_record = MakeSuccessor(head_, 2);
+  wire::Record record = old_record;
+  for (int index = 0; index < kMaxLineageSize; ++index) record = MakeSuccessor(record, 3 + index);
+  EXPECT_EQ(record.lineage_size(), kMaxLineageSize);
+  EXPECT_EQ(FindEpochStart(record, old_record.version()), nullptr);
+  log_.AddRecord(record);
+  EXPECT_TRUE(guard_.CheckGateway(gateway_, MakeRecordId(old_record)));
+  EXPECT_FALSE(HaveDiverged(old_record, record));
+}
+
+}  // namespace
+}  // namespace neurocut::replication

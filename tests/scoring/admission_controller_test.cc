@@ -1,0 +1,241 @@
+#include "scoring/admission_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <utility>
+
+#include "base/random.h"
+
+namespace neurocut::scoring {
+namespace {
+
+// A queue with a fixed capacity, followed by a delay. It starts one pass each millisecond.
+class QueueModel {
+ public:
+  struct Conditions {
+    double offered_rate = 0;
+    double capacity = 20'000;
+    Duration delay{};              // Each pass takes up to 30% longer.
+    double stall_probability = 0;  // Of a further 60 ms for a pass.
+    bool is_cluster_stalled = false;
+    bool is_client_stalled = false;  // Its requests arrive together after the stall.
+  };
+  struct Result {
+    double throughput = 0;
+    double miss_share = 0;  // Of the admitted requests.
+    uint64_t refused_count = 0;
+  };
+
+  Result RunFor(Duration duration, const Conditions& conditions) {
+    Result result;
+    double admitted_count = 0;
+    double miss_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      if (!conditions.is_cluster_stalled) {
+        cluster_time_ += 1ms;
+        FinishPasses();
+      }
+      unsent_count_ +=
+          conditions.offered_rate < 1000
+              ? static_cast<uint64_t>(random_.DrawBool(conditions.offered_rate / 1000))
+              : random_.DrawBelow(static_cast<uint64_t>(conditions.offered_rate / 500) + 1);
+      if (conditions.is_client_stalled) continue;
+      const uint64_t offered_count = std::exchange(unsent_count_, 0);
+      uint32_t row_count = 0;
+      for (uint64_t index = 0; index < offered_count; ++index)
+        row_count += admission_.Admit(1) ? 1 : 0;
+      result.refused_count += offered_count - row_count;
+      idle_time_ = std::max(idle_time_, cluster_time_) +
+                   std::chrono::duration_cast<Duration>(1s * (row_count / conditions.capacity));
+      const Duration stall = random_.DrawBool(conditions.stall_probability) ? 60ms : 0ms;
+      const TimePoint answer_time = idle_time_ + conditions.delay +
+                                    Duration(random_.DrawBelow(conditions.delay.count() * 3 / 10)) +
+                                    stall;
+      passes_.emplace(answer_time, Pass{now_, row_count});
+      admitted_count += row_count;
+      if (answer_time - cluster_time_ >= 50ms) miss_count += row_count;
+    }
+    result.throughput = admitted_count / ToSeconds(duration);
+    result.miss_share = miss_count / admitted_count;
+    return result;
+  }
+
+ private:
+  struct Pass {
+    TimePoint start_time;
+    uint32_t row_count = 0;
+  };
+
+  void FinishPasses() {
+    for (; !passes_.empty() && passes_.begin()->first <= cluster_time_;
+         passes_.erase(passes_.begin())) {
+      const Pass& pass = passes_.begin()->second;
+      for (uint32_t index = 0; index < pass.row_count; ++index) {
+        admission_.ObserveLatency(now_, now_ - pass.start_time);
+        admission_.Release(1);
+      }
+    }
+  }
+
+  AdmissionController admission_;
+  Random random_{1};
+  uint64_t unsent_count_ = 0;
+  TimePoint now_{1000s};
+  TimePoint cluster_time_;  // Stops during a stall. The following times are on this clock.
+  TimePoint idle_time_;
+  std::multimap<TimePoint, Pass> passes_;  // By answer time.
+};
+
+// The parameter is the latency of an idle cluster.
+class AdmissionControllerTest : public testing::TestWithParam<Duration> {
+ protected:
+  static constexpr double kPassingRate = 16'000;
+  static constexpr double kLightRate = 100;
+
+  QueueModel::Result RunFor(Duration duration, QueueModel::Conditions conditions) {
+    conditions.delay += GetParam();
+    return model_.RunFor(duration, conditions);
+  }
+
+  // Returns the count of refusals.
+  uint64_t StallAndResume(double offered_rate, Duration stall_duration, Duration run_duration,
+                          bool is_client_stalled) {
+    const uint64_t refused_count = RunFor(stall_duration, {.offered_rate = offered_rate,
+                                                           .is_cluster_stalled = true,
+                                                           .is_client_stalled = is_client_stalled})
+                                       .refused_count;
+    return refused_count + RunFor(run_duration, {offered_rate}).refused_count;
+  }
+
+ private:
+  QueueModel model_;
+};
+
+TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+  RunFor(1s, {3 * kPassingRate});
+  for (int window = 0; window < 30; ++window) {
+    const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
+    EXPECT_LT(result.miss_share, 0.01);
+    EXPECT_GT(result.throughput, 0.9 * kPassingRate);
+  }
+  RunFor(2s, {kPassingRate});
+  EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
+  RunFor(5s, {kPassingRate / 2});
+  RunFor(10s, {1.5 * kPassingRate});
+  RunFor(4s, {.offered_rate = 1.5 * kPassingRate, .capacity = 40'000});
+  EXPECT_GT(RunFor(300ms, {1.5 * kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
+  RunFor(5s, {3 * kPassingRate});
+  const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
+  EXPECT_LT(result.miss_share, 0.01);
+  EXPECT_GT(result.throughput, 0.9 * kPassingRate);
+}
+
+TEST_P(AdmissionControllerTest, PauseOfAServerCausesNoRefusal) {
+  RunFor(5s, {kPassingRate});
+  EXPECT_EQ(RunFor(100ms, {.offered_rate = kPassingRate, .delay = 150ms}).refused_count, 0);
+  EXPECT_EQ(
+      RunFor(2s, {.offered_rate = kPassingRate, .capacity = kPassingRate, .stall_probability = 0.3})
+          .refused_count,
+      0);
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, StallAtAPassingLoadCausesNoRefusal) {
+  RunFor(1s, {kPassingRate});
+  for (const bool is_client_stalled : {false, true}) {
+    for (const Duration duration : {100ms, 200ms, 400ms, 800ms, 1500ms}) {
+      EXPECT_EQ(StallAndResume(kPassingRate, duration, 10s, is_client_stalled), 0)
+          << ToSeconds(duration);
+    }
+  }
+}
+
+TEST_P(AdmissionControllerTest, RepeatedStallsAtALightLoadCauseNoRefusal) {
+  Random random(2);
+  for (int index = 0; index < 1000; ++index) {
+    const Duration stall_duration = 100ms + 1ms * random.DrawBelow(index % 4 == 0 ? 1400 : 200);
+    const Duration run_duration = 50ms + 1ms * random.DrawBelow(100);
+    ASSERT_EQ(StallAndResume(kLightRate, stall_duration, run_duration, random.DrawBool(0.5)), 0)
+        << index;
+  }
+}
+
+TEST_P(AdmissionControllerTest, StallOfASlowClusterAtALightLoadCausesNoRefusal) {
+  RunFor(200ms, {kLightRate});
+  for (const Duration duration : {500ms, 3500ms, 20'000ms}) {
+    EXPECT_EQ(RunFor(duration, {.offered_rate = kLightRate, .delay = 200ms}).refused_count, 0);
+    EXPECT_EQ(StallAndResume(kLightRate, 1s, 100ms, /*is_client_stalled=*/false), 0);
+  }
+}
+
+TEST_P(AdmissionControllerTest, OccasionalMaximaOfTheBacklogCauseNoRefusal) {
+  RunFor(500ms, {kLightRate});
+  for (const Duration delay : {100ms, 140ms, 100ms, 180ms, 100ms, 220ms, 100ms, 260ms}) {
+    EXPECT_EQ(RunFor(1s, {.offered_rate = 3000, .delay = delay}).refused_count, 0);
+  }
+}
+
+TEST_P(AdmissionControllerTest, BriefLossOfAThirdOfTheCapacityCausesNoRefusal) {
+  RunFor(5s, {kPassingRate});
+  EXPECT_EQ(RunFor(2s, {.offered_rate = kPassingRate, .capacity = 13'333}).refused_count, 0);
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, LightLoadAboveTheCapacityIsAnOverload) {
+  const QueueModel::Conditions overload{.offered_rate = 3 * kLightRate, .capacity = kLightRate};
+  EXPECT_GT(RunFor(1500ms, overload).refused_count, 0);
+  RunFor(10s, overload);
+  EXPECT_NEAR(RunFor(10s, overload).throughput, kLightRate, 0.1 * kLightRate);
+}
+
+TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
+  const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.05};
+  RunFor(5s, passing);
+  const QueueModel::Conditions overload{.offered_rate = 3 * kPassingRate,
+                                        .stall_probability = 0.05};
+  RunFor(30s, overload);
+  EXPECT_GT(RunFor(10s, overload).throughput, 0.4 * kPassingRate);
+  RunFor(2s, passing);
+  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
+  EXPECT_GT(RunFor(1s, {.offered_rate = kPassingRate, .capacity = 5'000}).refused_count, 0);
+  const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.008};
+  RunFor(4s, passing);
+  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, LastingLateTailStartsTheLimit) {
+  RunFor(5s, {kPassingRate / 3});
+  EXPECT_GT(RunFor(5s, {.offered_rate = kPassingRate, .stall_probability = 0.3}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
+  RunFor(5s, {kPassingRate});
+  const QueueModel::Conditions halved{.offered_rate = kPassingRate, .capacity = 10'000};
+  RunFor(10s, halved);
+  const QueueModel::Result result = RunFor(10s, halved);
+  EXPECT_LT(result.miss_share, 0.01);
+  EXPECT_GT(result.throughput, 0.8 * halved.capacity);
+}
+
+TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
+  RunFor(5s, {kPassingRate});
+  const QueueModel::Conditions slow{.offered_rate = kPassingRate, .delay = 60ms};
+  RunFor(30s, slow);
+  EXPECT_EQ(RunFor(10s, slow).refused_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest, testing::Values(3ms, 27ms));
+
+}  // namespace
+}  // namespace neurocut::scoring

@@ -1,0 +1,1 @@
+neurocut_add_test(state neurocut_simulation)

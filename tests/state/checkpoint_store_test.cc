@@ -1,0 +1,160 @@
+#include "state/checkpoint_store.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/simulation/fake_environment.h"
+#include "tests/storage/damage.h"
+
+namespace neurocut::state {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+wire::StateId MakeState(uint64_t version, uint64_t epoch = 1) {
+  wire::StateId state;
+  state.set_version(version);
+  state.mutable_attempt()->set_epoch(epoch);
+  return state;
+}
+
+std::string GetName(uint64_t version) {
+  wire::CheckpointHeader header;
+  *header.mutable_state() = MakeState(version);
+  return storage::GetCheckpointName(header);
+}
+
+// Starts with the chain 10 <- 20 <- 30.
+class CheckpointStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    Restart();
+    ASSERT_TRUE(Write(MakeState(10), std::nullopt));
+    ASSERT_TRUE(Write(MakeState(20), MakeState(10)));
+    ASSERT_TRUE(Write(MakeState(30), MakeState(20)));
+  }
+
+  void Restart() {
+    store_.emplace(environment_, disk_, [] {});
+    environment_.RunAllJobs();
+  }
+
+  wire::Envelope TakeReply() {
+    environment_.RunAllJobs();
+    return environment_.TakeMessages().at(0).message;
+  }
+
+  // The file's one chunk is its version. Returns whether the write was acknowledged.
+  bool Write(const wire::StateId& state, const std::optional<wire::StateId>& parent) {
+    wire::CheckpointWrite write;
+    write.set_stream_id(environment_.DrawRandomBits());
+    *write.mutable_header()->mutable_state() = state;
+    if (parent) *write.mutable_header()->mutable_parent() = *parent;
+    write.set_chunk(std::to_string(state.version()));
+    write.set_is_last(true);
+    store_->HandleWrite(NodeId(0), write);
+    return !TakeReply().checkpoint_ack().is_failed();
+  }
+
+  // Returns nothing if the store refuses any part.
+  std::vector<std::string> ReadChunks(uint64_t version) {
+    wire::SnapshotRequest request;
+    *request.mutable_state() = MakeState(version);
+    for (std::vector<std::string> chunks;;) {
+      store_->HandleSnapshotRequest(NodeId(0), request);
+      const wire::SnapshotReply reply = TakeReply().snapshot_reply();
+      if (!reply.has_state()) return {};
+      chunks.push_back(reply.chunk());
+      if (reply.is_last()) return chunks;
+      request.set_cursor(reply.next_cursor());
+    }
+  }
+
+  std::vector<uint64_t> ListOfferedVersions() const {
+    wire::ServerStatus status;
+    store_->ListCheckpoints(*status.mutable_checkpoints());
+    std::vector<uint64_t> versions;
+    for (const wire::HeldCheckpoint& held : status.checkpoints()) {
+      versions.push_back(held.state().version());
+    }
+    return versions;
+  }
+
+  FakeEnvironment environment_{{}, NodeId(0)};
+  simulation::SimulatedDisk disk_;
+  std::optional<CheckpointStore> store_;
+};
+
+TEST_F(CheckpointStoreTest, ServesAChainOldestFirstAfterARestart) {
+  Restart();
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(10, 20, 30));
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+  EXPECT_THAT(ReadChunks(20), ElementsAre("10", "20"));
+}
+
+TEST_F(CheckpointStoreTest, MissingIncrementWithdrawsTheLaterOnes) {
+  ASSERT_TRUE(disk_.RemoveFile(GetName(20)).ok());
+  Restart();
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(10));
+  EXPECT_THAT(ReadChunks(30), IsEmpty());
+  EXPECT_FALSE(Write(MakeState(40), MakeState(30)));
+}
+
+TEST_F(CheckpointStoreTest, SwappedIncrementsAreNotServed) {
+  simulation::SimulatedDisk::Image image = disk_.CopyImage();
+  std::swap(image.at(GetName(20)), image.at(GetName(30)));
+  disk_.RestoreImage(image);
+  EXPECT_THAT(ReadChunks(30), IsEmpty());
+  Restart();
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(10));
+}
+
+TEST_F(CheckpointStoreTest, ParentFromAnotherHistoryBreaksTheChain) {
+  ASSERT_TRUE(Write(MakeState(20, 2), std::nullopt));
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(10, 20));
+  EXPECT_THAT(ReadChunks(30), IsEmpty());
+}
+
+TEST_F(CheckpointStoreTest, DamagedChunkWithdrawsTheCheckpointsThatNeedIt) {
+  disk_.FlipBit(GetName(20), disk_.GetFileSize(GetName(20)).value() - 1);
+  EXPECT_THAT(ReadChunks(30), IsEmpty());
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(10));
+}
+
+TEST_F(CheckpointStoreTest, KeepsTheAncestorsOfNeededCheckpoints) {
+  ASSERT_TRUE(Write(MakeState(40), std::nullopt));
+  store_->RemoveBefore(Version(30));
+  environment_.RunAllJobs();
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+  store_->RemoveBefore(Version(40));
+  environment_.RunAllJobs();
+  EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(GetName(40)));
+}
+
+TEST_F(CheckpointStoreTest, RemovesCheckpointsBetweenRetainedOnes) {
+  ASSERT_TRUE(Write(MakeState(40), std::nullopt));
+  store_->RemoveBefore(Version(40), {Version(20)});
+  environment_.RunAllJobs();
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(20, 40));
+  EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(GetName(10), GetName(20), GetName(40)));
+}
+
+TEST_F(CheckpointStoreTest, FullDiskIsReportedUntilAWriteSucceeds) {
+  disk_.set_full(true);
+  EXPECT_FALSE(Write(MakeState(40), MakeState(30)));
+  EXPECT_TRUE(store_->has_disk_error());
+  EXPECT_EQ(disk_.CopyImage().size(), 3);
+  disk_.set_full(false);
+  EXPECT_TRUE(Write(MakeState(40), MakeState(30)));
+  EXPECT_FALSE(store_->has_disk_error());
+  EXPECT_TRUE(environment_.halt_error().ok());
+}
+
+TEST_F(CheckpointStoreTest, NewerFormatHaltsTheServer) {
+  storage::SetNewerFormat(disk_, GetName(30));
+  Restart();
+  EXPECT_TRUE(absl::IsUnimplemented(environment_.halt_error()));
+}
+
+}  // namespace
+}  // namespace neurocut::state

@@ -1,0 +1,1 @@
+neurocut_add_subdirectories(tests/tools)

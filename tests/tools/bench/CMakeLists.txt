@@ -1,0 +1,1 @@
+neurocut_add_test(bench neurocut_bench neurocut_api)

@@ -1,0 +1,1 @@
+neurocut_add_test(client neurocut_client neurocut_api)

@@ -1,0 +1,187 @@
+#include "tools/inspect/model_draft.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+#include "base/random.h"
+#include "model/load_network.h"
+#include "tests/tools/client/temporary_file.h"
+
+namespace neurocut::tools {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr int kRowCount = 1000;
+
+bool IsPositive(int row_index) { return row_index % 7 == 0; }
+
+// `format_row` gets the row index and a random number below 1,000,000.
+std::string MakeRows(const std::function<std::string(int, uint32_t)>& format_row) {
+  std::mt19937 generator(1);
+  std::string text;
+  for (int index = 0; index < kRowCount; ++index) {
+    text += format_row(index, generator() % 1'000'000) + "\n";
+  }
+  return text;
+}
+
+StatusOr<ModelDraft> DraftFromText(std::string_view text, bool has_decimal_comma = false) {
+  const TemporaryFile file(text);
+  ASSIGN_OR_RETURN(
+      const TableProfile profile,
+      ProfileTable(file.path(), {.label_column = "y", .has_decimal_comma = has_decimal_comma}));
+  return DraftModel(profile);
+}
+
+model::FeatureSettings GetFeatures(const ModelDraft& draft) {
+  return model::ParseGeneratedNetwork(draft.toml_text).value()->settings().features.value();
+}
+
+std::string GetDraftError(std::string_view text) {
+  return std::string(GetMessage(DraftFromText(text).status()));
+}
+
+TEST(ModelDraftTest, TellsCodesFromQuantities) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    return fmt::format("c{},{},{:04},{},{},{},{:d}", random % 11, random % 300, random % 200,
+                       random % 24, random % 9 == 0 ? "NA" : fmt::format("{}", random / 100.0),
+                       random * 1000 + index, IsPositive(index));
+  });
+  const ModelDraft draft =
+      DraftFromText("city,customerId,area,hour,amount,cents,Y\n" + rows).value();
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("city", "customerId", "area", "hour"));
+  EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre("amount", "cents"));
+  EXPECT_THAT(draft.warnings,
+              ElementsAre(HasSubstr("\"customerId\" has integers that look like ids")));
+}
+
+TEST(ModelDraftTest, ChoosesTheTypeOfIntegersFromTheDataAlone) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    // The names of the two quantities suggest ids.
+    std::string text = "department,app,cc_num,shop,unit_number,age_code,y\n";
+    for (int index = 0; index < 5000; ++index) {
+      const uint64_t department = 1000 + random.DrawBelow(343);
+      // Ids in the order of their frequency have a density as smooth as a quantity's.
+      const auto app = static_cast<uint64_t>(300 * random.DrawFraction() * random.DrawFraction());
+      const uint64_t card =
+          4'000'000'000'000'000 + MixBits(random.DrawBelow(4000)) % 1'000'000'000'000;
+      const std::string shop = index == 7 ? "" : fmt::format("{}.0", random.DrawBelow(200));
+      const auto unit_count = static_cast<uint64_t>(std::exp(7 * random.DrawFraction()));
+      const uint64_t age = 18 + random.DrawBelow(30) + random.DrawBelow(30);
+      const bool is_risky = CombineHashes(seed, app) % 6 == 0 || unit_count > 400;
+      text += fmt::format("{},{},{},{},{},{},{:d}\n", department, app, card, shop, unit_count, age,
+                          random.DrawBool(is_risky ? 0.5 : 0.02));
+    }
+    const model::FeatureSettings features = GetFeatures(DraftFromText(text).value());
+    EXPECT_THAT(features.categorical, ElementsAre("department", "app", "cc_num", "shop")) << seed;
+    EXPECT_THAT(features.numeric, ElementsAre("unit_number", "age_code")) << seed;
+  }
+}
+
+TEST(ModelDraftTest, LeavesOutUnsortedTimestamps) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    const uint64_t seconds = 1'700'000'000 + random;
+    return fmt::format("2024-03-{0:02},{0}/3/2024 10:00,202403{0:02},{1},{2},{3},{4},{5:d}",
+                       random % 28 + 1, seconds, seconds * 1000, seconds - seconds % 3600,
+                       1'500'000'000 + random % 97 * 1001, IsPositive(index));
+  });
+  const ModelDraft draft = DraftFromText("a,b,c,d,e,f,account,y\n" + rows).value();
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("account"));
+  EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre());
+  EXPECT_THAT(draft.warnings, testing::Each(HasSubstr("holds timestamps")));
+}
+
+TEST(ModelDraftTest, OneAbsentOrDamagedCellKeepsAColumnNumeric) {
+  for (const auto& [cell, warning_count] : {std::pair("NaN", 0), std::pair("inf", 1)}) {
+    const std::string rows = MakeRows([&](int index, uint32_t random) {
+      return fmt::format("{},{:d}", index == 5 ? cell : fmt::format("{}", random / 100.0),
+                         IsPositive(index));
+    });
+    const ModelDraft draft = DraftFromText("amount,y\n" + rows).value();
+    EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre("amount"));
+    EXPECT_EQ(draft.warnings.size(), warning_count);
+  }
+}
+
+TEST(ModelDraftTest, FormattedAmountsStayNumericAndMixedCodesCategorical) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    return fmt::format("${0},{0}{1},{2}.5{1},{3:d}", random / 100.0, index % 10 == 0 ? "-" : "",
+                       random % 50, IsPositive(index));
+  });
+  const ModelDraft draft = DraftFromText("price,balance,code,y\n" + rows).value();
+  EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre("price", "balance"));
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("code"));
+}
+
+TEST(ModelDraftTest, LeavesOutRowIdsAndLabelLeaks) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    const bool label = IsPositive(index);
+    return fmt::format("{},x{},{},{},{},{},{},EUR,{:d}", index, index, index * 7 % kRowCount,
+                       index / 10, label ? fmt::format("day{}", index) : "",
+                       (label ? 1000 : 10) + random / 1e6,
+                       label && random % 2 == 0 ? "new" : "known", label);
+  });
+  const ModelDraft draft =
+      DraftFromText(",uuid,shuffled,time,chargeback,loss,client,currency,y\n" + rows).value();
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("client"));
+  EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre());
+  EXPECT_THAT(draft.warnings,
+              ElementsAre(HasSubstr("no name"), HasSubstr("own value"), HasSubstr("own integer"),
+                          HasSubstr("order of the rows"), HasSubstr("label leak"),
+                          HasSubstr("label leak"), HasSubstr("one value")));
+}
+
+TEST(ModelDraftTest, LeavesOutShuffledRowNumbersOfALargeFile) {
+  std::string text = "n,a,y\n";
+  for (int index = 0; index < 200'000; ++index) {
+    text += fmt::format("{},c{},{:d}\n", index * 11 % 200'000, index % 2, IsPositive(index));
+  }
+  EXPECT_THAT(DraftFromText(text).value().warnings, ElementsAre(HasSubstr("own integer")));
+}
+
+TEST(ModelDraftTest, GivesTheSameDraftForEachFormat) {
+  const auto format_rows = [](std::string_view format, std::string_view decimal_separator) {
+    return MakeRows([&](int index, uint32_t random) {
+      return fmt::format(fmt::runtime(format), random % 11,
+                         fmt::format("{}{}5", random % 500, decimal_separator),
+                         static_cast<int>(IsPositive(index)));
+    });
+  };
+  const std::string expected = DraftFromText("a,b,y\n" + format_rows("c{},{},{}", "."))->toml_text;
+  const std::string json_lines = format_rows(R"({{"a":"c{}","n":{{"x":[1]}},"b":{},"y":{}}})", ".");
+  EXPECT_EQ(DraftFromText(json_lines).value().toml_text, expected);
+  const std::string european = "\xef\xbb\xbfTitle\r\na; b ;y\r\n" + format_rows("c{};{};{}\r", ",");
+  EXPECT_EQ(DraftFromText(european, true).value().toml_text, expected);
+  EXPECT_THAT(GetDraftError(european), HasSubstr("line 3: column \"b\" has numbers with a comma"));
+}
+
+TEST(ModelDraftTest, ColumnNamesStayText) {
+  const ModelDraft draft = DraftFromText(R"({"a\"]\n[x]\\\u007f":"p","b\n[x]":null,"y":0})"
+                                         "\n"
+                                         R"({"y":1})")
+                               .value();
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("a\"]\n[x]\\\x7f"));
+}
+
+TEST(ModelDraftTest, WarnsAboutTextAmongNumbersAndRepeatedNames) {
+  EXPECT_THAT(DraftFromText("a,b,B,y\n1.5,1,2,0\n2.5,1,2,1\n$3,1,2,0\n").value().warnings,
+              ElementsAre(HasSubstr("the first on line 4"), HasSubstr("two columns")));
+  EXPECT_THAT(DraftFromText("a;y\n1.234,50 €;0\n7,00 €;1\n").value().warnings,
+              ElementsAre(HasSubstr("\"a\" looks numeric")));
+}
+
+TEST(ModelDraftTest, ErrorsNameTheCause) {
+  EXPECT_THAT(GetDraftError("a,b\n1,0\n"), HasSubstr("no header with the label column \"y\""));
+  EXPECT_THAT(GetDraftError(R"({"a":Infinity,"y":0})"), HasSubstr("line 1: column \"a\""));
+  EXPECT_THAT(GetDraftError("a,y\n"), HasSubstr("has no rows"));
+  EXPECT_THAT(GetDraftError("a,y\n1,0\n2,0\n"), HasSubstr("0 of the 2 rows are positive"));
+  EXPECT_THAT(GetDraftError("a,y\n1,0\n1,1\n"), HasSubstr("no usable column"));
+}
+
+}  // namespace
+}  // namespace neurocut::tools

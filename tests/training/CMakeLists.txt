@@ -1,0 +1,1 @@
+neurocut_add_test(training neurocut_simulation)

@@ -1,0 +1,56 @@
+#include "training/batch_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/fake_environment.h"
+
+namespace neurocut::training {
+namespace {
+
+class BatchQueueTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kMaxWaitingRows = 1000;
+
+  // Offers 30,000 rows, and returns the waiting row count.
+  uint64_t FillQueue() {
+    wire::Submissions submissions;
+    for (int index = 0; index < 300; ++index) {
+      wire::Batch& batch = *submissions.add_submissions()->mutable_batch();
+      batch.set_producer_id("producer");
+      batch.set_sequence(next_sequence_++);
+      batch.set_labels(std::string(100, '\0'));
+    }
+    queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
+    return queue_.waiting_row_count();
+  }
+
+  FakeEnvironment environment_{runtime::Topology(), NodeId()};
+  replication::AppliedBatchTable applied_batch_table_{Version()};
+  BatchQueue queue_{environment_, applied_batch_table_};
+  uint64_t next_sequence_ = 0;
+};
+
+TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
+  EXPECT_EQ(FillQueue(), 20'000);
+  environment_.AdvanceTime(3s);
+  EXPECT_EQ(queue_.TakeBatches(19'500).size(), 195);
+  EXPECT_EQ(FillQueue(), kMaxWaitingRows);
+  EXPECT_EQ(queue_.TakeBatches(kMaxWaitingRows).size(), 10);
+  EXPECT_EQ(FillQueue(), 20'000);
+}
+
+TEST_F(BatchQueueTest, StepStaysWithinTheRangeLimit) {
+  wire::Submissions submissions;
+  for (uint64_t index = 0; index < 6500; ++index) {
+    wire::Batch& batch = *submissions.add_submissions()->mutable_batch();
+    batch.set_producer_id("producer");
+    batch.set_sequence(2 * index);
+    batch.set_labels(std::string(1, '\0'));
+  }
+  queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
+  EXPECT_EQ(queue_.TakeBatches(10'000).size(), 4096);
+  EXPECT_EQ(queue_.waiting_row_count(), 6500 - 4096);
+}
+
+}  // namespace
+}  // namespace neurocut::training
