@@ -1,1 +1,1 @@
-neurocut_add_library(dataflow neurocut_engine neurocut_runtime)
+neurocut_add_library(dataflow neurocut_engine neurocut_plan neurocut_runtime)

@@ -54,7 +54,7 @@ class BackwardKernel {
 
  private:
   // Also sets neuron_errors_.
-  [[gnu::noinline]] void AppendNeuronGradients(std::span<const ActiveNeuron> neurons,
+  [[gnu::noinline]] void AppendNeuronGradients(std::span<const PassNeuron> neurons,
                                                bool is_hidden) {
     row_increments_.resize(neurons.size() + 1);
     std::ranges::fill(row_increments_, 0);
@@ -68,7 +68,7 @@ class BackwardKernel {
     neuron_errors_.resize(neurons.size());
     float* error = neuron_errors_.data();
     Appender gradients(gradients_, 2 * neurons.size());
-    for (const ActiveNeuron& neuron : neurons) {
+    for (const PassNeuron& neuron : neurons) {
       PrefetchAhead(&neuron, kTracePrefetchBytes);
       row_error += *row_increment++;
       const float output_error = *row_error;
@@ -84,7 +84,7 @@ class BackwardKernel {
   }
 
   // Also sets target_errors_.
-  [[gnu::noinline]] void AppendConnectionGradients(std::span<const TracedConnection> connections) {
+  [[gnu::noinline]] void AppendConnectionGradients(std::span<const TileConnection> connections) {
     const float* const errors = neuron_errors_.data();
     const size_t* const offsets = neuron_offsets_.data();
     const size_t first_offset = offsets[0];
@@ -102,7 +102,7 @@ class BackwardKernel {
 
   // Adjacent connections from one source in one row share a record. Their number cannot be
   // predicted, so nothing branches on it.
-  [[gnu::noinline]] void AppendSourceErrors(std::span<const TracedConnection> connections) {
+  [[gnu::noinline]] void AppendSourceErrors(std::span<const TileConnection> connections) {
     const float* target_error = target_errors_.data();
     source_errors_.resize(connections.size());
     SourceError* last = source_errors_.data();
@@ -163,7 +163,7 @@ Status MakeInactiveNeuronError(const PassState& pass, const ErrorRecord& record)
 
 // The searches for the records' neurons advance together, so that their cache misses overlap.
 Status AddErrorBlock(const PassState& pass, RowRange& range, std::span<const ErrorRecord> records) {
-  std::array<std::span<ActiveNeuron>, kErrorsPerBlock> searches;
+  std::array<std::span<PassNeuron>, kErrorsPerBlock> searches;
   size_t max_size = 0;
   for (size_t index = 0; index < records.size(); ++index) {
     const auto [row, neuron, sum] = records[index];
@@ -177,12 +177,12 @@ Status AddErrorBlock(const PassState& pass, RowRange& range, std::span<const Err
   }
   for (; max_size > 1; max_size -= max_size / 2) {
     for (size_t index = 0; index < records.size(); ++index) {
-      searches[index] = SelectHalf(searches[index], records[index].neuron, &ActiveNeuron::id);
+      searches[index] = SelectHalf(searches[index], records[index].neuron, &PassNeuron::id);
       PrefetchLine(&searches[index][searches[index].size() / 2]);
     }
   }
   for (size_t index = 0; index < records.size(); ++index) {
-    ActiveNeuron& neuron = searches[index].front();
+    PassNeuron& neuron = searches[index].front();
     if (neuron.id != records[index].neuron) return MakeInactiveNeuronError(pass, records[index]);
     neuron.error_sum = model::AddFixed(neuron.error_sum, records[index].sum);
   }

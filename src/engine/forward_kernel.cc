@@ -25,10 +25,10 @@ constexpr size_t kTileCellCount = 600;
 
 // Evaluates one layer for the rows of one range. With many partitions a row has only a few items in
 // each phase, so each loop covers a tile or a group.
-class LayerKernel {
+class RangeKernel {
  public:
-  LayerKernel(PassState& pass, const CellLineReader& reader, RowRange& range,
-              ForwardScratch& scratch, uint32_t layer_index)
+  RangeKernel(PassState& pass, const CellLineReader& reader, RowRange& range, LayerScratch& scratch,
+              uint32_t layer_index)
       : pass_(pass),
         reader_(reader),
         store_(reader.store()),
@@ -355,9 +355,9 @@ class LayerKernel {
 
   // Appends to trace_ the group's connections whose target is in the linear range.
   [[gnu::noinline]] void TraceConnections() {
-    const std::span<TracedConnection> connections = scratch_.candidate_connections;
+    const std::span<TileConnection> connections = scratch_.candidate_connections;
     size_t count = 0;
-    for (const TracedConnection& connection : connections) {
+    for (const TileConnection& connection : connections) {
       const uint32_t position = scratch_.active_positions[connection.target_position];
       connections[count] = connection;
       connections[count].target_position = position;
@@ -370,7 +370,7 @@ class LayerKernel {
   const CellLineReader& reader_;
   const CellStore& store_;
   RowRange& range_;
-  ForwardScratch& scratch_;
+  LayerScratch& scratch_;
   LayerTrace& trace_;
   const uint32_t layer_index_;
   const LocalIndex target_begin_;
@@ -385,10 +385,10 @@ class LayerKernel {
 }  // namespace
 
 void ComputeForwardSlice(PassState& pass, const CellLineReader& reader, RowRange& range,
-                         ForwardScratch& scratch) {
+                         LayerScratch& scratch) {
   for (int64_t work_budget = kSliceWork; work_budget > 0 && !pass.IsStageComplete(range);) {
     const uint32_t layer_index = pass.layer_begin + range.finished_layer_count;
-    work_budget = LayerKernel(pass, reader, range, scratch, layer_index).ComputeRows(work_budget);
+    work_budget = RangeKernel(pass, reader, range, scratch, layer_index).ComputeRows(work_budget);
     if (range.next_row == range.row_end) range.FinishLayer();
   }
 }

@@ -103,14 +103,14 @@ std::string EncodeBroadcast(const PassState& pass, std::vector<uint64_t>& destin
     const LayerTrace& trace = range.traces[pass.GetTraceIndex(layer_index)];
     if (store.destinations.size() != 0) {
       destinations.reserve(destinations.size() + trace.neurons.items.size());
-      for (const ActiveNeuron& neuron : trace.neurons.items) {
+      for (const PassNeuron& neuron : trace.neurons.items) {
         PrefetchLine(&store.destinations[neuron.index - store.layer_offsets[1]]);
       }
     }
     Appender appender(records, trace.neurons.items.size());
     for (uint32_t row = range.row_begin; row < range.row_end; ++row) {
       if (pass.is_stopped[row] != 0) continue;
-      for (const ActiveNeuron& neuron : trace.neurons.GetRow(row - range.row_begin)) {
+      for (const PassNeuron& neuron : trace.neurons.GetRow(row - range.row_begin)) {
         appender.Append(row, neuron.id, neuron.activation);
         if (store.destinations.size() == 0) continue;
         destinations.push_back(store.destinations[neuron.index - store.layer_offsets[1]]);
@@ -140,9 +140,9 @@ void CopyOwnActivations(PassState& pass) {
     const LayerTrace& trace = range.traces[pass.GetTraceIndex(pass.layer_end - 1)];
     for (uint32_t row = range.row_begin; row < range.row_end; ++row) {
       if (pass.is_stopped[row] == 0) {
-        const std::span<const ActiveNeuron> neurons = trace.neurons.GetRow(row - range.row_begin);
+        const std::span<const PassNeuron> neurons = trace.neurons.GetRow(row - range.row_begin);
         Appender sources(pass.sources.items, neurons.size());
-        for (const ActiveNeuron& neuron : neurons) {
+        for (const PassNeuron& neuron : neurons) {
           sources.Append(neuron.id, neuron.activation, PartitionId(0), row);
         }
       }
@@ -206,16 +206,6 @@ Status AcceptErrors(PassState& pass, std::span<const StageInput> inputs, ThreadP
 
 namespace neurocut::engine {
 
-Workspace::Workspace(ThreadPool& threads) : threads_(threads), scratch_(threads.thread_count()) {}
-
-Workspace::~Workspace() = default;
-
-uint64_t Workspace::visit_count() const {
-  uint64_t count = 0;
-  for (const ForwardScratch& scratch : scratch_) count += scratch.visit_count;
-  return count;
-}
-
 PassEvaluator::PassEvaluator(const Partition& partition, Version version,
                              model::GlobalParameters parameters, model::RowBatch rows)
     : state_(new PassState{.partition = partition,
@@ -256,16 +246,16 @@ PassEvaluator::~PassEvaluator() = default;
 
 bool PassEvaluator::ComputeSlice(Workspace& workspace) {
   PassState& pass = *state_;
-  if (!pass.is_stage_started) StartStage(pass, workspace.threads_.thread_count());
+  if (!pass.is_stage_started) StartStage(pass, workspace.threads().thread_count());
   if (pass.is_backward) {
     const std::span<GradientTable> tables = pass.gradients->AcquireTables(pass.ranges.size());
-    workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t) {
+    workspace.threads().RunTasks(pass.ranges.size(), [&](size_t index, size_t) {
       ComputeBackwardSlice(pass, pass.ranges[index], tables[index]);
     });
   } else {
     const CellLineReader reader = pass.partition.OpenLines(pass.version);
-    workspace.threads_.RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
-      ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.scratch_[thread_index]);
+    workspace.threads().RunTasks(pass.ranges.size(), [&](size_t index, size_t thread_index) {
+      ComputeForwardSlice(pass, reader, pass.ranges[index], workspace.GetScratch(thread_index));
       ReserveRestOfLayer(pass, pass.ranges[index]);
     });
   }
@@ -298,9 +288,9 @@ Status PassEvaluator::AcceptInputs(std::span<const StageInput> inputs, Workspace
   NEUROCUT_CHECK(IsStageComplete(pass) && kind != StageOutputKind::kResult);
   pass.is_stage_started = false;
   if (kind == StageOutputKind::kBroadcast)
-    return AcceptActivations(pass, inputs, workspace.threads_);
+    return AcceptActivations(pass, inputs, workspace.threads());
   return kind == StageOutputKind::kSum ? AcceptTotals(pass, inputs)
-                                       : AcceptErrors(pass, inputs, workspace.threads_);
+                                       : AcceptErrors(pass, inputs, workspace.threads());
 }
 
 }  // namespace neurocut::engine

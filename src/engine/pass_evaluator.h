@@ -13,30 +13,13 @@
 #include "base/thread_pool.h"
 #include "engine/gradient_accumulator.h"
 #include "engine/partition.h"
+#include "engine/workspace.h"
 #include "model/global_parameters.h"
 #include "model/rows.h"
 
 namespace neurocut::engine {
 
-struct ForwardScratch;
 struct PassState;
-
-// The threads and scratch memory that all passes of one server share. Not thread-safe.
-class Workspace {
- public:
-  // `threads` must outlive it.
-  explicit Workspace(ThreadPool& threads);
-  ~Workspace();
-
-  // Connections visited since construction.
-  uint64_t visit_count() const;
-
- private:
-  friend class PassEvaluator;
-
-  ThreadPool& threads_;
-  std::vector<ForwardScratch> scratch_;  // One for each thread.
-};
 
 // The sequence of kinds depends only on the model's settings and on whether the pass trains.
 enum class StageOutputKind {

@@ -40,7 +40,7 @@ template <typename Visitor>
 
 void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                          ScratchArray<Candidate>& candidates,
-                         ScratchArray<TracedConnection>* connections) {
+                         ScratchArray<TileConnection>* connections) {
   const size_t first_position = candidates.size();
   if (CountKeys(tile) <= 2 * tile.line_count * kCellsPerLine) {
     FindVisits(tile, filter_);
@@ -85,7 +85,7 @@ void TileSummer::AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>
 }
 
 void TileSummer::TraceAllVisits(const Tile tile, uint32_t first_position,
-                                ScratchArray<TracedConnection>& connections) {
+                                ScratchArray<TileConnection>& connections) {
   candidate_positions_.resize(dense_sums_.size());
   std::ranges::fill(candidate_positions_, kNoPosition);
   for (const uint32_t key : candidate_keys_) candidate_positions_[key] = first_position++;
@@ -143,7 +143,7 @@ void TileSummer::AppendSparseCandidates(const Tile tile, bool is_sorted,
 }
 
 void TileSummer::TraceSelectedVisits(const Tile tile, uint32_t first_position,
-                                     ScratchArray<TracedConnection>& connections) {
+                                     ScratchArray<TileConnection>& connections) {
   candidate_positions_.resize(sums_.keys().size());
   std::ranges::fill(candidate_positions_, kNoPosition);
   uint32_t* const positions = candidate_positions_.data();

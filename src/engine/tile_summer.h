@@ -5,7 +5,6 @@
 #include <limits>
 #include <span>
 
-#include "engine/pass_state.h"
 #include "engine/sum_table.h"
 #include "engine/visit_filter.h"
 
@@ -21,6 +20,14 @@ struct Candidate {
   float input_value;  // Replaces `sum` in the input layer.
 };
 
+// A visited connection whose target is in the linear range, and so has a gradient.
+struct TileConnection {
+  ParameterIndex index;
+  float weight;
+  uint32_t target_position;  // In the row's active neurons of the layer.
+  Source source;
+};
+
 // Holds only temporary memory. Not thread-safe.
 class TileSummer {
  public:
@@ -32,7 +39,7 @@ class TileSummer {
   // null, a row's candidates ascend by neuron, and the visits to them are appended to
   // `connections`, with the position in `candidates` as target_position.
   void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
-               ScratchArray<Candidate>& candidates, ScratchArray<TracedConnection>* connections);
+               ScratchArray<Candidate>& candidates, ScratchArray<TileConnection>* connections);
 
   // Has the unfinished_lines and visit_count of the last tile.
   const VisitFilter& filter() const { return filter_; }
@@ -43,12 +50,12 @@ class TileSummer {
   void SumAllVisits(Tile tile);
   void AppendDenseCandidates(const Tile& tile, ScratchArray<Candidate>& candidates);
   void TraceAllVisits(Tile tile, uint32_t first_position,
-                      ScratchArray<TracedConnection>& connections);
+                      ScratchArray<TileConnection>& connections);
 
   void SumSelectedVisits(Tile tile, std::span<const LocalIndex> bias_activated);
   void AppendSparseCandidates(Tile tile, bool is_sorted, ScratchArray<Candidate>& candidates);
   void TraceSelectedVisits(Tile tile, uint32_t first_position,
-                           ScratchArray<TracedConnection>& connections);
+                           ScratchArray<TileConnection>& connections);
 
   VisitFilter filter_;
   ScratchArray<model::Fixed> dense_sums_;

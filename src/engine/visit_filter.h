@@ -8,10 +8,17 @@
 #include "engine/cell_store.h"
 #include "engine/line_list.h"
 #include "engine/line_reader.h"
-#include "engine/pass_state.h"
 #include "engine/scratch_array.h"
 
 namespace neurocut::engine {
+
+// An input or an active hidden neuron of any partition.
+struct Source {
+  model::NeuronId neuron;
+  float activation;
+  PartitionId owner;  // Not meaningful for an input.
+  uint32_t row;
+};
 
 // The visits of a few adjacent rows in one layer: the cells of the lines that are in their line's
 // mask and have a target below `target_end`. A visit is numbered line * kCellsPerLine + offset.

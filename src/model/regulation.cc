@@ -17,10 +17,12 @@ RowWeights ComputeRowWeight(std::span<const Input> row, uint32_t inputs_per_row)
 
 }  // namespace
 
-RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows) {
-  if (!settings.has_weighted_regulation) return {rows.row_count() * kOne, rows.row_count() * kOne};
+RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows,
+                             uint32_t row_begin, uint32_t row_end) {
+  const uint32_t row_count = row_end - row_begin;
+  if (!settings.has_weighted_regulation) return {row_count * kOne, row_count * kOne};
   RowWeights weights;
-  for (uint32_t index = 0; index < rows.row_count(); ++index) {
+  for (uint32_t index = row_begin; index < row_end; ++index) {
     weights += ComputeRowWeight(rows.GetRow(index), settings.inputs_per_row);
   }
   return weights;

@@ -25,7 +25,12 @@ struct RowWeights {
   bool operator==(const RowWeights&) const = default;
 };
 
-RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows);
+// Of the rows [row_begin, row_end).
+RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows,
+                             uint32_t row_begin, uint32_t row_end);
+inline RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows) {
+  return ComputeRowWeights(settings, rows, 0, rows.row_count());
+}
 
 // `active_count` sums a layer's active neurons over the step's `row_count` > 0 rows. The threshold
 // rises if that exceeds weights.upper * target_active, and falls if it is below

@@ -25,12 +25,19 @@ struct LayerSettings {
   NeuronId end = 0;
   float initial_threshold = 0;
   float target_active = 0;  // 0 means that the layer is not regulated.
+  // Only a row's `max_active` largest activations count; of equal ones, those of the lowest ids.
+  // 0 means no limit.
+  uint32_t max_active = 0;
   float connection_rate = 0;
   float bias_rate = 0;
   float clip = 0;
   float output_rate = 0;
   // False only if no connection starts in this layer. Its activations are then not exchanged.
   bool has_outgoing_connections = true;
+  // The layers in which its incoming connections start, ascending. Absent if they are not known.
+  // Like has_outgoing_connections, it follows from the connections and is no part of the
+  // fingerprint.
+  std::optional<std::vector<uint32_t>> source_layers;
 
   uint32_t size() const { return end - begin; }
   bool is_regulated() const { return target_active > 0; }

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "engine/gradient_accumulator.h"
+#include "engine/partition.h"
+#include "engine/workspace.h"
+#include "plan/stage_graph.h"
+
+namespace neurocut::dataflow {
+
+// A server's side of one stage of a pass. Movable, and not thread-safe.
+class StageEvaluator {
+ public:
+  // Starts the forward hop. Fails with kDataLoss on a malformed `request`. The references must
+  // outlive it and `version` must stay readable; the partition may gain versions between calls.
+  static StatusOr<StageEvaluator> Create(const plan::StageGraph& graph,
+                                         const engine::Partition& partition, Version version,
+                                         std::string request);
+  StageEvaluator(StageEvaluator&&) noexcept;
+  StageEvaluator& operator=(StageEvaluator&&) noexcept;
+  ~StageEvaluator();
+
+  uint32_t row_count() const;
+  uint32_t stage_index() const;
+
+  // Computes about 0.3 ms of the present hop on each thread, and returns true once it is complete.
+  // Fails with kDataLoss on a request that turns out to be malformed.
+  StatusOr<bool> ComputeSlice(engine::Workspace& workspace);
+  // Call once after each complete hop.
+  std::string TakeReply();
+
+  // Starts the backward hop, after the forward hop's TakeReply. Fails if that was not a training
+  // request. Only the backward hop touches `gradients`, so a forward hop may be discarded freely.
+  Status StartBackward(std::string request, engine::GradientAccumulator& gradients);
+
+ private:
+  struct State;
+
+  explicit StageEvaluator(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace neurocut::dataflow
