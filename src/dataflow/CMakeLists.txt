@@ -1,1 +1,4 @@
 neurocut_add_library(dataflow neurocut_engine neurocut_plan neurocut_runtime)
+
+# Packing a record's fields into a vector register costs more than storing them one by one.
+target_compile_options(neurocut_dataflow PRIVATE -fno-tree-slp-vectorize)

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "base/status.h"
@@ -36,7 +37,7 @@ class StageEvaluator {
 
   // Starts the backward hop, after the forward hop's TakeReply. Fails if that was not a training
   // request. Only the backward hop touches `gradients`, so a forward hop may be discarded freely.
-  Status StartBackward(std::string request, engine::GradientAccumulator& gradients);
+  Status StartBackward(std::string_view request, engine::GradientAccumulator& gradients);
 
  private:
   struct State;

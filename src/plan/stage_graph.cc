@@ -45,6 +45,9 @@ StageGraph::StageGraph(const model::ModelSettings& settings, model::LayerAssignm
   }
   for (LayerRoute& route : routes_) ChooseDestinationShift(route);
   for (const std::vector<uint32_t>& layers : stage_layers) AddStage(layers);
+  for (uint32_t index = 0; index < routes_.size(); ++index) {
+    stages_[routes_[index].last_reader_stage].last_read_layers.push_back(index);
+  }
 }
 
 void StageGraph::AddRoute(uint32_t layer_index) {
@@ -92,6 +95,7 @@ void StageGraph::AddStage(std::span<const uint32_t> layers) {
   }
   const uint32_t stage_index = stages_.size();
   Stage& stage = stages_.emplace_back();
+  stage.layers.assign(layers.begin(), layers.end());
   for (const auto& [partition, own_layers] : partition_layers) {
     const auto task = std::ranges::find(stage.tasks, own_layers, &StageTask::layers);
     stage.partitions.push_back(partition);

@@ -59,6 +59,13 @@ class StageGraph {
   // Of a scoring pass: the sum of the stages' partition counts.
   uint32_t request_count() const;
 
+  std::span<const uint32_t> GetLayers(uint32_t stage_index) const {
+    return stages_[stage_index].layers;
+  }
+  // The layers whose last_reader_stage this is.
+  std::span<const uint32_t> GetLastReadLayers(uint32_t stage_index) const {
+    return stages_[stage_index].last_read_layers;
+  }
   const LayerRoute& GetRoute(uint32_t layer_index) const { return routes_[layer_index]; }
   // The position of `partition` in GetPartitions(stage_index).
   std::optional<size_t> FindPartition(uint32_t stage_index, PartitionId partition) const;
@@ -69,6 +76,8 @@ class StageGraph {
 
  private:
   struct Stage {
+    std::vector<uint32_t> layers;
+    std::vector<uint32_t> last_read_layers;
     std::vector<PartitionId> partitions;
     std::vector<uint32_t> task_indices;  // One for each partition.
     std::vector<StageTask> tasks;        // Distinct.

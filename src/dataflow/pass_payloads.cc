@@ -1,0 +1,121 @@
+#include "dataflow/pass_payloads.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/integer_column.h"
+#include "dataflow/payload_columns.h"
+
+namespace neurocut::dataflow {
+namespace {
+
+void AppendSums(std::string& output, std::span<const model::Fixed> sums) {
+  engine::ScratchArray<uint64_t> codes(sums.size());
+  std::ranges::transform(sums, codes.begin(), EncodeZigzag);
+  AppendOptionalColumn(output, codes);
+}
+
+bool ReadSums(ByteReader& reader, std::span<model::Fixed> sums) {
+  engine::ScratchArray<uint64_t> codes(sums.size());
+  if (!ReadOptionalColumn(reader, codes)) return false;
+  std::ranges::transform(codes, sums.begin(), DecodeZigzag);
+  return true;
+}
+
+uint32_t GetWordWidth(const plan::LayerRoute& route, uint32_t word) {
+  return std::min(32U, route.destination_width - 32 * word);
+}
+
+}  // namespace
+
+void RequestHeader::AppendTo(std::string& output) const {
+  AppendVarint(output, stage_index);
+  AppendVarint(output, row_count);
+  AppendVarint(output, work_budget + 1);
+  output += ViewBytes(thresholds);
+  AppendVarint(output, slice_offsets.size() - 1);
+  for (size_t slice = 1; slice < slice_offsets.size(); ++slice) {
+    AppendVarint(output, slice_offsets[slice] - slice_offsets[slice - 1]);
+  }
+  AppendPositions(output, stopped_rows);
+}
+
+bool RequestHeader::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
+                             PartitionId partition) {
+  const uint64_t encoded_stage_index = reader.ReadVarint();
+  const uint64_t encoded_row_count = reader.ReadVarint();
+  if (encoded_stage_index >= graph.stage_count() || encoded_row_count > model::kMaxRowsPerStep ||
+      !graph.FindPartition(encoded_stage_index, partition)) {
+    return false;
+  }
+  stage_index = encoded_stage_index;
+  row_count = encoded_row_count;
+  work_budget = reader.ReadVarint() - 1;
+  thresholds.resize(graph.GetTask(stage_index, partition).layers.size());
+  for (float& threshold : thresholds) {
+    threshold = reader.ReadValue<float>();
+    if (!(std::abs(threshold) <= model::kMaxParameter)) return false;
+  }
+  slice_offsets = {0};
+  for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
+    const uint64_t size = reader.ReadVarint();
+    if (!reader.ok() || size > row_count - slice_offsets.back()) return false;
+    slice_offsets.push_back(slice_offsets.back() + size);
+  }
+  engine::ScratchArray<uint32_t> rows;
+  if (!ReadPositions(reader, row_count, rows)) return false;
+  stopped_rows.assign(rows.begin(), rows.end());
+  return !is_training() || slice_offsets.back() == row_count;
+}
+
+void RowTotals::AddTotals(const RowTotals& other) {
+  std::ranges::transform(visit_counts, other.visit_counts, visit_counts.begin(), std::plus());
+  std::ranges::transform(logit_sums, other.logit_sums, logit_sums.begin(), model::AddFixed);
+  std::ranges::transform(active_hidden_counts, other.active_hidden_counts,
+                         active_hidden_counts.begin(), std::plus());
+}
+
+void RowTotals::AppendTo(std::string& output) const {
+  AppendOptionalColumn(output, visit_counts);
+  AppendSums(output, logit_sums);
+  AppendOptionalColumn(output, active_hidden_counts);
+}
+
+bool RowTotals::ReadFrom(ByteReader& reader) {
+  return ReadOptionalColumn(reader, visit_counts) && ReadSums(reader, logit_sums) &&
+         ReadOptionalColumn(reader, active_hidden_counts);
+}
+
+void ReturnedList::AppendTo(std::string& output, const plan::StageGraph& graph,
+                            uint32_t row_count) const {
+  const plan::LayerRoute& route = graph.GetRoute(layer_index);
+  AppendVarint(output, layer_index);
+  list.AppendTo(output, graph.settings().layers[layer_index], row_count);
+  const bool has_destinations = destinations[0].size() != 0;
+  AppendValue<uint8_t>(output, has_destinations ? 1 : 0);
+  for (uint32_t word = 0; has_destinations && word < CountDestinationWords(route); ++word) {
+    AppendBits(output, destinations[word], GetWordWidth(route, word));
+  }
+  if (route.is_limited_by_router) AppendSums(output, logit_terms);
+}
+
+bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
+                            const plan::StageTask& task, uint32_t row_count) {
+  const uint64_t encoded_layer_index = reader.ReadVarint();
+  if (!std::ranges::binary_search(task.layers, encoded_layer_index)) return false;
+  layer_index = encoded_layer_index;
+  const plan::LayerRoute& route = graph.GetRoute(layer_index);
+  if (!route.is_returned() || !list.ReadFrom(reader, graph.settings(), layer_index, row_count)) {
+    return false;
+  }
+  const bool has_destinations = reader.ReadValue<uint8_t>() != 0;
+  for (uint32_t word = 0; has_destinations && word < CountDestinationWords(route); ++word) {
+    destinations[word].resize(list.neurons.size());
+    if (!ReadBits(reader, destinations[word], GetWordWidth(route, word))) return false;
+  }
+  if (!route.is_limited_by_router) return reader.ok();
+  logit_terms.resize(list.neurons.size());
+  return ReadSums(reader, logit_terms);
+}
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,87 @@
+// The requests and replies of a pass. payload_columns.h and activation_list.h define their parts.
+//
+//   forward request  = header [varint(layer + 1) list]* varint(0)
+//   header           = varint(stage) varint(row count) varint(work budget + 1, modulo 2^64)
+//                      float32(threshold)[each layer of the task] varint(slice count)
+//                      varint(row count)[each slice] positions(stopped rows)
+//   forward reply    = varint(work) [if within the budget: totals varint(count) returned[count]]
+//   totals           = optional column(visit count) optional column(zigzag(logit sum))
+//                      optional column(active hidden count)
+//   returned         = varint(layer) list uint8(has destinations) bits(destinations)[each word]
+//                      [if the router limits the layer: optional column(zigzag(logit term))]
+//
+//   backward request = uint8(is rejected)[each slice] float32(output error)[each row]
+//                      (errors positions(removed by max_active))[each returned layer of the task]
+//   backward reply   = varint(active count)[each layer of the task] errors[each hidden list]
+//
+// A backward payload names an activation by its position among the occurrences of the forward hop:
+// in a request among those that the partition returned for the layer, and in a reply among those of
+// the list that it received.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "dataflow/activation_list.h"
+#include "plan/stage_graph.h"
+
+namespace neurocut::dataflow {
+
+// Each ReadFrom returns false if its input is malformed or truncated.
+
+struct RequestHeader {
+  bool is_training() const { return slice_offsets.size() > 1; }
+
+  void AppendTo(std::string& output) const;
+  // Also fails unless `partition` is in the stage.
+  [[nodiscard]] bool ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
+                              PartitionId partition);
+
+  uint32_t stage_index = 0;
+  uint32_t row_count = 0;
+  uint64_t work_budget = UINT64_MAX;
+  std::vector<float> thresholds;  // One for each layer of the task.
+  // Slice s has the rows [slice_offsets[s], slice_offsets[s + 1]).
+  std::vector<uint32_t> slice_offsets = {0};
+  std::vector<uint32_t> stopped_rows;  // Over the work limit, or in a rejected slice. Ascending.
+};
+
+// One element for each row. In a reply, the logit sums and active counts leave out the layers that
+// the router limits.
+struct RowTotals {
+  explicit RowTotals(uint32_t row_count)
+      : visit_counts(row_count), logit_sums(row_count), active_hidden_counts(row_count) {}
+
+  void AddTotals(const RowTotals& other);
+  void AppendTo(std::string& output) const;
+  [[nodiscard]] bool ReadFrom(ByteReader& reader);
+
+  std::vector<uint64_t> visit_counts;
+  std::vector<model::Fixed> logit_sums;
+  std::vector<uint64_t> active_hidden_counts;
+};
+
+// Destination masks, rotated right by LayerRoute::destination_shift, as one array for each 32 bits.
+// Only the first CountDestinationWords arrays are used.
+using DestinationWords = std::array<engine::ScratchArray<uint32_t>, 2>;
+
+inline uint32_t CountDestinationWords(const plan::LayerRoute& route) {
+  return (route.destination_width + 31) / 32;
+}
+
+struct ReturnedList {
+  void AppendTo(std::string& output, const plan::StageGraph& graph, uint32_t row_count) const;
+  // Also fails unless the layer is a returned layer of `task`.
+  [[nodiscard]] bool ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
+                              const plan::StageTask& task, uint32_t row_count);
+
+  uint32_t layer_index = 0;
+  ActivationList list;
+  // These have one element for each activation.
+  DestinationWords destinations;                   // Empty if it goes to every reader.
+  engine::ScratchArray<model::Fixed> logit_terms;  // Empty unless the router limits the layer.
+};
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,323 @@
+#include "dataflow/stage_evaluator.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "dataflow/payload_columns.h"
+#include "dataflow/range_evaluator.h"
+
+namespace neurocut::dataflow {
+namespace {
+
+// Estimated costs for each occurrence of a received list; see engine::kSliceWork.
+constexpr int64_t kDecodingTime = 3;
+constexpr int64_t kTransposingTime = 3;
+constexpr int64_t kErrorEncodingTime = 3;
+
+enum class Phase {
+  kDecoding,
+  kTransposing,  // The lists are by neuron, and the kernel reads sources by row.
+  kForward,
+  kForwardComplete,
+  kAwaitingBackward,
+  kBackward,
+  kEncodingErrors,
+  kBackwardComplete,
+  kFinished,
+};
+
+struct ReceivedList {
+  uint32_t layer_index = 0;
+  ActivationList list;                              // Until it has been transposed.
+  engine::ScratchArray<uint32_t> source_positions;  // Then, of each occurrence.
+};
+
+}  // namespace
+
+struct StageEvaluator::State {
+  bool AreRangesComplete() const {
+    return std::ranges::all_of(ranges, &RangeEvaluator::is_complete);
+  }
+  uint64_t SumWork() const {
+    uint64_t work = 0;
+    for (const RangeEvaluator& range : ranges) work += range.work();
+    return work;
+  }
+
+  // Each of these does a part of its phase, lowers time_budget, and starts the next phase if the
+  // present one is complete.
+  bool DecodeList();
+  void TransposeList(size_t thread_count);
+  void ComputeForward(engine::Workspace& workspace);
+  void ComputeBackward(engine::Workspace& workspace);
+  void EncodeErrors();
+
+  void CreateRanges(size_t thread_count);
+  void EncodeForwardReply();
+  bool ReadBackwardRequest(ByteReader reader);
+  bool ReadLayerErrors(ByteReader& reader, size_t layer);
+
+  StageData stage;
+  Version version;
+  std::string request;
+  size_t request_offset = 0;  // Of the next list.
+
+  Phase phase = Phase::kDecoding;
+  int64_t time_budget = 0;  // What remains of the present slice.
+  std::vector<ReceivedList> lists;
+  size_t next_list = 0;
+  // By row: the source count while decoding, and the position of the next source while transposing.
+  std::vector<uint32_t> row_cursors = std::vector<uint32_t>(stage.header.row_count);
+  size_t source_count = 0;
+  std::vector<RangeEvaluator> ranges;
+  engine::GradientAccumulator* gradients = nullptr;
+  std::string reply;
+};
+
+bool StageEvaluator::State::DecodeList() {
+  ByteReader reader(std::string_view(request).substr(request_offset));
+  const uint64_t layer_code = reader.ReadVarint();
+  if (layer_code == 0) {
+    stage.sources.offsets.reserve(row_cursors.size() + 1);
+    for (uint32_t& cursor : row_cursors) {
+      const size_t offset = stage.sources.offsets.back();
+      stage.sources.offsets.push_back(offset + std::exchange(cursor, offset));
+    }
+    stage.sources.items.resize(source_count);
+    phase = Phase::kTransposing;
+    return reader.ok() && reader.empty();
+  }
+  const uint64_t layer_index = layer_code - 1;
+  ActivationList list;
+  if (!std::ranges::binary_search(stage.task.received_layers, layer_index) ||
+      !list.ReadFrom(reader, stage.graph.settings(), layer_index, stage.header.row_count)) {
+    return false;
+  }
+  request_offset = request.size() - reader.remaining().size();
+  list.VisitOccurrences([counts = row_cursors.data()](uint32_t row, size_t) { ++counts[row]; });
+  source_count += list.occurrences.size();
+  time_budget -= std::ssize(list.occurrences) * kDecodingTime;
+  lists.push_back({static_cast<uint32_t>(layer_index), std::move(list)});
+  return source_count <= UINT32_MAX;
+}
+
+void StageEvaluator::State::TransposeList(size_t thread_count) {
+  if (next_list == lists.size()) {
+    CreateRanges(thread_count);
+    phase = Phase::kForward;
+    return;
+  }
+  ReceivedList& received = lists[next_list++];
+  ActivationList list = std::move(received.list);
+  // Each occurrence is overwritten with its position after it has been read.
+  list.VisitOccurrences([cursors = row_cursors.data(), sources = stage.sources.items.data(),
+                         neurons = list.neurons.data(), value_bits = list.value_bits.data(),
+                         positions = list.occurrences.data()](uint32_t row, size_t index) mutable {
+    const uint32_t position = cursors[row]++;
+    sources[position] = {neurons[index], std::bit_cast<float>(value_bits[index])};
+    *positions++ = position;
+  });
+  time_budget -= std::ssize(list.occurrences) * kTransposingTime;
+  if (stage.header.is_training() && received.layer_index > 0) {
+    received.source_positions = std::move(list.occurrences);
+  }
+}
+
+void StageEvaluator::State::CreateRanges(size_t thread_count) {
+  stage.kernels.reserve(stage.task.layers.size());
+  for (size_t layer = 0; layer < stage.task.layers.size(); ++layer) {
+    stage.kernels.emplace_back(stage.partition, version, stage.task.layers[layer],
+                               stage.header.thresholds[layer], stage.header.is_training());
+  }
+  // Fewer rows take less time than waking a thread.
+  constexpr uint32_t kMinRowsPerRange = 4;
+  const size_t row_count = stage.header.row_count;
+  const size_t count =
+      std::min(thread_count, (row_count + kMinRowsPerRange - 1) / kMinRowsPerRange);
+  ranges.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    ranges.emplace_back(stage, row_count * index / count, row_count * (index + 1) / count);
+  }
+}
+
+void StageEvaluator::State::ComputeForward(engine::Workspace& workspace) {
+  workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t thread_index) {
+    ranges[index].ComputeForwardSlice(time_budget, workspace.GetScratch(thread_index));
+  });
+  time_budget = 0;
+  if (!AreRangesComplete() && SumWork() <= stage.header.work_budget) return;
+  EncodeForwardReply();
+  phase = Phase::kForwardComplete;
+}
+
+void StageEvaluator::State::EncodeForwardReply() {
+  AppendVarint(reply, SumWork());
+  if (SumWork() > stage.header.work_budget) return;
+  std::ranges::transform(stage.progress, stage.totals.visit_counts.begin(),
+                         &engine::RowProgress::visit_count);
+  stage.totals.AppendTo(reply);
+  uint64_t list_count = 0;
+  for (const RangeEvaluator& range : ranges) list_count += range.returned_list_count();
+  AppendVarint(reply, list_count);
+  for (const RangeEvaluator& range : ranges) reply += range.returned_lists();
+}
+
+bool StageEvaluator::State::ReadBackwardRequest(ByteReader reader) {
+  const std::vector<uint32_t>& offsets = stage.header.slice_offsets;
+  for (size_t slice = 0; slice + 1 < offsets.size(); ++slice) {
+    const bool is_rejected = reader.ReadValue<uint8_t>() != 0;
+    for (uint32_t row = offsets[slice]; row < offsets[slice + 1]; ++row) {
+      if (std::exchange(stage.progress[row].is_stopped, is_rejected) && !is_rejected) return false;
+    }
+  }
+  stage.output_errors.resize(stage.header.row_count);
+  for (float& error : stage.output_errors) {
+    error = reader.ReadValue<float>();
+    if (!(std::abs(error) <= 1)) return false;
+  }
+  if (stage.header.stage_index > 0) stage.source_error_sums.resize(source_count);
+  for (RangeEvaluator& range : ranges) range.StartBackward();
+  for (size_t layer = 0; layer < stage.task.layers.size(); ++layer) {
+    if (!stage.graph.GetRoute(stage.task.layers[layer]).is_returned()) continue;
+    if (!ReadLayerErrors(reader, layer)) return false;
+  }
+  return reader.ok() && reader.empty();
+}
+
+bool StageEvaluator::State::ReadLayerErrors(ByteReader& reader, size_t layer) {
+  size_t count = 0;
+  for (const RangeEvaluator& range : ranges) count += range.CountReturned(layer);
+  SparseErrors errors;
+  engine::ScratchArray<uint32_t> removed_positions;
+  if (!ReadSparseErrors(reader, count, errors) ||
+      !ReadPositions(reader, count, removed_positions)) {
+    return false;
+  }
+  // The positions count the occurrences of one range after another.
+  size_t error = 0;
+  size_t removed = 0;
+  size_t end = 0;
+  for (RangeEvaluator& range : ranges) {
+    const size_t begin = std::exchange(end, end + range.CountReturned(layer));
+    for (; error < errors.positions.size() && errors.positions[error] < end; ++error) {
+      range.SetReturnedError(layer, errors.positions[error] - begin, errors.sums[error]);
+    }
+    for (; removed < removed_positions.size() && removed_positions[removed] < end; ++removed) {
+      range.RemoveReturned(layer, removed_positions[removed] - begin);
+    }
+  }
+  return true;
+}
+
+void StageEvaluator::State::ComputeBackward(engine::Workspace& workspace) {
+  const std::span<engine::GradientTable> tables = gradients->AcquireTables(ranges.size());
+  workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t) {
+    ranges[index].ComputeBackwardSlice(time_budget, tables[index]);
+  });
+  if (!AreRangesComplete()) {
+    time_budget = 0;
+    return;
+  }
+  // The last slice of the ranges took half of the budget on average.
+  time_budget /= 2;
+  for (size_t layer = 0; layer < stage.task.layers.size(); ++layer) {
+    uint64_t count = 0;
+    for (const RangeEvaluator& range : ranges) count += range.CountActive(layer);
+    AppendVarint(reply, count);
+  }
+  next_list = 0;
+  phase = Phase::kEncodingErrors;
+}
+
+void StageEvaluator::State::EncodeErrors() {
+  if (next_list == lists.size()) {
+    phase = Phase::kBackwardComplete;
+    return;
+  }
+  const ReceivedList& received = lists[next_list++];
+  if (received.layer_index == 0) return;
+  engine::ScratchArray<model::Fixed> sums(received.source_positions.size());
+  std::ranges::transform(received.source_positions, sums.begin(),
+                         [&](uint32_t position) { return stage.source_error_sums[position]; });
+  AppendSparseErrors(reply, sums);
+  time_budget -= std::ssize(sums) * kErrorEncodingTime;
+}
+
+StatusOr<StageEvaluator> StageEvaluator::Create(const plan::StageGraph& graph,
+                                                const engine::Partition& partition, Version version,
+                                                std::string request) {
+  ByteReader reader(request);
+  RequestHeader header;
+  if (!header.ReadFrom(reader, graph, partition.id())) {
+    return MakeError(StatusCode::kDataLoss,
+                     "a forward request to partition {} has a malformed header",
+                     partition.id().value());
+  }
+  const size_t offset = request.size() - reader.remaining().size();
+  return StageEvaluator(std::unique_ptr<State>(
+      new State{.stage = {.graph = graph, .partition = partition, .header = std::move(header)},
+                .version = version,
+                .request = std::move(request),
+                .request_offset = offset}));
+}
+
+StageEvaluator::StageEvaluator(std::unique_ptr<State> state) : state_(std::move(state)) {}
+StageEvaluator::StageEvaluator(StageEvaluator&&) noexcept = default;
+StageEvaluator& StageEvaluator::operator=(StageEvaluator&&) noexcept = default;
+StageEvaluator::~StageEvaluator() = default;
+
+uint32_t StageEvaluator::row_count() const { return state_->stage.header.row_count; }
+
+uint32_t StageEvaluator::stage_index() const { return state_->stage.header.stage_index; }
+
+StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
+  State& state = *state_;
+  NEUROCUT_CHECK(state.phase != Phase::kAwaitingBackward && state.phase != Phase::kFinished);
+  state.time_budget = engine::kSliceWork;
+  while (state.phase == Phase::kDecoding && state.time_budget > 0) {
+    if (state.DecodeList()) continue;
+    state.phase = Phase::kFinished;
+    return MakeError(StatusCode::kDataLoss,
+                     "a forward request to partition {} in stage {} has a malformed list",
+                     state.stage.partition.id().value(), stage_index());
+  }
+  while (state.phase == Phase::kTransposing && state.time_budget > 0) {
+    state.TransposeList(workspace.threads().thread_count());
+  }
+  if (state.phase == Phase::kForward) state.ComputeForward(workspace);
+  if (state.phase == Phase::kBackward) state.ComputeBackward(workspace);
+  while (state.phase == Phase::kEncodingErrors && state.time_budget > 0) state.EncodeErrors();
+  return state.phase == Phase::kForwardComplete || state.phase == Phase::kBackwardComplete;
+}
+
+std::string StageEvaluator::TakeReply() {
+  State& state = *state_;
+  NEUROCUT_CHECK(state.phase == Phase::kForwardComplete || state.phase == Phase::kBackwardComplete);
+  const bool has_backward_hop = state.phase == Phase::kForwardComplete &&
+                                state.stage.header.is_training() &&
+                                state.SumWork() <= state.stage.header.work_budget;
+  state.phase = has_backward_hop ? Phase::kAwaitingBackward : Phase::kFinished;
+  return std::exchange(state.reply, {});
+}
+
+Status StageEvaluator::StartBackward(std::string_view request,
+                                     engine::GradientAccumulator& gradients) {
+  State& state = *state_;
+  const uint32_t partition = state.stage.partition.id().value();
+  if (state.phase != Phase::kAwaitingBackward) {
+    return MakeError(StatusCode::kDataLoss, "partition {} expects no backward request in stage {}",
+                     partition, stage_index());
+  }
+  if (!state.ReadBackwardRequest(ByteReader(request))) {
+    state.phase = Phase::kFinished;
+    return MakeError(StatusCode::kDataLoss,
+                     "a backward request to partition {} in stage {} is malformed", partition,
+                     stage_index());
+  }
+  state.gradients = &gradients;
+  state.phase = Phase::kBackward;
+  return OkStatus();
+}
+
+}  // namespace neurocut::dataflow
