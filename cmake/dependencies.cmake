@@ -18,6 +18,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 find_library(CSV_LIBRARY csv REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
 find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
+find_library(UNISTRING_LIBRARY unistring REQUIRED)
 
 if(NEUROCUT_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -7,6 +7,8 @@
 #include <limits>
 #include <optional>
 
+#include "model/unicode.h"
+
 namespace neurocut::model {
 namespace {
 
@@ -98,6 +100,9 @@ bool IsMissingValue(std::string_view text) {
 }
 
 StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer) {
+  if (std::ranges::any_of(text, [](unsigned char byte) { return byte >= 0x80; })) {
+    return buffer = NormalizeUnicode(text);  // The other rules match ASCII text only.
+  }
   if (!text.empty() && text.front() >= '-' && text.front() <= '9') {
     const std::optional<FloatText> parts = SplitFloatText(text);
     return parts ? CanonicalizeFloat(text, *parts, buffer) : text;

@@ -2,6 +2,7 @@
 // Trained weights depend on every rule here (docs/model.md), so a change needs a new model setting.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -18,21 +19,30 @@ bool IsMissingValue(std::string_view text);
 inline bool IsTriviallyCanonical(std::string_view text) {
   if (text.empty()) return false;
   const size_t size = text.size();
+  uint32_t common_bits = ~0U;
+  uint32_t any_bits = 0;
+  const auto add_word = [&](const char* bytes) {
+    uint32_t word = 0;
+    std::memcpy(&word, bytes, sizeof(word));
+    common_bits &= word;
+    any_bits |= word;
+  };
+  if (size < 4) {
+    add_word(std::array{text[0], text[size / 2], text[size - 1], text[0]}.data());
+  } else {
+    add_word(&text.front());
+    add_word(&text[size - 4]);
+    for (size_t offset = 4; offset + 4 < size; offset += 4) add_word(&text[offset]);
+  }
+  constexpr uint32_t kNonAsciiBits = 0x80808080;
+  if ((any_bits & kNonAsciiBits) != 0) return false;
   if (const char first = text.front(); first > '9') {
     return size > 5 || (first != 'N' && first != 'n' && first != 'T' && first != 'F' &&
                         first != '<' && first != '\\');
   }
   // This bit is set in every digit, and clear in the '.', '+' or '-' that a float has.
   constexpr uint32_t kDigitBits = 0x10101010;
-  if (size < 4) return (text[0] & text[size / 2] & text[size - 1] & 0x10) != 0;
-  const auto load_word = [&](size_t offset) {
-    uint32_t word = 0;
-    std::memcpy(&word, &text[offset], sizeof(word));
-    return word;
-  };
-  uint32_t bits = kDigitBits & load_word(0) & load_word(size - 4);
-  for (size_t offset = 4; offset + 4 < size; offset += 4) bits &= load_word(offset);
-  return bits == kDigitBits;
+  return (common_bits & kDigitBits) == kDigitBits;
 }
 
 // Returns the canonical form, which is empty for a missing value and may refer to either argument.

@@ -26,6 +26,11 @@ TEST(CategoriesTest, SpellingsOfOneValueAreEqual) {
       {"0.00001", "1e-05", "1.000000000000000082e-05"},
       {"123456789010", "1.2345678901E11", "1.234567890100000000e+11"},
       {"9007199254740991", "9007199254740991.0"},
+      {"\u00e9", "e\u0301"},
+      {"Z\u00fcrich", "Zu\u0308rich"},
+      {"12 rue de l'\u00c9glise, Paris", "12 rue de l'E\u0301glise, Paris"},
+      {"Vi\u1ec7t", "Vie\u0323\u0302t", "Vie\u0302\u0323t"},
+      {"\ud55c", "\u1112\u1161\u11ab"},
       {"true", "True", "TRUE"},
       {"false", "False", "FALSE"},
       {"", "None", "nan", "NaN", "<NA>", "NaT", "null", "NULL", "\\N"}};
@@ -52,6 +57,9 @@ TEST(CategoriesTest, OtherTextIsUnchanged) {
                            "Nan",
                            "Bob",
                            "é",
+                           "x\u00b2",
+                           "\xff\x01",
+                           "e\xcc\x81\xfe",
                            "1e+999",
                            "18446744073709551616001",
                            "1234567890.1609459201"}) {

@@ -2,6 +2,7 @@
 
 import json
 import random
+import unicodedata
 from pathlib import Path
 
 import numpy as np
@@ -52,11 +53,12 @@ def generate_table(seed):
 
 
 def write_files(frame, directory):
-    paths = [directory / name for name in ("default.csv", "nan.csv", "rows.jsonl")]
+    paths = [directory / name for name in ("default.csv", "nan.csv", "rows.jsonl", "nfd.csv")]
     frame.to_csv(paths[0], index=False)
     frame.astype(str).to_csv(paths[1], index=False)
     # to_json widens float32 and then prints 10 decimals, which turns 0.1 into 0.1000000015.
     frame.to_json(paths[2], orient="records", lines=True, double_precision=6)
+    paths[3].write_text(unicodedata.normalize("NFD", paths[0].read_text()))
     return paths
 
 
@@ -143,5 +145,5 @@ def test_id_with_lost_digits_is_an_error(start_table_cluster, tmp_path):
 
 def test_first_defaults_version_keeps_spellings_distinct(start_table_cluster):
     client = Client(start_table_cluster("defaults_version = 1\n" + MODEL).list_urls())
-    values = ["1002", "1002.0", "True", "true", "nan", None, 0.1, np.float32(0.1)]
+    values = ["1002", "1002.0", "True", "true", "nan", None, 0.1, np.float32(0.1), "é", "e\u0301"]
     assert len(set(client.score_rows([{"shop": value} for value in values]).logits)) == len(values)
