@@ -9,7 +9,8 @@ would have made every stored data directory refuse to open.
 | Write each new key into the copy | Needs TOML editing inside the user's tables, or loses the comments, and each later setting repeats the work |
 | Put a version into the cluster file | Histories and exports do not contain that file |
 | Try old and new defaults until the fingerprint matches | A node with an empty disk has no fingerprint to match |
-| One top-level key, `defaults_version`, prepended to the copy | Chosen. A top-level key is valid before any TOML text, and travels wherever the text does |
+| One top-level key, `defaults_version`, prepended to the copy | Built first. A `[features]` table added at the top of an imported `model.toml` then contained the key, and the file was refused |
+| A table, `[defaults]`, appended to the copy | Chosen. It is valid beside any other table, keeps the user's line numbers, and travels wherever the text does |
 
 The key is no part of the fingerprint; the settings that it selects are. A new setting enters the fingerprint only when
 it differs from version 1's behaviour, so old fingerprints stay.

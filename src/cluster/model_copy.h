@@ -13,7 +13,7 @@
 namespace neurocut::cluster {
 
 // Writes the copy into `directory` and returns its name. `network` is LoadNetwork(model). The
-// copy states its defaults_version, so later releases read the same settings from it.
+// copy states its defaults.version, so later releases read the same settings from it.
 //
 // A network directory is rewritten with one part for each partition, by the assignment that it has
 // for `partition_count`. If it has none, this runs the partitioner on all cores and says so on

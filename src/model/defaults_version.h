@@ -1,4 +1,5 @@
-// The key `defaults_version` of a model file, which selects the default of every absent key.
+// The key `defaults.version` of a model file, which selects the default of every absent key. It
+// has its own table, because a top-level key would join any table that a user writes above it.
 //
 // A stored model must keep its settings when a default changes. To change one:
 //   1. If kLatestDefaultsVersion has been released, increment it.
@@ -24,7 +25,7 @@ inline constexpr uint32_t kLatestDefaultsVersion = 2;
 // Returns `implied_version` if the key is absent. Errors are reported by reader.Finish().
 uint32_t ReadDefaultsVersion(TomlReader& reader, uint32_t implied_version);
 
-// Returns `toml_text` with `defaults_version = version` as its first line, unless it has the key.
+// Returns `toml_text` with a [defaults] table for `version` appended, unless it has the key.
 StatusOr<std::string> PinDefaultsVersion(std::string_view toml_text, uint32_t version);
 
 }  // namespace neurocut::model

@@ -103,7 +103,7 @@ StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path
 }
 
 StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(const std::filesystem::path& path) {
-  // The size limit applied to the original, and the copy may be one line longer.
+  // The size limit applied to the original, and the copy may also have [defaults].
   return LoadFileOrDirectory(path, ParameterAccess::kSlicesOnly, kFirstDefaultsVersion, SIZE_MAX);
 }
 

@@ -22,11 +22,20 @@ TEST(DefaultsVersionTest, PinnedVersionOverridesTheImpliedVersion) {
   }
 }
 
+TEST(DefaultsVersionTest, TableMayBeAddedAboveOrBelowAPinnedText) {
+  const std::string text = PinDefaultsVersion("[network]\nneurons = 1000 # comment", 2).value();
+  const std::string table = "[features]\nnumeric = ['a']\n";
+  EXPECT_EQ(ParseVersion(table + text, 1), 2);
+  EXPECT_EQ(ParseVersion(text + table, 1), 2);
+  EXPECT_THAT(GetMessage(ParseGeneratedNetwork("network.neurons = 1000\n[defaults]").status()),
+              testing::HasSubstr("defaults.version is missing"));
+}
+
 TEST(DefaultsVersionTest, FutureVersionIsRefused) {
   const std::string text =
       PinDefaultsVersion("network.neurons = 1000", kLatestDefaultsVersion + 1).value();
   EXPECT_THAT(GetMessage(ParseGeneratedNetwork(text).status()),
-              testing::HasSubstr("defaults_version"));
+              testing::HasSubstr("defaults.version"));
 }
 
 TEST(DefaultsVersionTest, NetworkDirectoryImpliesTheFirstVersionAndStoresItsOwn) {

@@ -59,7 +59,7 @@ def test_partial_rows_do_not_push_complete_rows_over_the_work_limit(start_cluste
 
 
 def test_collapsed_model_adopts_weighted_regulation_and_recovers(start_cluster, tmp_path):
-    (tmp_path / "model.toml").write_text("defaults_version = 1\n" + MODEL)
+    (tmp_path / "model.toml").write_text("defaults.version = 1\n" + MODEL)
     cluster = start_cluster(model=tmp_path / "model.toml", servers=1)
     train_partial_rows(cluster.get_gateway(), "old-file")
     collapsed_state = cluster.get_gateway().get_model_state()

@@ -191,7 +191,7 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
 
 std::string FormatModelFile(const ModelFile& model) {
   const ModelSettings& settings = model.settings;
-  std::string text = fmt::format("defaults_version = {}\n\n", settings.defaults_version);
+  std::string text = fmt::format("[defaults]\nversion = {}\n\n", settings.defaults_version);
   if (settings.features) {
     text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\ncanonical_categories = {}\n\n",
                         FormatArray(settings.features->categorical, QuoteTomlString),

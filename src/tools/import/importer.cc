@@ -127,7 +127,7 @@ class Importer {
     // Parsing gives the training settings their defaults.
     ASSIGN_OR_RETURN(
         model::ModelFile model,
-        model::ParseModelFile(fmt::format("defaults_version = {}\nnetwork.layer_sizes = [{}]",
+        model::ParseModelFile(fmt::format("defaults.version = {}\nnetwork.layer_sizes = [{}]",
                                           model::kLatestDefaultsVersion, fmt::join(sizes, ","))));
     model.settings.activation_cap = options_.activation_cap;
     model.settings.initial_output_bias.value = options_.output_bias;
