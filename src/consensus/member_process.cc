@@ -30,20 +30,21 @@ constexpr Duration kHeartbeatInterval = 20ms;
 constexpr int kNiceValue = -10;
 constexpr int kExecFailureCode = 127;
 
-std::string FormatUrl(const EtcdOptions& options, std::string host, int port) {
-  return fmt::format("{}://{}", options.tls ? "https" : "http",
+std::string FormatUrl(bool has_tls, std::string host, int port) {
+  return fmt::format("{}://{}", has_tls ? "https" : "http",
                      transport::Address{std::move(host), static_cast<uint16_t>(port)}.ToString());
 }
 
 std::vector<std::string> BuildArguments(const EtcdOptions& options, const MemberLaunch& launch) {
   const transport::Address& address = options.addresses[launch.controller_index];
   const std::string name = GetMemberName(launch.controller_index);
+  const bool has_tls = options.tls.has_value();
   const std::string peer_url = GetPeerUrl(options, launch.controller_index);
   std::vector<std::string> arguments = {
       options.etcd_binary, "--name=" + name, "--data-dir=" + launch.directory.string(),
-      "--listen-client-urls=" + FormatUrl(options, options.listen_host, address.port),
-      "--listen-peer-urls=" + FormatUrl(options, options.listen_host, address.port + 1),
-      "--advertise-client-urls=" + FormatUrl(options, address.host, address.port),
+      "--listen-client-urls=" + FormatUrl(has_tls, options.listen_host, address.port),
+      "--listen-peer-urls=" + FormatUrl(/*has_tls=*/true, options.listen_host, address.port + 1),
+      "--advertise-client-urls=" + FormatUrl(has_tls, address.host, address.port),
       "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=" + name + "=" + peer_url,
       "--initial-cluster-state=existing",
       fmt::format("--heartbeat-interval={}", kHeartbeatInterval / 1ms),
@@ -64,6 +65,9 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, const Member
     arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
   } else {
     arguments.push_back(fmt::format("--host-whitelist={}", kEtcdHostField));
+    // The peer port checks no Host. Browsers refuse its self-signed certificate, and peers accept
+    // it.
+    arguments.emplace_back("--peer-auto-tls=true");
   }
   return arguments;
 }
@@ -171,7 +175,7 @@ StatusOr<fs::path> FindEtcdBinary(const fs::path& configured_path) {
 
 std::string GetPeerUrl(const EtcdOptions& options, uint32_t controller_index) {
   const transport::Address& address = options.addresses[controller_index];
-  return FormatUrl(options, address.host, address.port + 1);
+  return FormatUrl(/*has_tls=*/true, address.host, address.port + 1);
 }
 
 StatusOr<std::unique_ptr<MemberProcess>> MemberProcess::Start(const EtcdOptions& options,

@@ -192,6 +192,18 @@ def test_etcd_without_tls_refuses_posts_from_web_pages(start_cluster):
     assert put_key({"Host": "neurocut%controller"}) == 200
 
 
+def test_etcd_peer_port_without_credentials_is_closed_to_web_pages(start_cluster):
+    node = start_cluster(servers=1).list_node_configs("controller")[0]
+    address = node["host"], node["etcd_port"] + 1
+    with pytest.raises((ConnectionError, http.client.BadStatusLine)):
+        fetch_status_code(address, "GET", "/members", None, {"Host": "example.com"})
+    with (
+        socket.create_connection(address, timeout=TIMEOUT_SECONDS) as connection,
+        pytest.raises(ssl.SSLCertVerificationError),
+    ):
+        ssl.create_default_context().wrap_socket(connection, server_hostname="example.com")
+
+
 def test_browser_certificate_is_valid_only_for_the_gateways(create_deployment, tmp_path):
     deployment = create_deployment()
     old_host = deployment.list_node_configs("gateway")[0]["host"]
