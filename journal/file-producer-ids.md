@@ -56,7 +56,14 @@ equal, and a new row could be reported as applied.
 `--shuffle` first permuted the rows before they were hashed, so an appended row changed every hash. Now only the rows
 of one producer are permuted, when they are sent, and a bit of the metadata tells a later run to do the same.
 
-The first id is still queried, so its files stay applied. It has no metadata, so a longer file does not find it.
+The first id is still queried, so its files stay applied. It has no metadata, so a longer file finds it only by
+querying the hash of each prefix. One connection gets about 18,000 answers a second, so that search is limited to the last
+100,000 prefixes, and to models that the first release can have created.
+
+A sliding window is still learned twice where it overlaps, with a note. Finding the overlap needs a second key for each file.
+The row with the lowest hash in an overlap is a suffix minimum of the old file and a prefix minimum of the new one, so about
+ln(rows) keys and queries would do. It was not built: each key would be a producer without rows, which the protocol lacks, and
+one file a minute would reach the producer limit in about four years.
 
 ## Retries
 

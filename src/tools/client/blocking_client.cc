@@ -156,7 +156,7 @@ BlockingClient::BlockingClient(std::vector<Endpoint> endpoints, RetryPolicy poli
 BlockingClient::~BlockingClient() = default;
 
 StatusOr<std::string> BlockingClient::Get(std::string_view path) {
-  state_->Enqueue(path, std::nullopt);
+  EnqueueGet(path);
   return AwaitResponse();
 }
 
@@ -164,6 +164,8 @@ StatusOr<std::string> BlockingClient::Post(std::string_view path, std::string_vi
   EnqueuePost(path, std::string(json_body));
   return AwaitResponse();
 }
+
+void BlockingClient::EnqueueGet(std::string_view path) { state_->Enqueue(path, std::nullopt); }
 
 void BlockingClient::EnqueuePost(std::string_view path, std::string json_body) {
   state_->Enqueue(path, std::move(json_body));

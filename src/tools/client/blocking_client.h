@@ -37,8 +37,9 @@ class BlockingClient {
   StatusOr<std::string> Get(std::string_view path);
   StatusOr<std::string> Post(std::string_view path, std::string_view json_body);
 
-  // Pipelining. EnqueuePost queues a request until the next call of AwaitResponse, which returns
-  // the outcome of the oldest outstanding request.
+  // Pipelining. These queue a request until the next call of AwaitResponse, which returns the
+  // outcome of the oldest outstanding request.
+  void EnqueueGet(std::string_view path);
   void EnqueuePost(std::string_view path, std::string json_body);
   StatusOr<std::string> AwaitResponse();
   // Whether AwaitResponse has a successful response to return without waiting.

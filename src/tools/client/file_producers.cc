@@ -13,9 +13,29 @@ namespace neurocut::tools {
 namespace {
 
 constexpr uint64_t kShuffledBit = uint64_t{1} << 63;
+constexpr size_t kMaxPipelinedQueries = 256;
 
 std::string FormatHex(uint64_t high, uint64_t low) {
   return fmt::format("{:016x}{:016x}", high, low);
+}
+
+std::string FormatProducerPath(const std::string& producer_id) {
+  std::string path = "/v1/producers/";
+  for (const unsigned char byte : producer_id) {
+    path += std::isalnum(byte) != 0 ? std::string(1, byte) : fmt::format("%{:02X}", byte);
+  }
+  return path;
+}
+
+StatusOr<ProducerDescription> ParseProducer(const StatusOr<std::string>& response) {
+  return ConvertResponse(response, [](const nlohmann::json& json) {
+    ProducerDescription producer{.version = json.at("version"),
+                                 .metadata = json.value("metadata", "")};
+    for (const nlohmann::json& range : json.at("ranges")) {
+      producer.ranges.push_back({range.at("first"), range.at("last")});
+    }
+    return producer;
+  });
 }
 
 }  // namespace
@@ -28,22 +48,28 @@ bool ProducerDescription::HasApplied(Range sequences) const {
 
 StatusOr<ProducerDescription> FetchProducer(BlockingClient& client,
                                             const std::string& producer_id) {
-  std::string path = "/v1/producers/";
-  for (const unsigned char byte : producer_id) {
-    path += std::isalnum(byte) != 0 ? std::string(1, byte) : fmt::format("%{:02X}", byte);
-  }
-  return ConvertResponse(client.Get(path), [](const nlohmann::json& json) {
-    ProducerDescription producer{.version = json.at("version"),
-                                 .metadata = json.value("metadata", "")};
-    for (const nlohmann::json& range : json.at("ranges")) {
-      producer.ranges.push_back({range.at("first"), range.at("last")});
-    }
-    return producer;
-  });
+  return ParseProducer(client.Get(FormatProducerPath(producer_id)));
 }
 
-std::string FormatWholeFileId(const RowSpool& spool) {
-  return "file-" + FormatHex(spool.text_hash().high, spool.text_hash().low);
+StatusOr<std::optional<WholeFileProducer>> FindWholeFileProducer(BlockingClient& client,
+                                                                 RowSpool& spool,
+                                                                 uint64_t max_appended_row_count) {
+  std::optional<WholeFileProducer> found;
+  uint64_t row_count = spool.row_count();
+  const uint64_t end_row_count = row_count - std::min(row_count, max_appended_row_count + 1);
+  while (!found && row_count > end_row_count) {
+    std::vector<WholeFileProducer> candidates;
+    for (; row_count > end_row_count && candidates.size() < kMaxPipelinedQueries; --row_count) {
+      ASSIGN_OR_RETURN(const Hash128 hash, spool.ReadTextHash(row_count));
+      candidates.push_back({"file-" + FormatHex(hash.high, hash.low), row_count});
+      client.EnqueueGet(FormatProducerPath(candidates.back().id));
+    }
+    for (const WholeFileProducer& candidate : candidates) {
+      ASSIGN_OR_RETURN(const ProducerDescription producer, ParseProducer(client.AwaitResponse()));
+      if (!found && !producer.ranges.empty() && producer.metadata.empty()) found = candidate;
+    }
+  }
+  return found;
 }
 
 StatusOr<std::string> ComputePartId(RowSpool& spool, uint64_t first_row_index, int probe_index) {

@@ -31,8 +31,17 @@ struct ProducerDescription {
 
 StatusOr<ProducerDescription> FetchProducer(BlockingClient& client, const std::string& producer_id);
 
-// The default id before parts existed. Its producer has all rows and no metadata.
-std::string FormatWholeFileId(const RowSpool& spool);
+// Before parts existed, a file had one producer without metadata, whose id hashed all its rows.
+struct WholeFileProducer {
+  std::string id;
+  uint64_t row_count = 0;
+};
+
+// Returns that of the longest prefix of `spool` that has one. It sends one query for each prefix,
+// so it tries only those that lack at most `max_appended_row_count` rows.
+StatusOr<std::optional<WholeFileProducer>> FindWholeFileProducer(BlockingClient& client,
+                                                                 RowSpool& spool,
+                                                                 uint64_t max_appended_row_count);
 
 // Different files can start alike, so a part has a series of candidate ids, and takes the first
 // that is unused or its own. The id of `probe_index` also depends on the part's first

@@ -51,19 +51,19 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader, size_t categorical
     const RowHeader header = {row.json.size(), row.line_number, row.label};
     prefix.byte_count += sizeof(header) + row.json.size();
     prefix.hash = ExtendPrefixHash(prefix.hash, reader.table_row(), categorical_count);
+    XXH3_128bits_update(&hash_state, row.json.data(), row.json.size());
+    XXH3_128bits_update(&hash_state, row.label ? "1" : "0", 1);
+    const XXH128_hash_t text_hash = XXH3_128bits_digest(&hash_state);
+    prefix.text_hash = {text_hash.high64, text_hash.low64};
     if (std::fwrite(&prefix, sizeof(prefix), 1, spool.prefix_file_.get()) != 1 ||
         std::fwrite(&header, sizeof(header), 1, file) != 1 ||
         std::fwrite(row.json.data(), row.json.size(), 1, file) != 1) {
       return MakeFileError();
     }
-    XXH3_128bits_update(&hash_state, row.json.data(), row.json.size());
-    XXH3_128bits_update(&hash_state, row.label ? "1" : "0", 1);
     ++spool.row_count_;
     spool.positive_count_ += row.label ? 1 : 0;
   }
   RETURN_IF_ERROR(spool.SeekToRow(0));
-  const XXH128_hash_t hash = XXH3_128bits_digest(&hash_state);
-  spool.text_hash_ = {hash.high64, hash.low64};
   return spool;
 }
 
@@ -82,6 +82,11 @@ StatusOr<RowSpool::Prefix> RowSpool::ReadPrefix(uint64_t row_count) {
 StatusOr<Hash128> RowSpool::ReadPrefixHash(uint64_t row_count) {
   ASSIGN_OR_RETURN(const Prefix prefix, ReadPrefix(row_count));
   return prefix.hash;
+}
+
+StatusOr<Hash128> RowSpool::ReadTextHash(uint64_t row_count) {
+  ASSIGN_OR_RETURN(const Prefix prefix, ReadPrefix(row_count));
+  return prefix.text_hash;
 }
 
 Status RowSpool::SeekToRow(uint64_t row_index) {

@@ -20,11 +20,11 @@ class RowSpool {
 
   uint64_t row_count() const { return row_count_; }
   uint64_t positive_count() const { return positive_count_; }
-  // Of the labels and the JSON text of all rows.
-  Hash128 text_hash() const { return text_hash_; }
 
   // Of the first `row_count` rows; see row_identity.h.
   StatusOr<Hash128> ReadPrefixHash(uint64_t row_count);
+  // Of the labels and the JSON text of the first `row_count` rows.
+  StatusOr<Hash128> ReadTextHash(uint64_t row_count);
   // Fastest for consecutive indices.
   Status ReadRow(uint64_t row_index, RequestRow& row);
 
@@ -35,6 +35,7 @@ class RowSpool {
   struct Prefix {
     uint64_t byte_count = 0;  // In row_file_.
     Hash128 hash;
+    Hash128 text_hash;
   };
 
   RowSpool() = default;
@@ -46,7 +47,6 @@ class RowSpool {
   uint64_t next_row_index_ = 0;                         // At the position of row_file_.
   uint64_t row_count_ = 0;
   uint64_t positive_count_ = 0;
-  Hash128 text_hash_;
 };
 
 }  // namespace neurocut::tools

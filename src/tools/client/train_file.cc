@@ -6,6 +6,7 @@
 
 #include "api/http/json_text.h"
 #include "model/rows.h"
+#include "model/toml_reader.h"
 #include "tools/client/file_producers.h"
 #include "tools/client/json_response.h"
 #include "tools/client/row_spool.h"
@@ -19,6 +20,8 @@ constexpr uint32_t kDefaultBatchRows = 100;
 constexpr uint64_t kMaxDefaultRowsInFlight = 20'000;
 // From the probe whose key has all rows on, only another program can have taken the id.
 constexpr int kMaxProbeCount = 48;
+// For FindWholeFileProducer, which then takes a few seconds at most.
+constexpr uint64_t kMaxAppendedRowCount = 100'000;
 
 // The sequences of a part record its batch size, so that a later run can cut the file at the same
 // rows. They start at 0 for the default size, and at batch_rows * 2^32 for any other.
@@ -48,14 +51,12 @@ class Trainer {
     summary_.positive_count = spool_.positive_count();
   }
 
-  StatusOr<TrainSummary> Run() {
-    RETURN_IF_ERROR(SelectProducer(options_.producer_id.value_or(FormatWholeFileId(spool_))));
-    if (!producer_.ranges.empty() && producer_.metadata.empty()) {
-      SetPart({.end_row_index = summary_.row_count});
+  StatusOr<TrainSummary> Run(bool may_have_whole_file_producers) {
+    if (options_.producer_id) {
+      RETURN_IF_ERROR(OpenNamedProducer());
       RETURN_IF_ERROR(SendPart());
-    } else if (options_.producer_id) {
-      RETURN_IF_ERROR(OpenWholeFile());
-      RETURN_IF_ERROR(SendPart());
+    } else {
+      RETURN_IF_ERROR(CompleteWholeFileProducer(may_have_whole_file_producers));
     }
     while (next_row_index_ < summary_.row_count) {
       RETURN_IF_ERROR(OpenNextPart());
@@ -72,7 +73,34 @@ class Trainer {
     return OkStatus();
   }
 
-  Status OpenWholeFile() {
+  Status CompleteWholeFileProducer(bool searches_prefixes) {
+    ASSIGN_OR_RETURN(std::string first_part_id, ComputePartId(spool_, 0, 0));
+    RETURN_IF_ERROR(SelectProducer(std::move(first_part_id)));
+    // The run that created a first part has already searched.
+    const uint64_t max_appended_row_count =
+        searches_prefixes && producer_.ranges.empty() ? kMaxAppendedRowCount : 0;
+    ASSIGN_OR_RETURN(const auto found,
+                     FindWholeFileProducer(client_, spool_, max_appended_row_count));
+    if (found) {
+      RETURN_IF_ERROR(SelectProducer(found->id));
+      SetPart({.end_row_index = found->row_count});
+      return SendPart();
+    }
+    if (max_appended_row_count > 0 && summary_.row_count > max_appended_row_count + 1) {
+      options_.on_note(
+          fmt::format("Warning: if the first release trained this file, and more than {} rows were "
+                      "appended since, its older rows are learned again",
+                      max_appended_row_count));
+    }
+    return OkStatus();
+  }
+
+  Status OpenNamedProducer() {
+    RETURN_IF_ERROR(SelectProducer(*options_.producer_id));
+    if (!producer_.ranges.empty() && producer_.metadata.empty()) {
+      SetPart({.end_row_index = summary_.row_count});
+      return OkStatus();
+    }
     ASSIGN_OR_RETURN(const bool is_match, OpenPart());
     if (!is_match) {
       return MakeError(
@@ -92,19 +120,34 @@ class Trainer {
     for (int probe_index = 0; probe_index < kMaxProbeCount; ++probe_index) {
       ASSIGN_OR_RETURN(std::string producer_id, ComputePartId(spool_, part_begin_, probe_index));
       RETURN_IF_ERROR(SelectProducer(std::move(producer_id)));
-      if (probe_index > 0 && producer_.ranges.empty()) {
-        options_.on_note(fmt::format(
-            "Warning: an earlier file matches this one at least up to row {}, but differs later or "
-            "is longer. Rows {} to {} are applied as new, even if both files have them.",
-            std::min(part_begin_ + (uint64_t{1} << (probe_index - 1)), summary_.row_count),
-            part_begin_ + 1, summary_.row_count));
-      }
+      if (producer_.ranges.empty()) ReportNewPart(probe_index);
       ASSIGN_OR_RETURN(const bool is_match, OpenPart());
       if (is_match) return OkStatus();
     }
     return MakeError(StatusCode::kAlreadyExists,
                      "all {} candidate producer ids of this file are in use; give a --producer-id",
                      kMaxProbeCount);
+  }
+
+  // The cluster keeps no rows, so these cases cannot be told apart from a new or an appended file.
+  void ReportNewPart(int probe_index) const {
+    if (part_begin_ > 0) {
+      options_.on_note(
+          fmt::format("Rows 1 to {} equal an earlier file, and are learned only once; if they are "
+                      "new events, train them as a separate file with its own --producer-id",
+                      part_begin_));
+    }
+    if (probe_index > 0) {
+      options_.on_note(fmt::format(
+          "Warning: an earlier file matches this one at least up to row {}, but differs later or "
+          "is longer. Rows {} to {} are applied as new, even if both files have them.",
+          std::min(part_begin_ + (uint64_t{1} << (probe_index - 1)), summary_.row_count),
+          part_begin_ + 1, summary_.row_count));
+    } else if (part_begin_ == 0) {
+      options_.on_note(
+          "Applying all rows as new; any that an earlier file has further down, as with a sliding "
+          "window, are learned again");
+    }
   }
 
   // An unused producer gets all rows from part_begin_ on. Returns false if it has other content.
@@ -338,7 +381,12 @@ StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription&
                      "rows are negative",
                      api::QuoteExcerpt(*options.table.positive_value));
   }
-  return Trainer(client, options, std::move(spool), reader.request_key()).Run();
+  // The release that created whole-file producers had the first defaults, and exports keep those.
+  ASSIGN_OR_RETURN(model::TomlReader model_file, model::TomlReader::Parse(model.toml_text));
+  const uint32_t defaults_version =
+      model::ReadDefaultsVersion(model_file, model::kFirstDefaultsVersion);
+  return Trainer(client, options, std::move(spool), reader.request_key())
+      .Run(defaults_version == model::kFirstDefaultsVersion);
 }
 
 }  // namespace neurocut::tools

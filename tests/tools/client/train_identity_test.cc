@@ -138,6 +138,25 @@ TEST_F(TrainIdentityTest, WholeFileIdIsRecognized) {
   EXPECT_EQ(TrainText(kFrameCsv).value().skipped_row_count, 3);
 }
 
+TEST_F(TrainIdentityTest, WholeFileIdIsRecognizedAfterRowsWereAppended) {
+  ApplyBatch("file-d10b63b9677a6a62e6a338c4f162271b", R"({"amount":1})");
+  for (const uint64_t appended_row_count : {600, 601, 601, 900}) {
+    const std::string rows = FormatRows(appended_row_count).substr(kHeader.size());
+    ASSERT_TRUE(TrainText(std::string(kFrameCsv) + rows).ok());
+    EXPECT_EQ(CountAppliedRows(), 1 + appended_row_count);
+  }
+}
+
+TEST_F(TrainIdentityTest, AmbiguousOverlapsAreReported) {
+  ASSERT_TRUE(TrainText(FormatRows(2)).ok());
+  notes.clear();
+  EXPECT_EQ(TrainText(FormatRows(10)).value().skipped_row_count, 2);
+  EXPECT_THAT(notes, HasSubstr("Rows 1 to 2 equal an earlier file"));
+  EXPECT_THAT(notes, Not(HasSubstr("sliding window")));
+  EXPECT_EQ(TrainText(FormatRows(10, 5)).value().applied_row_count, 10);
+  EXPECT_THAT(notes, HasSubstr("sliding window"));
+}
+
 TEST_F(TrainIdentityTest, PartIdAndMetadataAreStable) {
   const std::string producer_id = TrainText(kFrameCsv).value().producer_id;
   EXPECT_EQ(producer_id, "file-2be771ba094eab35b7d1bb12a80b9c8f");
