@@ -25,7 +25,7 @@ fill the same page with different content. Pages are therefore named by their ha
 
 ## Ten years
 
-`build/bin/ledger_growth` applies 5,308,415 files of three batches, and then checks every id and as many unused ones.
+`build/bin/producer_growth` applies 5,308,415 files of three batches, and then checks every id and as many unused ones.
 One run, on a machine with twice as many busy threads as cores, as for the 60 ms above:
 
 | Cost | Result |

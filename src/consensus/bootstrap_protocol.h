@@ -13,8 +13,8 @@
 
 namespace neurocut::consensus {
 
-// The gate's effects. No method calls back before it returns. At most one StopMember or
-// StartMember is in progress.
+// The bootstrap protocol's effects. No method calls back before it returns. At most one StopMember
+// or StartMember is in progress.
 class GateHost {
  public:
   virtual ~GateHost() = default;
@@ -34,7 +34,7 @@ class GateHost {
 struct GateOptions {
   uint32_t self_index = 0;
   uint32_t controller_count = 1;
-  bool accept_bare_majority = false;  // The gate clears it once its member serves.
+  bool accept_bare_majority = false;  // The bootstrap protocol clears it once its member serves.
   uint64_t random_seed = 0;           // Must differ between restarts.
 };
 

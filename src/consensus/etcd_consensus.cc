@@ -254,7 +254,8 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   TimePoint check_time_ = kDistantPast;
   TimePoint stall_start_time_ = kDistantPast;
 
-  // Advance runs after every event of the process, and skips the gate unless it is due.
+  // Advance runs after every event of the process, and skips the bootstrap protocol unless it is
+  // due.
   bool is_gate_due_ = true;
   TimePoint gate_time_ = kDistantPast;
   std::string logged_state_;

@@ -17,7 +17,8 @@ namespace neurocut::consensus {
 //
 // The owner passes it every Envelope with `bootstrap_protocol` set, and calls Advance as for any
 // Node. CompareAndSwap may be called at any time, and fails with kUnavailable while no member has
-// passed the gate. An error that needs an operator, such as a full disk, is logged with its cause.
+// completed the bootstrap protocol. An error that needs an operator, such as a full disk, is logged
+// with its cause.
 //
 // Not thread-safe. Create it on the thread that calls EventLoop::Run, and destroy it after Run
 // returns and before the loop. Destruction kills the member and calls no pending handler.
@@ -30,7 +31,7 @@ class EtcdConsensus : public runtime::ConsensusRegister, public runtime::Node {
   // `addresses` is as in EtcdOptions.
   virtual void UpdateAddresses(std::vector<transport::Address> addresses) = 0;
 
-  // One line for operators: what the gate does or waits for.
+  // One line for operators: what the bootstrap protocol does or waits for.
   virtual std::string DescribeState() const = 0;
 };
 

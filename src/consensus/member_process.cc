@@ -132,7 +132,8 @@ StatusOr<std::string> ReadVersionLine(const fs::path& binary) {
   return output->substr(0, output->find('\n'));
 }
 
-// The gate parses the member's files, and relies on the order in which etcd 3.4 writes them.
+// The bootstrap protocol parses the member's files, and relies on the order in which etcd 3.4
+// writes them.
 Status CheckEtcdVersion(const fs::path& binary) {
   constexpr std::string_view kPrefix = "etcd Version: 3.4.";
   constexpr int kMinPatchLevel = 23;

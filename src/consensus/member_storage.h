@@ -13,8 +13,9 @@
 
 namespace neurocut::consensus {
 
-// A controller's consensus directory: the gate's state file and the member's data directory.
-// Calls block, are made one at a time while no member runs, and may be repeated after an error.
+// A controller's consensus directory: the bootstrap protocol's state file and the member's data
+// directory. Calls block, are made one at a time while no member runs, and may be repeated after an
+// error.
 class MemberStorage {
  public:
   struct PreparedMember {

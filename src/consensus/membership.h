@@ -29,8 +29,8 @@ struct MembershipView {
   std::vector<Candidate> candidates;
 };
 
-// Completes `view` from the gate's reports. Returns false while an admitted controller has not
-// reported its member yet, because that learner would look abandoned.
+// Completes `view` from the bootstrap protocol's reports. Returns false while an admitted
+// controller has not reported its member yet, because that learner would look abandoned.
 bool AddReports(const BootstrapProtocol& gate, const std::vector<std::string>& peer_urls,
                 TimePoint now, MembershipView& view);
 

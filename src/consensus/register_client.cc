@@ -87,7 +87,7 @@ void RegisterClient::StartAttempt(uint64_t operation_id, Operation& operation, T
   ++operation.attempt_count;
   if (clients_.empty()) {
     operation.attempt_deadline = now + kRetryDelay;
-    operation.error = absl::UnavailableError("no member has passed the start gate");
+    operation.error = absl::UnavailableError("no member has completed the bootstrap protocol");
     return;
   }
   operation.member_id = selected_id_;

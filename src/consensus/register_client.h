@@ -14,7 +14,7 @@
 
 namespace neurocut::consensus {
 
-// A member that has passed the gate.
+// A member that has completed the bootstrap protocol.
 struct ServingMember {
   transport::Address address;
   uint64_t member_id = 0;

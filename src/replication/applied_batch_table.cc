@@ -35,7 +35,8 @@ StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
   for (const uint64_t hash : snapshot.page_hashes()) {
     const auto found = known_pages.find(hash);
     if (found == known_pages.end()) {
-      return MakeError(StatusCode::kDataLoss, "a ledger snapshot lacks its page {:016x}", hash);
+      return MakeError(StatusCode::kDataLoss,
+                       "a snapshot of the applied batches lacks its page {:016x}", hash);
     }
     applied_batch_table.pages_.push_back(found->second);
   }
@@ -44,7 +45,8 @@ StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
   }
   const auto idempotency_records = CopyArray<IdempotencyRecord>(snapshot.idempotency_records());
   if (!idempotency_records)
-    return absl::DataLossError("a ledger snapshot has an incomplete receipt");
+    return absl::DataLossError(
+        "a snapshot of the applied batches has an incomplete idempotency record");
   for (const IdempotencyRecord& idempotency_record : *idempotency_records)
     applied_batch_table.AddIdempotencyRecord(idempotency_record);
   return applied_batch_table;
@@ -56,7 +58,8 @@ Status AppliedBatchTable::RestoreProducer(const wire::ProducerState& state) {
   for (const wire::SequenceRange& range : state.ranges()) {
     if (range.first() > range.last() ||
         (!producer.ranges.empty() && range.first() <= producer.ranges.back().last + 1)) {
-      return absl::DataLossError("a ledger snapshot has sequence ranges out of order");
+      return absl::DataLossError(
+          "a snapshot of the applied batches has sequence ranges out of order");
     }
     producer.ranges.push_back({range.first(), range.last()});
   }
@@ -65,7 +68,7 @@ Status AppliedBatchTable::RestoreProducer(const wire::ProducerState& state) {
   resident_range_count_ += producer.ranges.size();
   has_user_batches_ |= !state.producer_id().starts_with(runtime::kBenchProducerPrefix);
   if (residents_.emplace(state.producer_id(), std::move(producer)).second) return OkStatus();
-  return absl::DataLossError("a ledger snapshot lists a producer twice");
+  return absl::DataLossError("a snapshot of the applied batches lists a producer twice");
 }
 
 wire::AppliedBatchTableSnapshot AppliedBatchTable::MakeSnapshot() const {

@@ -19,8 +19,8 @@ StatusOr<std::shared_ptr<const AppliedBatchTablePage>> AppliedBatchTablePage::Fr
     std::string_view bytes) {
   auto producers = CopyArray<ArchivedProducer>(bytes);
   if (!producers || producers->size() > kProducersPerPage) {
-    return MakeError(StatusCode::kDataLoss, "a ledger page has the invalid size of {} bytes",
-                     bytes.size());
+    return MakeError(StatusCode::kDataLoss,
+                     "a page of archived producers has the invalid size of {} bytes", bytes.size());
   }
   return std::make_shared<const AppliedBatchTablePage>(*std::move(producers));
 }

@@ -236,7 +236,8 @@ void LogReplica::StoreNextAppliedBatchTableFile() {
     runtime::RunJobWithResult(
         environment_, runtime::JobQueue::kDiskWrite, std::move(write),
         [this, on_stored](const Status& status) {
-          if (!status.ok()) return environment_.Halt(AddContext(status, "cannot store the ledger"));
+          if (!status.ok())
+            return environment_.Halt(AddContext(status, "cannot store the applied batch table"));
           is_storing_applied_batch_table_ = false;
           on_stored();
         });

@@ -12,7 +12,7 @@ constexpr Duration kChunkInterval = 2ms;
 constexpr Duration kPollInterval = 250ms;
 constexpr uint32_t kMaxUnansweredPollCount = 4;
 constexpr Duration kDiskTimeout = 20s;
-// Long enough for a checkpoint replica's new checkpoint to show in a desired state.
+// Long enough for a newly stored checkpoint to appear in a DesiredState.
 constexpr Duration kRewriteDelay = 2s;
 // These bound disk use and restore time, and how long undetected damage can stay in a chain.
 constexpr uint32_t kMaxIncrementCount = 30;

@@ -57,7 +57,7 @@ Status LogFiles::ReadAppliedBatchTable(std::span<const std::string> file_names,
   wire::AppliedBatchTableSnapshot applied_batch_table;
   if (block.type != BlockType::kAppliedBatchTable ||
       !applied_batch_table.ParseFromString(block.payload)) {
-    return absl::DataLossError("the ledger file does not hold a ledger");
+    return absl::DataLossError("the file \"ledger\" does not hold an applied batch table");
   }
   for (const uint64_t hash : applied_batch_table.page_hashes()) {
     const std::string name = GetPageName(hash);

@@ -39,7 +39,7 @@ class TestCluster {
   bool IsRunning(uint32_t index) const { return controllers_[index] != nullptr; }
   // Sends `signal` to the controller's etcd process, if it has one.
   void SignalMember(uint32_t index, int signal);
-  // Drops the gate messages that `receiver` gets from `sender`.
+  // Drops the bootstrap protocol messages that `receiver` gets from `sender`.
   void SetLinkCut(uint32_t sender, uint32_t receiver, bool is_cut);
 
   // These four need a controller that is not running.

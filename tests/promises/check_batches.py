@@ -7,7 +7,7 @@ from check_versions import group_operations
 from history_file import NO_RESPONSE
 from request_rows import generate_content
 
-RECEIPT_SECONDS = 300
+IDEMPOTENCY_SECONDS = 300
 
 
 def get_applied_version(operation):
@@ -26,47 +26,45 @@ def has_same_content(left, right, model):
     return first.labels == second.labels and model.encode_rows(first) == model.encode_rows(second)
 
 
-def check_applied_batch(requests, receipt, timeline, model, report):
-    """`requests` share one batch id, and `receipt` is one of them with an applied_version."""
-    applied_version = get_applied_version(receipt)
+def check_applied_batch(requests, ack, timeline, model, report):
+    """`requests` share one batch id, and `ack` is one of them with an applied_version."""
+    applied_version = get_applied_version(ack)
     first_count = sum(map(is_first_acknowledgement, requests))
-    report.check_rule(Rule.EXACTLY_ONCE, first_count <= 1, receipt, first_count=first_count)
+    report.check_rule(Rule.EXACTLY_ONCE, first_count <= 1, ack, first_count=first_count)
     has_cause = any(
         (is_first_acknowledgement(request) if first_count else request.status in (NO_RESPONSE, 504))
         and timeline.get_lower_bound(request) < applied_version
-        and has_same_content(request, receipt, model)
+        and has_same_content(request, ack, model)
         for request in requests
     )
     outcomes = [(request.send_time, request.status) for request in requests]
-    report.check_rule(Rule.REFUSAL, has_cause, receipt, send_times_and_statuses=outcomes)
+    report.check_rule(Rule.REFUSAL, has_cause, ack, send_times_and_statuses=outcomes)
     first_send_time = min(request.send_time for request in requests)
     for request in requests:
         if request.status != 200:
             continue
-        has_receipt = get_applied_version(request) is not None
-        may_expire = request.receive_time - first_send_time >= RECEIPT_SECONDS
-        is_allowed = has_receipt or (may_expire and request.response["duplicate"])
-        report.check_rule(Rule.RECEIPT, is_allowed, request, first_send_time=first_send_time)
-        if has_receipt:
+        has_applied_version = get_applied_version(request) is not None
+        may_expire = request.receive_time - first_send_time >= IDEMPOTENCY_SECONDS
+        is_allowed = has_applied_version or (may_expire and request.response["duplicate"])
+        report.check_rule(Rule.IDEMPOTENCY, is_allowed, request, first_send_time=first_send_time)
+        if has_applied_version:
             is_same = get_applied_version(request) == applied_version
-            is_same = is_same and has_same_content(request, receipt, model)
+            is_same = is_same and has_same_content(request, ack, model)
             report.check_rule(Rule.EXACTLY_ONCE, is_same, request, applied_version=applied_version)
 
 
-def check_conflict(request, receipts, model, report):
-    """`receipts` maps the applied sequences of the request's producer to acknowledgements."""
-    if receipt := receipts.get(request.options["sequence"]):
-        is_justified = not has_same_content(request, receipt, model)
+def check_conflict(request, acks, model, report):
+    """`acks` maps the applied sequences of the request's producer to acknowledgements."""
+    if ack := acks.get(request.options["sequence"]):
+        is_justified = not has_same_content(request, ack, model)
     else:
-        is_justified = request.options.get("only_if_first") and len(receipts) > 0
+        is_justified = request.options.get("only_if_first") and len(acks) > 0
     report.check_rule(Rule.CONFLICT, is_justified, request)
 
 
-def check_producer_ranges(operation, receipts, report):
+def check_producer_ranges(operation, acks, report):
     expected = {
-        sequence
-        for sequence, receipt in receipts.items()
-        if get_applied_version(receipt) <= operation.version
+        sequence for sequence, ack in acks.items() if get_applied_version(ack) <= operation.version
     }
     actual = {
         sequence
@@ -80,20 +78,20 @@ def check_producer_ranges(operation, receipts, report):
 def check_batches(operations, timelines, model, report):
     """Returns the steps: for each version, one acknowledgement of each batch that it applied."""
     training = [operation for operation in operations if operation.route == "train"]
-    steps, receipts_by_producer = defaultdict(list), defaultdict(dict)
+    steps, acks_by_producer = defaultdict(list), defaultdict(dict)
     batches = group_operations(training, lambda operation: operation.batch_id)
     for (producer_id, sequence), requests in batches.items():
-        if receipt := next(filter(get_applied_version, requests), None):
-            check_applied_batch(requests, receipt, timelines[receipt.client_index], model, report)
-            receipts_by_producer[producer_id][sequence] = receipt
-            steps[get_applied_version(receipt)].append(receipt)
+        if ack := next(filter(get_applied_version, requests), None):
+            check_applied_batch(requests, ack, timelines[ack.client_index], model, report)
+            acks_by_producer[producer_id][sequence] = ack
+            steps[get_applied_version(ack)].append(ack)
     for operation in operations:
-        receipts = receipts_by_producer[operation.options.get("producer_id")]
+        acks = acks_by_producer[operation.options.get("producer_id")]
         if operation.route == "train" and operation.status == 409:
-            check_conflict(operation, receipts, model, report)
+            check_conflict(operation, acks, model, report)
         elif operation.route == "producers" and operation.status == 200:
-            check_producer_ranges(operation, receipts, report)
+            check_producer_ranges(operation, acks, report)
         elif operation.options.get("only_if_first") and operation.status == 200:
-            sequences = list(receipts)
+            sequences = list(acks)
             report.check_rule(Rule.ONLY_IF_FIRST, len(sequences) == 1, operation, applied=sequences)
     return steps

@@ -34,12 +34,12 @@ def check_scores(rule, operation, evaluations, report):
     report.check_rule(rule, is_equal, operation, first_expected_logits=expected["logits"][:4])
 
 
-def replay_step(receipts, first_acknowledgements, model, report):
+def replay_step(acks, first_acknowledgements, model, report):
     step_evaluations, step_labels = [], []
-    for receipt in receipts:
-        evaluations, labels = evaluate_request(receipt, model)
-        report.check_rule(Rule.WORK_LIMIT, not is_over_work_limit(evaluations), receipt)
-        for operation in first_acknowledgements[receipt.batch_id]:
+    for ack in acks:
+        evaluations, labels = evaluate_request(ack, model)
+        report.check_rule(Rule.WORK_LIMIT, not is_over_work_limit(evaluations), ack)
+        for operation in first_acknowledgements[ack.batch_id]:
             if operation.options.get("return_scores"):
                 check_scores(Rule.TRAINING_SCORE, operation, evaluations, report)
         step_evaluations += evaluations

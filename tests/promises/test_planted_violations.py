@@ -84,7 +84,7 @@ def acknowledge_conflicting_content(operations):
     append_duplicate(operations).content_seed += 1
 
 
-def drop_receipt_early(operations):
+def drop_applied_version_early(operations):
     append_duplicate(operations).response["applied_version"] = None
 
 
@@ -114,10 +114,10 @@ def apply_unknown_batch(operations):
 
 
 def apply_part_of_step_early(operations):
-    receipt = find_first_acknowledgement(operations)
+    acknowledgement = find_first_acknowledgement(operations)
     last_step = get_applied_version(find_first_acknowledgement(reversed(operations)))
     for operation in filter(get_applied_version, operations):
-        if operation.batch_id == receipt.batch_id:
+        if operation.batch_id == acknowledgement.batch_id:
             operation.response["applied_version"] = last_step
 
 
@@ -196,7 +196,7 @@ PLANTED_VIOLATIONS = {
     acknowledge_batch_twice: {Rule.EXACTLY_ONCE},
     report_second_applied_version: {Rule.EXACTLY_ONCE},
     acknowledge_conflicting_content: {Rule.EXACTLY_ONCE},
-    drop_receipt_early: {Rule.RECEIPT},
+    drop_applied_version_early: {Rule.IDEMPOTENCY},
     apply_refused_batch: {Rule.REFUSAL},
     refuse_resend_as_conflict: {Rule.CONFLICT},
     acknowledge_two_first_batches: {Rule.ONLY_IF_FIRST},

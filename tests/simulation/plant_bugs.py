@@ -23,7 +23,7 @@ MUTATIONS = [
         "if (unprepared_servers_.size() >= prepared_entries_.size()) return;",
     ),
     (
-        "stage before every delta has arrived",
+        "write deltas before every delta has arrived",
         "training/attempt_participant.cc",
         "return attempt_->deltas.size() == attempt_->owners.size();",
         "return !attempt_->deltas.empty();",
@@ -35,10 +35,10 @@ MUTATIONS = [
         "attempt->work->completed_pass_count > pass_count",
     ),
     (
-        "promote a staged step by version alone",
+        "promote a prepared step by version alone",
         "state/replica.cc",
-        "staged_->id == id",
-        "staged_->id.version() == id.version()",
+        "prepared_->id == id",
+        "prepared_->id.version() == id.version()",
     ),
     (
         "commit before the segments are synced",
@@ -49,7 +49,7 @@ MUTATIONS = [
     (
         "commit before the previous record is published",
         "training/coordinator.cc",
-        "peers_.IsPublished(head_version) && ",
+        "peers_.IsPublished(Version(head_->version())) &&",
         "",
     ),
     (
@@ -73,8 +73,9 @@ MUTATIONS = [
     (
         "read the version from one controller",
         "replication/version_reader.cc",
-        "const Topology& topology = environment_.topology();\n  std::vector<const Controller*>",
-        "Topology topology = environment_.topology();\n  topology.controller_count = 1;\n"
+        "const runtime::Topology& topology = environment_.topology();\n"
+        "  std::vector<const Controller*>",
+        "runtime::Topology topology = environment_.topology();\n  topology.controller_count = 1;\n"
         "  std::vector<const Controller*>",
     ),
     (
@@ -92,13 +93,13 @@ MUTATIONS = [
     (
         "skip the duplicate check",
         "training/batch_queue.cc",
-        "if (!ledger_.IsApplied(batch))",
+        "if (!applied_batch_table_.IsApplied(batch))",
         "if (!waiters.empty())",
     ),
     (
-        "propose a step on a ledger that lags",
+        "propose a step on an applied batch table that lags",
         "training/coordinator.cc",
-        "if (log_.ledger().version() != head_version) return kDistantFuture;",
+        "if (log_.applied_batch_table().version() != head_version) return kDistantFuture;",
         "",
     ),
     (

@@ -85,7 +85,7 @@ TEST(RecoveryTest, CheckpointsGoOnAfterARemoteReplicaDiesDuringOne) {
     });
     const bool has_written = run.scheduler.RunUntil([&] { return has_killed; }, 5s);
     run.cluster.set_interceptor(nullptr);
-    run.scheduler.Expect(has_written, "no partner got a checkpoint");
+    run.scheduler.Expect(has_written, "no remote replica got a checkpoint");
     ExpectNewCheckpoint(run, 6s);
   });
 }
@@ -99,7 +99,7 @@ TEST(RecoveryTest, CheckpointsGoOnAfterSilentLossToOrFromTheOnlyRemoteReplica) {
                std::exchange(has_lost, true);
       });
       run.scheduler.Expect(run.scheduler.RunUntil([&] { return has_lost; }, 5s),
-                           "no partner got a checkpoint");
+                           "no remote replica got a checkpoint");
       run.cluster.set_interceptor(nullptr);
       ExpectNewCheckpoint(run, 4s);
     });

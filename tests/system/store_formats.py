@@ -14,7 +14,7 @@ from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 
 
 def train_cluster(cluster, model, applied_batches):
-    """Leaves a chain of checkpoints, a stored ledger, and steps that only the log holds."""
+    """Leaves a chain of checkpoints, an applied batch table, and steps that only the log holds."""
 
     def train_next_batch():
         batch = make_batch(len(applied_batches), row_count=5)

@@ -141,7 +141,7 @@ def test_failed_export_leaves_no_directory_and_damage_is_refused(start_cluster, 
     gateway.train_batch(make_batch(1))
     export_network(cluster, directory)
     assert "not an empty directory" in cluster.run_client("export", directory, check=False).stderr
-    ledger = directory / "applied-batches.bin"
-    ledger.write_bytes(ledger.read_bytes()[:-1])
+    batches_file = directory / "applied-batches.bin"
+    batches_file.write_bytes(batches_file.read_bytes()[:-1])
     options = {"model": directory, "data_dir": tmp_path / "data", "port": 0, "detach": True}
     assert "applied-batches.bin" in get_error_output("up", **options)

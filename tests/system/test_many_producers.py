@@ -59,7 +59,7 @@ def test_files_are_applied_once_beyond_100000_producers(start_cluster, tmp_path)
     gateway = cluster.get_gateway()
     assert f"neurocut_producers {PRODUCER_COUNT + 2}\n" in gateway.send_request("/metrics").text
 
-    # After three checkpoints, the stored ledger has every batch.
+    # After three checkpoints, the stored applied batch table has every batch.
     for _ in range(3):
         gateway.wait_for_checkpoint(gateway.get_status()["version"] + 1)
     cluster.kill_all_processes()

@@ -36,7 +36,7 @@ class Acknowledgement:
     """Proof that a batch is saved and applied exactly once.
 
     Attributes:
-        applied_version: None only for a duplicate whose receipt has expired.
+        applied_version: None only for a duplicate whose idempotency record has expired.
         is_duplicate: Whether an earlier request or attempt had applied the batch.
         scores: The rows' scores before learning, if they were requested and it is no duplicate.
     """

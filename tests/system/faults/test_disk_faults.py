@@ -178,7 +178,7 @@ def reverse_file_order(paths):
     ],
 )
 def test_damaged_checkpoints(start_scenario, damage_files):
-    """Two of a partition's three holders are damaged, and must load the third one's files."""
+    """Two of a partition's three checkpoint replicas are damaged, and must load the third."""
     scenario = start_scenario(checkpoint_interval_ms=500)
     cluster = scenario.cluster
     for _ in range(3):

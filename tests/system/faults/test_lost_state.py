@@ -35,7 +35,7 @@ def test_all_killed_during_a_checkpoint_and_twice_during_the_recovery(start_scen
     def starts_restore_of_group_1(message):
         return message.body.is_restoring and message.receiver in cluster.list_group(1)
 
-    with proxy.drop_messages("directive", starts_restore_of_group_1):
+    with proxy.drop_messages("desired_state", starts_restore_of_group_1):
         cluster.start_nodes(*cluster.nodes)
         cluster.wait_for_phase("restoring")
         cluster.kill_nodes(*cluster.nodes)
@@ -218,15 +218,15 @@ def test_all_killed_and_a_zone_with_two_controllers_wiped(start_scenario):
 
 @pytest.mark.parametrize("order", ["ascending", "descending"])
 @pytest.mark.parametrize("replicas", [1, 2])
-def test_both_checkpoint_holders_are_wiped_in_turn(start_scenario, replicas, order):
+def test_both_checkpoint_replicas_are_wiped_in_turn(start_scenario, replicas, order):
     scenario = start_scenario(partitions=4 // replicas, replicas=replicas)
     cluster = scenario.cluster
     # After two checkpoints the log no longer reaches back to the initial network.
     for _ in range(2):
         cluster.wait_for_checkpoint()
-    holders = [n for n in cluster.list_names("server") if cluster.list_checkpoint_files(n, 0)]
-    assert len(holders) == 2
-    for name in sorted(holders, reverse=order == "descending"):
+    servers = [n for n in cluster.list_names("server") if cluster.list_checkpoint_files(n, 0)]
+    assert len(servers) == 2
+    for name in sorted(servers, reverse=order == "descending"):
         cluster.kill_nodes(name)
         cluster.wipe_disk(name)
         cluster.start_node(name)

@@ -13,7 +13,7 @@ from harness.processes import SOURCE_DIRECTORY, measure_resident_megabytes
 
 DURATION_SECONDS = int(os.environ.get("NEUROCUT_SOAK_SECONDS", "20"))
 SEED = int(os.environ.get("NEUROCUT_SOAK_SEED", "1"))
-# The ledger's receipts and the checkpoint chains grow for 5 minutes, a third of this.
+# The idempotency records and the checkpoint chains grow for 5 minutes, a third of this.
 MIN_FLATNESS_SECONDS = 900
 MAX_GROWTH_FACTOR = 1.25
 # From 5 minutes on, `verify` also checks learning, which needs a model with the default shape.

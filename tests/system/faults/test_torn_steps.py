@@ -51,7 +51,7 @@ def kill_before_commit_write(cluster, victims):
 
 
 def kill_after_half_have_applied(cluster, victims):
-    """A server applies a step when a directive or a pass names it. Only the victims get one."""
+    """A server applies a step when a DesiredState or a pass names it. Only victims get one."""
     proxy = cluster.proxy
     with cluster.watch_records() as heartbeats, proxy.watch_messages("prepare") as prepares:
 
@@ -61,7 +61,7 @@ def kill_after_half_have_applied(cluster, victims):
         with (
             proxy.drop_messages("pass_start", lambda m: names_step(m.body.state)),
             proxy.drop_messages(
-                "directive", lambda m: m.receiver not in victims and names_step(m.body.state)
+                "desired_state", lambda m: m.receiver not in victims and names_step(m.body.state)
             ),
             proxy.watch_messages("server_status", lambda m: names_step(m.body.state)) as statuses,
         ):

@@ -185,7 +185,7 @@ class Proxy:
             await writer.drain()
 
     def parse_etcd_write(self, member_name, http_body):
-        """Returns None for reads and for the start gate's requests."""
+        """Returns None for reads and for the bootstrap protocol's requests."""
         if b"request_put" not in http_body:
             return None
         put = json.loads(http_body)["success"][0]["request_put"]

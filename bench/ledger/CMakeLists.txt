@@ -1,2 +1,0 @@
-add_executable(ledger_growth ledger_growth.cc)
-target_link_libraries(ledger_growth PRIVATE neurocut_roles)

@@ -1,0 +1,2 @@
+add_executable(producer_growth producer_growth.cc)
+target_link_libraries(producer_growth PRIVATE neurocut_roles)
