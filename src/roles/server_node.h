@@ -37,6 +37,9 @@ class ServerNode final : public runtime::Node {
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;
+  runtime::WorkCounters GetWorkCounters() const override {
+    return {passes_.visit_count(), attempts_.GetGradientCount(), replica_.change_count()};
+  }
 
   // For tests that inject memory errors.
   state::Replica& replica() { return replica_; }

@@ -64,6 +64,25 @@ class Environment {
   virtual void Halt(Status error) = 0;
 };
 
+// The computation that a node has done, by kind.
+struct WorkCounters {
+  uint64_t visit_count = 0;     // Connections that forward passes visited.
+  uint64_t gradient_count = 0;  // Gradient sums: one for each parameter that an attempt touched.
+  uint64_t change_count = 0;    // Cells that deltas overwrote.
+
+  bool operator==(const WorkCounters&) const = default;
+  WorkCounters& operator+=(const WorkCounters& other) {
+    visit_count += other.visit_count;
+    gradient_count += other.gradient_count;
+    change_count += other.change_count;
+    return *this;
+  }
+  WorkCounters operator-(const WorkCounters& other) const {
+    return {visit_count - other.visit_count, gradient_count - other.gradient_count,
+            change_count - other.change_count};
+  }
+};
+
 class Node {
  public:
   virtual ~Node() = default;
@@ -78,6 +97,10 @@ class Node {
   // call. It is also called at the start and after every group of other events. A time that is not
   // in the future asks for a call as soon as waiting events are handled.
   virtual TimePoint Advance() = 0;
+
+  // Totals since construction, which never decrease. The simulator's cost model converts them to
+  // CPU time. As the only exception to the rule above, it also reads them within Environment calls.
+  virtual WorkCounters GetWorkCounters() const { return {}; }
 };
 
 // Runs `job` on `queue`, and passes its result to `on_done` on the node's thread.

@@ -61,7 +61,9 @@ void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
 StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
   // Acquire discards the prepared state if it cannot complete it.
   if (!prepared_) return MakeError(StatusCode::kAborted, "the staged state has been discarded");
+  const size_t previous_change_count = partition_->GetLastChangeCount();
   StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads);
+  if (is_complete.ok()) change_count_ += partition_->GetLastChangeCount() - previous_change_count;
   if (is_complete.ok() && !*is_complete) return false;
   const std::span hashes = partition_->overwritten_hashes();
   const auto mismatch =

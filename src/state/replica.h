@@ -37,6 +37,8 @@ class Replica {
   explicit Replica(runtime::Environment& environment) : environment_(environment) {}
 
   bool is_open() const { return partition_ != nullptr; }
+  // The cells that deltas have overwritten since construction.
+  uint64_t change_count() const { return change_count_; }
   // These require is_open().
   engine::Partition& partition() { return *partition_; }
   const StateHandle& newest() const { return history_.back().state; }
@@ -80,6 +82,7 @@ class Replica {
   std::deque<HistoryEntry> history_;      // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> prepared_;  // Always based on the newest state.
   uint32_t mismatched_range_ = 0;
+  uint64_t change_count_ = 0;
 };
 
 }  // namespace neurocut::state

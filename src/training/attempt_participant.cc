@@ -17,7 +17,13 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
   return &*attempt_;
 }
 
+uint64_t AttemptParticipant::GetGradientCount() const {
+  return past_gradient_count_ +
+         (attempt_ && attempt_->work ? attempt_->work->gradients.GetTableSize() : 0);
+}
+
 void AttemptParticipant::Abandon() {
+  past_gradient_count_ = GetGradientCount();
   if (attempt_ && attempt_->work) attempt_->work->is_abandoned = true;
   attempt_.reset();
 }

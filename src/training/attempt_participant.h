@@ -25,6 +25,8 @@ class AttemptParticipant {
       : environment_(environment), replica_(replica), threads_(threads) {}
 
   uint64_t event_count() const { return event_count_; }
+  // The sum of GradientAccumulator::GetTableSize over all attempts, the present one included.
+  uint64_t GetGradientCount() const;
   bool IsObsolete(const wire::AttemptId& id) const { return id < newest_id_; }
   // The servers that this one has sent to in the attempt.
   std::vector<NodeId> ListContactedPeers() const;
@@ -94,6 +96,7 @@ class AttemptParticipant {
   wire::AttemptId newest_id_;
   std::optional<Attempt> attempt_;  // Belongs to newest_id_.
   uint64_t event_count_ = 0;
+  uint64_t past_gradient_count_ = 0;  // Of the attempts before attempt_.
 };
 
 }  // namespace neurocut::training

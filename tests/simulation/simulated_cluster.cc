@@ -32,6 +32,8 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
       model_(model),
       checkpoint_interval_(options.checkpoint_interval),
       topology_(BuildTopology(options)),
+      costs_(options.costs),
+      links_(costs_ ? topology_.node_count() : 0),
       network_(scheduler),
       consensus_(scheduler, network_, topology_,
                  std::bind_front(&SimulatedCluster::HandleWrite, this)),
@@ -42,6 +44,10 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
   for (const NodeId node : ListNodes()) {
     GetMachine(node).slice_duration = options.slice_duration;
     GetMachine(node).max_disk_job_duration = options.max_disk_job_duration;
+    if (costs_) {
+      GetMachine(node).cpu = std::make_unique<SimulatedCpu>(
+          scheduler_, *costs_, topology_.GetRole(node) != runtime::Role::kServer);
+    }
     ResetClock(node);
     scheduler_.Schedule(scheduler_.DrawDuration(1ms, 200ms), [this, node] { Start(node); });
   }
@@ -70,6 +76,7 @@ void SimulatedCluster::Start(NodeId node) {
       scheduler_, static_cast<ProcessHost&>(*this), machine, node);
   processes_[node.value()] = process;
   has_power_[node.value()] = true;
+  if (costs_) links_.ResetLinks(node, scheduler_.now() + costs_->dial_duration);
   switch (topology_.GetRole(node)) {
     case runtime::Role::kServer:
       return process->Start(std::make_unique<roles::ServerNode>(*process, model_, machine.disk, 1));
@@ -120,34 +127,79 @@ void SimulatedCluster::Transmit(NodeId sender, std::span<const NodeId> receivers
                                 const wire::Envelope& message) {
   for (Observer* observer : observers_) observer->OnSend(sender, receivers, message);
   if (!IsUp(sender)) return;
+  const uint64_t size = costs_ ? costs_->get_message_size(message) : 0;
   for (const NodeId receiver : receivers) {
-    const SimulatedNetwork::Transit transit = network_.DrawTransit(sender, receiver);
-    if (!transit.is_lost) {
-      scheduler_.Schedule(transit.delay, [this, sender, receiver, copy = message]() mutable {
-        HandleArrival(sender, receiver, std::move(copy));
-      });
-    } else if (transit.is_loss_reported) {
-      scheduler_.Schedule(transit.delay,
-                          [this, sender, receiver] { ReportLinkFailure(sender, receiver); });
+    if (!costs_ || receiver == sender) {
+      StartTransit({sender, receiver, message}, scheduler_.now());
+      continue;
     }
+    scheduler_.ScheduleAt(GetMachine(sender).cpu->ChargeMessage(Thread::kEventLoop, size),
+                          [this, packet = Packet{sender, receiver, message, size}]() mutable {
+                            if (IsUp(packet.sender)) SendOnNetworkThread(std::move(packet));
+                          });
   }
 }
 
-void SimulatedCluster::HandleArrival(NodeId sender, NodeId receiver, wire::Envelope message) {
+// The transport spreads these dials over time, so their handshakes are not charged.
+void SimulatedCluster::KeepConnected(NodeId node, std::span<const NodeId> peers) {
+  if (costs_) links_.KeepConnected(node, peers, scheduler_.now() + costs_->dial_duration);
+}
+
+TimePoint SimulatedCluster::OpenLink(NodeId sender, NodeId receiver) {
+  if (links_.DialLink(sender, receiver, scheduler_.now() + costs_->dial_duration)) {
+    for (const NodeId node : {sender, receiver}) {
+      GetMachine(node).cpu->ChargeTime(Thread::kEventLoop, costs_->handshake_cost);
+    }
+  }
+  return links_.GetOpenTime(sender, receiver);
+}
+
+void SimulatedCluster::SendOnNetworkThread(Packet packet) {
+  const TimePoint open_time = OpenLink(packet.sender, packet.receiver);
+  const TimePoint send_time =
+      GetMachine(packet.sender).cpu->ChargeMessage(Thread::kNetwork, *packet.charged_size);
+  StartTransit(std::move(packet), std::max(open_time, send_time));
+}
+
+void SimulatedCluster::StartTransit(Packet packet, TimePoint departure_time) {
+  const SimulatedNetwork::Transit transit = network_.DrawTransit(packet.sender, packet.receiver);
+  if (transit.is_lost && !transit.is_loss_reported) return;
+  scheduler_.ScheduleAt(departure_time + transit.delay,
+                        [this, is_lost = transit.is_lost, packet = std::move(packet)]() mutable {
+                          if (is_lost) return ReportLinkFailure(packet.sender, packet.receiver);
+                          HandleArrival(std::move(packet));
+                        });
+}
+
+void SimulatedCluster::HandleArrival(Packet packet) {
+  const NodeId sender = packet.sender;
+  const NodeId receiver = packet.receiver;
   if (!IsUp(receiver) && has_power_[receiver.value()]) {
     // A refused connection, after the transport's delay between attempts.
-    scheduler_.Schedule(scheduler_.DrawDuration(1ms, 100ms),
-                        [this, sender, receiver] { ReportLinkFailure(sender, receiver); });
-  } else if (!interceptor_ || interceptor_(sender, receiver, message)) {
-    Deliver(sender, receiver, std::move(message));
+    return scheduler_.Schedule(scheduler_.DrawDuration(1ms, 100ms),
+                               [this, sender, receiver] { ReportLinkFailure(sender, receiver); });
   }
+  if (interceptor_ && !interceptor_(sender, receiver, packet.message)) return;
+  if (!packet.charged_size || !IsUp(receiver)) return PostPacket(std::move(packet));
+  const TimePoint receive_time =
+      GetMachine(receiver).cpu->ChargeMessage(Thread::kNetwork, *packet.charged_size);
+  scheduler_.ScheduleAt(receive_time, [this, packet = std::move(packet)]() mutable {
+    PostPacket(std::move(packet));
+  });
 }
 
 void SimulatedCluster::Deliver(NodeId sender, NodeId receiver, wire::Envelope message) {
-  if (!IsUp(receiver)) return;
-  SimulatedProcess& process = *processes_[receiver.value()];
-  process.Post([&process, sender, message = std::move(message)]() mutable {
-    process.node().HandleMessage(sender, message);
+  PostPacket({sender, receiver, std::move(message)});
+}
+
+void SimulatedCluster::PostPacket(Packet packet) {
+  if (!IsUp(packet.receiver)) return;
+  SimulatedProcess& process = *processes_[packet.receiver.value()];
+  process.Post([this, &process, packet = std::move(packet)]() mutable {
+    if (packet.charged_size) {
+      GetMachine(packet.receiver).cpu->ChargeMessage(Thread::kEventLoop, *packet.charged_size);
+    }
+    process.node().HandleMessage(packet.sender, packet.message);
   });
 }
 

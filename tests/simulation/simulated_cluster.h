@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "model/network.h"
 #include "runtime/gateway_service.h"
 #include "tests/simulation/observer.h"
+#include "tests/simulation/simulated_links.h"
 #include "tests/simulation/simulated_network.h"
 #include "tests/simulation/simulated_process.h"
 #include "tests/simulation/simulated_register.h"
@@ -24,6 +26,10 @@ struct ClusterOptions {
   Duration slice_duration = 100us;
   Duration max_disk_job_duration = 4ms;
   LinkConditions links;
+  // Charges CPU time for messages and computation, on one core for a server and two for any other
+  // node. Set it to estimate capacity (journal/cost-model.md). Fault scenarios leave it out, so
+  // that their bounds depend on the protocol's timeouts alone.
+  std::optional<CostModel> costs;
 };
 
 enum class Crash {
@@ -70,13 +76,27 @@ class SimulatedCluster final : private ProcessHost {
   void Deliver(NodeId sender, NodeId receiver, wire::Envelope message);
 
  private:
+  struct Packet {
+    NodeId sender;
+    NodeId receiver;
+    wire::Envelope message;
+    std::optional<uint64_t> charged_size;  // Absent if the message costs no CPU time.
+  };
+
   void Transmit(NodeId sender, std::span<const NodeId> receivers,
                 const wire::Envelope& message) override;
+  void KeepConnected(NodeId node, std::span<const NodeId> peers) override;
   void HandleLog(NodeId node, std::string_view message) override;
   void HandleHalt(NodeId node, const Status& error) override;
 
   void ResetClock(NodeId node);
-  void HandleArrival(NodeId sender, NodeId receiver, wire::Envelope message);
+  // Dials the link if it is closed, and returns the time at which it opens. Requires costs_.
+  TimePoint OpenLink(NodeId sender, NodeId receiver);
+  // A packet's stages, in order. Only a packet with a charged_size has the first.
+  void SendOnNetworkThread(Packet packet);
+  void StartTransit(Packet packet, TimePoint departure_time);
+  void HandleArrival(Packet packet);
+  void PostPacket(Packet packet);
   void ReportLinkFailure(NodeId node, NodeId peer);
   void HandleWrite(const std::string& bytes, bool is_late);
 
@@ -84,6 +104,8 @@ class SimulatedCluster final : private ProcessHost {
   const model::Network& model_;
   const Duration checkpoint_interval_;
   const runtime::Topology topology_;
+  const std::optional<CostModel> costs_;
+  SimulatedLinks links_;  // Empty without costs_.
   SimulatedNetwork network_;
   SimulatedRegister consensus_;
   std::vector<Machine> machines_;

@@ -40,6 +40,22 @@ void SimulatedProcess::Kill() {
   machine_.disk.set_remaining_write_count(std::nullopt);
 }
 
+TimePoint SimulatedProcess::GetEventLoopTime() const {
+  return machine_.cpu ? machine_.cpu->GetEventLoopTime(GetUnchargedWork()) : scheduler_.now();
+}
+
+runtime::WorkCounters SimulatedProcess::GetUnchargedWork() const {
+  // Otherwise the caller may be the node's constructor or destructor.
+  if (!is_in_iteration_ || is_dead_) return {};
+  return node_->GetWorkCounters() - charged_work_;
+}
+
+void SimulatedProcess::ChargeWork() {
+  const runtime::WorkCounters work = GetUnchargedWork();
+  machine_.cpu->ChargeWork(work);
+  charged_work_ += work;
+}
+
 void SimulatedProcess::RequestIteration() {
   if (std::exchange(is_iteration_requested_, true)) return;
   ScheduleWhileAlive(std::max(idle_time_, resume_time_),
@@ -47,6 +63,9 @@ void SimulatedProcess::RequestIteration() {
 }
 
 void SimulatedProcess::RunIteration() {
+  is_in_iteration_ = true;
+  // The wakeup, and any stall, precede the node's first clock reading.
+  if (machine_.cpu) machine_.cpu->ChargeTime(Thread::kEventLoop, 0ns);
   Duration duration = kEventDuration;
   if (!is_paused()) {
     for (runtime::Callback& event : std::exchange(events_, {})) {
@@ -58,9 +77,16 @@ void SimulatedProcess::RunIteration() {
   if (is_dead_) return;
   // A pause may begin between the events and Advance.
   deadline_ = is_paused() ? scheduler_.now() : node_->Advance() - machine_.clock_offset;
-  const bool has_work = deadline_ <= scheduler_.now();
+  const bool has_work = deadline_ <= GetEventLoopTime();
   if (has_work) duration += machine_.slice_duration;
-  idle_time_ = scheduler_.now() + duration * machine_.cpu_slowdown;
+  duration *= machine_.cpu_slowdown;
+  if (machine_.cpu) {
+    ChargeWork();
+    idle_time_ = machine_.cpu->ChargeTime(Thread::kEventLoop, duration);
+  } else {
+    idle_time_ = scheduler_.now() + duration;
+  }
+  is_in_iteration_ = false;
   is_iteration_requested_ = false;
   if (has_work || !events_.empty()) return RequestIteration();
   ArmTimer();
@@ -79,7 +105,9 @@ void SimulatedProcess::ArmTimer() {
 }
 
 void SimulatedProcess::Multicast(std::span<const NodeId> peers, const wire::Envelope& message) {
-  if (!is_dead_) host_.Transmit(self_, peers, message);
+  if (is_dead_) return;
+  if (machine_.cpu) ChargeWork();
+  host_.Transmit(self_, peers, message);
 }
 
 void SimulatedProcess::RunJob(runtime::JobQueue queue, runtime::Callback job,
@@ -94,7 +122,7 @@ void SimulatedProcess::ScheduleJob(runtime::JobQueue queue) {
       queue == runtime::JobQueue::kCompute
           ? scheduler_.DrawDuration(1ms, 300ms)
           : scheduler_.DrawDuration(100us, machine_.max_disk_job_duration) * machine_.disk_slowdown;
-  TimePoint start_time = std::max(scheduler_.now(), resume_time_);
+  TimePoint start_time = std::max(GetEventLoopTime(), resume_time_);
   if (queue == runtime::JobQueue::kDiskWrite)
     start_time = std::max(start_time, machine_.write_resume_time);
   if (queue == runtime::JobQueue::kDiskRead)

@@ -7,6 +7,7 @@
 
 #include "runtime/environment.h"
 #include "tests/simulation/scheduler.h"
+#include "tests/simulation/simulated_cpu.h"
 #include "tests/simulation/simulated_disk.h"
 
 namespace neurocut::simulation {
@@ -14,6 +15,7 @@ namespace neurocut::simulation {
 // What outlasts a node's processes.
 struct Machine {
   SimulatedDisk disk;
+  std::unique_ptr<SimulatedCpu> cpu;  // Null without a cost model.
   Duration clock_offset{};
   Duration slice_duration = 100us;  // Of an Advance call that asks to be called again at once.
   Duration max_disk_job_duration = 4ms;
@@ -32,6 +34,7 @@ class ProcessHost {
   virtual const runtime::Topology& topology() const = 0;
   virtual void Transmit(NodeId sender, std::span<const NodeId> receivers,
                         const wire::Envelope& message) = 0;
+  virtual void KeepConnected(NodeId node, std::span<const NodeId> peers) = 0;
   virtual void HandleLog(NodeId node, std::string_view message) = 0;
   virtual void HandleHalt(NodeId node, const Status& error) = 0;
 };
@@ -47,6 +50,9 @@ class SimulatedProcess final : public runtime::Environment,
   runtime::Node& node() { return *node_; }
   bool is_dead() const { return is_dead_; }
   bool is_paused() const { return scheduler_.now() < resume_time_; }
+  // The true time that the node's thread has reached. With a cost model it is ahead of the
+  // scheduler by the cost of the present iteration so far.
+  TimePoint GetEventLoopTime() const;
 
   void Start(std::unique_ptr<runtime::Node> node);
   // Runs `event` on the node's thread, followed by Advance.
@@ -58,10 +64,10 @@ class SimulatedProcess final : public runtime::Environment,
 
   NodeId self() const override { return self_; }
   const runtime::Topology& topology() const override { return host_.topology(); }
-  TimePoint GetTime() const override { return scheduler_.now() + machine_.clock_offset; }
+  TimePoint GetTime() const override { return GetEventLoopTime() + machine_.clock_offset; }
   uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
-  void KeepConnected(std::span<const NodeId> /*peers*/) override {}
+  void KeepConnected(std::span<const NodeId> peers) override { host_.KeepConnected(self_, peers); }
   void RunJob(runtime::JobQueue queue, runtime::Callback job, runtime::Callback on_done) override;
   void Log(runtime::Severity severity, std::string_view message) override;
   void Halt(Status error) override;
@@ -75,6 +81,9 @@ class SimulatedProcess final : public runtime::Environment,
   // `callback` runs only if the process is still alive.
   template <typename Function>
   void ScheduleWhileAlive(TimePoint time, Function callback);
+  runtime::WorkCounters GetUnchargedWork() const;
+  // Requires a cost model.
+  void ChargeWork();
   void RequestIteration();
   void RunIteration();
   void ArmTimer();
@@ -89,7 +98,9 @@ class SimulatedProcess final : public runtime::Environment,
   std::vector<runtime::Callback> events_;
   std::array<std::deque<Job>, 3> jobs_;  // By JobQueue. The first of each is under way.
 
+  runtime::WorkCounters charged_work_;
   bool is_dead_ = false;
+  bool is_in_iteration_ = false;
   bool is_iteration_requested_ = false;
   TimePoint resume_time_ = kDistantPast;
   TimePoint idle_time_ = kDistantPast;     // When the last iteration's CPU time ends.

@@ -81,8 +81,11 @@ void SimulatedRegister::Call(Member& member, int64_t expected_revision, std::str
   };
   const Duration sync_duration = scheduler_.DrawDuration(200us, 3ms);
   const Duration delay = 2 * network_.DrawDelay() + sync_duration;
-  scheduler_.Schedule(delay, [this, &member, was_voter = member.is_voter, expected_revision,
-                              bytes = std::move(bytes), reply = std::move(reply)]() mutable {
+  const auto process = member.process.lock();
+  const TimePoint call_time = process ? process->GetEventLoopTime() : scheduler_.now();
+  scheduler_.ScheduleAt(call_time + delay, [this, &member, was_voter = member.is_voter,
+                                            expected_revision, bytes = std::move(bytes),
+                                            reply = std::move(reply)]() mutable {
     Random& random = scheduler_.random();
     if (was_voter && HasQuorum(member) && !random.DrawBool(timeout_probability_)) {
       Execute(expected_revision, bytes, false);

@@ -1,0 +1,76 @@
+#include "tests/simulation/simulated_cpu.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut::simulation {
+namespace {
+
+Duration ScaleDuration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
+}  // namespace
+
+SimulatedCpu::SimulatedCpu(Scheduler& scheduler, const CostModel& costs, bool has_network_core)
+    : scheduler_(scheduler),
+      costs_(costs),
+      slowdown_(std::pow(costs.max_speed_ratio, scheduler.random().DrawFraction() - 0.5)) {
+  Core core{Random(scheduler.random().DrawBits()), kDistantFuture, kDistantFuture};
+  if (costs.mean_stall_interval > 0ns) {
+    core.stall_end_time = scheduler.now();
+    DrawNextStall(core);
+  }
+  cores_.assign(has_network_core ? 2 : 1, core);
+}
+
+void SimulatedCpu::DrawNextStall(Core& core) const {
+  const double exponential = -std::log1p(-core.stall_random.DrawFraction());
+  const double ratio =
+      std::pow(ToSeconds(costs_.max_stall_duration) / ToSeconds(costs_.min_stall_duration),
+               core.stall_random.DrawFraction());
+  core.stall_start_time =
+      core.stall_end_time + ScaleDuration(costs_.mean_stall_interval, exponential);
+  core.stall_end_time = core.stall_start_time + ScaleDuration(costs_.min_stall_duration, ratio);
+}
+
+TimePoint SimulatedCpu::ChargeTime(Thread thread, Duration cost) {
+  const bool is_event_loop = thread == Thread::kEventLoop;
+  Core& core = is_event_loop ? cores_.front() : cores_.back();
+  if (core.idle_time < scheduler_.now()) {
+    core.idle_time = scheduler_.now();
+    cost += costs_.wakeup_cost;
+  }
+  Duration remaining_time = ScaleDuration(cost, slowdown_);
+  (is_event_loop ? usage_.event_loop_time : usage_.network_time) += remaining_time;
+  while (core.idle_time + remaining_time > core.stall_start_time) {
+    remaining_time -= std::max(core.stall_start_time - core.idle_time, 0ns);
+    core.idle_time = std::max(core.idle_time, core.stall_end_time);
+    DrawNextStall(core);
+  }
+  return core.idle_time += remaining_time;
+}
+
+TimePoint SimulatedCpu::ChargeMessage(Thread thread, uint64_t byte_count) {
+  const MessageCost& cost = thread == Thread::kEventLoop ? costs_.event_loop : costs_.network;
+  return ChargeTime(
+      thread, cost.per_message + ScaleDuration(Duration(byte_count), cost.nanoseconds_per_byte));
+}
+
+Duration SimulatedCpu::GetWorkCost(const runtime::WorkCounters& work) const {
+  return ScaleDuration(Duration(work.visit_count), costs_.nanoseconds_per_visit) +
+         ScaleDuration(Duration(work.gradient_count), costs_.nanoseconds_per_gradient) +
+         ScaleDuration(Duration(work.change_count), costs_.nanoseconds_per_change);
+}
+
+void SimulatedCpu::ChargeWork(const runtime::WorkCounters& work) {
+  usage_.work += work;
+  ChargeTime(Thread::kEventLoop, GetWorkCost(work));
+}
+
+TimePoint SimulatedCpu::GetEventLoopTime(const runtime::WorkCounters& uncharged_work) const {
+  return std::max(scheduler_.now(), cores_.front().idle_time) +
+         ScaleDuration(GetWorkCost(uncharged_work), slowdown_);
+}
+
+}  // namespace neurocut::simulation
