@@ -37,8 +37,10 @@ Status MeasureLoad(const std::string& model_path, PartitionId id, uint32_t parti
   ASSIGN_OR_RETURN(const auto network,
                    model::LoadNetwork(model_path, model::ParameterAccess::kSlicesOnly));
   ThreadPool threads(CountAvailableCores());
-  ASSIGN_OR_RETURN(const auto partition,
-                   engine::Partition::Load(*network, id, partition_count, threads));
+  ASSIGN_OR_RETURN(
+      const auto partition,
+      engine::Partition::Load(*network, id, model::MakeUniformAssignment(*network, partition_count),
+                              threads));
   const double load_seconds = GetCpuSeconds();
   const model::Digest digest = partition->ComputeDigest(threads);
   rusage usage{};

@@ -35,7 +35,9 @@ void PrintRowTime(const model::Network& network) {
 
 double MeasureSliceSeconds(const model::Network& network, uint32_t partition_count) {
   const TimePoint start = BootClock::now();
-  const auto slice = network.OpenSlice(PartitionId(0), partition_count).value();
+  const auto slice =
+      network.OpenSlice(PartitionId(0), model::MakeUniformAssignment(network, partition_count))
+          .value();
   model::SourceRows rows;
   const uint64_t neuron_count = network.settings().neuron_count();
   for (uint64_t begin = 0; begin < neuron_count; begin += kSourcesPerRead) {
@@ -63,8 +65,8 @@ class RecordingNetwork final : public model::Network {
     network_.GetConnections(source, connections);
   }
   StatusOr<std::unique_ptr<model::NetworkSlice>> OpenSlice(
-      PartitionId partition, uint32_t partition_count) const override {
-    return network_.OpenSlice(partition, partition_count);
+      PartitionId partition, const model::LayerAssignment& assignment) const override {
+    return network_.OpenSlice(partition, assignment);
   }
 
  private:

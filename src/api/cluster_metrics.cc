@@ -94,7 +94,7 @@ void AddHealthMetrics(const wire::ClusterReport& report, const runtime::Topology
       ++replica_counts[topology.GetPartition(NodeId(node.node())).value()];
     }
   }
-  AddValue("replicas", "Servers in each replica group.", topology.replica_count, families);
+  AddValue("replicas", "Servers in each replica group.", topology.GetMinReplicaCount(), families);
   AddValue("min_healthy_replicas", "Healthy servers in the replica group that has the fewest.",
            std::ranges::min(replica_counts), families);
 }

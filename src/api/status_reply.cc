@@ -69,7 +69,7 @@ void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topolog
                {"applied_rows", nullptr},
                {"is_fresh", reply.CanScore(now)},
                {"partitions", topology.partition_count},
-               {"replicas", topology.replica_count}};
+               {"replicas", topology.GetMinReplicaCount()}};
   if (const auto& current = reply.current) {
     json["version"] = current->version.value();
     if (current->committed_after > kDistantPast) json["version_age_ms"] = GetAgeMs(*current, now);

@@ -166,8 +166,7 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
 }
 
 runtime::Topology BuildTopology(const ClusterConfig& config) {
-  runtime::Topology topology{.partition_count = config.partition_count,
-                             .replica_count = config.replica_count,
+  runtime::Topology topology{.groups = {config.partition_count, config.replica_count},
                              .controller_count = config.CountNodes(runtime::Role::kController),
                              .gateway_count = config.CountNodes(runtime::Role::kGateway)};
   for (const NodeConfig& node : config.nodes) topology.names.push_back(node.name);

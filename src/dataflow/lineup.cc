@@ -10,9 +10,9 @@ namespace {
 std::vector<uint32_t> ChoosePositions(const runtime::Topology& topology, const Roster& roster,
                                       const runtime::ServerSet& servers) {
   std::vector<uint32_t> group_sizes(topology.partition_count);
-  std::vector<uint32_t> position_sizes(topology.replica_count);
+  std::vector<uint32_t> position_sizes(topology.GetReplicaCount(PartitionId(0)));
   for (uint32_t partition = 0; partition < topology.partition_count; ++partition) {
-    for (uint32_t position = 0; position < topology.replica_count; ++position) {
+    for (uint32_t position = 0; position < topology.GetReplicaCount(PartitionId(0)); ++position) {
       if (!servers.Contains(roster.GetServer(PartitionId(partition), position))) continue;
       ++group_sizes[partition];
       ++position_sizes[position];
@@ -20,7 +20,7 @@ std::vector<uint32_t> ChoosePositions(const runtime::Topology& topology, const R
   }
   std::ranges::sort(group_sizes);
   if (group_sizes.front() == 0) return {};
-  std::vector<uint32_t> positions(topology.replica_count);
+  std::vector<uint32_t> positions(topology.GetReplicaCount(PartitionId(0)));
   std::iota(positions.begin(), positions.end(), 0);
   std::ranges::stable_sort(positions, std::greater(),
                            [&](uint32_t position) { return position_sizes[position]; });

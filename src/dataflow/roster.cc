@@ -30,7 +30,7 @@ bool Roster::operator==(const Roster& other) const {
 }
 
 void Roster::SetTrainerCount(uint32_t count) {
-  message_.set_trainer_count(std::clamp(count, 1U, topology_->replica_count));
+  message_.set_trainer_count(std::clamp(count, 1U, topology_->GetReplicaCount(PartitionId(0))));
 }
 
 NodeId Roster::GetServer(PartitionId partition, uint32_t position) const {
@@ -52,7 +52,7 @@ void Roster::SwapPositions(PartitionId partition, uint32_t first, uint32_t secon
 std::vector<NodeId> Roster::ListMembers(PartitionId partition,
                                         const runtime::ServerSet& servers) const {
   std::vector<NodeId> members;
-  for (uint32_t position = 0; position < topology_->replica_count; ++position) {
+  for (uint32_t position = 0; position < topology_->GetReplicaCount(PartitionId(0)); ++position) {
     const NodeId server = GetServer(partition, position);
     if (servers.Contains(server)) members.push_back(server);
   }
@@ -63,7 +63,7 @@ runtime::ServerSet Roster::ChooseTrainers(const runtime::ServerSet& view) const 
   runtime::ServerSet trainers;
   for (uint32_t partition = 0; partition < topology_->partition_count; ++partition) {
     uint32_t chosen_count = 0;
-    for (uint32_t position = topology_->replica_count; position-- > 0;) {
+    for (uint32_t position = topology_->GetReplicaCount(PartitionId(0)); position-- > 0;) {
       if (position < first_trainer_position() && 2 * chosen_count >= trainer_count()) break;
       const NodeId server = GetServer(PartitionId(partition), position);
       if (!view.Contains(server)) continue;
@@ -101,8 +101,9 @@ bool Roster::HasGatewayLink(NodeId server, uint32_t gateway_index) const {
   const PartitionId partition = topology_->GetPartition(server);
   if (!UsesStarForScoring(*topology_)) return LeadsForGateway(*topology_, partition, gateway_index);
   const NodeId gateway = topology_->GetGateway(gateway_index);
-  const uint32_t scorer_count =
-      has_dedicated_trainers() ? first_trainer_position() : topology_->replica_count;
+  const uint32_t scorer_count = has_dedicated_trainers()
+                                    ? first_trainer_position()
+                                    : topology_->GetReplicaCount(PartitionId(0));
   uint32_t rank = 0;
   for (uint32_t position = 0; position < scorer_count; ++position) {
     if (HashLink(gateway, GetServer(partition, position)) < HashLink(gateway, server)) ++rank;
@@ -114,7 +115,7 @@ void Roster::AppendPeers(NodeId server, std::vector<NodeId>& peers) const {
   const PartitionId own_partition = topology_->GetPartition(server);
   const uint32_t position = GetPosition(server);
   const bool is_trainer = position >= first_trainer_position();
-  const uint32_t replica_count = topology_->replica_count;
+  const uint32_t replica_count = topology_->GetReplicaCount(PartitionId(0));
   const auto append_positions = [&](PartitionId partition, uint32_t begin, uint32_t end) {
     for (uint32_t index = begin; index < end; ++index) peers.push_back(GetServer(partition, index));
   };

@@ -22,7 +22,9 @@ class Roster {
 
   const wire::Roster& message() const { return message_; }
   uint32_t trainer_count() const { return message_.trainer_count(); }
-  uint32_t first_trainer_position() const { return topology_->replica_count - trainer_count(); }
+  uint32_t first_trainer_position() const {
+    return topology_->GetReplicaCount(PartitionId(0)) - trainer_count();
+  }
   bool has_dedicated_trainers() const { return first_trainer_position() != 0; }
 
   bool IsTrainer(NodeId server) const { return GetPosition(server) >= first_trainer_position(); }

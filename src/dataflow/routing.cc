@@ -30,12 +30,13 @@ uint32_t GetRotationCount(uint32_t partition_count) {
 bool UsesStarForScoring(const runtime::Topology& topology) {
   const uint32_t count = topology.partition_count;
   return count <= kMaxStarPartitionCount &&
-         count > (topology.replica_count >= kMinNarrowStarReplicaCount ? kMaxDirectPartitionCount
-                                                                       : kMaxGridPartitionCount);
+         count > (topology.GetReplicaCount(PartitionId(0)) >= kMinNarrowStarReplicaCount
+                      ? kMaxDirectPartitionCount
+                      : kMaxGridPartitionCount);
 }
 
 uint32_t GetStarPipelineCount(const runtime::Topology& topology) {
-  return 1 + (topology.replica_count - 1) / (2 * topology.gateway_count);
+  return 1 + (topology.GetReplicaCount(PartitionId(0)) - 1) / (2 * topology.gateway_count);
 }
 
 uint32_t GetStarDepthFactor(const model::ModelSettings& settings) {

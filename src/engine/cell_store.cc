@@ -162,13 +162,14 @@ void LoadDestinations(const model::ModelSettings& settings, const model::Network
 }  // namespace
 
 StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId partition,
-                                    uint32_t partition_count, ThreadPool& threads) {
+                                    const model::LayerAssignment& assignment, ThreadPool& threads) {
+  const uint32_t partition_count = assignment.partition_count;
   // The largest partition has at least the mean, so this refuses before anything is read. The
   // estimate may be 1% too high.
   RETURN_IF_ERROR(ValidateCellCount(network.EstimateConnectionCount() / 100 * 99 / partition_count,
                                     partition_count));
   ASSIGN_OR_RETURN(const std::unique_ptr<model::NetworkSlice> slice,
-                   network.OpenSlice(partition, partition_count));
+                   network.OpenSlice(partition, assignment));
   const std::span<const model::NeuronId> ids = slice->GetNeuronIds();
   RETURN_IF_ERROR(ValidateCellCount(ids.size() * kNeuronFieldCount, partition_count));
 

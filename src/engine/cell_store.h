@@ -61,7 +61,7 @@ inline bool IsBroadcastLayer(const model::ModelSettings& settings, uint32_t laye
 struct CellStore {
   // Fails with kOutOfRange if ParameterIndex cannot number the partition's parameters.
   static StatusOr<CellStore> Load(const model::Network& network, PartitionId partition,
-                                  uint32_t partition_count, ThreadPool& threads);
+                                  const model::LayerAssignment& assignment, ThreadPool& threads);
 
   size_t cell_count() const { return cells.size(); }
   size_t range_count() const { return (cell_count() + kCellsPerRange - 1) / kCellsPerRange; }

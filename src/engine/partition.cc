@@ -10,12 +10,12 @@ namespace neurocut::engine {
 
 StatusOr<std::unique_ptr<Partition>> Partition::Load(const model::Network& network,
                                                      PartitionId partition,
-                                                     uint32_t partition_count,
+                                                     const model::LayerAssignment& assignment,
                                                      ThreadPool& threads) {
-  RETURN_IF_ERROR(model::CheckPartition(partition, partition_count));
-  ASSIGN_OR_RETURN(CellStore store, CellStore::Load(network, partition, partition_count, threads));
+  RETURN_IF_ERROR(model::CheckPartition(network.settings(), partition, assignment));
+  ASSIGN_OR_RETURN(CellStore store, CellStore::Load(network, partition, assignment, threads));
   return std::unique_ptr<Partition>(
-      new Partition(network.settings(), partition, partition_count, std::move(store)));
+      new Partition(network.settings(), partition, assignment.partition_count, std::move(store)));
 }
 
 Partition::Partition(const model::ModelSettings& settings, PartitionId id, uint32_t partition_count,

@@ -29,7 +29,8 @@ class Partition {
   // The result is at settings().initial_version. `network` must outlive it. Fails with kOutOfRange
   // if the partition has more parameters than ParameterIndex can number.
   static StatusOr<std::unique_ptr<Partition>> Load(const model::Network& network,
-                                                   PartitionId partition, uint32_t partition_count,
+                                                   PartitionId partition,
+                                                   const model::LayerAssignment& assignment,
                                                    ThreadPool& threads);
 
   const model::ModelSettings& settings() const { return settings_; }

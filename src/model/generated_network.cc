@@ -17,17 +17,21 @@ constexpr double kMaxCalibrationRowCount = 256;
 class GeneratedSlice final : public ListedSlice {
  public:
   GeneratedSlice(const Network& network, std::vector<NeuronId> neuron_ids,
-                 const Generator& generator, Generator::Part part)
-      : ListedSlice(network, std::move(neuron_ids)), generator_(generator), part_(part) {}
+                 const Generator& generator, LayerAssignment assignment,
+                 std::vector<NeuronRange> ranges)
+      : ListedSlice(network, std::move(neuron_ids)),
+        generator_(generator),
+        assignment_(std::move(assignment)),
+        ranges_(std::move(ranges)) {}
 
  private:
   PartitionId FindPartition(NeuronId neuron) const override {
-    return FindDefaultPartition(settings(), neuron, part_.count);
+    return FindDefaultPartition(settings(), neuron, assignment_);
   }
 
   void AppendRows(NeuronRange sources, SourceRows& rows) const override {
     for (NeuronId source = sources.begin; source < sources.end;) {
-      const Generator::SourceGroup group = generator_.FindSourceGroup(source, part_);
+      const Generator::SourceGroup group = generator_.FindSourceGroup(source, ranges_);
       const NeuronId end = std::min(sources.end, group.sources.end);
       generator_.AppendRows(group, {source, end}, rows);
       source = end;
@@ -35,7 +39,8 @@ class GeneratedSlice final : public ListedSlice {
   }
 
   const Generator& generator_;
-  Generator::Part part_;
+  LayerAssignment assignment_;
+  std::vector<NeuronRange> ranges_;  // By layer.
 };
 
 class GeneratedNetwork final : public Network {
@@ -84,17 +89,16 @@ class GeneratedNetwork final : public Network {
     generator_.AppendRow(generator_.FindSourceGroup(source, {}), source, connections);
   }
 
-  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId partition,
-                                                    uint32_t partition_count) const override {
-    RETURN_IF_ERROR(CheckPartition(partition, partition_count));
+  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(
+      PartitionId partition, const LayerAssignment& assignment) const override {
+    RETURN_IF_ERROR(CheckPartition(model_, partition, assignment));
+    std::vector<NeuronRange> ranges = ListDefaultRanges(model_, partition, assignment);
     std::vector<NeuronId> neuron_ids;
-    neuron_ids.reserve(model_.neuron_count() / partition_count + model_.layers.size());
-    for (const LayerSettings& layer : model_.layers) {
-      const NeuronRange range = GetLayerPart(layer, partition.value(), partition_count);
+    for (const NeuronRange range : ranges) {
       for (NeuronId id = range.begin; id < range.end; ++id) neuron_ids.push_back(id);
     }
-    return std::make_unique<GeneratedSlice>(*this, std::move(neuron_ids), generator_,
-                                            Generator::Part{partition.value(), partition_count});
+    return std::make_unique<GeneratedSlice>(*this, std::move(neuron_ids), generator_, assignment,
+                                            std::move(ranges));
   }
 
  private:

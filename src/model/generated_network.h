@@ -12,8 +12,8 @@ namespace neurocut::model {
 // `model` must pass ValidateSettings. The initial threshold of each regulated layer is replaced by
 // the one at which random rows of `inputs_per_row` inputs activate target_active neurons.
 //
-// A partition is GetLayerPart of every layer: a run of communities, of which the first and last are
-// split if the partition count does not divide the community count.
+// A partition is GetLayerPart of each of its layers: a run of communities, of which the first and
+// last are split if the layer's partition count does not divide the community count.
 std::unique_ptr<Network> CreateGeneratedNetwork(const GeneratorSettings& generator_settings,
                                                 ModelSettings model, uint32_t inputs_per_row);
 

@@ -58,7 +58,11 @@ NeuronParameters Generator::GetNeuron(NeuronId neuron) const {
   return {.output_weight = {.value = neuron % 2 == 0 ? magnitude : -magnitude}};
 }
 
-Generator::SourceGroup Generator::FindSourceGroup(NeuronId source, Part part) const {
+Generator::SourceGroup Generator::FindSourceGroup(NeuronId source,
+                                                  std::span<const NeuronRange> selected) const {
+  const auto get_selected = [&](size_t index) {
+    return selected.empty() ? GetLayerPart(model_.layers[index], 0, 1) : selected[index];
+  };
   const uint32_t layer_index = FindLayerIndex(model_, source);
   const LayerSettings& layer = model_.layers[layer_index];
   const uint32_t community = FindLayerPart(layer, source, settings_.community_count);
@@ -72,12 +76,12 @@ Generator::SourceGroup Generator::FindSourceGroup(NeuronId source, Part part) co
     group.target_layers[group.target_layer_count++] = {
         .layer = {targets.begin, targets.end},
         .community = GetLayerPart(targets, community, settings_.community_count),
-        .selected = GetLayerPart(targets, part.index, part.count),
+        .selected = get_selected(index),
         .local_share = settings_.local_share,
         .hub_share = settings_.hub_share};
   }
   if (layer_index == 0 && settings_.dense_neuron_count > 0) {
-    group.dense_targets = GetLayerPart(model_.layers.back(), part.index, part.count);
+    group.dense_targets = get_selected(model_.layers.size() - 1);
   }
   return group;
 }
@@ -105,6 +109,7 @@ void Generator::AppendBlock(const SourceGroup& group, NeuronId first_source,
   keys.clear();
   // The layer with fewer targets is merged first.
   for (uint32_t index = group.target_layer_count; index-- > 0;) {
+    if (group.target_layers[index].selected.size() == 0) continue;
     DrawTargets(group.target_layers[index], std::span(streams[index]).first(source_count),
                 std::span(draw_counts[index]).first(source_count), keys);
   }
@@ -136,6 +141,10 @@ void Generator::AppendRow(const SourceGroup& group, NeuronId source,
 }
 
 void Generator::AppendRows(const SourceGroup& group, NeuronRange sources, SourceRows& rows) const {
+  const auto has_targets = [](const TargetLayer& layer) { return layer.selected.size() > 0; };
+  if (group.dense_targets.size() == 0 && std::ranges::none_of(group.target_layers, has_targets)) {
+    return;
+  }
   std::array<uint32_t, kMaxSourcesPerBlock> count_buffer;
   while (sources.size() > 0) {
     const auto counts =

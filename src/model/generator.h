@@ -38,12 +38,6 @@ struct GeneratorSettings {
 // Immutable, and so thread-safe.
 class Generator {
  public:
-  // Selects the targets in GetLayerPart(layer, index, count) of every layer.
-  struct Part {
-    uint32_t index = 0;
-    uint32_t count = 1;
-  };
-
   // What the rows of one community's sources in one layer have in common.
   struct SourceGroup {
     NeuronRange sources;
@@ -61,7 +55,8 @@ class Generator {
 
   NeuronParameters GetNeuron(NeuronId neuron) const;
 
-  SourceGroup FindSourceGroup(NeuronId source, Part part) const;
+  // `selected` has the targets to generate, by layer. If it is empty, all targets are selected.
+  SourceGroup FindSourceGroup(NeuronId source, std::span<const NeuronRange> selected) const;
   // Appends the selected connections of `source`, a member of `group`, by ascending target.
   void AppendRow(const SourceGroup& group, NeuronId source,
                  std::vector<Connection>& connections) const;

@@ -1,10 +1,12 @@
 // Which partitions hold each layer.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/status.h"
 
 namespace neurocut::model {
 
@@ -19,6 +21,14 @@ struct LayerAssignment {
     }
     return {partition_count, {layer_count, partitions}};
   }
+
+  // Fails with kInvalidArgument unless the fields are valid for a model of `layer_count` layers.
+  Status Validate(size_t layer_count) const;
+
+  bool HasLayer(PartitionId partition, size_t layer_index) const {
+    return std::ranges::binary_search(layer_partitions[layer_index], partition);
+  }
+  std::vector<uint32_t> ListLayers(PartitionId partition) const;
 
   bool operator==(const LayerAssignment&) const = default;
 

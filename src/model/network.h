@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "model/arithmetic.h"
+#include "model/layer_assignment.h"
 #include "model/settings.h"
 
 namespace neurocut::model {
@@ -65,9 +66,13 @@ class Network {
   // returns their boundaries, from 0 to the neuron count.
   virtual std::vector<NeuronId> SplitSources(uint64_t connection_count) const;
 
-  // The slices of one `partition_count` hold each neuron and connection exactly once.
-  virtual StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId partition,
-                                                            uint32_t partition_count) const = 0;
+  // The slices of one `assignment` hold each neuron and connection exactly once.
+  virtual StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(
+      PartitionId partition, const LayerAssignment& assignment) const = 0;
 };
+
+inline LayerAssignment MakeUniformAssignment(const Network& network, uint32_t partition_count) {
+  return LayerAssignment::MakeUniform(network.settings().layers.size(), partition_count);
+}
 
 }  // namespace neurocut::model

@@ -40,15 +40,33 @@ inline uint32_t FindLayerIndex(const ModelSettings& settings, NeuronId neuron) {
 
 // The partition of `neuron` when each layer is cut into equal ranges.
 inline PartitionId FindDefaultPartition(const ModelSettings& settings, NeuronId neuron,
-                                        uint32_t partition_count) {
-  return PartitionId(
-      FindLayerPart(settings.layers[FindLayerIndex(settings, neuron)], neuron, partition_count));
+                                        const LayerAssignment& assignment) {
+  const uint32_t layer_index = FindLayerIndex(settings, neuron);
+  const std::vector<PartitionId>& partitions = assignment.layer_partitions[layer_index];
+  return partitions[FindLayerPart(settings.layers[layer_index], neuron, partitions.size())];
 }
 
-inline Status CheckPartition(PartitionId partition, uint32_t partition_count) {
-  if (partition.value() < partition_count) return OkStatus();
+// The inverse of FindDefaultPartition: by layer, the neurons of `partition`.
+inline std::vector<NeuronRange> ListDefaultRanges(const ModelSettings& settings,
+                                                  PartitionId partition,
+                                                  const LayerAssignment& assignment) {
+  std::vector<NeuronRange> ranges(settings.layers.size());
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const std::vector<PartitionId>& partitions = assignment.layer_partitions[index];
+    const auto found = std::ranges::find(partitions, partition);
+    if (found == partitions.end()) continue;
+    ranges[index] =
+        GetLayerPart(settings.layers[index], found - partitions.begin(), partitions.size());
+  }
+  return ranges;
+}
+
+inline Status CheckPartition(const ModelSettings& settings, PartitionId partition,
+                             const LayerAssignment& assignment) {
+  RETURN_IF_ERROR(assignment.Validate(settings.layers.size()));
+  if (partition.value() < assignment.partition_count) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument, "partition {} is not below partition_count {}",
-                   partition.value(), partition_count);
+                   partition.value(), assignment.partition_count);
 }
 
 // A slice that lists its neurons and takes their parameters from the network.

@@ -74,7 +74,7 @@ TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::Sta
   connectivity_.set_gateway_count(choice ? choice->gateways.size() : 0);
   connectivity_.set_reaches_half_of_each_group(true);
   for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    const std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(index));
+    const std::vector<NodeId>& members = topology.ListGroupMembers(PartitionId(index));
     size_t candidate_count = 0;
     for (const NodeId server : members) {
       candidate_count += std::ranges::binary_search(candidates.servers, server) ? 1 : 0;

@@ -235,6 +235,7 @@ Status RunNode(const NodeOptions& options) {
       .cluster_id = cluster::GetLayoutId(config),
       .model_fingerprint = network->GetFingerprint(),
       .stop_on_signals = node.role != runtime::Role::kGateway};
+  loop_options.topology.assignment = model::MakeUniformAssignment(*network, config.partition_count);
   ASSIGN_OR_RETURN(const auto loop, transport::EventLoop::Create(std::move(loop_options)));
 
   size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;

@@ -41,7 +41,8 @@ PassDispatcher::PassDispatcher(runtime::Environment& environment,
       settings_(settings),
       versions_(versions),
       monitor_(environment),
-      pass_indices_(environment.topology().replica_count, environment.self().value()) {}
+      pass_indices_(environment.topology().GetReplicaCount(PartitionId(0)),
+                    environment.self().value()) {}
 
 void PassDispatcher::Submit(const std::shared_ptr<ScoringWork>& work) {
   jobs_.push_back(std::make_shared<Job>(Job{work}));

@@ -110,12 +110,12 @@ void Synchronizer::LoadInitialNetwork() {
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kCompute,
       [&network = network_, partition_id = topology.GetPartition(environment_.self()),
-       partition_count = topology.partition_count, thread_count = thread_count_,
+       assignment = topology.assignment, thread_count = thread_count_,
        old_partition = std::move(unfinished_partition_)]() mutable -> StatusOr<LoadedPartition> {
         old_partition.reset();
         ThreadPool threads(thread_count);
         ASSIGN_OR_RETURN(auto partition,
-                         engine::Partition::Load(network, partition_id, partition_count, threads));
+                         engine::Partition::Load(network, partition_id, assignment, threads));
         partition->ReservePreparationMemory();
         std::vector<model::Digest> digests =
             engine::ComputeRangeDigests(partition->store(), threads);

@@ -174,7 +174,7 @@ void CheckpointPlanner::Reset() {
 
 bool CheckpointPlanner::IsWriter(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
-  return topology.replica_count <= kWriterCount ||
+  return topology.GetReplicaCount(topology.GetPartition(server)) <= kWriterCount ||
          std::ranges::binary_search(writers_[topology.GetPartition(server).value()], server);
 }
 

@@ -247,7 +247,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::S
   if (replayed_state != nullptr) {
     // No score is served during a replay, so every server trains, over the links that it has.
     owners = membership_.view();
-    owners_per_group = environment_.topology().replica_count;
+    owners_per_group = environment_.topology().GetReplicaCount(PartitionId(0));
     std::ranges::fill(speeds, 1);
   }
   AttemptPlan plan{.base = base,

@@ -82,7 +82,7 @@ bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
   const runtime::Topology& topology = environment_.topology();
   bool is_lost = false;
   for (const PartitionId partition : partitions) {
-    const std::vector<NodeId> members = topology.ListGroupMembers(partition);
+    const std::vector<NodeId>& members = topology.ListGroupMembers(partition);
     detail_ = fmt::format("no server of partition {} ({}) holds version {}", partition.value(),
                           runtime::DescribeNodes(topology, members), membership_.state().version());
     if (std::ranges::all_of(

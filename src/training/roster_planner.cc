@@ -143,7 +143,8 @@ void RosterPlanner::SwapSlowScorer(PartitionId partition, const runtime::ServerS
   // Each has (delay, position) pairs.
   std::vector<std::pair<float, uint32_t>> scorers;
   std::vector<std::pair<float, uint32_t>> trainers;
-  for (uint32_t position = 0; position < environment_.topology().replica_count; ++position) {
+  for (uint32_t position = 0; position < environment_.topology().GetReplicaCount(PartitionId(0));
+       ++position) {
     const NodeId id = roster_.GetServer(partition, position);
     const Server& server = servers_[id.value()];
     if (!view.Contains(id)) continue;

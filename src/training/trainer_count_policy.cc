@@ -23,15 +23,17 @@ constexpr double kCapacityGrowthPerAttempt = 1.0005;
 }  // namespace
 
 TrainerCountPolicy::TrainerCountPolicy(const runtime::Topology& topology)
-    : has_dedicated_trainers_(topology.replica_count >=
+    : has_dedicated_trainers_(topology.GetReplicaCount(PartitionId(0)) >=
                               (dataflow::UsesRelays(topology.partition_count)
                                    ? kMinReplicasForDedicatedRelayTrainers
                                    : kMinReplicasForDedicatedTrainers)),
-      max_count_(has_dedicated_trainers_ ? topology.replica_count / 2 : topology.replica_count),
+      max_count_(has_dedicated_trainers_ ? topology.GetReplicaCount(PartitionId(0)) / 2
+                                         : topology.GetReplicaCount(PartitionId(0))),
       // With star routing the gateways limit scoring, so more scorers would not help.
       min_count_(
           has_dedicated_trainers_ && !dataflow::UsesStarForScoring(topology)
-              ? std::min(max_count_, std::max(kMinTrainerCount, (topology.replica_count + 2) / 3))
+              ? std::min(max_count_, std::max(kMinTrainerCount,
+                                              (topology.GetReplicaCount(PartitionId(0)) + 2) / 3))
               : max_count_),
       count_(max_count_),
       trainer_capacity_(std::numeric_limits<double>::infinity()) {}

@@ -11,8 +11,8 @@ namespace neurocut::transport {
 namespace {
 
 std::string DescribeShape(const runtime::Topology& topology) {
-  return fmt::format("{} partitions, {} replicas, {} controllers, {} gateways",
-                     topology.partition_count, topology.replica_count, topology.controller_count,
+  return fmt::format("{} partitions, {} servers, {} controllers, {} gateways",
+                     topology.partition_count, topology.server_count(), topology.controller_count,
                      topology.gateway_count);
 }
 

@@ -11,7 +11,7 @@ using testing::Not;
 
 // Four servers in two replica groups, a controller and a gateway.
 runtime::Topology MakeTopology() {
-  return {.partition_count = 2, .replica_count = 2, .names = {"s0", "s1", "s2", "s3", "c", "g"}};
+  return {.groups = {2, 2}, .names = {"s0", "s1", "s2", "s3", "c", "g"}};
 }
 
 wire::ClusterReport MakeReport(std::vector<float> busy_fractions) {

@@ -57,7 +57,7 @@ TEST(EtcdSecurityTest, BothPortsRequireACertificateOfTheAuthority) {
 TEST(EtcdSecurityTest, RefusesUnsafeOptions) {
   TestCluster cluster(1);
   const auto loop = transport::EventLoop::Create(
-      {.topology = {.partition_count = 0, .gateway_count = 0, .names = {"controller"}},
+      {.topology = {.groups = {0, 1}, .gateway_count = 0, .names = {"controller"}},
        .addresses = {{"127.0.0.1", 0}},
        .listen_address = {"127.0.0.1", 0}});
   ASSERT_TRUE(loop.ok()) << loop.status();

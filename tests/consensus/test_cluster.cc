@@ -145,7 +145,7 @@ std::vector<transport::Address> TestCluster::ListNodeAddresses() const {
 fs::path TestCluster::GetDirectory(uint32_t index) const { return root_ / std::to_string(index); }
 
 void TestCluster::Start(uint32_t index) {
-  runtime::Topology topology{.partition_count = 0, .controller_count = size(), .gateway_count = 0};
+  runtime::Topology topology{.groups = {0, 1}, .controller_count = size(), .gateway_count = 0};
   for (uint32_t each = 0; each < size(); ++each) topology.names.push_back(fmt::format("c{}", each));
   EtcdOptions options = options_;
   options.data_directory = GetDirectory(index);

@@ -20,7 +20,7 @@ class FailureDetectorTest : public testing::Test {
   }
 
   const NodeId peer_{1};
-  FakeEnvironment base_{{.replica_count = 3}, NodeId(0)};
+  FakeEnvironment base_{{.groups = {1, 3}}, NodeId(0)};
   FailureDetector detector_{base_};
 };
 

@@ -15,8 +15,7 @@ namespace {
 class RosterTest : public testing::Test {
  protected:
   static runtime::Topology MakeTopology(uint32_t partition_count) {
-    runtime::Topology topology{
-        .partition_count = partition_count, .replica_count = 10, .gateway_count = 3};
+    runtime::Topology topology{.groups = {partition_count, 10}, .gateway_count = 3};
     topology.names.resize(topology.node_count());
     return topology;
   }

@@ -116,9 +116,10 @@ EngineCluster::EngineCluster(const model::Network& network, const EngineClusterO
   ThreadPool load_threads(load_thread_count);
   for (auto& replica : replicas_) {
     for (uint32_t index = 0; index < options.partition_count; ++index) {
-      replica.push_back(
-          Partition::Load(network, PartitionId(index), options.partition_count, load_threads)
-              .value());
+      replica.push_back(Partition::Load(network, PartitionId(index),
+                                        MakeUniformAssignment(network, options.partition_count),
+                                        load_threads)
+                            .value());
     }
   }
 }

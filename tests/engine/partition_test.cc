@@ -19,7 +19,8 @@ namespace {
 class PartitionTest : public testing::Test {
  protected:
   std::unique_ptr<Partition> LoadPartition() {
-    return Partition::Load(*network_, PartitionId(0), 1, threads_).value();
+    return Partition::Load(*network_, PartitionId(0), MakeUniformAssignment(*network_, 1), threads_)
+        .value();
   }
 
   // Returns `count` or fewer, in random order.

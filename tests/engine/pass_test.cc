@@ -227,7 +227,8 @@ class HighIdNetwork : public model::Network {
       connections.push_back({*std::ranges::upper_bound(kNeurons, source), 0.5});
     }
   }
-  StatusOr<std::unique_ptr<model::NetworkSlice>> OpenSlice(PartitionId, uint32_t) const override {
+  StatusOr<std::unique_ptr<model::NetworkSlice>> OpenSlice(
+      PartitionId, const model::LayerAssignment&) const override {
     return std::make_unique<Slice>(*this, std::vector(kNeurons.begin(), kNeurons.end()));
   }
 
@@ -262,8 +263,9 @@ TEST(PassTest, TrainsWithTheHighestNeuronIds) {
 
 TEST(PassTest, RefusesAPartitionWithTooManyParameters) {
   ThreadPool threads(1);
-  const Status status =
-      Partition::Load(HighIdNetwork(10'000'000'000), PartitionId(0), 2, threads).status();
+  const Status status = Partition::Load(HighIdNetwork(10'000'000'000), PartitionId(0),
+                                        model::MakeUniformAssignment(HighIdNetwork(1), 2), threads)
+                            .status();
   EXPECT_EQ(status.code(), StatusCode::kOutOfRange);
   EXPECT_THAT(std::string(GetMessage(status)), HasSubstr("use more partitions"));
 }

@@ -48,7 +48,9 @@ TEST(RangeDigestsTest, EveryFlippedBitOfACellChangesTheDigest) {
   ThreadPool threads(1);
   for (uint64_t seed = 0; seed < 5; ++seed) {
     const auto network = MakeRandomNetwork(seed, {.min_layer_count = 3, .max_layer_size = 12});
-    const auto partition = Partition::Load(*network, PartitionId(0), 1 + seed % 2, threads).value();
+    const auto partition = Partition::Load(*network, PartitionId(0),
+                                           MakeUniformAssignment(*network, 1 + seed % 2), threads)
+                               .value();
     const std::vector<model::Digest> expected = ComputeRangeDigests(partition->store(), threads);
     ASSERT_EQ(ScrubRanges(*partition, partition->newest_version()), expected);
     const std::string_view bytes = ViewBytes(partition->store().cells.span());
@@ -64,7 +66,9 @@ TEST(RangeDigestsTest, FindsAFlippedBitInEachIndexBlock) {
   ThreadPool threads(1);
   Random random(1);
   const auto network = model::ParseGeneratedNetwork(kTwoRangeModel).value();
-  const auto partition = Partition::Load(*network, PartitionId(0), 16, threads).value();
+  const auto partition =
+      Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 16), threads)
+          .value();
   const CellStore& store = partition->store();
   ASSERT_NE(store.destinations.size(), 0);
   size_t byte_count = 0;
@@ -93,10 +97,11 @@ TEST(RangeDigestsTest, SkipsLongRunsOfNeuronsWithoutConnections) {
     }
     const auto network = CreateExplicitNetwork(std::move(data)).value();
     reference::Reference reference(*network, threads);
-    EXPECT_EQ(
-        Partition::Load(*network, PartitionId(0), 1, threads).value()->ComputeDigest(threads) +
-            model::ComputeDigest(reference.global_parameters()),
-        reference.GetDigest());
+    EXPECT_EQ(Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
+                      .value()
+                      ->ComputeDigest(threads) +
+                  model::ComputeDigest(reference.global_parameters()),
+              reference.GetDigest());
   }
 }
 
@@ -123,7 +128,8 @@ class TwoRangeTest : public testing::Test {
   Random random_{1};
   std::unique_ptr<model::Network> network_ = model::ParseGeneratedNetwork(kTwoRangeModel).value();
   std::unique_ptr<Partition> partition_ =
-      Partition::Load(*network_, PartitionId(0), 1, threads_).value();
+      Partition::Load(*network_, PartitionId(0), MakeUniformAssignment(*network_, 1), threads_)
+          .value();
 };
 
 TEST_F(TwoRangeTest, ScrubsOneVersionWhileStepsCommit) {

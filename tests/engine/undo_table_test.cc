@@ -44,7 +44,9 @@ TEST(UndoTableTest, ChunksStayEqualWhileStepsArePreparedMergedAndDropped) {
     SCOPED_TRACE(seed);
     Random random(seed);
     const auto network = MakeRandomNetwork(seed, {.min_layer_count = 4, .max_layer_size = 500});
-    const auto partition = Partition::Load(*network, PartitionId(0), 1, threads).value();
+    const auto partition =
+        Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
+            .value();
     const size_t cell_count = partition->store().cells.size();
     UndoTable table(cell_count);
     Version merged_version = partition->newest_version();

@@ -34,7 +34,10 @@ void RunPass(const model::Network& network, FakeEnvironment& environment,
   ThreadPool threads(1);
   engine::Workspace workspace(threads);
   state::Replica replica(environment);
-  replica.Open(engine::Partition::Load(network, PartitionId(0), 1, threads).value(), {});
+  replica.Open(
+      engine::Partition::Load(network, PartitionId(0), MakeUniformAssignment(network, 1), threads)
+          .value(),
+      {});
   training::RoundRunner runner(environment, network.settings(), replica);
   scoring::StarPass pass(1, 1, work, work->version);
   for (uint64_t round_index = 1; !pass.is_finished(); ++round_index) {
@@ -61,8 +64,7 @@ void TestInput(std::string_view input) {
   const google::protobuf::LogSilencer silencer;
   static const auto kNetwork = simulation::MakeDenseModel(4, 4);
   const model::ModelSettings& settings = kNetwork->settings();
-  const runtime::Topology topology{
-      .partition_count = 1, .replica_count = 1, .controller_count = 1, .gateway_count = 2};
+  const runtime::Topology topology{.groups = {1, 1}, .controller_count = 1, .gateway_count = 2};
   FakeEnvironment environment(topology, topology.GetGateway(0));
   const replication::VersionReader versions(environment);
   std::shared_ptr<scoring::ScoringWork> work;

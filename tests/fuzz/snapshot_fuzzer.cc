@@ -9,7 +9,9 @@ void TestInput(std::string_view input) {
   static const auto kNetwork = MakeRandomNetwork(1, {.min_layer_count = 3});
   ThreadPool threads(1);
   const auto load_partition = [&] {
-    return engine::Partition::Load(*kNetwork, PartitionId(0), 1, threads).value();
+    return engine::Partition::Load(*kNetwork, PartitionId(0), MakeUniformAssignment(*kNetwork, 1),
+                                   threads)
+        .value();
   };
   const auto partition = load_partition();
   const auto copy = load_partition();

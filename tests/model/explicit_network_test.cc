@@ -26,7 +26,9 @@ TEST(ExplicitNetworkTest, SlicesCoverRandomNetworks) {
 
 TEST(ExplicitNetworkTest, FollowsTheAssignment) {
   const auto network = CreateExplicitNetwork(MakeValidData()).value();
-  EXPECT_THAT(network->OpenSlice(PartitionId(1), 2).value()->GetNeuronIds(),
+  EXPECT_THAT(network->OpenSlice(PartitionId(1), MakeUniformAssignment(*network, 2))
+                  .value()
+                  ->GetNeuronIds(),
               testing::ElementsAre(0, 3));
 }
 

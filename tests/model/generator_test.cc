@@ -103,7 +103,8 @@ TEST(GeneratorTest, SliceOfTheLargestNetworkMatchesWholeRows) {
   const PartitionId partition(kPartitionCount - 1);
   const NeuronId end = network->settings().layers[2].end;
   SourceRows rows;
-  ASSERT_TRUE(network->OpenSlice(partition, kPartitionCount)
+  const LayerAssignment assignment = MakeUniformAssignment(*network, kPartitionCount);
+  ASSERT_TRUE(network->OpenSlice(partition, assignment)
                   .value()
                   ->ReadConnections(end - 1000, end, rows)
                   .ok());
@@ -112,8 +113,7 @@ TEST(GeneratorTest, SliceOfTheLargestNetworkMatchesWholeRows) {
   for (NeuronId source = end - 1000; source < end; ++source) {
     network->GetConnections(source, connections);
     std::ranges::copy_if(connections, std::back_inserter(expected), [&](Connection connection) {
-      return FindDefaultPartition(network->settings(), connection.target, kPartitionCount) ==
-             partition;
+      return FindDefaultPartition(network->settings(), connection.target, assignment) == partition;
     });
   }
   EXPECT_GT(expected.size(), 10'000);

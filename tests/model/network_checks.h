@@ -59,7 +59,9 @@ inline void ExpectSlicesCoverNetwork(const Network& network, uint32_t partition_
   std::vector<int> owner_counts(neuron_count);
   EdgeList edges;
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    const auto slice = network.OpenSlice(PartitionId(partition), partition_count).value();
+    const auto slice =
+        network.OpenSlice(PartitionId(partition), MakeUniformAssignment(network, partition_count))
+            .value();
     uint32_t index = 0;
     for (const NeuronId id : slice->GetNeuronIds()) {
       ++owner_counts.at(id);
@@ -70,7 +72,10 @@ inline void ExpectSlicesCoverNetwork(const Network& network, uint32_t partition_
   EXPECT_THAT(owner_counts, testing::Each(1));
   std::ranges::sort(edges);
   EXPECT_TRUE(edges == ListEdges(network)) << "partition_count " << partition_count;
-  EXPECT_FALSE(network.OpenSlice(PartitionId(partition_count), partition_count).ok());
+  EXPECT_FALSE(
+      network
+          .OpenSlice(PartitionId(partition_count), MakeUniformAssignment(network, partition_count))
+          .ok());
 }
 
 }  // namespace neurocut::model

@@ -163,7 +163,8 @@ TEST(NetworkDirectoryTest, SlicesOnlyAccessNeedsNoPartUntilASliceIsOpened) {
   std::filesystem::remove(GetPartPath(directory.path(), 0));
   const auto network = LoadNetwork(directory.path(), ParameterAccess::kSlicesOnly).value();
   EXPECT_EQ(network->GetFingerprint(), fingerprint);
-  EXPECT_EQ(network->OpenSlice(PartitionId(0), 1).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(network->OpenSlice(PartitionId(0), MakeUniformAssignment(*network, 1)).status().code(),
+            StatusCode::kNotFound);
 }
 
 TEST(NetworkDirectoryTest, RefusesAModelFileThatDoesNotMatchTheParts) {

@@ -51,7 +51,9 @@ std::unique_ptr<model::Network> MakeShuffledNetwork() {
 Assignment GetSliceAssignment(const model::Network& network, uint32_t partition_count) {
   Assignment assignment{partition_count, std::vector(network.settings().neuron_count(), 0U)};
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    const auto slice = network.OpenSlice(PartitionId(partition), partition_count).value();
+    const auto slice =
+        network.OpenSlice(PartitionId(partition), MakeUniformAssignment(network, partition_count))
+            .value();
     for (const model::NeuronId id : slice->GetNeuronIds()) assignment.partitions[id] = partition;
   }
   return assignment;
@@ -168,9 +170,11 @@ TEST_F(PartitionTest, ASliceNeedsOnlyItsOwnPartAndRefusesAnother) {
                           model::GetPartPath(directory.path(), 2));
   const auto loaded =
       model::LoadNetwork(directory.path(), model::ParameterAccess::kSlicesOnly).value();
-  EXPECT_EQ(loaded->OpenSlice(PartitionId(0), 3).status().code(), StatusCode::kNotFound);
-  EXPECT_TRUE(loaded->OpenSlice(PartitionId(1), 3).ok());
-  EXPECT_EQ(loaded->OpenSlice(PartitionId(2), 3).status().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(loaded->OpenSlice(PartitionId(0), MakeUniformAssignment(*loaded, 3)).status().code(),
+            StatusCode::kNotFound);
+  EXPECT_TRUE(loaded->OpenSlice(PartitionId(1), MakeUniformAssignment(*loaded, 3)).ok());
+  EXPECT_EQ(loaded->OpenSlice(PartitionId(2), MakeUniformAssignment(*loaded, 3)).status().code(),
+            StatusCode::kDataLoss);
 }
 
 TEST_F(PartitionTest, StoredSlicesHaveExactDestinationsAndRefuseDamagedOnes) {
@@ -188,7 +192,9 @@ TEST_F(PartitionTest, StoredSlicesHaveExactDestinationsAndRefuseDamagedOnes) {
       model::LoadNetwork(directory.path(), model::ParameterAccess::kSlicesOnly).value();
   std::vector<uint64_t> destinations(assignment.partitions.size());
   for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
-    const auto slice = loaded->OpenSlice(PartitionId(partition), kPartitionCount).value();
+    const auto slice =
+        loaded->OpenSlice(PartitionId(partition), MakeUniformAssignment(*loaded, kPartitionCount))
+            .value();
     uint32_t index = 0;
     for (const model::NeuronId id : slice->GetNeuronIds())
       destinations[id] = slice->GetDestinations(index++);
@@ -201,7 +207,9 @@ TEST_F(PartitionTest, StoredSlicesHaveExactDestinationsAndRefuseDamagedOnes) {
        {content.substr(1), std::string(8, '\0') + content.substr(8),
         ReadWholeFile(model::GetDestinationPath(directory.path(), 1)).value()}) {
     directory.WriteFile(name, damaged);
-    EXPECT_THAT(loaded->OpenSlice(PartitionId(0), kPartitionCount).status().ToString(),
+    EXPECT_THAT(loaded->OpenSlice(PartitionId(0), MakeUniformAssignment(*loaded, kPartitionCount))
+                    .status()
+                    .ToString(),
                 HasSubstr(name));
   }
 }

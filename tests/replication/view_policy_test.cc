@@ -26,8 +26,8 @@ void BreakLink(LinkGraph& links, NodeId reporter, NodeId peer) {
 }
 
 TEST(ViewPolicyTest, LeavesACheaperTierOnlyForAGateway) {
-  const runtime::Topology topology{.replica_count = 3, .gateway_count = 2};
-  const std::vector<NodeId> group = topology.ListGroupMembers(PartitionId(0));
+  const runtime::Topology topology{.groups = {1, 3}, .gateway_count = 2};
+  const std::vector<NodeId>& group = topology.ListGroupMembers(PartitionId(0));
   ViewCandidates candidates = ListAllCandidates(topology);
   candidates.tiers.emplace(candidates.tiers.begin())->Insert(group[0]);
   LinkGraph links(topology.node_count());
@@ -41,7 +41,7 @@ TEST(ViewPolicyTest, LeavesACheaperTierOnlyForAGateway) {
 }
 
 TEST(ViewPolicyTest, HasNoChoiceIfTwoPartitionsAreDisconnected) {
-  const runtime::Topology topology{.partition_count = 2};
+  const runtime::Topology topology{.groups = {2, 1}};
   const ViewCandidates candidates = ListAllCandidates(topology);
   LinkGraph links(topology.node_count());
   BreakLink(links, candidates.servers[0], candidates.servers[1]);
@@ -49,13 +49,13 @@ TEST(ViewPolicyTest, HasNoChoiceIfTwoPartitionsAreDisconnected) {
 }
 
 TEST(ViewPolicyTest, ServesEveryGatewayOfAHiddenConnectedPartOf400Servers) {
-  const runtime::Topology topology{.partition_count = 40, .replica_count = 10, .gateway_count = 12};
+  const runtime::Topology topology{.groups = {40, 10}, .gateway_count = 12};
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     Random random(seed);
     const ViewCandidates candidates = ListAllCandidates(topology);
     runtime::ServerSet part;
     for (uint32_t index = 0; index < topology.partition_count; ++index) {
-      const std::vector<NodeId> group = topology.ListGroupMembers(PartitionId(index));
+      const std::vector<NodeId>& group = topology.ListGroupMembers(PartitionId(index));
       part.Insert(group[random.DrawBelow(group.size())]);
     }
     LinkGraph links(topology.node_count());

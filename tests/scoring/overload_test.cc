@@ -45,7 +45,7 @@ TEST(StepPacerTest, ASlowAttemptLimitsOnlyTheNextStep) {
 }
 
 TEST(StepPacerTest, StepsAfterAFailureFitTheRemainingOwners) {
-  const runtime::Topology topology{40, 10, 5, 1};
+  const runtime::Topology topology{.groups = {40, 10}, .controller_count = 5};
   training::StepPacer pacer(topology);
   for (const Duration duration : {280ms, 280ms, 400ms, 400ms, 400ms, 400ms}) {
     pacer.ObserveAttempt(20'000, duration);

@@ -127,7 +127,7 @@ TEST_P(AvailabilityTest, CutBetweenServersOfOneModelReplica) {
 
 TEST_P(AvailabilityTest, CutBetweenServersOfOneGroup) {
   ExpectAvailability(10s, [](Simulation& run) {
-    const auto members = run.cluster.topology().ListGroupMembers(PartitionId(1));
+    const auto& members = run.cluster.topology().ListGroupMembers(PartitionId(1));
     Cut(run, {members[0]}, {members[2]}, 8s);
   });
 }

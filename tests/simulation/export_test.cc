@@ -104,7 +104,7 @@ TEST(ExportTest, ContinuesOnTheLastReplicaAndGateway) {
 
 TEST(ExportTest, ContinuesOnAReplicaThatCaughtUpFromDeltas) {
   RunScenario({.replica_count = 2}, [](Simulation& run) {
-    const std::vector<NodeId> servers = run.cluster.topology().ListGroupMembers(PartitionId(0));
+    const std::vector<NodeId>& servers = run.cluster.topology().ListGroupMembers(PartitionId(0));
     const wire::ExportReply start = CallExport(run, {}).value();
     run.scheduler.RunFor(1s);
     run.cluster.Pause(servers[1], 2s);

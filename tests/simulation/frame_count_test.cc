@@ -84,8 +84,7 @@ TEST_P(FrameCountTest, GrowsByOneExchangeForEachLayerAndDirection) {
       pair_count += hop.receivers.size();
     }
   }
-  if (!is_training &&
-      dataflow::UsesStarForScoring({.partition_count = partition_count, .replica_count = 1})) {
+  if (!is_training && dataflow::UsesStarForScoring({.groups = {partition_count, 1}})) {
     pair_count = partition_count;
   }
   EXPECT_GT(pair_count, 0);

@@ -32,7 +32,8 @@ TEST(PlantedBugsTest, CommitBeforeEveryServerIsPrepared) {
   ExpectCaught("had staged it", [](Simulation& run) {
     run.cluster.set_interceptor([&run](NodeId sender, NodeId receiver, wire::Envelope& message) {
       const runtime::Topology& topology = run.cluster.topology();
-      if (topology.replica_count != 3 || topology.GetRole(receiver) != runtime::Role::kServer)
+      if (topology.GetReplicaCount(PartitionId(0)) != 3 ||
+          topology.GetRole(receiver) != runtime::Role::kServer)
         return true;
       if (message.has_shard_delta()) return topology.GetReplicaIndex(receiver) != 2;
       if (!message.has_prepared() || topology.GetReplicaIndex(sender) != 1) return true;

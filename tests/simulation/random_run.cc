@@ -82,7 +82,7 @@ std::vector<NodeId> DrawDispensableNodes(Simulation& simulation, bool needs_cold
     std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(index));
     std::erase_if(
         members, [&](NodeId server) { return topology.failure_domains[server.value()] != domain; });
-    if (members.size() == topology.replica_count) members.pop_back();
+    if (members.size() == topology.GetReplicaCount(PartitionId(index))) members.pop_back();
     std::ranges::copy(members, std::back_inserter(nodes));
   }
   return nodes;

@@ -7,9 +7,19 @@
 namespace neurocut::simulation {
 namespace {
 
-runtime::Topology BuildTopology(const ClusterOptions& options) {
-  runtime::Topology topology{options.partition_count, options.replica_count,
-                             options.controller_count, options.gateway_count};
+runtime::Topology BuildTopology(const model::Network& model, const ClusterOptions& options) {
+  const model::LayerAssignment assignment =
+      options.assignment.value_or(model::MakeUniformAssignment(model, options.partition_count));
+  std::vector<uint32_t> replica_counts = options.replica_counts;
+  if (replica_counts.empty()) {
+    replica_counts.assign(assignment.partition_count, options.replica_count);
+  }
+  NEUROCUT_CHECK(replica_counts.size() == assignment.partition_count);
+  runtime::Topology topology{
+      .groups = runtime::ReplicaGroups(runtime::ReplicaGroups::NumberServers(replica_counts)),
+      .controller_count = options.controller_count,
+      .gateway_count = options.gateway_count,
+      .assignment = assignment};
   for (uint32_t index = 0; index < topology.server_count(); ++index) {
     topology.names.push_back(fmt::format("server-{}", index));
     topology.failure_domains.push_back(options.zone_count == 0 ? index
@@ -31,7 +41,7 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
     : scheduler_(scheduler),
       model_(model),
       checkpoint_interval_(options.checkpoint_interval),
-      topology_(BuildTopology(options)),
+      topology_(BuildTopology(model, options)),
       costs_(options.costs),
       links_(costs_ ? topology_.node_count() : 0),
       network_(scheduler),

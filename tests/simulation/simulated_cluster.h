@@ -30,6 +30,10 @@ struct ClusterOptions {
   // node. Set it to estimate capacity (journal/cost-model.md). Fault scenarios leave it out, so
   // that their bounds depend on the protocol's timeouts alone.
   std::optional<CostModel> costs;
+  // Replaces partition_count. By default, every partition has a slice of every layer.
+  std::optional<model::LayerAssignment> assignment;
+  // By partition. Unless it is empty, it replaces replica_count.
+  std::vector<uint32_t> replica_counts;
 };
 
 enum class Crash {

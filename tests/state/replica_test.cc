@@ -10,11 +10,14 @@ namespace neurocut::state {
 namespace {
 
 TEST(ReplicaTest, AppendsOnlyDeltasThatWereComputedFromItsOwnValues) {
-  FakeEnvironment environment(runtime::Topology{1, 1, 1, 1}, NodeId(0));
+  FakeEnvironment environment(runtime::Topology{.groups = {1, 1}}, NodeId(0));
   ThreadPool threads(1);
   const auto network = MakeRandomNetwork(1);
   Replica replica(environment);
-  replica.Open(engine::Partition::Load(*network, PartitionId(0), 1, threads).value(), {});
+  replica.Open(
+      engine::Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
+          .value(),
+      {});
   const model::Digest digest = replica.partition().ComputeDigest(threads);
 
   const std::vector<engine::CellDifference> differences = {{0, 1}};

@@ -13,11 +13,13 @@ namespace {
 bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
   const NodeId reader(1);
   const std::unique_ptr<model::Network> network = simulation::MakeDenseModel(2, 100);
-  FakeEnvironment environment(runtime::Topology{1, 2, 1, 1}, NodeId(0));
+  FakeEnvironment environment(runtime::Topology{.groups = {1, 2}}, NodeId(0));
   ThreadPool threads(1);
   Replica replica(environment);
-  replica.Open(engine::Partition::Load(*network, PartitionId(0), 1, threads).value(),
-               {runtime::MakeInitialState(network->settings())});
+  replica.Open(
+      engine::Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
+          .value(),
+      {runtime::MakeInitialState(network->settings())});
   StateSource source(environment, replica);
 
   source.HandleSnapshotRequest(reader, {});

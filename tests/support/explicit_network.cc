@@ -62,36 +62,39 @@ class ExplicitNetwork final : public model::Network {
   }
 
   StatusOr<std::unique_ptr<model::NetworkSlice>> OpenSlice(
-      PartitionId partition, uint32_t partition_count) const override {
-    RETURN_IF_ERROR(model::CheckPartition(partition, partition_count));
+      PartitionId partition, const model::LayerAssignment& assignment) const override {
+    RETURN_IF_ERROR(model::CheckPartition(settings(), partition, assignment));
     std::vector<model::NeuronId> neuron_ids;
     for (model::NeuronId id = 0; id < settings().neuron_count(); ++id) {
-      if (FindPartition(id, partition_count) == partition) neuron_ids.push_back(id);
+      if (FindPartition(id, assignment) == partition) neuron_ids.push_back(id);
     }
-    return std::make_unique<Slice>(*this, std::move(neuron_ids), partition_count);
+    return std::make_unique<Slice>(*this, std::move(neuron_ids), assignment);
   }
 
  private:
-  PartitionId FindPartition(model::NeuronId neuron, uint32_t partition_count) const {
-    return data_.assignment.empty()
-               ? model::FindDefaultPartition(settings(), neuron, partition_count)
-               : PartitionId(data_.assignment[neuron] % partition_count);
+  PartitionId FindPartition(model::NeuronId neuron,
+                            const model::LayerAssignment& assignment) const {
+    if (data_.assignment.empty())
+      return model::FindDefaultPartition(settings(), neuron, assignment);
+    const std::vector<PartitionId>& partitions =
+        assignment.layer_partitions[model::FindLayerIndex(settings(), neuron)];
+    return partitions[data_.assignment[neuron] % partitions.size()];
   }
 
   class Slice final : public model::ListedSlice {
    public:
     Slice(const ExplicitNetwork& network, std::vector<model::NeuronId> neuron_ids,
-          uint32_t partition_count)
+          model::LayerAssignment assignment)
         : model::ListedSlice(network, std::move(neuron_ids)),
           network_(network),
-          partition_count_(partition_count),
+          assignment_(std::move(assignment)),
           is_member_(network.settings().neuron_count()) {
       for (const model::NeuronId id : GetNeuronIds()) is_member_[id] = true;
     }
 
    private:
     PartitionId FindPartition(model::NeuronId neuron) const override {
-      return network_.FindPartition(neuron, partition_count_);
+      return network_.FindPartition(neuron, assignment_);
     }
 
     void AppendRows(model::NeuronRange sources, model::SourceRows& rows) const override {
@@ -105,7 +108,7 @@ class ExplicitNetwork final : public model::Network {
     }
 
     const ExplicitNetwork& network_;
-    uint32_t partition_count_;
+    model::LayerAssignment assignment_;
     std::vector<bool> is_member_;
   };
 

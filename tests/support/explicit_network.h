@@ -18,8 +18,8 @@ struct ExplicitNetworkData {
   std::vector<model::NeuronParameters> neurons;
   // In any order.
   std::vector<model::Edge> edges;
-  // Neuron i belongs to partition `assignment[i] % partition_count`. If empty, each layer is cut
-  // into partition_count consecutive ranges.
+  // Of the n partitions of its layer, neuron i belongs to the one at index `assignment[i] % n`. If
+  // empty, each layer is cut into n consecutive ranges.
   std::vector<uint32_t> assignment;
 };
 

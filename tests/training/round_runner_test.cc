@@ -13,7 +13,10 @@ using testing::ElementsAre;
 class RoundRunnerTest : public testing::Test {
  protected:
   RoundRunnerTest() {
-    replica_.Open(engine::Partition::Load(*network_, PartitionId(0), 1, threads_).value(), {});
+    replica_.Open(engine::Partition::Load(*network_, PartitionId(0),
+                                          MakeUniformAssignment(*network_, 1), threads_)
+                      .value(),
+                  {});
   }
 
   // Each request arrives 100 ms after the previous one.
@@ -50,9 +53,7 @@ class RoundRunnerTest : public testing::Test {
   static constexpr int kLayerCount = 3;
 
   std::unique_ptr<model::Network> network_ = simulation::MakeDenseModel(kLayerCount, 64);
-  FakeEnvironment environment_{
-      {.partition_count = 1, .replica_count = 1, .controller_count = 1, .gateway_count = 1},
-      NodeId(0)};
+  FakeEnvironment environment_{{}, NodeId(0)};
   ThreadPool threads_{1};
   engine::Workspace workspace_{threads_};
   state::Replica replica_{environment_};

@@ -55,7 +55,8 @@ class StallDetectorTest : public testing::Test {
   }
 
  private:
-  FakeEnvironment environment_{runtime::Topology{1, kServerCount, 1, 1}, NodeId(kServerCount)};
+  FakeEnvironment environment_{runtime::Topology{.groups = {1, kServerCount}},
+                               NodeId(kServerCount)};
   Participants participants_{runtime::ServerSet(std::string(kServerCount / 8, '\xff'))};
   StallDetector detector_{environment_, participants_, 1};
   uint64_t probe_id_ = 0;

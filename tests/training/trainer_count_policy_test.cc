@@ -18,7 +18,7 @@ int RunAttempts(TrainerCountPolicy& policy, int attempt_count, double rows_per_s
 }
 
 TEST(TrainerCountPolicyTest, FollowsTheLoadWithoutFlapping) {
-  TrainerCountPolicy policy({.partition_count = 96, .replica_count = 10});
+  TrainerCountPolicy policy({.groups = {96, 10}});
   EXPECT_EQ(RunAttempts(policy, 100, 20'000), 1);
   EXPECT_EQ(policy.count(), 4);
   // Five trainers look lightly loaded at this rate, and four are too few.
@@ -28,7 +28,7 @@ TEST(TrainerCountPolicyTest, FollowsTheLoadWithoutFlapping) {
 }
 
 TEST(TrainerCountPolicyTest, EveryServerOfASmallGroupTrains) {
-  TrainerCountPolicy policy({.partition_count = 8, .replica_count = 3});
+  TrainerCountPolicy policy({.groups = {8, 3}});
   EXPECT_EQ(RunAttempts(policy, 100, 100), 0);
   EXPECT_EQ(policy.count(), 3);
 }

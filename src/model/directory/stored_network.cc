@@ -108,12 +108,13 @@ class StoredNetwork final : public Network {
     return GetParameters().parts.SplitSources(connection_count, settings().neuron_count());
   }
 
-  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(PartitionId partition,
-                                                    uint32_t partition_count) const override {
-    RETURN_IF_ERROR(CheckPartition(partition, partition_count));
+  StatusOr<std::unique_ptr<NetworkSlice>> OpenSlice(
+      PartitionId partition, const LayerAssignment& assignment) const override {
+    RETURN_IF_ERROR(CheckPartition(settings(), partition, assignment));
+    const uint32_t partition_count = assignment.partition_count;
     const DirectoryContents& contents = *model_.contents;
     if (contents.is_partitioned && contents.part_digests.size() == partition_count) {
-      return OpenPartitionPart(partition);
+      return OpenPartitionPart(partition, assignment);
     }
     SharedParameters parameters = parameters_;
     if (parameters == nullptr) {
@@ -121,8 +122,7 @@ class StoredNetwork final : public Network {
     }
     SliceData data{.parts = std::shared_ptr<const SortedParts>(parameters, &parameters->parts)};
     data.is_member.resize(partition_count == 1 ? 0 : settings().neuron_count());
-    for (const LayerSettings& layer : settings().layers) {
-      const NeuronRange range = GetLayerPart(layer, partition.value(), partition_count);
+    for (const NeuronRange range : ListDefaultRanges(settings(), partition, assignment)) {
       for (NeuronId id = range.begin; id < range.end; ++id) {
         data.neuron_ids.push_back(id);
         data.neurons.push_back(parameters->neurons[id]);
@@ -138,12 +138,20 @@ class StoredNetwork final : public Network {
     return *parameters_;
   }
 
-  StatusOr<std::unique_ptr<NetworkSlice>> OpenPartitionPart(PartitionId partition) const {
+  StatusOr<std::unique_ptr<NetworkSlice>> OpenPartitionPart(
+      PartitionId partition, const LayerAssignment& assignment) const {
     ASSIGN_OR_RETURN(SortedPart part, SortedPart::Open(directory_, model_, partition.value()));
     std::vector<NeuronRecord> records;
     RETURN_IF_ERROR(part.reader().ReadNeurons(0, part.reader().neuron_count(), records));
     SliceData data;
     for (const auto& [id, parameters] : records) {
+      if (const uint32_t layer = FindLayerIndex(settings(), id);
+          !assignment.HasLayer(partition, layer)) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "{} has neuron {} in partition {}, but the placement does not assign its "
+                         "layer {} to that partition",
+                         directory_.string(), id, partition.value(), layer);
+      }
       data.neuron_ids.push_back(id);
       data.neurons.push_back(parameters);
     }

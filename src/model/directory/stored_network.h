@@ -16,7 +16,7 @@ namespace neurocut::model {
 // parts.
 //
 // If the directory is partitioned for the requested partition_count, a slice reads only its own
-// part. Otherwise it reads all parts, and holds one consecutive range of each layer.
+// part. Otherwise it reads all parts, and holds one consecutive range of each of its layers.
 StatusOr<std::unique_ptr<Network>> LoadNetworkDirectory(const std::filesystem::path& directory,
                                                         ParameterAccess access);
 

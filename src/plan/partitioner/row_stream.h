@@ -21,7 +21,8 @@ class RowStream {
   // `network` must outlive the stream.
   static StatusOr<RowStream> Open(const model::Network& network,
                                   uint64_t connections_per_chunk = kDefaultConnectionsPerChunk) {
-    ASSIGN_OR_RETURN(auto slice, network.OpenSlice(PartitionId(0), 1));
+    ASSIGN_OR_RETURN(auto slice,
+                     network.OpenSlice(PartitionId(0), model::MakeUniformAssignment(network, 1)));
     return RowStream(std::move(slice), network.SplitSources(connections_per_chunk));
   }
 

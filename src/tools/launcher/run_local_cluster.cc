@@ -43,7 +43,8 @@ Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>&
     const runtime::Role role = topology.GetRole(node);
     if (cluster.is_new ||
         (role == runtime::Role::kServer &&
-         ++group_counts[topology.GetPartition(node).value()] == topology.replica_count) ||
+         ++group_counts[topology.GetPartition(node).value()] ==
+             topology.GetReplicaCount(topology.GetPartition(node))) ||
         (role == runtime::Role::kController && ++controller_count == topology.majority()) ||
         (role == runtime::Role::kGateway && ++gateway_count == topology.gateway_count)) {
       const std::filesystem::path log_path = cluster.paths.GetLogFile(topology.GetName(node));

@@ -72,7 +72,7 @@ TEST_F(BlockingClientTest, StatusSummaryNamesUnhealthyNodes) {
 }
 
 TEST_F(BlockingClientTest, StatusSummaryOfAThousandNodesFitsOneScreen) {
-  options.topology = {.partition_count = 250, .replica_count = 4};
+  options.topology = {.groups = {250, 4}};
   wire::ClusterReport report;
   report.set_coordinator(1000);
   for (uint32_t index = 0; index < options.topology.node_count(); ++index) {
