@@ -36,7 +36,10 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const model::Input> row) {
   model::Fixed logit_sum = 0;
   size_t active_begin = 0;
   for (size_t layer_index = 0; layer_index < settings.layers.size(); ++layer_index) {
-    if (layer_index > 0) ActivateLayer(layer_index);
+    if (layer_index > 0) {
+      ActivateLayer(layer_index);
+      LimitLayer(layer_index, active_begin);
+    }
     for (ActiveNeuron& neuron : std::span(active_neurons_).subspan(active_begin)) {
       const float output_weight = state_.store.GetNeuron(neuron.id).output_weight.value;
       logit_sum = model::AddFixed(logit_sum, model::ComputeTerm(output_weight, neuron.activation));
@@ -99,6 +102,24 @@ void RowEvaluator::ActivateLayer(size_t layer_index) {
   }
 }
 
+void RowEvaluator::LimitLayer(size_t layer_index, size_t active_begin) {
+  const size_t max_active = state_.settings.layers[layer_index].max_active;
+  const std::span neurons = std::span(active_neurons_).subspan(active_begin);
+  LayerTrace& trace = layers_[layer_index];
+  trace.removed_count =
+      max_active > 0 && neurons.size() > max_active ? neurons.size() - max_active : 0;
+  if (trace.removed_count == 0) return;
+  std::ranges::sort(neurons, {}, [](const ActiveNeuron& neuron) {
+    return std::pair(-neuron.activation, neuron.id);
+  });
+  for (size_t rank = 0; rank < neurons.size(); ++rank) {
+    Candidate& candidate = trace.candidates.FindOrAdd(neurons[rank].id);
+    candidate.active_index = active_begin + rank;
+    candidate.is_in_linear_range &= rank < max_active;
+  }
+  active_neurons_.resize(active_begin + max_active);
+}
+
 void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals) {
   const float output_error = model::ComputeOutputError(result_.logit, label);
   ++totals.row_count;
@@ -107,7 +128,8 @@ void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals
 
   for (size_t layer_index = layers_.size(); layer_index-- > 0;) {
     const LayerTrace& trace = layers_[layer_index];
-    totals.active_counts[layer_index] += trace.active_end - trace.active_begin;
+    totals.active_counts[layer_index] +=
+        trace.active_end - trace.active_begin + trace.removed_count;
     for (size_t index = trace.active_begin; index < trace.active_end; ++index) {
       ActiveNeuron& neuron = active_neurons_[index];
       if (layer_index > 0 &&

@@ -101,6 +101,7 @@ class RowEvaluator {
   struct LayerTrace {
     size_t active_begin = 0;  // The layer's range in active_neurons_.
     size_t active_end = 0;
+    size_t removed_count = 0;  // By max_active.
     std::vector<SelectedTerm>
         terms;  // Includes every connection into an active neuron of the layer.
     std::vector<const Candidate*> targets;  // One for each term.
@@ -109,6 +110,8 @@ class RowEvaluator {
 
   // Appends the layer's active neurons to active_neurons_.
   void ActivateLayer(size_t layer_index);
+  // Removes all but max_active of the layer's neurons, which start at `active_begin`.
+  void LimitLayer(size_t layer_index, size_t active_begin);
   // Propagates the errors of the layer's neurons to their sources.
   void PropagateErrors(const LayerTrace& trace, GradientTerms& terms, ReferenceTotals& totals);
 

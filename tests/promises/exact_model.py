@@ -34,6 +34,7 @@ MAX_GRADIENT_TERM = 1024.0
 @dataclass
 class Evaluation:
     activations: dict  # Inputs and active hidden neurons, in layer order.
+    active_counts: dict  # By layer, before max_active.
     logit: float
     score: float
     is_over_work_limit: bool
@@ -99,7 +100,7 @@ class ExactModel:
     def evaluate_row(self, inputs):
         # A neuron with a positive offset is active even if no connection reaches it.
         sums = [defaultdict(int, dict.fromkeys(neurons, 0)) for neurons in self._positive_neurons]
-        activations, layer_activations, visit_count = {}, inputs, 0
+        activations, active_counts, layer_activations, visit_count = {}, {}, inputs, 0
         for layer in range(len(self._layer_sizes)):
             if layer > 0:
                 layer_activations = {
@@ -107,6 +108,8 @@ class ExactModel:
                     for neuron, total in sums[layer].items()
                     if (excess := total + self._offsets[neuron]) > 0
                 }
+                active_counts[layer] = len(layer_activations)
+                layer_activations = self._limit_activations(layer, layer_activations)
             activations |= layer_activations
             for source, activation in layer_activations.items():
                 visit_count += len(self._parameters[source])
@@ -118,18 +121,24 @@ class ExactModel:
         terms.append(self._parameters[OUTPUT_BIAS][0])
         logit = convert_to_float32(sum(map(convert_to_fixed, terms)))
         is_over_work_limit = visit_count > self._network["max_visits_per_row"]
-        return Evaluation(activations, logit, compute_sigmoid(logit), is_over_work_limit)
+        return Evaluation(activations, active_counts, logit, compute_sigmoid(logit), is_over_work_limit)
 
     def compute_float64_score(self, inputs):
         """Evaluates every neuron, without fixed point or float32 rounding."""
-        sums = defaultdict(float, inputs)
+        sums = defaultdict(float)
         logit = self._parameters[OUTPUT_BIAS][0]
-        for neuron, layer in enumerate(self._layer_by_neuron):
-            activation = sums[neuron]
+        for layer, size in enumerate(self._layer_sizes):
+            activations = inputs
             if layer > 0:
-                activation += self._parameters[BIAS][neuron] - self._parameters[THRESHOLD][layer]
-                activation = min(max(activation, 0), self._network["activation_cap"])
-            if activation != 0:
+                begin = sum(self._layer_sizes[:layer])
+                biases, threshold = self._parameters[BIAS], self._parameters[THRESHOLD][layer]
+                activations = {
+                    neuron: min(excess, self._network["activation_cap"])
+                    for neuron in range(begin, begin + size)
+                    if (excess := sums[neuron] + biases[neuron] - threshold) > 0
+                }
+                activations = self._limit_activations(layer, activations)
+            for neuron, activation in activations.items():
                 logit += self._parameters[OUTPUT_WEIGHT][neuron] * activation
                 for target, weight in self._parameters[neuron].items():
                     sums[target] += weight * activation
@@ -140,7 +149,7 @@ class ExactModel:
         gradients, active_counts = Counter(), Counter()
         for evaluation, label in zip(evaluations, labels, strict=True):
             self._add_gradients(evaluation, label, gradients)
-            active_counts.update(self._layer_by_neuron[neuron] for neuron in evaluation.activations)
+            active_counts.update(evaluation.active_counts)
         for key, gradient in gradients.items():
             self._apply_gradient(key, gradient)
         row_weights = self._compute_row_weights(evaluations)
@@ -155,6 +164,13 @@ class ExactModel:
                 )
         self.applied_rows += len(labels)
         self._update_offsets()
+
+    def _limit_activations(self, layer, activations):
+        limits = self._training["hidden"].get("max_active", 0)
+        max_active = limits[layer - 1] if isinstance(limits, list) else limits
+        if max_active == 0 or len(activations) <= max_active:
+            return activations
+        return dict(sorted(activations.items(), key=lambda item: (-item[1], item[0]))[:max_active])
 
     def _compute_row_weights(self, evaluations):
         if not self._training.get("weighted_regulation"):

@@ -37,12 +37,20 @@ struct DenseModel {
     for (const model::Input& input : row) sums[input.neuron] = input.value;
     double logit = output_bias;
     for (size_t layer = 0; layer < settings.layers.size(); ++layer) {
+      std::vector<std::pair<model::NeuronId, double>> activations;
       for (model::NeuronId id = settings.layers[layer].begin; id < settings.layers[layer].end;
            ++id) {
-        const double activation =
-            layer == 0 ? sums[id]
-                       : std::clamp<double>(sums[id] + neurons[id].bias - thresholds[layer], 0,
-                                            settings.activation_cap);
+        activations.emplace_back(
+            id, layer == 0 ? sums[id]
+                           : std::clamp<double>(sums[id] + neurons[id].bias - thresholds[layer], 0,
+                                                settings.activation_cap));
+      }
+      if (const size_t limit = settings.layers[layer].max_active; limit > 0) {
+        std::erase_if(activations, [](const auto& pair) { return pair.second == 0; });
+        std::ranges::stable_sort(activations, {}, [](const auto& pair) { return -pair.second; });
+        activations.resize(std::min(limit, activations.size()));
+      }
+      for (const auto& [id, activation] : activations) {
         logit += neurons[id].output_weight * activation;
         for (const auto& [target, weight] : neurons[id].connections) {
           sums[target] += weight * activation;

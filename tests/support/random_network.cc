@@ -81,6 +81,10 @@ ExplicitNetworkData MakeRandomNetworkData(uint64_t seed, const RandomNetworkOpti
   }
   data.edges = DrawEdges(random, data.settings.layers);
   data.assignment = DrawAssignment(random, data.settings.neuron_count());
+  for (model::LayerSettings& layer : std::span(data.settings.layers).subspan(1)) {
+    if (!options.has_max_active || random.DrawBool(0.2)) continue;
+    layer.max_active = 1 + random.DrawBelow(1 + layer.size() / 2);
+  }
   return data;
 }
 

@@ -14,6 +14,7 @@ struct RandomNetworkOptions {
   uint32_t min_layer_count = 1;  // The input layer included.
   uint32_t max_layer_count = 5;
   uint32_t max_layer_size = 24;
+  bool has_max_active = false;  // Whether most hidden layers get a limit that often binds.
 };
 
 // Across seeds the result covers skip connections, layers without outgoing connections, positive
