@@ -24,6 +24,7 @@ struct Pass::State {
   }
 
   void StartHop(Phase next_phase, uint32_t next_stage_index);
+  std::vector<uint32_t> ListSentLayers(const plan::StageTask& task) const;
   void AppendForwardRequest(PartitionId partition, std::string& payload) const;
   void AppendBackwardRequest(PartitionId partition, std::string& payload) const;
   // These two change nothing if they return false.
@@ -44,7 +45,8 @@ struct Pass::State {
   std::vector<std::optional<std::vector<ReturnedList>>> replies;
   uint64_t hop_work = 0;
 
-  std::vector<LayerTable> tables;  // By layer.
+  std::optional<NeededLayers> needed_layers;  // Of all partitions together.
+  std::vector<LayerTable> tables;             // By layer.
   RowTotals totals{row_count()};
   // By row: whether it, or in training a row of its slice, is over the work limit.
   std::vector<uint8_t> is_stopped = std::vector<uint8_t>(row_count());
@@ -62,6 +64,14 @@ void Pass::State::StartHop(Phase next_phase, uint32_t next_stage_index) {
   hop_work = 0;
 }
 
+std::vector<uint32_t> Pass::State::ListSentLayers(const plan::StageTask& task) const {
+  if (!needed_layers || stage_index == 0) return task.received_layers;
+  std::vector<uint32_t> layers;
+  std::ranges::set_intersection(task.received_layers, needed_layers->GetLayers(stage_index),
+                                std::back_inserter(layers));
+  return layers;
+}
+
 void Pass::State::AppendForwardRequest(PartitionId partition, std::string& payload) const {
   const plan::StageTask& task = graph.GetTask(stage_index, partition);
   RequestHeader header = {.stage_index = stage_index,
@@ -74,7 +84,7 @@ void Pass::State::AppendForwardRequest(PartitionId partition, std::string& paylo
     header.thresholds.push_back(input.parameters.thresholds[layer]);
   }
   header.AppendTo(payload);
-  for (const uint32_t layer : task.received_layers) tables[layer].AppendLists(partition, payload);
+  for (const uint32_t layer : ListSentLayers(task)) tables[layer].AppendLists(partition, payload);
   AppendVarint(payload, 0);
 }
 
@@ -99,7 +109,13 @@ bool Pass::State::ReadForwardReply(PartitionId partition, ByteReader reader,
     for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
       if (!lists.emplace_back().ReadFrom(reader, graph, task, row_count())) return false;
     }
+    std::optional<NeededLayers> needed;
+    if (HasNeededLayers(graph, stage_index)) {
+      needed = needed_layers.value_or(NeededLayers(graph));
+      if (!needed->ReadFrom(reader, graph)) return false;
+    }
     if (!reader.ok() || !reader.empty()) return false;
+    if (needed) needed_layers = std::move(needed);
     totals.AddTotals(reply_totals);
   } else if (!reader.empty()) {
     return false;
@@ -113,7 +129,7 @@ bool Pass::State::ReadBackwardReply(PartitionId partition, ByteReader reader) {
   std::vector<uint64_t> active_counts(task.layers.size());
   for (uint64_t& count : active_counts) count = reader.ReadVarint();
   engine::ScratchArray<PendingError> errors;
-  for (const uint32_t layer : task.received_layers) {
+  for (const uint32_t layer : ListSentLayers(task)) {
     if (layer > 0 && !tables[layer].ReadErrors(partition, reader, errors)) return false;
   }
   if (!reader.ok() || !reader.empty()) return false;

@@ -118,4 +118,30 @@ bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
   return ReadSums(reader, logit_terms);
 }
 
+void NeededLayers::AddLayers(uint32_t stage_index, std::span<const uint32_t> layers) {
+  auto& needed = stage_layers_[stage_index];
+  for (const uint32_t layer : layers) {
+    const auto* const position = std::ranges::lower_bound(needed, layer);
+    if (position == needed.end() || *position != layer) needed.insert(position, layer);
+  }
+}
+
+void NeededLayers::AppendTo(std::string& output) const {
+  for (const auto& layers : stage_layers_) {
+    AppendVarint(output, layers.size());
+    for (const uint32_t layer : layers) AppendVarint(output, layer);
+  }
+}
+
+bool NeededLayers::ReadFrom(ByteReader& reader, const plan::StageGraph& graph) {
+  for (uint32_t stage_index = 0; stage_index < stage_layers_.size(); ++stage_index) {
+    for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
+      const uint64_t layer = reader.ReadVarint();
+      if (!reader.ok() || layer >= graph.settings().layers.size()) return false;
+      AddLayers(stage_index, std::array{static_cast<uint32_t>(layer)});
+    }
+  }
+  return reader.ok();
+}
+
 }  // namespace neurocut::dataflow

@@ -4,11 +4,13 @@
 //   header           = varint(stage) varint(row count) varint(work budget + 1, modulo 2^64)
 //                      float32(threshold)[each layer of the task] varint(slice count)
 //                      varint(row count)[each slice] positions(stopped rows)
-//   forward reply    = varint(work) [if within the budget: totals varint(count) returned[count]]
+//   forward reply    = varint(work) [if that is within the budget: results]
+//   results          = totals varint(count) returned[count] [if HasNeededLayers: needed layers]
 //   totals           = optional column(visit count) optional column(zigzag(logit sum))
 //                      optional column(active hidden count)
 //   returned         = varint(layer) list uint8(has destinations) bits(destinations)[each word]
 //                      [if the router limits the layer: optional column(zigzag(logit term))]
+//   needed layers    = (varint(count) varint(layer)[count])[each stage]
 //
 //   backward request = uint8(is rejected)[each slice] float32(output error)[each row]
 //                      (errors positions(removed by max_active))[each returned layer of the task]
@@ -18,6 +20,8 @@
 // in a request among those that the partition returned for the layer, and in a reply among those of
 // the list that it received.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <cstdint>
@@ -82,6 +86,32 @@ struct ReturnedList {
   // These have one element for each activation.
   DestinationWords destinations;                   // Empty if it goes to every reader.
   engine::ScratchArray<model::Fixed> logit_terms;  // Empty unless the router limits the layer.
+};
+
+// Whether the replies of a stage end with NeededLayers. A cluster's copy of a network directory may
+// lack source_layers, and a router has no part files from which to derive them.
+inline bool HasNeededLayers(const plan::StageGraph& graph, uint32_t stage_index) {
+  return stage_index == 0 && !graph.has_exact_source_layers() && graph.stage_count() > 1 &&
+         graph.GetPartitions(0).size() == graph.assignment().partition_count;
+}
+
+// For each stage, the layers in which connections into its layers start.
+class NeededLayers {
+ public:
+  explicit NeededLayers(const plan::StageGraph& graph) : stage_layers_(graph.stage_count()) {}
+
+  // Ascending.
+  std::span<const uint32_t> GetLayers(uint32_t stage_index) const {
+    return stage_layers_[stage_index];
+  }
+  void AddLayers(uint32_t stage_index, std::span<const uint32_t> layers);
+
+  void AppendTo(std::string& output) const;
+  // Adds the layers that it reads.
+  [[nodiscard]] bool ReadFrom(ByteReader& reader, const plan::StageGraph& graph);
+
+ private:
+  std::vector<absl::InlinedVector<uint32_t, 4>> stage_layers_;
 };
 
 }  // namespace neurocut::dataflow

@@ -69,8 +69,7 @@ void RangeEvaluator::StartForwardLayer() {
   layers_[finished_layer_count_].first_error_sum = neuron_count_;
   local_source_layers_.clear();
   received_source_ids_ = {};
-  for (const uint32_t source :
-       stage_->graph.GetRoute(task_layers[finished_layer_count_]).source_layers) {
+  for (const uint32_t source : stage_->GetSourceLayers(task_layers[finished_layer_count_])) {
     if (const auto found = std::ranges::lower_bound(task_layers, source);
         source > 0 && *found == source) {
       local_source_layers_.push_back(found - task_layers.begin());

@@ -16,6 +16,13 @@ namespace neurocut::dataflow {
 
 // What the ranges of one request share. A range writes only the elements of its own rows.
 struct StageData {
+  // LayerRoute::source_layers, less those from which this partition is known to have no connection.
+  std::span<const uint32_t> GetSourceLayers(uint32_t layer_index) const {
+    const model::SourceLayers& own_layers = partition.store().source_layers;
+    return own_layers.empty() || layer_index == 0 ? graph.GetRoute(layer_index).source_layers
+                                                  : own_layers[layer_index];
+  }
+
   const plan::StageGraph& graph;
   const engine::Partition& partition;
   const RequestHeader header;

@@ -161,6 +161,12 @@ void StageEvaluator::State::EncodeForwardReply() {
   for (const RangeEvaluator& range : ranges) list_count += range.returned_list_count();
   AppendVarint(reply, list_count);
   for (const RangeEvaluator& range : ranges) reply += range.returned_lists();
+  if (!HasNeededLayers(stage.graph, stage.header.stage_index)) return;
+  NeededLayers needed(stage.graph);
+  for (uint32_t layer = 0; layer < stage.graph.settings().layers.size(); ++layer) {
+    needed.AddLayers(stage.graph.GetRoute(layer).stage_index, stage.GetSourceLayers(layer));
+  }
+  needed.AppendTo(reply);
 }
 
 bool StageEvaluator::State::ReadBackwardRequest(ByteReader reader) {

@@ -174,6 +174,7 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
   RETURN_IF_ERROR(ValidateCellCount(ids.size() * kNeuronFieldCount, partition_count));
 
   CellStore store;
+  store.source_layers = slice->GetSourceLayers();
   store.layer_offsets.push_back(0);
   for (const model::LayerSettings& layer : network.settings().layers) {
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());

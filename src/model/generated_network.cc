@@ -14,6 +14,16 @@ namespace {
 constexpr double kCalibrationVisitCount = 400'000;
 constexpr double kMaxCalibrationRowCount = 256;
 
+void SetSourceLayers(const GeneratorSettings& settings, ModelSettings& model) {
+  ClearSourceLayers(model);
+  uint32_t sparse_layer_count = model.layers.size();
+  if (settings.dense_neuron_count > 0) AddSourceLayer(0, --sparse_layer_count, model);
+  for (uint32_t index = 1; index < sparse_layer_count; ++index) {
+    AddSourceLayer(index - 1, index, model);
+    if (index >= 2 && settings.skip_share > 0) AddSourceLayer(index - 2, index, model);
+  }
+}
+
 class GeneratedSlice final : public ListedSlice {
  public:
   GeneratedSlice(const Network& network, std::vector<NeuronId> neuron_ids,
@@ -47,10 +57,7 @@ class GeneratedNetwork final : public Network {
  public:
   GeneratedNetwork(const GeneratorSettings& settings, ModelSettings model, uint32_t inputs_per_row)
       : model_(std::move(model)), generator_(settings, model_) {
-    for (LayerSettings& layer : model_.layers) {
-      layer.has_outgoing_connections = layer.begin < generator_.sparse_source_count() ||
-                                       (layer.begin == 0 && settings.dense_neuron_count > 0);
-    }
+    SetSourceLayers(settings, model_);
     const double row_count =
         kCalibrationVisitCount / (1 + EstimateVisitsPerRow(settings, model_, inputs_per_row));
     const auto read_sparse_connections = [&](NeuronId source,

@@ -11,6 +11,7 @@
 #include "model/arithmetic.h"
 #include "model/layer_assignment.h"
 #include "model/settings.h"
+#include "model/source_layers.h"
 
 namespace neurocut::model {
 
@@ -44,6 +45,8 @@ class NetworkSlice {
   // Has bit p % 64 set for each partition p that the neuron has a connection into. Further bits may
   // be set, which only costs traffic.
   virtual uint64_t GetDestinations(uint32_t /*index*/) const { return ~uint64_t{0}; }
+  // Of this partition's connections. Empty if nothing is known beyond the settings.
+  virtual SourceLayers GetSourceLayers() const { return {}; }
   // Replaces `rows` with the connections from the sources in [begin, end) into this partition.
   virtual Status ReadConnections(NeuronId begin, NeuronId end, SourceRows& rows) const = 0;
 };

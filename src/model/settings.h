@@ -34,7 +34,7 @@ struct LayerSettings {
   float output_rate = 0;
   // False only if no connection starts in this layer. Its activations are then not exchanged.
   bool has_outgoing_connections = true;
-  // The layers in which its incoming connections start, ascending. Absent if they are not known.
+  // Includes each layer in which an incoming connection starts, ascending. Absent if not known.
   // Like has_outgoing_connections, it follows from the connections and is no part of the
   // fingerprint.
   std::optional<std::vector<uint32_t>> source_layers;

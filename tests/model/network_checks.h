@@ -14,7 +14,7 @@ namespace neurocut::model {
 
 using EdgeList = std::vector<std::tuple<NeuronId, NeuronId, float>>;
 
-// Also checks target order, edge direction and has_outgoing_connections.
+// Also checks target order, edge direction, source_layers and has_outgoing_connections.
 inline EdgeList ListEdges(const Network& network) {
   EdgeList edges;
   std::vector<Connection> connections;
@@ -25,6 +25,8 @@ inline EdgeList ListEdges(const Network& network) {
       NeuronId lower_bound = layer.end;
       for (const auto& [target, weight] : connections) {
         EXPECT_TRUE(target >= lower_bound && target < network.settings().neuron_count());
+        EXPECT_TRUE(MayConnectLayers(network.settings(), FindLayerIndex(network.settings(), source),
+                                     FindLayerIndex(network.settings(), target)));
         lower_bound = target + 1;
         edges.emplace_back(source, target, weight);
       }

@@ -37,8 +37,10 @@ class ExplicitNetwork final : public model::Network {
     data_.neurons.resize(settings().neuron_count());
     for (const model::Edge& edge : data_.edges) ++row_offsets_[edge.source + 1];
     std::partial_sum(row_offsets_.begin(), row_offsets_.end(), row_offsets_.begin());
-    for (model::LayerSettings& layer : data_.settings.layers) {
-      layer.has_outgoing_connections = row_offsets_[layer.end] > row_offsets_[layer.begin];
+    model::ClearSourceLayers(data_.settings);
+    for (const model::Edge& edge : data_.edges) {
+      model::AddSourceLayer(model::FindLayerIndex(settings(), edge.source),
+                            model::FindLayerIndex(settings(), edge.target), data_.settings);
     }
     fingerprint_ = model::HashSettings(settings());
     for (const auto bytes :

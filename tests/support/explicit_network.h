@@ -12,7 +12,7 @@
 namespace neurocut {
 
 struct ExplicitNetworkData {
-  // The layers' has_outgoing_connections are ignored, and derived from `edges`.
+  // The layers' has_outgoing_connections and source_layers are ignored, and derived from `edges`.
   model::ModelSettings settings;
   // One for each neuron. If empty, all parameters are 0.
   std::vector<model::NeuronParameters> neurons;

@@ -13,6 +13,7 @@
 #include "model/global_parameters.h"
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
+#include "model/source_layers.h"
 #include "model/toml_string.h"
 
 namespace neurocut::model {
@@ -51,7 +52,21 @@ StatusOr<std::vector<LayerSettings>> ReadLayers(TomlReader& reader) {
   return layers;
 }
 
-StatusOr<DirectoryContents> ReadContents(TomlReader& reader, std::span<LayerSettings> layers) {
+Status SetConnectedLayers(std::span<const double> pairs, ModelSettings& settings) {
+  ClearSourceLayers(settings);
+  for (; !pairs.empty(); pairs = pairs.subspan(2)) {
+    if (pairs.size() < 2 || pairs[0] + 1 > pairs[1]) {
+      return MakeError(kInvalid,
+                       "contents.connected_layers must have pairs of a layer and a later one; "
+                       "delete the [contents] table");
+    }
+    AddSourceLayer(static_cast<uint32_t>(pairs[0]), static_cast<uint32_t>(pairs[1]), settings);
+  }
+  return OkStatus();
+}
+
+StatusOr<DirectoryContents> ReadContents(TomlReader& reader, ModelSettings& settings) {
+  const std::span<LayerSettings> layers = settings.layers;
   const auto format = reader.ReadInteger("contents.format", 0, kMaxInteger);
   if (format && *format != kContentsFormat) {
     return MakeError(kInvalid, "contents.format is {}; this release reads format {}", *format,
@@ -60,6 +75,8 @@ StatusOr<DirectoryContents> ReadContents(TomlReader& reader, std::span<LayerSett
   const auto connection_count = reader.ReadInteger("contents.connections", 0, kMaxInteger);
   const auto digests = reader.ReadStrings("contents.part_digests");
   const auto sink_layers = reader.ReadNumbers("contents.sink_layers", 0, layers.size() - 1);
+  const auto connected_layers =
+      reader.ReadNumbers("contents.connected_layers", 0, layers.size() - 1);
   const auto partition_count = reader.ReadInteger("contents.partitions", 1, kMaxInteger);
   RETURN_IF_ERROR(reader.Finish());
   if (!format || !connection_count || !digests || !sink_layers ||
@@ -72,6 +89,7 @@ StatusOr<DirectoryContents> ReadContents(TomlReader& reader, std::span<LayerSett
     ASSIGN_OR_RETURN(contents.part_digests.emplace_back(),
                      ParseDigest("contents.part_digests", text));
   }
+  if (connected_layers) RETURN_IF_ERROR(SetConnectedLayers(*connected_layers, settings));
   for (const double index : *sink_layers) {
     layers[static_cast<size_t>(index)].has_outgoing_connections = false;
   }
@@ -134,6 +152,17 @@ std::string FormatTraining(const ModelSettings& settings) {
   return text;
 }
 
+// Returns an empty string if the source layers are not known.
+std::string FormatConnectedLayers(const ModelSettings& settings) {
+  std::vector<std::string> pairs;
+  for (size_t index = 0; index < settings.layers.size(); ++index) {
+    const auto& sources = settings.layers[index].source_layers;
+    if (!sources) return "";
+    for (const uint32_t source : *sources) pairs.push_back(fmt::format("{},{}", source, index));
+  }
+  return fmt::format("connected_layers = {}\n", FormatArray(pairs));
+}
+
 std::string FormatContents(const DirectoryContents& contents, const ModelSettings& settings) {
   std::vector<std::string> sink_layers;
   for (size_t index = 0; index < settings.layers.size(); ++index) {
@@ -146,6 +175,7 @@ std::string FormatContents(const DirectoryContents& contents, const ModelSetting
       "[contents]\nformat = {}\nconnections = {}\nsink_layers = {}\npart_digests = {}\n",
       kContentsFormat, contents.connection_count, FormatArray(sink_layers),
       FormatArray(contents.part_digests, FormatDigest));
+  text += FormatConnectedLayers(settings);
   if (contents.is_partitioned) {
     text += fmt::format("partitions = {}\n", contents.part_digests.size());
   }
@@ -182,7 +212,7 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   }
   // ReadContents calls reader.Finish(), so every other key is read before it.
   if (reader.HasKey("contents")) {
-    ASSIGN_OR_RETURN(model.contents, ReadContents(reader, settings.layers));
+    ASSIGN_OR_RETURN(model.contents, ReadContents(reader, settings));
   }
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(ValidateSettings(settings));

@@ -27,7 +27,8 @@ struct DirectoryContents {
 };
 
 struct ModelFile {
-  // has_outgoing_connections is stored in [contents], and is true for every layer without it.
+  // has_outgoing_connections and source_layers are stored in [contents]. Without it they are true
+  // and absent for every layer.
   ModelSettings settings;
   // network.digest: the digest that version settings.initial_version must have.
   std::optional<Digest> digest;

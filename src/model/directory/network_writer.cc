@@ -31,7 +31,7 @@ NetworkWriter::NetworkWriter(std::filesystem::path directory, ModelFile model, s
       part_bytes_(part_bytes),
       is_neuron_added_(model_.settings.neuron_count()) {
   model_.contents.emplace();
-  for (LayerSettings& layer : model_.settings.layers) layer.has_outgoing_connections = false;
+  ClearSourceLayers(model_.settings);
 }
 
 Status NetworkWriter::AddNeurons(std::span<const NeuronRecord> neurons) {
@@ -87,9 +87,7 @@ StatusOr<size_t> NetworkWriter::RegisterPart(std::span<const NeuronRecord> neuro
     }
     is_neuron_added_[neuron.id] = true;
   }
-  for (size_t index = 0; index < model_.settings.layers.size(); ++index) {
-    model_.settings.layers[index].has_outgoing_connections |= checker.IsSourceLayer(index);
-  }
+  AddSourceLayers(checker.source_layers(), model_.settings);
   DirectoryContents& contents = *model_.contents;
   contents.connection_count += edge_count;
   contents.part_digests.push_back(checker.digest());

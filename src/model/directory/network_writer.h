@@ -21,7 +21,7 @@ class NetworkWriter {
   static constexpr size_t kDefaultPartBytes = size_t{96} << 20;
 
   // `directory` must exist without parts or a model file. `model.settings` must be valid; their
-  // has_outgoing_connections and `model.contents` are ignored.
+  // has_outgoing_connections, source_layers and `model.contents` are ignored.
   NetworkWriter(std::filesystem::path directory, ModelFile model,
                 size_t part_bytes = kDefaultPartBytes);
 

@@ -63,18 +63,27 @@ Status PartChecker::AddEdges(std::span<const Edge> edges) {
   for (const Edge& edge : edges) {
     if (edge.source >= source_layer_end_) {
       if (edge.source >= neuron_count) return DescribeInvalidEdge(edge);
-      const uint32_t layer_index = FindLayerIndex(settings_, edge.source);
-      is_source_layer_[layer_index] = true;
-      source_layer_end_ = settings_.layers[layer_index].end;
+      source_layer_index_ = FindLayerIndex(settings_, edge.source);
+      source_layer_end_ = settings_.layers[source_layer_index_].end;
+      target_layer_ = {};
     }
     if (edge.target < source_layer_end_ || edge.target >= neuron_count ||
         !(std::abs(edge.weight) <= kMaxParameter) || GetEdgeKey(edge) <= previous_edge_key_) {
       return DescribeInvalidEdge(edge);
     }
+    if (!target_layer_.Contains(edge.target)) AddTargetLayer(edge.target);
     previous_edge_key_ = GetEdgeKey(edge);
     digest_ += HashConnection(edge.source, edge.target, edge.weight);
   }
   return OkStatus();
+}
+
+void PartChecker::AddTargetLayer(NeuronId target) {
+  const uint32_t index = FindLayerIndex(settings_, target);
+  target_layer_ = {settings_.layers[index].begin, settings_.layers[index].end};
+  std::vector<uint32_t>& sources = source_layers_[index];
+  if (sources.empty() || sources.back() != source_layer_index_)
+    sources.push_back(source_layer_index_);
 }
 
 Status PartChecker::DescribeInvalidEdge(const Edge& edge) const {
@@ -103,10 +112,14 @@ StatusOr<SortedPart> SortedPart::Open(const std::filesystem::path& directory,
   if (checker.digest() != model.contents->part_digests[part_index]) {
     status.Update(MakeError(kInvalid, "{}: its checksum is wrong", part.reader_.name()));
   }
+  part.source_layers_ = checker.source_layers();
   for (size_t index = 0; index < model.settings.layers.size(); ++index) {
-    if (checker.IsSourceLayer(index) && !model.settings.layers[index].has_outgoing_connections) {
-      status.Update(MakeError(kInvalid, "{}: a connection starts in sink layer {}",
-                              part.reader_.name(), index));
+    for (const uint32_t source_index : part.source_layers_[index]) {
+      if (MayConnectLayers(model.settings, source_index, index)) continue;
+      status.Update(MakeError(kInvalid,
+                              "{}: a connection from layer {} to layer {} contradicts "
+                              "contents.sink_layers or contents.connected_layers",
+                              part.reader_.name(), source_index, index));
     }
   }
   if (status.ok()) return part;

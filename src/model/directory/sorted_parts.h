@@ -11,6 +11,7 @@
 #include "model/directory/model_file.h"
 #include "model/directory/part_file.h"
 #include "model/slices.h"
+#include "model/source_layers.h"
 
 namespace neurocut::model {
 
@@ -24,23 +25,27 @@ class PartChecker {
  public:
   // `settings` must outlive the checker.
   explicit PartChecker(const ModelSettings& settings)
-      : settings_(settings), is_source_layer_(settings.layers.size()) {}
+      : settings_(settings), source_layers_(settings.layers.size()) {}
 
   Status AddNeurons(std::span<const NeuronRecord> neurons);
   Status AddEdges(std::span<const Edge> edges);
 
   Digest digest() const { return digest_; }
-  bool IsSourceLayer(size_t layer_index) const { return is_source_layer_[layer_index]; }
+  const SourceLayers& source_layers() const { return source_layers_; }
 
  private:
   Status DescribeInvalidEdge(const Edge& edge) const;
+  void AddTargetLayer(NeuronId target);
 
   const ModelSettings& settings_;
-  std::vector<bool> is_source_layer_;
+  SourceLayers source_layers_;
   Digest digest_ = 0;
   uint64_t next_neuron_id_ = 0;
   uint64_t previous_edge_key_ = 0;
+  // Of the previous edge.
+  uint32_t source_layer_index_ = 0;
   NeuronId source_layer_end_ = 0;
+  NeuronRange target_layer_;
 };
 
 // An open part with an index of its sources, of 4 bytes for every 256 connections.
@@ -52,6 +57,7 @@ class SortedPart {
                                    size_t part_index);
 
   const PartReader& reader() const { return reader_; }
+  const SourceLayers& source_layers() const { return source_layers_; }
 
  private:
   friend class SortedParts;
@@ -64,6 +70,7 @@ class SortedPart {
   PartReader reader_;
   std::vector<NeuronId> sampled_sources_;  // Of every kIndexStride-th connection.
   NeuronId last_source_ = 0;
+  SourceLayers source_layers_;
 };
 
 // The union of some parts. Keeps their files open. Thread-safe.

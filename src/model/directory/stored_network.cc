@@ -43,6 +43,7 @@ struct SliceData {
   // Selects the targets by neuron id, and is empty if all connections of `parts` belong to the
   // slice.
   std::vector<bool> is_member;
+  SourceLayers source_layers;
 };
 
 class StoredSlice final : public NetworkSlice {
@@ -55,6 +56,8 @@ class StoredSlice final : public NetworkSlice {
     return data_.destinations.empty() ? NetworkSlice::GetDestinations(index)
                                       : data_.destinations[index];
   }
+
+  SourceLayers GetSourceLayers() const override { return data_.source_layers; }
 
   Status ReadConnections(NeuronId begin, NeuronId end, SourceRows& rows) const override {
     std::vector<Edge> edges;
@@ -143,7 +146,7 @@ class StoredNetwork final : public Network {
     ASSIGN_OR_RETURN(SortedPart part, SortedPart::Open(directory_, model_, partition.value()));
     std::vector<NeuronRecord> records;
     RETURN_IF_ERROR(part.reader().ReadNeurons(0, part.reader().neuron_count(), records));
-    SliceData data;
+    SliceData data{.source_layers = part.source_layers()};
     for (const auto& [id, parameters] : records) {
       if (const uint32_t layer = FindLayerIndex(settings(), id);
           !assignment.HasLayer(partition, layer)) {

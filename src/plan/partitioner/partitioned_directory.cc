@@ -97,16 +97,19 @@ Status WritePartitionedDirectory(const model::Network& network, const Assignment
   }
   RETURN_IF_ERROR(WriteEdges(stream, assignment, parts, threads));
 
+  model::ModelSettings settings = network.settings();
+  model::ClearSourceLayers(settings);
   model::DirectoryContents contents{.is_partitioned = true};
   for (uint32_t partition = 0; partition < assignment.partition_count; ++partition) {
     contents.connection_count += summary.connection_counts[partition];
+    model::AddSourceLayers(parts[partition].checker.source_layers(), settings);
     contents.part_digests.push_back(parts[partition].checker.digest());
   }
   RETURN_IF_ERROR(RunFallibleTasks(threads, parts.size(), [&](size_t partition, size_t) {
     RETURN_IF_ERROR(parts[partition].writer.Finish());
     return model::WriteDestinationFile(directory, contents, partition, destinations[partition]);
   }));
-  return model::WriteModelFile(directory, {.settings = network.settings(), .contents = contents});
+  return model::WriteModelFile(directory, {.settings = settings, .contents = contents});
 }
 
 }  // namespace neurocut::plan
