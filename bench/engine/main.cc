@@ -14,12 +14,13 @@ namespace {
 constexpr uint32_t kBatchesPerPass = 5;
 
 struct Options {
-  engine::EngineClusterOptions cluster;
+  std::vector<uint32_t> group_sizes = {1};
+  uint32_t thread_count = 1;
   uint32_t load_thread_count = 8;
   uint32_t warmup_step_count = 10;
   uint32_t round_count = 3;
   uint32_t rows_per_step = 8000;
-  uint32_t rows_per_scoring_pass = 100;
+  std::vector<uint32_t> pass_row_counts = {100};
 };
 
 // With one thread this is its CPU time, which other jobs disturb less than the elapsed time.
@@ -33,19 +34,22 @@ class Benchmark {
  public:
   Benchmark(const model::Network& network, const Options& options)
       : traffic_(*network.settings().features, network.settings().input_count(), 1),
-        cluster_(network, options.cluster, options.load_thread_count),
+        cluster_(network,
+                 {.thread_count = options.thread_count,
+                  .assignment = engine::MakeGroupedAssignment(network.settings().layers.size(),
+                                                              options.group_sizes)},
+                 options.load_thread_count),
         options_(options) {}
 
   void PrintMemory() {
     uint64_t connection_count = 0;
     uint64_t byte_count = 0;
-    for (uint32_t index = 0; index < options_.cluster.partition_count; ++index) {
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
       connection_count += cluster_.GetPartition(0, index).connection_count();
       byte_count += cluster_.GetPartition(0, index).GetMemoryBytes();
     }
     fmt::print("{} connections in {} partitions, {:.2f} bytes each\n", connection_count,
-               options_.cluster.partition_count,
-               static_cast<double>(byte_count) / connection_count);
+               cluster_.partition_count(), static_cast<double>(byte_count) / connection_count);
   }
 
   // Includes the gradient sums, the updates and applying the changes.
@@ -65,70 +69,107 @@ class Benchmark {
     fmt::print("{:6} changes/row\n", step.change_count / step.totals.row_count);
   }
 
-  void TimeScoring(bool is_one_version_behind) {
-    const std::vector<model::RowBatch> passes = MakeScoringPasses();
+  void TimeScoring(uint32_t rows_per_pass, bool is_one_version_behind) {
+    const Version version = is_one_version_behind ? previous_version_ : cluster_.version();
+    std::vector<Recording> passes = MakePasses(
+        rows_per_pass, is_one_version_behind ? previous_parameters_ : cluster_.parameters(),
+        /*is_training=*/false);
     uint64_t slice_count = 0;
-    uint64_t byte_count = 0;
     StartTimer();
-    for (const model::RowBatch& rows : passes) {
-      engine::LocalPass pass =
-          is_one_version_behind
-              ? cluster_.StartScoring(rows, previous_version_, previous_parameters_)
-              : cluster_.StartScoring(rows, cluster_.version(), cluster_.parameters());
+    for (Recording& recording : passes) {
+      engine::LocalPass pass = cluster_.StartPass(std::move(recording.input), version);
       pass.Finish(cluster_.workspace());
       slice_count += pass.slice_count();
-      byte_count += pass.payload_byte_count();
     }
-    const uint64_t row_count = passes.size() * options_.rows_per_scoring_pass;
-    const double milliseconds =
-        PrintTime(is_one_version_behind ? "score, 1 behind" : "score", row_count);
-    fmt::print("{:6} payload bytes/row {:6.2f} ms/slice\n", byte_count / row_count,
-               milliseconds / slice_count);
+    const double milliseconds = PrintTime(is_one_version_behind ? "score, 1 behind" : "score",
+                                          passes.size() * rows_per_pass);
+    fmt::print("{:6.2f} ms/slice\n", milliseconds / slice_count);
   }
 
-  // Replays what partition 0 received, without the other partitions' data in the caches, as on a
-  // server of its own that is one version behind. Includes decoding the rows.
-  void TimeOneServer() {
-    struct Recording {
-      std::string rows;
-      std::vector<std::vector<std::string>> broadcasts;
-    };
-    std::vector<Recording> recordings;
-    for (const model::RowBatch& rows : MakeScoringPasses()) {
-      engine::LocalPass pass = cluster_.StartScoring(rows, previous_version_, previous_parameters_);
-      pass.Finish(cluster_.workspace());
-      recordings.push_back({rows.Encode(), pass.broadcasts()});
+  // Records some passes, and replays them for the router and then for one partition after another,
+  // so that each has the caches to itself.
+  void TimeNodes(uint32_t rows_per_pass, bool is_training) {
+    std::vector<Recording> passes = MakePasses(rows_per_pass, cluster_.parameters(), is_training);
+    std::vector<engine::GradientAccumulator> gradients;
+    while (is_training && gradients.size() < cluster_.partition_count()) {
+      gradients.emplace_back(cluster_.GetPartition(0, gradients.size()));
     }
-    const engine::Partition& partition = cluster_.GetPartition(0, 0);
-    StartTimer();
-    for (const Recording& recording : recordings) {
-      model::RowBatch rows;
-      NEUROCUT_CHECK(rows.AppendEncoded(recording.rows, partition.settings().input_count()).ok());
-      engine::PassEvaluator pass(partition, previous_version_, previous_parameters_,
-                                 std::move(rows));
-      for (size_t stage = 0;; ++stage) {
-        while (!pass.ComputeSlice(cluster_.workspace())) {
-        }
-        if (pass.TakeOutput().kind == engine::StageOutputKind::kResult) break;
-        std::vector<engine::StageInput> inputs;
-        for (const std::string& payload : recording.broadcasts[stage]) {
-          inputs.push_back({PartitionId(inputs.size()), payload});
-        }
-        NEUROCUT_CHECK(pass.AcceptInputs(inputs, cluster_.workspace()).ok());
+    uint64_t request_bytes = 0;
+    uint64_t reply_bytes = 0;
+    uint64_t work = 0;
+    for (Recording& recording : passes) {
+      engine::LocalPass pass =
+          cluster_.StartPass(recording.input, cluster_.version(), 0, gradients);
+      work += pass.Finish(cluster_.workspace()).work;
+      recording.exchanges = pass.exchanges();
+      for (const engine::LocalExchange& exchange : recording.exchanges) {
+        request_bytes += exchange.request.size();
+        reply_bytes += exchange.reply.size();
       }
     }
-    PrintTime("score, 1 server", recordings.size() * options_.rows_per_scoring_pass);
+    const uint64_t row_count = passes.size() * rows_per_pass;
+    const double start_milliseconds = ReadMilliseconds(1);
+    for (Recording& recording : passes) ReplayRouter(recording);
+    fmt::print(
+        "{:32} {:7.2f} us/row {:6} + {} bytes/row in {} requests and their replies, {} work/row\n",
+        is_training ? "train, router" : "score, router",
+        (ReadMilliseconds(1) - start_milliseconds) * 1e3 / row_count, request_bytes / row_count,
+        reply_bytes / row_count, passes.front().exchanges.size(), work / row_count);
+    if (is_training) return;
+    StartTimer();
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
+      for (Recording& recording : passes) ReplayServer(cluster_.GetPartition(0, index), recording);
+    }
+    PrintTime("score, servers", row_count);
     fmt::print("\n");
   }
 
  private:
+  struct Recording {
+    dataflow::PassInput input;
+    std::vector<engine::LocalExchange> exchanges;
+  };
+
   // As many rows as a step has.
-  std::vector<model::RowBatch> MakeScoringPasses() {
-    const uint32_t row_count = options_.rows_per_scoring_pass;
-    std::vector<model::RowBatch> passes((options_.rows_per_step + row_count - 1) / row_count);
-    for (model::RowBatch& rows : passes)
-      traffic_.AppendRows({}, TakeRows(row_count), row_count, rows);
+  std::vector<Recording> MakePasses(uint32_t row_count, const model::GlobalParameters& parameters,
+                                    bool is_training) {
+    std::vector<Recording> passes((options_.rows_per_step + row_count - 1) / row_count);
+    for (Recording& recording : passes) {
+      model::LabelledRows batch;
+      traffic_.AppendLabelledRows({}, TakeRows(row_count), row_count, batch);
+      recording.input = {std::move(batch.rows), parameters};
+      if (!is_training) continue;
+      recording.input.labels = std::move(batch.labels);
+      recording.input.slice_row_counts = {row_count};
+    }
     return passes;
+  }
+
+  // Consumes the input.
+  void ReplayRouter(Recording& recording) {
+    dataflow::Pass pass(cluster_.graph(), std::move(recording.input));
+    std::string request;
+    for (auto exchange = recording.exchanges.begin(); !pass.is_finished(); pass.FinishHop()) {
+      const std::span<const PartitionId> partitions = pass.hop().partitions;
+      for (const PartitionId partition : partitions) pass.EncodeRequest(partition, request);
+      for (const auto end = exchange + std::ssize(partitions); exchange != end; ++exchange) {
+        NEUROCUT_CHECK(pass.AddReply(exchange->partition, exchange->reply).ok());
+      }
+    }
+  }
+
+  // Consumes the requests to `partition`.
+  void ReplayServer(const engine::Partition& partition, Recording& recording) {
+    for (engine::LocalExchange& exchange : recording.exchanges) {
+      if (exchange.partition != partition.id()) continue;
+      auto evaluator =
+          dataflow::StageEvaluator::Create(cluster_.graph(), partition, cluster_.version(),
+                                           std::move(exchange.request))
+              .value();
+      while (!evaluator.ComputeSlice(cluster_.workspace()).value()) {
+      }
+      NEUROCUT_CHECK(evaluator.TakeReply() == exchange.reply);
+    }
   }
 
   // Returns the index of the first of `count` rows that were not used before.
@@ -136,13 +177,12 @@ class Benchmark {
 
   void StartTimer() {
     start_visit_count_ = cluster_.workspace().visit_count();
-    start_milliseconds_ = ReadMilliseconds(options_.cluster.thread_count);
+    start_milliseconds_ = ReadMilliseconds(options_.thread_count);
   }
 
   // Returns the milliseconds since StartTimer.
   double PrintTime(std::string_view name, uint64_t row_count) {
-    const double milliseconds =
-        ReadMilliseconds(options_.cluster.thread_count) - start_milliseconds_;
+    const double milliseconds = ReadMilliseconds(options_.thread_count) - start_milliseconds_;
     const uint64_t visit_count = cluster_.workspace().visit_count() - start_visit_count_;
     fmt::print("{:16} {:6.2f} ns/visit {:7.1f} us/row {:6} visits/row", name,
                milliseconds * 1e6 / visit_count, milliseconds * 1e3 / row_count,
@@ -170,9 +210,13 @@ void RunBenchmark(const model::Network& network, const Options& options) {
   }
   for (uint32_t round = 0; round < options.round_count; ++round) {
     benchmark.TimeTrainingStep(true);
-    benchmark.TimeScoring(false);
-    benchmark.TimeScoring(true);
-    benchmark.TimeOneServer();
+    for (const uint32_t rows_per_pass : options.pass_row_counts) {
+      fmt::print("{} rows in a pass:\n", rows_per_pass);
+      benchmark.TimeScoring(rows_per_pass, /*is_one_version_behind=*/false);
+      benchmark.TimeScoring(rows_per_pass, /*is_one_version_behind=*/true);
+      benchmark.TimeNodes(rows_per_pass, /*is_training=*/false);
+      benchmark.TimeNodes(rows_per_pass, /*is_training=*/true);
+    }
   }
 }
 
@@ -181,14 +225,17 @@ void RunBenchmark(const model::Network& network, const Options& options) {
 BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.description("Times scoring and training passes of the engine.");
-  app.add_option("--partitions", options->cluster.partition_count)->check(CLI::PositiveNumber);
-  app.add_option("--threads", options->cluster.thread_count)->check(CLI::PositiveNumber);
+  AddPartitionsOption(app, options->group_sizes);
+  app.add_option("--threads", options->thread_count)->check(CLI::PositiveNumber);
   app.add_option("--load-threads", options->load_thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warmup-steps", options->warmup_step_count);
   app.add_option("--rounds", options->round_count);
   app.add_option("--step-rows", options->rows_per_step)
       ->check(CLI::Range(kBenchmarkBatchRowCount, 1U << 20));
-  app.add_option("--pass-rows", options->rows_per_scoring_pass)->check(CLI::PositiveNumber);
+  app.add_option("--pass-rows", options->pass_row_counts)
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::PositiveNumber);
   return [options](const model::Network& network) { RunBenchmark(network, *options); };
 }
 

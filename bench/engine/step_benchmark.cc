@@ -13,7 +13,7 @@ namespace neurocut {
 namespace {
 
 struct Options {
-  uint32_t partition_count = 40;
+  std::vector<uint32_t> group_sizes = {22, 13, 5};
   uint32_t trainer_count = 4;
   uint32_t thread_count = 1;
   uint32_t load_thread_count = 8;
@@ -62,17 +62,19 @@ class StepBenchmark {
         options_(options),
         traffic_(*settings_.features, settings_.input_count(), 1),
         cluster_(network,
-                 {.partition_count = options.partition_count, .thread_count = options.thread_count},
+                 {.thread_count = options.thread_count,
+                  .assignment =
+                      engine::MakeGroupedAssignment(settings_.layers.size(), options.group_sizes)},
                  options.load_thread_count),
         version_(cluster_.version()),
         parameters_(cluster_.parameters()),
-        table_sizes_(options.partition_count) {}
+        table_sizes_(cluster_.partition_count()) {}
 
   // Runs some steps and one checkpoint increment.
   void RunRound() {
     costs_.clear();
     for (uint32_t step = 0; step < options_.steps_per_round; ++step) RunStep();
-    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
       WriteIncrement(cluster_.GetPartition(0, index));
     }
   }
@@ -108,7 +110,7 @@ class StepBenchmark {
   void RunStep() {
     std::vector<Accumulators> trainers(options_.trainer_count);
     for (Accumulators& accumulators : trainers) {
-      for (uint32_t index = 0; index < options_.partition_count; ++index) {
+      for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
         accumulators.emplace_back(cluster_.GetPartition(0, index), table_sizes_[index]);
       }
     }
@@ -118,7 +120,7 @@ class StepBenchmark {
       RunPass(trainers[pass % trainers.size()], totals);
     }
     previous_version_ = std::exchange(version_, version_.GetNext());
-    for (uint32_t index = 0; index < options_.partition_count; ++index) {
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
       UpdatePartition(index, trainers);
     }
     parameters_ = model::UpdateGlobalParameters(settings_, parameters_, totals);
@@ -126,52 +128,30 @@ class StepBenchmark {
 
   void RunPass(Accumulators& accumulators, model::StepTotals& totals) {
     const uint32_t row_count = options_.rows_per_pass;
-    std::string encoded_rows;
-    engine::TrainingInput training;
-    for (uint32_t row = 0; row < row_count; row += kBenchmarkBatchRowCount) {
-      const uint32_t count = std::min(kBenchmarkBatchRowCount, row_count - row);
-      model::LabelledRows batch;
-      traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + count), count, batch);
-      TimeCall(GetCost("encode rows"), [&] { encoded_rows += batch.rows.Encode(); });
-      training.labels.insert(training.labels.end(), batch.labels.begin(), batch.labels.end());
-      training.batch_row_counts.push_back(count);
-      totals.row_weights += model::ComputeRowWeights(settings_, batch.rows);
-    }
-    std::vector<engine::PassEvaluator> evaluators;
-    PhaseCost& decoding = GetCost("decode rows");
-    for (uint32_t index = 0; index < options_.partition_count; ++index) {
-      model::RowBatch rows;
-      TimeCall(decoding, [&] {
-        NEUROCUT_CHECK(rows.AppendEncoded(encoded_rows, settings_.input_count()).ok());
-      });
-      decoding.byte_count += encoded_rows.size();
-      decoding.item_count += rows.input_count();
-      evaluators.emplace_back(cluster_.GetPartition(0, index), version_, parameters_,
-                              std::move(rows), training, accumulators[index]);
-    }
+    model::LabelledRows batch;
+    traffic_.AppendLabelledRows({}, std::exchange(next_row_, next_row_ + row_count), row_count,
+                                batch);
+    std::optional<engine::LocalPass> started;
+    TimeCall(GetCost("start pass"), [&] {
+      started = cluster_.StartPass({.rows = std::move(batch.rows),
+                                    .parameters = parameters_,
+                                    .labels = std::move(batch.labels),
+                                    .slice_row_counts = {row_count}},
+                                   version_, 0, accumulators);
+    });
+    NEUROCUT_CHECK(started.has_value());
+    engine::LocalPass& pass = *started;
 
-    // A slice of these two phases covers every partition.
-    engine::LocalPass pass(std::move(evaluators), next_row_);
+    // A slice of these two phases covers the router and every partition of a stage.
     TimeSlices(GetCost("forward"), [&] {
       pass.Advance(cluster_.workspace());
-      return std::ranges::count(pass.stage_kinds(), engine::StageOutputKind::kSum) != 0;
+      return pass.pass().hop().is_backward;
     });
-    const uint64_t forward_byte_count = pass.payload_byte_count();
+    const uint64_t forward_byte_count = pass.CountPayloadBytes();
     GetCost("forward").byte_count += forward_byte_count;
     TimeSlices(GetCost("backward"), [&] { return pass.Advance(cluster_.workspace()); });
-    GetCost("backward").byte_count += pass.payload_byte_count() - forward_byte_count;
-
-    const engine::TrainingResult result =
-        engine::DecodeTrainingResult(settings_, parameters_.output_bias.value, row_count,
-                                     pass.result())
-            .value();
-    totals.row_count += row_count;
-    std::ranges::transform(totals.active_counts, result.active_counts, totals.active_counts.begin(),
-                           std::plus());
-    for (uint32_t row = 0; row < row_count; ++row) {
-      totals.output_bias_gradient += model::ToFixed(
-          model::ComputeOutputError(result.rows[row].logit, training.labels[row] != 0));
-    }
+    GetCost("backward").byte_count += pass.CountPayloadBytes() - forward_byte_count;
+    engine::AddStepTotals(pass.pass().result().totals, totals);
   }
 
   void UpdatePartition(uint32_t index, std::span<Accumulators> trainers) {
@@ -248,8 +228,8 @@ void RunBenchmark(const model::Network& network, const Options& options) {
 BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.description("Times each phase of a training step, and counts its bytes.");
-  for (const auto& [name, value] : {std::pair{"--partitions", &options->partition_count},
-                                    {"--trainers", &options->trainer_count},
+  AddPartitionsOption(app, options->group_sizes);
+  for (const auto& [name, value] : {std::pair{"--trainers", &options->trainer_count},
                                     {"--threads", &options->thread_count},
                                     {"--load-threads", &options->load_thread_count},
                                     {"--rounds", &options->round_count},

@@ -46,15 +46,13 @@ Scorer CreateEngineScorer(const engine::Partition& partition, int thread_count) 
   const auto workspace = std::make_shared<engine::Workspace>(*threads);
   const model::GlobalParameters parameters =
       model::GetInitialGlobalParameters(partition.settings());
-  return [&partition, threads, workspace, parameters](const model::RowBatch& rows,
-                                                      std::span<float> logits) {
-    std::vector<engine::PassEvaluator> evaluators;
-    evaluators.emplace_back(partition, partition.newest_version(), parameters, rows);
-    engine::LocalPass pass(std::move(evaluators), 0);
-    pass.Finish(*workspace);
-    const auto results = engine::DecodeScoringResult(
-        partition.settings(), parameters.output_bias.value, rows.row_count(), pass.result());
-    std::ranges::transform(results.value(), logits.begin(), &engine::RowResult::logit);
+  const auto graph = std::make_shared<plan::StageGraph>(
+      partition.settings(),
+      model::LayerAssignment::MakeUniform(partition.settings().layers.size(), 1));
+  return [&partition, threads, workspace, parameters, graph](const model::RowBatch& rows,
+                                                             std::span<float> logits) {
+    engine::LocalPass pass(*graph, {&partition}, partition.newest_version(), {rows, parameters});
+    std::ranges::transform(pass.Finish(*workspace).rows, logits.begin(), &engine::RowResult::logit);
   };
 }
 

@@ -3,22 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/bytes.h"
-
 namespace neurocut::engine {
-namespace {
-
-std::string SumPayloads(const std::vector<StageOutput>& outputs) {
-  std::vector<uint64_t> sum;
-  for (const StageOutput& output : outputs) {
-    const std::vector<uint64_t> terms = CopyArray<uint64_t>(output.payloads.at(0)).value();
-    sum.resize(std::max(sum.size(), terms.size()));
-    std::transform(terms.begin(), terms.end(), sum.begin(), sum.begin(), std::plus());
-  }
-  return std::string(ViewBytes(sum));
-}
-
-}  // namespace
 
 std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<const Change> changes,
                                       size_t shard_count) {
@@ -37,77 +22,20 @@ std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<cons
   return deltas;
 }
 
-LocalPass::LocalPass(std::vector<PassEvaluator> evaluators, uint64_t seed)
-    : evaluators_(std::move(evaluators)), is_stage_complete_(evaluators_.size()), random_(seed) {}
-
-bool LocalPass::Advance(Workspace& workspace) {
-  for (size_t index = 0; index < evaluators_.size(); ++index) {
-    if (is_stage_complete_[index]) continue;
-    is_stage_complete_[index] = evaluators_[index].ComputeSlice(workspace);
-    ++slice_count_;
-  }
-  if (std::ranges::count(is_stage_complete_, false) > 0) return false;
-  is_stage_complete_.flip();
-
-  std::vector<StageOutput> outputs;
-  for (PassEvaluator& evaluator : evaluators_) {
-    outputs.push_back(evaluator.TakeOutput());
-    NEUROCUT_CHECK(outputs.back().kind == outputs.front().kind);
-    for (const std::string& bytes : outputs.back().payloads) payload_byte_count_ += bytes.size();
-  }
-  stage_kinds_.push_back(outputs.front().kind);
-  if (outputs.front().kind == StageOutputKind::kResult) {
-    result_ = SumPayloads(outputs);
-    return true;
-  }
-  if (outputs.front().kind == StageOutputKind::kBroadcast) {
-    broadcasts_.emplace_back();
-    for (StageOutput& output : outputs) {
-      if (!output.destinations.empty()) SplitBroadcast(output);
-      broadcasts_.back().push_back(output.payloads[0]);
-    }
-  }
-  DeliverOutputs(outputs, workspace);
-  return false;
-}
-
-void LocalPass::Finish(Workspace& workspace) {
-  while (!Advance(workspace)) {
-  }
-}
-
-void LocalPass::SplitBroadcast(StageOutput& output) const {
-  std::vector<uint64_t> filters(evaluators_.size());
-  for (size_t index = 0; index < filters.size(); ++index)
-    filters[index] = uint64_t{1} << index % 64;
-  std::vector<std::string> payloads(filters.size());
-  NEUROCUT_CHECK(
-      evaluators_[0].SplitBroadcast(output.payloads[0], output.destinations, filters, payloads));
-  output.payloads = std::move(payloads);
-}
-
-void LocalPass::DeliverOutputs(const std::vector<StageOutput>& outputs, Workspace& workspace) {
-  const StageOutputKind kind = outputs.front().kind;
-  const std::string sum = kind == StageOutputKind::kSum ? SumPayloads(outputs) : "";
-  std::vector<StageInput> inputs;
-  for (size_t destination = 0; destination < evaluators_.size(); ++destination) {
-    inputs.clear();
-    if (kind == StageOutputKind::kSum) inputs.push_back({.payload = sum});
-    for (uint32_t origin = 0; kind != StageOutputKind::kSum && origin < outputs.size(); ++origin) {
-      const std::vector<std::string>& payloads = outputs[origin].payloads;
-      const std::string& payload = payloads.at(payloads.size() > 1 ? destination : 0);
-      if (payload.empty()) continue;
-      inputs.push_back({PartitionId(origin), payload});
-      std::swap(inputs.back(), inputs[random_.DrawBelow(inputs.size())]);
-    }
-    NEUROCUT_CHECK(evaluators_[destination].AcceptInputs(inputs, workspace).ok());
-  }
+void AddStepTotals(const model::StepTotals& totals, model::StepTotals& sum) {
+  sum.row_count += totals.row_count;
+  sum.output_bias_gradient += totals.output_bias_gradient;
+  sum.row_weights += totals.row_weights;
+  sum.active_counts.resize(totals.active_counts.size());
+  std::ranges::transform(sum.active_counts, totals.active_counts, sum.active_counts.begin(),
+                         std::plus());
 }
 
 EngineCluster::EngineCluster(const model::Network& network, const EngineClusterOptions& options,
                              uint32_t load_thread_count)
     : settings_(network.settings()),
-      options_(options),
+      graph_(settings_,
+             options.assignment.value_or(MakeUniformAssignment(network, options.partition_count))),
       threads_(options.thread_count),
       workspace_(threads_),
       replicas_(options.replica_count),
@@ -115,11 +43,9 @@ EngineCluster::EngineCluster(const model::Network& network, const EngineClusterO
       parameters_(model::GetInitialGlobalParameters(settings_)) {
   ThreadPool load_threads(load_thread_count);
   for (auto& replica : replicas_) {
-    for (uint32_t index = 0; index < options.partition_count; ++index) {
-      replica.push_back(Partition::Load(network, PartitionId(index),
-                                        MakeUniformAssignment(network, options.partition_count),
-                                        load_threads)
-                            .value());
+    for (uint32_t index = 0; index < partition_count(); ++index) {
+      replica.push_back(
+          Partition::Load(network, PartitionId(index), graph_.assignment(), load_threads).value());
     }
   }
 }
@@ -130,21 +56,20 @@ model::Digest EngineCluster::ComputePartitionsDigest(uint32_t replica) {
   return digest;
 }
 
+LocalPass EngineCluster::StartPass(dataflow::PassInput input, Version version, uint32_t replica,
+                                   std::span<GradientAccumulator> gradients) {
+  std::vector<const Partition*> partitions;
+  for (const auto& partition : replicas_[replica]) partitions.push_back(partition.get());
+  return {graph_, std::move(partitions), version, std::move(input), gradients, ++pass_count_};
+}
+
 LocalPass EngineCluster::StartScoring(const model::RowBatch& rows, Version version,
                                       const model::GlobalParameters& parameters, uint32_t replica) {
-  std::vector<PassEvaluator> evaluators;
-  for (const auto& partition : replicas_[replica]) {
-    evaluators.emplace_back(*partition, version, parameters, rows);
-  }
-  return {std::move(evaluators), ++pass_count_};
+  return StartPass({rows, parameters}, version, replica);
 }
 
 std::vector<RowResult> EngineCluster::ScoreRows(const model::RowBatch& rows, uint32_t replica) {
-  LocalPass pass = StartScoring(rows, version_, parameters_, replica);
-  pass.Finish(workspace_);
-  return DecodeScoringResult(settings_, parameters_.output_bias.value, rows.row_count(),
-                             pass.result())
-      .value();
+  return StartScoring(rows, version_, parameters_, replica).Finish(workspace_).rows;
 }
 
 LocalStepResult EngineCluster::ApplyStep(std::span<const model::LabelledRows> batches,
@@ -162,7 +87,7 @@ LocalStepResult EngineCluster::ApplyStep(std::span<const model::LabelledRows> ba
                     replica, gradients[replica], step);
   }
   version_ = version_.GetNext();
-  for (uint32_t partition = 0; partition < options_.partition_count; ++partition) {
+  for (uint32_t partition = 0; partition < partition_count(); ++partition) {
     const std::vector<std::string> deltas = ComputeDeltas(partition, gradients);
     step.change_count += ParsedLists::Parse(deltas)->record_count;
     for (auto& replica : replicas_) {
@@ -185,39 +110,21 @@ void EngineCluster::DropVersionsBefore(Version version) {
 void EngineCluster::RunTrainingPass(std::span<const model::LabelledRows> batches, uint32_t replica,
                                     std::span<GradientAccumulator> gradients,
                                     LocalStepResult& step) {
-  model::RowBatch rows;
-  TrainingInput training;
+  dataflow::PassInput input = {.parameters = parameters_};
   for (const model::LabelledRows& batch : batches) {
-    NEUROCUT_CHECK(rows.AppendEncoded(batch.rows.Encode(), settings_.input_count()).ok());
-    training.labels.insert(training.labels.end(), batch.labels.begin(), batch.labels.end());
-    training.batch_row_counts.push_back(batch.rows.row_count());
+    NEUROCUT_CHECK(input.rows.AppendEncoded(batch.rows.Encode(), settings_.input_count()).ok());
+    input.labels.insert(input.labels.end(), batch.labels.begin(), batch.labels.end());
+    input.slice_row_counts.push_back(batch.rows.row_count());
   }
-  std::vector<PassEvaluator> evaluators;
-  evaluators.reserve(options_.partition_count);
-  for (uint32_t index = 0; index < options_.partition_count; ++index) {
-    evaluators.emplace_back(GetPartition(replica, index), version_, parameters_, rows, training,
-                            gradients[index]);
-  }
-  LocalPass pass(std::move(evaluators), ++pass_count_);
-  pass.Finish(workspace_);
-  const TrainingResult result = DecodeTrainingResult(settings_, parameters_.output_bias.value,
-                                                     rows.row_count(), pass.result())
-                                    .value();
-
-  step.visit_count += result.visit_count;
-  std::ranges::transform(step.totals.active_counts, result.active_counts,
-                         step.totals.active_counts.begin(), std::plus());
+  LocalPass pass = StartPass(std::move(input), version_, replica, gradients);
+  const dataflow::PassResult& result = pass.Finish(workspace_);
+  AddStepTotals(result.totals, step.totals);
   auto next_row = result.rows.begin();
   for (const model::LabelledRows& batch : batches) {
     const auto& batch_rows = step.batches.emplace_back(next_row, next_row + batch.rows.row_count());
     next_row += batch.rows.row_count();
     if (std::ranges::any_of(batch_rows, &RowResult::is_over_work_limit)) continue;
-    step.totals.row_count += batch_rows.size();
-    step.totals.row_weights += model::ComputeRowWeights(settings_, batch.rows);
-    for (size_t row = 0; row < batch_rows.size(); ++row) {
-      step.totals.output_bias_gradient +=
-          model::ToFixed(model::ComputeOutputError(batch_rows[row].logit, batch.labels[row] != 0));
-    }
+    for (const RowResult& row : batch_rows) step.visit_count += row.visit_count;
   }
 }
 

@@ -4,14 +4,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "base/random.h"
-#include "engine/pass_evaluator.h"
-#include "engine/pass_result.h"
 #include "engine/shard_updater.h"
+#include "tests/engine/local_pass.h"
 
 namespace neurocut::engine {
 
@@ -22,43 +21,14 @@ inline Status ApplyChanges(Partition& partition, Version version, std::span<cons
   return partition.ApplyDeltas(version, EncodeDeltas(partition, changes));
 }
 
-// One pass on every partition of a model replica.
-class LocalPass {
- public:
-  // `evaluators` is indexed by partition. `seed` decides the order in which payloads arrive.
-  LocalPass(std::vector<PassEvaluator> evaluators, uint64_t seed);
-
-  // Runs one slice on each partition, and the exchange if that completes the stage on all of them.
-  // Returns true once result() is set.
-  bool Advance(Workspace& workspace);
-  void Finish(Workspace& workspace);
-
-  const std::string& result() const { return result_; }
-  const std::vector<StageOutputKind>& stage_kinds() const { return stage_kinds_; }
-  // What partition 0 received, by stage and then by origin.
-  const std::vector<std::vector<std::string>>& broadcasts() const { return broadcasts_; }
-  uint64_t slice_count() const { return slice_count_; }
-  uint64_t payload_byte_count() const { return payload_byte_count_; }
-
- private:
-  // Replaces the payload with one for each partition, as the relays of a cluster do.
-  void SplitBroadcast(StageOutput& output) const;
-  void DeliverOutputs(const std::vector<StageOutput>& outputs, Workspace& workspace);
-
-  std::vector<PassEvaluator> evaluators_;
-  std::vector<bool> is_stage_complete_;
-  Random random_;
-  std::string result_;
-  std::vector<StageOutputKind> stage_kinds_;
-  std::vector<std::vector<std::string>> broadcasts_;
-  uint64_t slice_count_ = 0;
-  uint64_t payload_byte_count_ = 0;
-};
+void AddStepTotals(const model::StepTotals& totals, model::StepTotals& sum);
 
 struct EngineClusterOptions {
   uint32_t partition_count = 1;
   uint32_t replica_count = 1;
   uint32_t thread_count = 1;
+  // Replaces partition_count. By default every partition has a slice of every layer.
+  std::optional<model::LayerAssignment> assignment;
 };
 
 struct LocalStepResult {
@@ -74,6 +44,8 @@ class EngineCluster {
   EngineCluster(const model::Network& network, const EngineClusterOptions& options,
                 uint32_t load_thread_count = 2);
 
+  const plan::StageGraph& graph() const { return graph_; }
+  uint32_t partition_count() const { return graph_.assignment().partition_count; }
   Version version() const { return version_; }
   const model::GlobalParameters& parameters() const { return parameters_; }
   ThreadPool& threads() { return threads_; }
@@ -87,6 +59,9 @@ class EngineCluster {
   // From every parameter of one model replica, without the global parameters.
   model::Digest ComputePartitionsDigest(uint32_t replica);
 
+  // In training, `gradients` has one element for each partition.
+  LocalPass StartPass(dataflow::PassInput input, Version version, uint32_t replica = 0,
+                      std::span<GradientAccumulator> gradients = {});
   LocalPass StartScoring(const model::RowBatch& rows, Version version,
                          const model::GlobalParameters& parameters, uint32_t replica = 0);
   // At the newest version.
@@ -106,7 +81,7 @@ class EngineCluster {
                                          std::vector<std::vector<GradientAccumulator>>& gradients);
 
   const model::ModelSettings& settings_;
-  EngineClusterOptions options_;
+  plan::StageGraph graph_;
   ThreadPool threads_;
   Workspace workspace_;
   std::vector<std::vector<std::unique_ptr<Partition>>> replicas_;

@@ -6,6 +6,7 @@
 
 #include <bit>
 
+#include "dataflow/activation_list.h"
 #include "model/load_network.h"
 #include "reference/reference.h"
 #include "tests/engine/engine_cluster.h"
@@ -27,6 +28,7 @@ void ExpectSameRows(std::span<const RowResult> actual,
     ASSERT_EQ(std::bit_cast<uint32_t>(actual[row].logit),
               std::bit_cast<uint32_t>(expected[row].logit))
         << "row " << row;
+    ASSERT_EQ(actual[row].visit_count, expected[row].visit_count) << "row " << row;
   }
 }
 
@@ -56,13 +58,37 @@ struct BatchCounts {
   int rejected = 0;
 };
 
-class EquivalenceTest : public testing::TestWithParam<EngineClusterOptions> {
+enum class PlacementKind { kCommunity, kLayer, kRandom };
+
+struct Layout {
+  uint32_t partition_count;
+  uint32_t replica_count;
+  uint32_t thread_count;
+  PlacementKind kind = PlacementKind::kCommunity;
+};
+
+class EquivalenceTest : public testing::TestWithParam<Layout> {
  protected:
+  static EngineClusterOptions MakeOptions(const model::Network& network, uint64_t seed = 0) {
+    const auto [partition_count, replica_count, thread_count, kind] = GetParam();
+    const size_t layer_count = network.settings().layers.size();
+    EngineClusterOptions options = {partition_count, replica_count, thread_count};
+    if (kind == PlacementKind::kLayer) {
+      const uint32_t half = partition_count / 2;
+      options.assignment =
+          MakeGroupedAssignment(layer_count, {half, partition_count - half - 1, 1});
+    } else if (kind == PlacementKind::kRandom) {
+      Random random(~seed);
+      options.assignment = DrawLayerAssignment(layer_count, partition_count, random);
+    }
+    return options;
+  }
+
   void TrainAndCompare(const model::Network& network, uint64_t seed, uint32_t max_row_count) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Random random(seed);
     reference::Reference reference(network, reference_threads_);
-    EngineCluster cluster(network, GetParam());
+    EngineCluster cluster(network, MakeOptions(network, seed));
     const model::Digest initial_digest = cluster.ComputePartitionsDigest(0);
     for (uint32_t step = 0; step < 4 && !HasFailure(); ++step) {
       const std::vector<model::LabelledRows> batches = MakeBatches(network, max_row_count, random);
@@ -95,6 +121,41 @@ TEST_P(EquivalenceTest, MatchesOnLargeNetworks) {
   for (uint64_t seed = 0; seed < 2; ++seed) {
     TrainAndCompare(*MakeRandomNetwork(seed, kLargeNetwork), seed, 40);
   }
+}
+
+TEST_P(EquivalenceTest, MatchesOnDeepNetworks) {
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    TrainAndCompare(*MakeRandomNetwork(seed, {.min_layer_count = 70,
+                                              .max_layer_count = 70,
+                                              .max_layer_size = 6,
+                                              .has_max_active = seed == 1}),
+                    seed, 5);
+  }
+}
+
+TEST_P(EquivalenceTest, MatchesWithMaxActive) {
+  for (uint64_t seed = 0; seed < (GetParam().thread_count == 1 ? 60 : 10); ++seed) {
+    ExplicitNetworkData data = MakeRandomNetworkData(
+        seed, {.min_layer_count = 2, .max_layer_count = 7, .has_max_active = true});
+    if (seed % 3 == 0) data.settings.max_visits_per_row = 1 + data.edges.size() / 4;
+    TrainAndCompare(*CreateExplicitNetwork(data).value(), seed, 12);
+  }
+}
+
+TEST_P(EquivalenceTest, MatchesWhenALayerTakesSeveralLists) {
+  const auto network = model::ParseGeneratedNetwork(R"(
+      network = {neurons = 4000, inputs_per_row = 4, hidden_output_weight = 0.1}
+      training.hidden.target_active = [100, 100, 20])")
+                           .value();
+  Random random(1);
+  const std::array batches = {MakeRandomRows(network->settings(), 500, random)};
+  reference::Reference reference(*network, reference_threads_);
+  EngineCluster cluster(*network, MakeOptions(*network));
+  const reference::ReferenceStepResult expected = reference.ApplyStep(batches);
+  ASSERT_GT(expected.totals.active_counts[2], 2 * dataflow::kMaxListSize);
+  ExpectSameStep(cluster.ApplyStep(batches), expected);
+  EXPECT_EQ(cluster.ComputePartitionsDigest(0) + model::ComputeDigest(cluster.parameters()),
+            reference.GetDigest());
 }
 
 TEST_P(EquivalenceTest, MatchesOnAGeneratedNetworkWithDenseNeurons) {
@@ -135,7 +196,8 @@ TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheActiveNeuronLimit) {
   for (model::Input input : {model::Input{0, 1}, model::Input{1, 1}})
     ASSERT_TRUE(rows.AppendRow({&input, 1}, 2).ok());
 
-  const std::vector<RowResult> results = EngineCluster(*network, GetParam()).ScoreRows(rows);
+  const std::vector<RowResult> results =
+      EngineCluster(*network, MakeOptions(*network)).ScoreRows(rows);
   ExpectSameRows(results, reference::Reference(*network, reference_threads_).Score(rows));
   EXPECT_FALSE(results[0].is_over_work_limit);
   EXPECT_TRUE(results[1].is_over_work_limit);
@@ -148,7 +210,7 @@ TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
     const model::ModelSettings& settings = network->settings();
     Random random(seed);
     reference::Reference reference(*network, reference_threads_);
-    EngineCluster cluster(*network, GetParam());
+    EngineCluster cluster(*network, MakeOptions(*network, seed));
     const std::vector<model::LabelledRows> batches = MakeBatches(*network, 10, random);
     reference.ApplyStep(batches);
     cluster.ApplyStep(batches);
@@ -160,9 +222,7 @@ TEST_P(EquivalenceTest, ReadsOneVersionWhileNewerOnesAreApplied) {
     do {
       cluster.ApplyStep(MakeBatches(*network, 2, random));
     } while (!pass.Advance(cluster.workspace()));
-    ExpectSameRows(
-        DecodeScoringResult(settings, parameters.output_bias.value, 60, pass.result()).value(),
-        reference.Score(rows));
+    ExpectSameRows(pass.pass().result().rows, reference.Score(rows));
   }
 }
 
@@ -208,19 +268,43 @@ TEST_P(EquivalenceTest, ActivatesNeuronsWhoseSumBarelyExceedsTheThreshold) {
     const reference::ReferenceStepResult expected =
         reference::Reference(*network, reference_threads_).ApplyStep({&batch, 1});
     EXPECT_GT(expected.totals.active_counts[1], 0);
-    ExpectSameStep(EngineCluster(*network, GetParam()).ApplyStep({&batch, 1}), expected);
+    ExpectSameStep(EngineCluster(*network, MakeOptions(*network)).ApplyStep({&batch, 1}), expected);
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Layouts, EquivalenceTest,
-    testing::Values(EngineClusterOptions{1, 1, 1}, EngineClusterOptions{1, 3, 4},
-                    EngineClusterOptions{7, 1, 1}, EngineClusterOptions{7, 3, 2},
-                    EngineClusterOptions{24, 1, 1}, EngineClusterOptions{24, 3, 1}),
+    testing::Values(Layout{1, 1, 1}, Layout{1, 3, 4}, Layout{7, 1, 1}, Layout{7, 3, 2},
+                    Layout{24, 1, 1}, Layout{24, 3, 1}, Layout{3, 2, 3, PlacementKind::kLayer},
+                    Layout{18, 1, 1, PlacementKind::kLayer},
+                    Layout{2, 1, 1, PlacementKind::kRandom},
+                    Layout{5, 2, 2, PlacementKind::kRandom}),
     [](const auto& layout) {
-      return fmt::format("Partitions{}Replicas{}Threads{}", layout.param.partition_count,
+      const char* const kind = layout.param.kind == PlacementKind::kCommunity ? "Community"
+                               : layout.param.kind == PlacementKind::kLayer   ? "Layer"
+                                                                              : "Random";
+      return fmt::format("{}Partitions{}Replicas{}Threads{}", kind, layout.param.partition_count,
                          layout.param.replica_count, layout.param.thread_count);
     });
+
+TEST(ManyPartitionsTest, MatchesWhenPartitionsShareDestinationBits) {
+  ThreadPool threads(1);
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    const auto network = MakeRandomNetwork(
+        seed, {.min_layer_count = 4, .max_layer_size = 150, .has_max_active = seed % 2 == 0});
+    const size_t layer_count = network->settings().layers.size();
+    Random random(seed);
+    EngineCluster cluster(*network,
+                          {.assignment = seed < 3 ? MakeGroupedAssignment(layer_count, {50, 70, 13})
+                                                  : DrawLayerAssignment(layer_count, 133, random)},
+                          1);
+    reference::Reference reference(*network, threads);
+    const std::array batches = {MakeRandomRows(network->settings(), 20, random)};
+    ExpectSameStep(cluster.ApplyStep(batches), reference.ApplyStep(batches));
+    EXPECT_EQ(cluster.ComputePartitionsDigest(0) + model::ComputeDigest(cluster.parameters()),
+              reference.GetDigest());
+  }
+}
 
 }  // namespace
 }  // namespace neurocut::engine

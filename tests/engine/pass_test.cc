@@ -1,11 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cmath>
-
-#include "base/bytes.h"
-#include "engine/activation_codec.h"
-#include "engine/pass_codec.h"
 #include "model/slices.h"
 #include "tests/engine/engine_cluster.h"
 #include "tests/support/explicit_network.h"
@@ -14,7 +9,6 @@
 namespace neurocut::engine {
 namespace {
 
-using enum StageOutputKind;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
@@ -38,54 +32,104 @@ model::RowBatch MakeRows(std::vector<model::Input> inputs) {
 
 class ChainPassTest : public testing::Test {
  protected:
-  PassEvaluator StartTraining() {
-    return {
-        partition_, Version(0), cluster_.parameters(), MakeRows({{0, 1}}), TrainingInput{{1}, {1}},
-        gradients_};
-  }
-
-  // Runs a training pass, with `input` in place of the result of exchange `exchange_index`.
-  Status ReplaceExchange(size_t exchange_index, StageInput input) {
-    PassEvaluator pass = StartTraining();
-    for (size_t index = 0;; ++index) {
-      while (!pass.ComputeSlice(cluster_.workspace())) {
-      }
-      const StageOutput output = pass.TakeOutput();
-      if (index == exchange_index) return pass.AcceptInputs({&input, 1}, cluster_.workspace());
-      const StageInput own_input = {.payload = output.payloads.at(0)};
-      NEUROCUT_CHECK(pass.AcceptInputs({&own_input, 1}, cluster_.workspace()).ok());
-    }
-  }
-
   std::unique_ptr<model::Network> network_ = CreateExplicitNetwork(MakeChainData()).value();
   EngineCluster cluster_{*network_, {}};
   Partition& partition_ = cluster_.GetPartition(0, 0);
-  GradientAccumulator gradients_{partition_};
 };
 
-TEST_F(ChainPassTest, ExchangesOnlyBetweenDependentLayers) {
-  LocalPass scoring = cluster_.StartScoring(MakeRows({{0, 1}}), Version(0), cluster_.parameters());
-  scoring.Finish(cluster_.workspace());
-  EXPECT_THAT(scoring.stage_kinds(), ElementsAre(kBroadcast, kBroadcast, kResult));
-  EXPECT_EQ(DecodeScoringResult(network_->settings(), 0, 1, scoring.result())->at(0).logit, 2.5);
-  EXPECT_EQ(cluster_.workspace().visit_count(), 3);
-
-  std::vector<PassEvaluator> evaluators;
-  evaluators.push_back(StartTraining());
-  LocalPass training(std::move(evaluators), 0);
-  training.Finish(cluster_.workspace());
-  EXPECT_THAT(training.stage_kinds(),
-              ElementsAre(kBroadcast, kBroadcast, kSum, kScatter, kScatter, kResult));
+// The stage of each exchange with partition 0, counted from 1 and negative if it is backward.
+std::vector<int> ListHops(const LocalPass& pass) {
+  std::vector<int> hops;
+  for (const LocalExchange& exchange : pass.exchanges()) {
+    if (exchange.partition != PartitionId(0)) continue;
+    hops.push_back(static_cast<int>(exchange.stage_index + 1) * (exchange.is_backward ? -1 : 1));
+  }
+  return hops;
 }
 
-TEST(PassTest, DoesNotBroadcastALayerWithoutOutgoingConnections) {
+std::vector<GradientAccumulator> CreateAccumulators(EngineCluster& cluster) {
+  std::vector<GradientAccumulator> gradients;
+  while (gradients.size() < cluster.partition_count())
+    gradients.emplace_back(cluster.GetPartition(0, gradients.size()));
+  return gradients;
+}
+
+TEST_F(ChainPassTest, TakesOneHopOnOnePartition) {
+  LocalPass pass = cluster_.StartScoring(MakeRows({{0, 1}}), Version(0), cluster_.parameters());
+  EXPECT_EQ(pass.Finish(cluster_.workspace()).rows.at(0).logit, 2.5);
+  EXPECT_THAT(ListHops(pass), ElementsAre(1));
+  EXPECT_EQ(cluster_.workspace().visit_count(), 3);
+}
+
+TEST_F(ChainPassTest, VisitsTheStagesBackwardInTraining) {
+  EngineCluster cluster(*network_, {.partition_count = 2});
+  std::vector<GradientAccumulator> gradients = CreateAccumulators(cluster);
+  LocalPass pass = cluster.StartPass({.rows = MakeRows({{0, 1}}),
+                                      .parameters = cluster.parameters(),
+                                      .labels = {1},
+                                      .slice_row_counts = {1}},
+                                     Version(0), 0, gradients);
+  pass.Finish(cluster.workspace());
+  EXPECT_THAT(ListHops(pass), ElementsAre(1, 2, 3, -3, -2, -1));
+}
+
+TEST(PassTest, EvaluatesIndependentLayersInOneStage) {
   ExplicitNetworkData data = MakeChainData();
   data.edges.back() = {0, 6, 1};
   const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
   EngineCluster cluster(*network, {.partition_count = 2});
   LocalPass pass = cluster.StartScoring(MakeRows({{0, 1}}), Version(0), cluster.parameters());
   pass.Finish(cluster.workspace());
-  EXPECT_THAT(pass.stage_kinds(), ElementsAre(kBroadcast, kResult));
+  EXPECT_THAT(ListHops(pass), ElementsAre(1, 2));
+}
+
+TEST(PassTest, MaxActiveKeepsTheLargestActivationsAndThenTheLowestIds) {
+  ExplicitNetworkData data{.edges = {{0, 1, 0.25}, {0, 2, 0.5}, {0, 3, 0.5}, {0, 4, 0.75}}};
+  data.settings.layers = {{.begin = 0, .end = 1},
+                          {.begin = 1, .end = 5, .max_active = 2, .connection_rate = 1, .clip = 1}};
+  for (const float weight : {0, 1, 2, 4, 8}) data.neurons.push_back({.output_weight = {weight}});
+  data.settings.output_bias_rate = 0;
+  const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
+  const model::LabelledRows batch = {MakeRows({{0, 1}}), {0}};
+  for (const uint32_t partition_count : {1, 2, 4}) {
+    EngineCluster cluster(*network, {partition_count});
+    const LocalStepResult step = cluster.ApplyStep({&batch, 1});
+    EXPECT_EQ(step.batches[0][0].logit, 2 * 0.5 + 8 * 0.75);
+    EXPECT_EQ(step.totals.active_counts[1], 4);
+    // The weights into neurons 2 and 4 fell below 0, and the others had no gradient.
+    EXPECT_EQ(cluster.ScoreRows(batch.rows)[0].logit, 1 * 0.25 + 4 * 0.5);
+  }
+}
+
+TEST(PassTest, EndsEarlyWithoutGradientsOnceItIsOverItsBudget) {
+  const auto network = MakeRandomNetwork(0, {.min_layer_count = 4, .max_layer_size = 400});
+  Random random(0);
+  const model::LabelledRows batch = MakeRandomRows(network->settings(), 1000, random);
+  for (const uint32_t partition_count : {1, 3}) {
+    EngineCluster cluster(*network, {partition_count});
+    const auto score_rows = [&](uint64_t budget) {
+      return cluster.StartPass({batch.rows, cluster.parameters(), budget}, Version(0))
+          .Finish(cluster.workspace());
+    };
+    const uint64_t work = score_rows(UINT64_MAX).work;
+    EXPECT_FALSE(score_rows(work).is_over_budget);
+    EXPECT_TRUE(score_rows(work - 1).is_over_budget);
+
+    std::vector<GradientAccumulator> gradients = CreateAccumulators(cluster);
+    const uint64_t previous_visit_count = cluster.workspace().visit_count();
+    LocalPass pass =
+        cluster.StartPass({batch.rows, cluster.parameters(), work / 20, batch.labels, {1000}},
+                          Version(0), 0, gradients);
+    EXPECT_TRUE(pass.Finish(cluster.workspace()).is_over_budget);
+    EXPECT_GT(pass.pass().result().work, work / 20);
+    EXPECT_LT(cluster.workspace().visit_count() - previous_visit_count, work / 4);
+    for (const GradientAccumulator& sums : gradients) EXPECT_EQ(sums.GetTableSize(), 0);
+  }
+}
+
+TEST_F(ChainPassTest, AppliesNoBudgetToASingleRow) {
+  LocalPass pass = cluster_.StartPass({MakeRows({{0, 1}}), cluster_.parameters(), 1}, Version(0));
+  EXPECT_FALSE(pass.Finish(cluster_.workspace()).is_over_budget);
 }
 
 TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) {
@@ -101,45 +145,13 @@ TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) 
   const auto compute_logit = [&](EngineCluster& cluster, uint64_t version, float threshold) {
     LocalPass pass =
         cluster.StartScoring(MakeRows({{1, 1}}), Version(version), {{0, 0, 0, threshold}});
-    pass.Finish(cluster.workspace());
-    return DecodeScoringResult(network_->settings(), 0, 1, pass.result())->at(0).logit;
+    return pass.Finish(cluster.workspace()).rows.at(0).logit;
   };
   EXPECT_EQ(compute_logit(cluster_, 0, 0), 1);
   EXPECT_EQ(compute_logit(cluster_, 1, 0), 1.25);
   EXPECT_EQ(compute_logit(cluster_, 2, 0), 1);
   EXPECT_EQ(compute_logit(*restored, 1, 0), 1.25);
   EXPECT_EQ(compute_logit(cluster_, 0, -0.5), 2);
-}
-
-TEST_F(ChainPassTest, RefusesMalformedActivations) {
-  const auto encode = [&](uint32_t row, model::NeuronId neuron, float activation) {
-    return EncodeActivations(std::array{ActivationRecord{row, neuron, activation}}, 1);
-  };
-  EXPECT_TRUE(ReplaceExchange(0, {.payload = encode(0, 3, 0.5)}).ok());
-  EXPECT_FALSE(ReplaceExchange(0, {PartitionId(1), encode(0, 3, 0.5)}).ok());
-  for (const std::string& payload :
-       {encode(1, 3, 0.5), encode(0, 4, 0.5), encode(0, 1, 0.5), encode(0, 3, -1),
-        encode(0, 3, 1) + "x", encode(0, 3, 2), encode(0, 3, 0), encode(0, 3, std::nanf("")),
-        encode(0, 3, 0.5).substr(0, 3), std::string(20, '\xff')}) {
-    EXPECT_EQ(ReplaceExchange(0, {.payload = payload}).code(), StatusCode::kDataLoss);
-  }
-}
-
-TEST_F(ChainPassTest, RefusesMalformedTotalsAndErrors) {
-  EXPECT_EQ(ReplaceExchange(2, {.payload = std::string(8, 0)}).code(), StatusCode::kDataLoss);
-  EXPECT_FALSE(DecodeScoringResult(network_->settings(), 0, 2, std::string(16, 0)).ok());
-  EXPECT_FALSE(DecodeTrainingResult(network_->settings(), 0, 0, std::string(8, 0)).ok());
-
-  const auto replace_errors = [&](ErrorRecord record, size_t max_size = 100) {
-    std::string payload;
-    AppendErrors(payload, {&record, 1});
-    return ReplaceExchange(3, {.payload = std::string_view(payload).substr(0, max_size)});
-  };
-  EXPECT_TRUE(replace_errors({0, 4, -5}).ok());
-  EXPECT_FALSE(replace_errors({0, 4, -5}, 2).ok());
-  EXPECT_FALSE(replace_errors({1, 4, -5}).ok());
-  for (const model::NeuronId neuron : {0, 5, 6, 8})
-    EXPECT_FALSE(replace_errors({0, neuron, -5}).ok());
 }
 
 TEST_F(ChainPassTest, RefusesMalformedGradients) {
@@ -158,31 +170,24 @@ TEST_F(ChainPassTest, RefusesMalformedGradients) {
   EXPECT_FALSE(update(store.cells.size()).ok());
 }
 
-TEST(PassTest, VisitCountsOfManyPartitionsDoNotOverflow) {
-  // 2,048 partitions with 2^21 visits each would wrap a 32-bit count to 0.
-  constexpr uint32_t kPartitionCount = 2048;
-  const std::array<RowTotals, 2> rows = {{{-3, 1 << 21, 1}, {5, 4, 1}}};
-  std::vector<uint64_t> sum = CopyArray<uint64_t>(EncodeRowTotals(rows, kPartitionCount)).value();
-  for (uint64_t& element : sum) element *= kPartitionCount;
-  const std::vector<RowResult> results =
-      DecodeScoringResult({.max_visits_per_row = 4 * kPartitionCount}, 0, 2, ViewBytes(sum))
-          .value();
-  EXPECT_TRUE(results[0].is_over_work_limit);
-  EXPECT_FALSE(results[1].is_over_work_limit);
-  EXPECT_EQ(results[1].logit, model::ToFloat(5 * kPartitionCount));
-}
-
 TEST(PassTest, StopsABatchBeforeVisitingTheConnectionsOverTheLimit) {
-  ExplicitNetworkData data = MakeChainData();
-  data.edges.insert(data.edges.end(), {{1, 2, 1}, {1, 3, 1}, {1, 4, 1}, {1, 5, 1}});
+  ExplicitNetworkData data = {
+      .edges = {{0, 2, 1}, {2, 6, 1}, {1, 2, 1}, {1, 3, 1}, {1, 4, 1}, {1, 5, 1}}};
+  data.settings.layers = {{.begin = 0, .end = 2}, {.begin = 2, .end = 6}, {.begin = 6, .end = 7}};
   data.settings.max_visits_per_row = 3;
   const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
   EngineCluster cluster(*network, {});
-  const model::LabelledRows batch = {MakeRows({{1, 1}, {0, 1}}), {0, 0}};
+  EXPECT_TRUE(cluster.ScoreRows(MakeRows({{1, 1}}))[0].is_over_work_limit);
+  EXPECT_EQ(cluster.workspace().visit_count(), 0);
+
+  // Only the rows in the first row's slice of computation visit a connection.
+  std::vector<model::Input> inputs(200'000, {0, 1});
+  inputs.front().neuron = 1;
+  const model::LabelledRows batch = {MakeRows(inputs), std::vector<uint8_t>(inputs.size())};
   const LocalStepResult step = cluster.ApplyStep({&batch, 1});
   EXPECT_TRUE(step.batches[0][0].is_over_work_limit);
   EXPECT_EQ(step.change_count, 0);
-  EXPECT_EQ(cluster.workspace().visit_count(), 0);
+  EXPECT_LT(cluster.workspace().visit_count(), inputs.size() / 10);
 }
 
 TEST(PassTest, SplitsALargeStageIntoSlices) {

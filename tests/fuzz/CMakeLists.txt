@@ -19,6 +19,7 @@ neurocut_add_fuzzer(body neurocut_api)
 neurocut_add_fuzzer(checkpoint neurocut_fuzz_disk)
 neurocut_add_fuzzer(connection neurocut_api)
 neurocut_add_fuzzer(frame neurocut_transport)
+neurocut_add_fuzzer(pass neurocut_engine_test_support neurocut_test_support)
 neurocut_add_fuzzer(log neurocut_fuzz_disk)
 target_sources(log_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/replication/applied_batch_table.cc
                                   ${PROJECT_SOURCE_DIR}/src/replication/applied_batch_table_page.cc)
