@@ -1,0 +1,166 @@
+#include "bench/simulation/open_loop_load.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr Duration kMissLatency = 50ms;
+constexpr Duration kPromptReplyLatency = 100ms;
+constexpr uint64_t kProducerCount = 16;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kBatchTimeout = 5s;
+constexpr tools::TrafficStream kScoreStream{.id = 0};
+constexpr tools::TrafficStream kTrainingStream{.id = 1};
+
+// NaN if there are no `latencies`.
+double GetQuantileMilliseconds(std::vector<Duration> latencies, double fraction) {
+  if (latencies.empty()) return std::nan("");
+  const auto quantile =
+      latencies.begin() + std::lround(fraction * static_cast<double>(latencies.size() - 1));
+  std::ranges::nth_element(latencies, quantile);
+  return ToMilliseconds(*quantile);
+}
+
+}  // namespace
+
+OpenLoopLoad::OpenLoopLoad(Scheduler& scheduler, SimulatedCluster& cluster,
+                           const model::ModelSettings& settings, const LoadOptions& options)
+    : scheduler_(scheduler),
+      cluster_(cluster),
+      options_(options),
+      traffic_(settings.features.value(), settings.input_count(), scheduler.random().DrawBits()) {
+  ScheduleArrivals(options.scores_per_second, &OpenLoopLoad::StartScore);
+  ScheduleArrivals(options.training_rows_per_second / options.rows_per_batch,
+                   &OpenLoopLoad::StartBatch);
+}
+
+void OpenLoopLoad::ScheduleArrivals(double rate, void (OpenLoopLoad::*start_request)()) {
+  const double exponential = -std::log1p(-scheduler_.random().DrawFraction());
+  if (exponential >= rate * ToSeconds(options_.end_time - scheduler_.now())) return;
+  scheduler_.Schedule(Duration(std::llround(exponential / rate * 1e9)), [=, this] {
+    (this->*start_request)();
+    ScheduleArrivals(rate, start_request);
+  });
+}
+
+void OpenLoopLoad::CallGateway(
+    std::move_only_function<void(runtime::GatewayService&, NodeId)> call) {
+  const runtime::Topology& topology = cluster_.topology();
+  const NodeId gateway = topology.GetGateway(scheduler_.random().DrawBelow(topology.gateway_count));
+  scheduler_.Schedule(
+      cluster_.network().DrawDelay(), [this, gateway, call = std::move(call)]() mutable {
+        cluster_.CallGateway(
+            gateway, [gateway, call = std::move(call)](runtime::GatewayService& service) mutable {
+              call(service, gateway);
+            });
+      });
+}
+
+TimePoint OpenLoopLoad::DrawReplyTime(NodeId gateway) {
+  return cluster_.GetMachine(gateway).cpu->GetEventLoopTime({}) + cluster_.network().DrawDelay();
+}
+
+void OpenLoopLoad::StartScore() {
+  const size_t index = scores_.size();
+  scores_.push_back({scheduler_.now()});
+  if (scheduler_.now() < options_.start_time) ++warmup_score_count_;
+  model::RowBatch rows;
+  traffic_.AppendRows(kScoreStream, index, 1, rows);
+  CallGateway([this, index, encoded_rows = rows.Encode()](runtime::GatewayService& service,
+                                                          NodeId gateway) {
+    service.Score({encoded_rows, 1},
+                  [this, index, gateway](const StatusOr<runtime::ScoreReply>& reply) {
+                    ++answered_score_count_;
+                    ScoreRecord& score = scores_[index];
+                    score.latency = DrawReplyTime(gateway) - score.send_time;
+                    score.is_served = reply.ok();
+                    if (reply.ok())
+                      last_served_time_ = std::max(last_served_time_, score.send_time);
+                  });
+  });
+}
+
+void OpenLoopLoad::StartBatch() {
+  const uint64_t index = next_batch_index_++;
+  if (scheduler_.now() >= options_.start_time) ++batch_count_;
+  model::LabelledRows rows;
+  traffic_.AppendLabelledRows(kTrainingStream, index * options_.rows_per_batch,
+                              options_.rows_per_batch, rows);
+  SendBatch(std::make_shared<PendingBatch>(
+      runtime::TrainRequest{fmt::format("producer-{}", index % kProducerCount),
+                            index / kProducerCount, rows.rows.Encode(),
+                            std::string(rows.labels.begin(), rows.labels.end())},
+      scheduler_.now()));
+}
+
+void OpenLoopLoad::SendBatch(const std::shared_ptr<PendingBatch>& batch) {
+  const auto resend_batch = [this, batch, send_count = ++batch->send_count] {
+    if (!batch->is_acknowledged && batch->send_count == send_count) SendBatch(batch);
+  };
+  scheduler_.Schedule(kBatchTimeout, resend_batch);
+  CallGateway([=, this](runtime::GatewayService& service, NodeId gateway) {
+    service.Train(batch->request, [=, this](const StatusOr<runtime::TrainReply>& reply) {
+      if (!reply.ok()) return scheduler_.Schedule(kRetryDelay, resend_batch);
+      if (!std::exchange(batch->is_acknowledged, true) &&
+          batch->first_send_time >= options_.start_time) {
+        acknowledgement_latencies_.push_back(DrawReplyTime(gateway) - batch->first_send_time);
+      }
+    });
+  });
+}
+
+double OpenLoopLoad::GetWorstMissShare(Duration window) const {
+  struct WindowCounts {
+    double score_count = 0;
+    double miss_count = 0;
+  };
+  std::map<int64_t, WindowCounts> windows;
+  for (const ScoreRecord& score : std::span(scores_).subspan(warmup_score_count_)) {
+    WindowCounts& counts = windows[(score.send_time - options_.start_time) / window];
+    ++counts.score_count;
+    if (!score.is_served || score.latency >= kMissLatency) ++counts.miss_count;
+  }
+  double worst_share = 0;
+  for (const auto& [index, counts] : windows) {
+    worst_share = std::max(worst_share, counts.miss_count / counts.score_count);
+  }
+  return worst_share;
+}
+
+void OpenLoopLoad::PrintReport() const {
+  const std::span scores = std::span(scores_).subspan(warmup_score_count_);
+  std::vector<Duration> latencies;
+  double prompt_reply_count = 0;
+  for (const ScoreRecord& score : scores) {
+    if (!score.latency) continue;
+    if (score.is_served) latencies.push_back(*score.latency);
+    if (*score.latency < kPromptReplyLatency) ++prompt_reply_count;
+  }
+  const Duration duration = options_.end_time - options_.start_time;
+  const double rate_per_row = options_.row_scale / ToSeconds(duration);
+  const auto score_count = static_cast<double>(scores.size());
+  const double miss_share = GetWorstMissShare(duration);
+  fmt::print(
+      "scores: {:.0f} a second, {:.0f} on time; {:.2f}% refused or lost; {:.2f}% with a reply in "
+      "100 ms\n",
+      score_count * rate_per_row, score_count * rate_per_row * (1 - miss_share),
+      100 * (1 - static_cast<double>(latencies.size()) / score_count),
+      100 * prompt_reply_count / score_count);
+  fmt::print("latency of served scores: p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms\n",
+             GetQuantileMilliseconds(latencies, 0.5), GetQuantileMilliseconds(latencies, 0.99),
+             GetQuantileMilliseconds(latencies, 0.999));
+  fmt::print("misses: {:.2f}%; worst 10 s window {:.2f}%; worst second {:.2f}%\n", 100 * miss_share,
+             100 * GetWorstMissShare(10s), 100 * GetWorstMissShare(1s));
+  fmt::print(
+      "training: {:.0f} rows a second; acknowledgement p50 {:.0f} ms, p99 {:.0f} ms; {} of {} "
+      "batches unacknowledged\n",
+      static_cast<double>(batch_count_ * options_.rows_per_batch) * rate_per_row,
+      GetQuantileMilliseconds(acknowledgement_latencies_, 0.5),
+      GetQuantileMilliseconds(acknowledgement_latencies_, 0.99),
+      batch_count_ - acknowledgement_latencies_.size(), batch_count_);
+}
+
+}  // namespace neurocut::simulation

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "tests/simulation/simulated_cluster.h"
+#include "tools/traffic/traffic_generator.h"
+
+namespace neurocut::simulation {
+
+// Rates and row counts are in simulated rows, each of which stands for `row_scale` rows.
+struct LoadOptions {
+  double scores_per_second = 0;
+  double training_rows_per_second = 0;
+  uint32_t rows_per_batch = 100;
+  uint32_t row_scale = 1;
+  // Requests before `start_time` are the warm-up, and are not reported.
+  TimePoint start_time;
+  TimePoint end_time;
+};
+
+// Sends scores and training batches on Poisson schedules that do not depend on any reply.
+class OpenLoopLoad {
+ public:
+  // The reference arguments must outlive this object, and it must outlive every run of `scheduler`.
+  // `settings` must have features. The load starts at once.
+  OpenLoopLoad(Scheduler& scheduler, SimulatedCluster& cluster,
+               const model::ModelSettings& settings, const LoadOptions& options);
+
+  bool HasUnansweredScores() const { return answered_score_count_ < scores_.size(); }
+  bool HasUnacknowledgedBatches() const { return acknowledgement_latencies_.size() < batch_count_; }
+  // The send time of the newest score that has been served.
+  TimePoint last_served_time() const { return last_served_time_; }
+  void PrintReport() const;
+
+ private:
+  struct ScoreRecord {
+    TimePoint send_time;
+    std::optional<Duration> latency;  // Absent until there is a reply.
+    bool is_served = false;
+  };
+  struct PendingBatch {
+    runtime::TrainRequest request;
+    TimePoint first_send_time;
+    uint32_t send_count = 0;
+    bool is_acknowledged = false;
+  };
+
+  void ScheduleArrivals(double rate, void (OpenLoopLoad::*start_request)());
+  // Runs `call` on a random gateway, after the client's network delay.
+  void CallGateway(std::move_only_function<void(runtime::GatewayService&, NodeId)> call);
+  // When a reply that `gateway` writes now reaches its client.
+  TimePoint DrawReplyTime(NodeId gateway);
+  void StartScore();
+  void StartBatch();
+  void SendBatch(const std::shared_ptr<PendingBatch>& batch);
+  double GetWorstMissShare(Duration window) const;
+
+  Scheduler& scheduler_;
+  SimulatedCluster& cluster_;
+  const LoadOptions options_;
+  const tools::TrafficGenerator traffic_;
+  uint64_t next_batch_index_ = 0;
+  std::vector<ScoreRecord> scores_;
+  size_t warmup_score_count_ = 0;
+  size_t answered_score_count_ = 0;
+  TimePoint last_served_time_ = kDistantPast;
+  // These two exclude the warm-up.
+  size_t batch_count_ = 0;
+  std::vector<Duration> acknowledgement_latencies_;
+};
+
+}  // namespace neurocut::simulation

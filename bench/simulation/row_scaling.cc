@@ -1,0 +1,58 @@
+#include "bench/simulation/row_scaling.h"
+
+#include <algorithm>
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace neurocut::simulation {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+// All other bytes fields hold bulk data, whose size follows the number of rows.
+constexpr auto kFixedSizeFields = std::to_array<std::string_view>(
+    {"followers", "owners", "producer_id", "unreachable_nodes", "view"});
+
+uint64_t CountPayloadBytes(const Message& message) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  uint64_t byte_count = 0;
+  std::string scratch;
+  for (const FieldDescriptor* field : fields) {
+    const bool is_message = field->type() == FieldDescriptor::TYPE_MESSAGE;
+    if (!is_message && (field->type() != FieldDescriptor::TYPE_BYTES ||
+                        std::ranges::count(kFixedSizeFields, field->name()) != 0)) {
+      continue;
+    }
+    if (!field->is_repeated()) {
+      byte_count += is_message ? CountPayloadBytes(reflection.GetMessage(message, field))
+                               : reflection.GetStringReference(message, field, &scratch).size();
+      continue;
+    }
+    for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+      byte_count +=
+          is_message
+              ? CountPayloadBytes(reflection.GetRepeatedMessage(message, field, index))
+              : reflection.GetRepeatedStringReference(message, field, index, &scratch).size();
+    }
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+CostModel ScaleCosts(CostModel costs, uint32_t row_scale) {
+  costs.nanoseconds_per_visit *= row_scale;
+  costs.nanoseconds_per_gradient *= row_scale;
+  costs.nanoseconds_per_change *= row_scale;
+  costs.get_message_size = [row_scale](const wire::Envelope& message) {
+    return message.ByteSizeLong() + (row_scale - 1) * CountPayloadBytes(message);
+  };
+  return costs;
+}
+
+}  // namespace neurocut::simulation

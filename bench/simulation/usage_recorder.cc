@@ -1,0 +1,110 @@
+#include "bench/simulation/usage_recorder.h"
+
+#include <algorithm>
+
+namespace neurocut::simulation {
+
+UsageRecorder::UsageRecorder(Scheduler& scheduler, SimulatedCluster& cluster,
+                             const CostModel& costs)
+    : scheduler_(scheduler),
+      cluster_(cluster),
+      costs_(costs),
+      start_time_(scheduler.now()),
+      nodes_(cluster.topology().node_count()),
+      first_record_(cluster.decision().record()),
+      last_record_(first_record_),
+      last_commit_time_(start_time_) {
+  for (const NodeId node : cluster_.ListNodes()) cluster_.GetMachine(node).cpu->TakeUsage();
+  cluster_.AddObserver(*this);
+}
+
+void UsageRecorder::StopRecording() {
+  cluster_.RemoveObserver(*this);
+  recorded_seconds_ = ToSeconds(scheduler_.now() - start_time_);
+  max_commit_gap_ = std::max(max_commit_gap_, scheduler_.now() - last_commit_time_);
+  for (const NodeId node : cluster_.ListNodes()) {
+    nodes_[node.value()].cpu = cluster_.GetMachine(node).cpu->TakeUsage();
+  }
+}
+
+void UsageRecorder::OnSend(NodeId sender, std::span<const NodeId> receivers,
+                           const wire::Envelope& message) {
+  const auto message_count =
+      static_cast<double>(std::ssize(receivers) - std::ranges::count(receivers, sender));
+  const double byte_count = message_count * static_cast<double>(costs_.get_message_size(message));
+  for (Traffic* traffic : {&nodes_[sender.value()].sent, &traffic_by_type_[message.body_case()]}) {
+    traffic->message_count += message_count;
+    traffic->byte_count += byte_count;
+  }
+}
+
+void UsageRecorder::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
+  if (decision.record().version() == last_record_.version()) return;
+  last_record_ = decision.record();
+  max_commit_gap_ = std::max(max_commit_gap_, scheduler_.now() - last_commit_time_);
+  last_commit_time_ = scheduler_.now();
+}
+
+void UsageRecorder::PrintRole(runtime::Role role) const {
+  const runtime::Topology& topology = cluster_.topology();
+  std::vector<NodeId> members = cluster_.ListNodes();
+  std::erase_if(members, [&](NodeId node) { return topology.GetRole(node) != role; });
+  // Returns the node with the maximum.
+  const auto print_column = [&](int precision, const auto& get_total) {
+    const auto get_rate = [&](NodeId node) {
+      return get_total(nodes_[node.value()]) / recorded_seconds_;
+    };
+    std::ranges::sort(members, {}, get_rate);
+    fmt::print("{:>16}", fmt::format("{:.{}f} / {:.{}f}", get_rate(members[members.size() / 2]),
+                                     precision, get_rate(members.back()), precision));
+    return members.back();
+  };
+  fmt::print("{:16}", runtime::GetRoleName(role));
+  print_column(0, [](const NodeUsage& usage) { return usage.sent.message_count; });
+  print_column(1, [](const NodeUsage& usage) { return usage.sent.byte_count / 1e6; });
+  print_column(0,
+               [](const NodeUsage& usage) { return 100 * ToSeconds(usage.cpu.event_loop_time); });
+  print_column(0, [](const NodeUsage& usage) { return 100 * ToSeconds(usage.cpu.network_time); });
+  const NodeId busiest_node = print_column(0, [](const NodeUsage& usage) {
+    return 100 * ToSeconds(usage.cpu.event_loop_time + usage.cpu.network_time);
+  });
+  fmt::print("  {}", topology.GetName(busiest_node));
+  if (role == runtime::Role::kServer)
+    fmt::print(", partition {}", topology.GetPartition(busiest_node).value());
+  fmt::print("\n");
+}
+
+void UsageRecorder::PrintMessageTypes() const {
+  fmt::print("\n{:20}{:>12}{:>16}\n", "whole cluster", "messages/s", "MB/s");
+  for (const auto& [type, traffic] : traffic_by_type_) {
+    fmt::print(
+        "{:20}{:12.0f}{:16.1f}\n", wire::Envelope::descriptor()->FindFieldByNumber(type)->name(),
+        traffic.message_count / recorded_seconds_, traffic.byte_count / 1e6 / recorded_seconds_);
+  }
+}
+
+void UsageRecorder::PrintReport(uint32_t row_scale) const {
+  const auto get_scaled_rate = [&](uint64_t count) {
+    return static_cast<double>(count) * row_scale / recorded_seconds_;
+  };
+  fmt::print(
+      "steps: one every {:.0f} ms; longest commit gap {:.0f} ms; {:.0f} rows a second applied\n",
+      1e3 * recorded_seconds_ /
+          static_cast<double>(last_record_.version() - first_record_.version()),
+      ToMilliseconds(max_commit_gap_),
+      get_scaled_rate(last_record_.applied_rows() - first_record_.applied_rows()));
+  runtime::WorkCounters work;
+  for (const NodeUsage& usage : nodes_) work += usage.cpu.work;
+  fmt::print("work, in millions a second: {:.0f} visits, {:.1f} gradients, {:.1f} changes\n",
+             get_scaled_rate(work.visit_count) / 1e6, get_scaled_rate(work.gradient_count) / 1e6,
+             get_scaled_rate(work.change_count) / 1e6);
+  fmt::print("\n{:16}{:>16}{:>16}{:>16}{:>16}{:>16}  busiest\n", "median / maximum", "messages/s",
+             "MB/s", "event loop %", "network %", "total CPU %");
+  for (const runtime::Role role :
+       {runtime::Role::kServer, runtime::Role::kGateway, runtime::Role::kController}) {
+    PrintRole(role);
+  }
+  PrintMessageTypes();
+}
+
+}  // namespace neurocut::simulation

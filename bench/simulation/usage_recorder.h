@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "tests/simulation/simulated_cluster.h"
+
+namespace neurocut::simulation {
+
+// Measures commits, messages and CPU time from its construction until StopRecording.
+class UsageRecorder final : private Observer {
+ public:
+  // The reference arguments must outlive this object. `cluster` must have the cost model `costs`.
+  UsageRecorder(Scheduler& scheduler, SimulatedCluster& cluster, const CostModel& costs);
+
+  // Call it once, before PrintReport and before the destructor.
+  void StopRecording();
+  // Each simulated row stands for `row_scale` rows.
+  void PrintReport(uint32_t row_scale) const;
+
+ private:
+  struct Traffic {
+    double message_count = 0;
+    double byte_count = 0;
+  };
+  struct NodeUsage {
+    Traffic sent;
+    CpuUsage cpu;
+  };
+
+  void OnSend(NodeId sender, std::span<const NodeId> receivers,
+              const wire::Envelope& message) override;
+  void OnDecision(const wire::Decision& decision, bool is_late) override;
+  void PrintRole(runtime::Role role) const;
+  void PrintMessageTypes() const;
+
+  Scheduler& scheduler_;
+  SimulatedCluster& cluster_;
+  const CostModel& costs_;
+  const TimePoint start_time_;
+  double recorded_seconds_ = 0;
+  std::vector<NodeUsage> nodes_;
+  std::map<wire::Envelope::BodyCase, Traffic> traffic_by_type_;
+  const wire::Record first_record_;
+  wire::Record last_record_;
+  TimePoint last_commit_time_;
+  Duration max_commit_gap_{};
+};
+
+}  // namespace neurocut::simulation
