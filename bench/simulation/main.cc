@@ -27,8 +27,8 @@ struct BenchmarkOptions {
   double scoring_load = 1;
   double training_load = 1;
   uint32_t row_scale = 0;
-  uint32_t warmup_seconds = 2;
-  uint32_t measured_seconds = 3;
+  uint32_t warmup_seconds = 1;
+  uint32_t measured_seconds = 2;
   std::vector<std::string> fault_names;
   uint32_t fault_seconds = 2;
   bool is_tracing = false;
