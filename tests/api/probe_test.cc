@@ -125,6 +125,7 @@ TEST_F(ProbeTest, AConnectionWithoutATokenHoldsFewWatches) {
     ++refused_count;
   }
   EXPECT_GT(refused_count, 0);
+  EXPECT_LT(refused_count, 33);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ TEST(ReportTest, StepFiguresExpireWhenTrainingStops) {
     run.clients.set_producing(false);
     run.scheduler.RunFor(5s);
     const wire::ClusterReport report = FetchReport(run);
+    EXPECT_EQ(report.phase(), "running");
     EXPECT_EQ(report.log_loss(), 0);
     EXPECT_EQ(report.step_seconds(), 0);
     EXPECT_EQ(report.mean_visits_per_row(), 0);

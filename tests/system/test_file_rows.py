@@ -26,7 +26,11 @@ def parse_csv(result):
 
 
 def test_score_prints_one_record_for_each_row_with_its_ids(run_on_file):
-    assert len(parse_csv(run_on_file("score", "customer,amount\nc1,10\n,\nc3,30\n"))) == 3
+    records = parse_csv(run_on_file("score", "customer,amount\nc1,10\n,\nc3,30\n"))
+    for record, row in zip(records, ["c1,10", ",", "c3,30"], strict=True):
+        (expected,) = parse_csv(run_on_file("score", f"customer,amount\n{row}\n"))
+        assert record["score"] == expected["score"]
+    assert len({record["score"] for record in records}) == 3
 
     ids = ["007", "", "1.50", "NA", 'a,"b"\nc', " d ", "-5", *map(str, range(3000)), "=1+1"]
     rows = [{"id": row_id, "customer": f"c{index}"} for index, row_id in enumerate(ids)]
