@@ -14,7 +14,8 @@ has no type. Each rule trades two spellings of one value against two values with
 | `1.10` and `1.1` | Equal | pandas reads both as one float. Version numbers lose |
 | Round fractions to float64 | Only with an exponent | Web analytics ids look like `1234567890.1609459201` |
 | `NA`, `N/A`, `none` | Categories | Namibia. Only what `str()` or a database prints for a missing value is missing |
-| `é` as one code point and as two | Equal, by NFC | macOS file names and some exports are decomposed. NFKC would also merge `x²` and `x2` |
+| `é` as one code point and as two | Equal, by NFKC | NFC came first, and left no-break spaces and full-width digits distinct. `x²` and `x2` merge |
+| `Oslo` with and without padding | Equal | The CSV reader dropped the padding, and the Python client sent it |
 | `true` and `1` | Distinct | No tested path turns one into the other |
 
 A limit of 2^53 does not find every id with lost digits: a spreadsheet's `4.53202E+15` and NumPy's float32

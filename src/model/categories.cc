@@ -101,8 +101,13 @@ bool IsMissingValue(std::string_view text) {
 
 StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer) {
   if (std::ranges::any_of(text, [](unsigned char byte) { return byte >= 0x80; })) {
-    return buffer = NormalizeUnicode(text);  // The other rules match ASCII text only.
+    buffer = NormalizeUnicode(text);
+    text = buffer;
   }
+  // CSV readers drop these around an unquoted cell, and other formats keep them.
+  constexpr std::string_view kBlanks = " \t";
+  text = text.substr(0, text.find_last_not_of(kBlanks) + 1);
+  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
   if (!text.empty() && text.front() >= '-' && text.front() <= '9') {
     const std::optional<FloatText> parts = SplitFloatText(text);
     return parts ? CanonicalizeFloat(text, *parts, buffer) : text;

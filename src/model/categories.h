@@ -35,7 +35,7 @@ inline bool IsTriviallyCanonical(std::string_view text) {
     for (size_t offset = 4; offset + 4 < size; offset += 4) add_word(&text[offset]);
   }
   constexpr uint32_t kNonAsciiBits = 0x80808080;
-  if ((any_bits & kNonAsciiBits) != 0) return false;
+  if ((any_bits & kNonAsciiBits) != 0 || text.back() <= ' ') return false;
   if (const char first = text.front(); first > '9') {
     return size > 5 || (first != 'N' && first != 'n' && first != 'T' && first != 'F' &&
                         first != '<' && first != '\\');

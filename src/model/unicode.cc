@@ -16,7 +16,7 @@ std::string NormalizeUnicode(std::string_view text) {
   if (text.empty() || u8_check(bytes, text.size()) != nullptr) return std::string(text);
   size_t size = 0;
   const std::unique_ptr<void, void (*)(void*)> normalized(
-      u8_normalize(UNINORM_NFC, bytes, text.size(), nullptr, &size), std::free);
+      u8_normalize(UNINORM_NFKC, bytes, text.size(), nullptr, &size), std::free);
   NEUROCUT_CHECK(normalized != nullptr);
   return {static_cast<const char*>(normalized.get()), size};
 }

@@ -5,7 +5,7 @@
 
 namespace neurocut::model {
 
-// Returns `text` in Unicode Normalization Form C. Bytes that are not UTF-8, such as a binary id in
+// Returns `text` in Unicode Normalization Form KC. Bytes that are not UTF-8, such as a binary id in
 // a tensor, are returned unchanged.
 std::string NormalizeUnicode(std::string_view text);
 

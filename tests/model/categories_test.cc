@@ -31,6 +31,9 @@ TEST(CategoriesTest, SpellingsOfOneValueAreEqual) {
       {"12 rue de l'\u00c9glise, Paris", "12 rue de l'E\u0301glise, Paris"},
       {"Vi\u1ec7t", "Vie\u0323\u0302t", "Vie\u0302\u0323t"},
       {"\ud55c", "\u1112\u1161\u11ab"},
+      {"New York", "New\u00a0York", "New York  ", "\tNew York", "New York\u00a0"},
+      {"12", " 12.0", "12 ", "\uff11\uff12.0"},
+      {"", " ", "\u00a0", "None "},
       {"true", "True", "TRUE"},
       {"false", "False", "FALSE"},
       {"", "None", "nan", "NaN", "<NA>", "NaT", "null", "NULL", "\\N"}};
@@ -50,14 +53,14 @@ TEST(CategoriesTest, OtherTextIsUnchanged) {
                            ".50",
                            "-",
                            "1.0e",
-                           " 1.0",
+                           "1 .0",
                            "1.0x",
                            "NA",
                            "none",
                            "Nan",
                            "Bob",
                            "é",
-                           "x\u00b2",
+
                            "\xff\x01",
                            "e\xcc\x81\xfe",
                            "1e+999",
@@ -86,7 +89,7 @@ TEST(CategoriesTest, ExactFloatEqualsItsInteger) {
 }
 
 TEST(CategoriesTest, CanonicalizationIsIdempotent) {
-  constexpr std::string_view kAlphabet = "000139..eE+-";
+  constexpr std::string_view kAlphabet = "000139..eE+- ";
   Random random(2);
   for (int iteration = 0; iteration < 200'000; ++iteration) {
     std::string text(random.DrawBelow(14), ' ');

@@ -19,7 +19,7 @@ FIELDS = {
     "device": ([2**63 - 1, 2**63 - 2], ["Int64", "object"]),
     "is_online": ([True, False], ["object", "boolean", "category"]),
     "tax_rate": ([0.1, 0.00001, 7.25, 19.0], ["float64", "float32", "Float64", "Float32"]),
-    "shop": (["NA", "007", "7", "12e45678", 'é, "x"'], ["object", "string", "category"]),
+    "shop": (["NA ", "007", "7", "12e45678", 'é, "x"'], ["object", "string", "category"]),
     "amount": ([0.0, 12.5, 16.0, 99.99, -3.0], ["float64", "float32", "object", "Float64"]),
 }
 # Four seeds give each field each of its dtypes.
@@ -145,5 +145,5 @@ def test_id_with_lost_digits_is_an_error(start_table_cluster, tmp_path):
 
 def test_first_defaults_version_keeps_spellings_distinct(start_table_cluster):
     client = Client(start_table_cluster("defaults.version = 1\n" + MODEL).list_urls())
-    values = ["1002", "1002.0", "True", "true", "nan", None, 0.1, np.float32(0.1), "é", "e\u0301"]
+    values = ["1002", "1002.0", "True", "true", "nan", None, 0.1, np.float32(0.1), "é", "e\u0301", "é "]
     assert len(set(client.score_rows([{"shop": value} for value in values]).logits)) == len(values)
