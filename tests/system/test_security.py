@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 from harness.grpc_call import call_grpc_method
 from harness.processes import TIMEOUT_SECONDS, get_error_output, list_descendants, run_neurocut
+from harness.proxy import ETCD_HOST_HEADER
 from harness.workload import PROBE_ROWS, make_batch
 
 VERSION_REQUEST = b"GET /version HTTP/1.0\r\n\r\n"
@@ -189,7 +190,7 @@ def test_etcd_without_tls_refuses_posts_from_web_pages(start_cluster):
 
     for host in (f"{node['host']}:{node['etcd_port']}", "localhost", "example.com"):
         assert put_key({"Host": host, "Origin": "https://example.com"}) == 421
-    assert put_key({"Host": "neurocut%controller"}) == 200
+    assert put_key({"Host": ETCD_HOST_HEADER}) == 200
 
 
 def test_etcd_peer_port_without_credentials_is_closed_to_web_pages(start_cluster):

@@ -11,8 +11,8 @@ from harness.workload import LIGHT_MODEL
 MIN_CORES_FOR_400_SERVERS = 16
 
 
-def kill_after_staging(cluster, victims):
-    """No report of the staging arrives, so the attempt must not commit."""
+def kill_after_prepare(cluster, victims):
+    """No Prepared message arrives, so the attempt must not commit."""
     proxy = cluster.proxy
     with cluster.watch_records() as heartbeats:
         with (
@@ -21,7 +21,7 @@ def kill_after_staging(cluster, victims):
             proxy.drop_messages("pass_start", lambda m: reports and m.body.HasField("attempt")),
         ):
 
-            def find_staged_step():
+            def find_prepared_step():
                 for prepare in reversed(prepares):
                     bodies = (m.body for m in reports if m.body.attempt == prepare.body.attempt)
                     servers = {entry.server for body in bodies for entry in body.entries}
@@ -29,10 +29,10 @@ def kill_after_staging(cluster, victims):
                         return prepare.body.result
                 return None
 
-            staged_state = wait_until(find_staged_step, "every server has staged a step")
+            prepared_state = wait_until(find_prepared_step, "every server has prepared a step")
             cluster.kill_nodes(*victims)
         yield
-        assert wait_for_record(heartbeats, staged_state.version).state != staged_state
+        assert wait_for_record(heartbeats, prepared_state.version).state != prepared_state
 
 
 def is_watched(report, prepares):
@@ -40,7 +40,7 @@ def is_watched(report, prepares):
 
 
 def kill_before_commit_write(cluster, victims):
-    """The write arrives after the kill, so the step commits without the victims' staged values."""
+    """The write arrives after the kill, so the step commits without the victims' prepared state."""
     with cluster.watch_records() as heartbeats:
         with cluster.drop_next_commit() as writes:
             write = wait_until(lambda: writes, "a step is about to commit")[0]
@@ -74,7 +74,7 @@ def kill_after_half_have_applied(cluster, victims):
 
 
 # Each stage yields after the kill, and is resumed after the recovery.
-STAGES = [kill_after_staging, kill_before_commit_write, kill_after_half_have_applied]
+STAGES = [kill_after_prepare, kill_before_commit_write, kill_after_half_have_applied]
 
 
 def run_stage(scenario, stage):

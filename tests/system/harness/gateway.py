@@ -34,6 +34,7 @@ class Gateway:
     url: str
     ca_file: Path | None = None
     token: str | None = None
+    host_header: str | None = None
 
     def send_request(self, path, body=None):
         """Sends one GET, or one POST of `body`, which is bytes or a JSON value."""
@@ -48,6 +49,8 @@ class Gateway:
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        if self.host_header:
+            headers["Host"] = self.host_header
         try:
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()

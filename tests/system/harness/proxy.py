@@ -23,6 +23,7 @@ from harness.gateway import Gateway
 from harness.processes import SOURCE_DIRECTORY, wait_until
 
 FRAME_HEADER = struct.Struct("<II")
+ETCD_HOST_HEADER = "neurocut%controller"
 DECISION_CHECKSUM_BYTES = 8
 # A host's proxy address has this much added to its last number.
 PROXY_HOST_OFFSET = 100
@@ -259,7 +260,7 @@ class ProxiedCluster(FaultCluster):
     def deliver_write(self, write):
         """Sends a dropped "etcd_write" to its member now, and returns whether it took effect."""
         node = self.nodes[write.receiver]
-        member = Gateway(f"http://{node['host']}:{node['etcd_port']}")
+        member = Gateway(f"http://{node['host']}:{node['etcd_port']}", host_header=ETCD_HOST_HEADER)
         return member.fetch_json("/v3/kv/txn", write.http_body).get("succeeded", False)
 
     def drop_next_commit(self, kind="etcd_write"):
