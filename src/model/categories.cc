@@ -37,7 +37,7 @@ bool ConsumeCharacter(std::string_view& text, char character) {
 std::string_view TakeDigits(std::string_view& text) {
   size_t size = 0;
   while (size < text.size() && text[size] >= '0' && text[size] <= '9') ++size;
-  const std::string_view digits(text.data(), size);
+  const std::string_view digits = text.substr(0, size);
   text.remove_prefix(size);
   return digits;
 }
