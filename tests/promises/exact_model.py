@@ -121,7 +121,9 @@ class ExactModel:
         terms.append(self._parameters[OUTPUT_BIAS][0])
         logit = convert_to_float32(sum(map(convert_to_fixed, terms)))
         is_over_work_limit = visit_count > self._network["max_visits_per_row"]
-        return Evaluation(activations, active_counts, logit, compute_sigmoid(logit), is_over_work_limit)
+        return Evaluation(
+            activations, active_counts, logit, compute_sigmoid(logit), is_over_work_limit
+        )
 
     def compute_float64_score(self, inputs):
         """Evaluates every neuron, without fixed point or float32 rounding."""

@@ -145,5 +145,6 @@ def test_id_with_lost_digits_is_an_error(start_table_cluster, tmp_path):
 
 def test_first_defaults_version_keeps_spellings_distinct(start_table_cluster):
     client = Client(start_table_cluster("defaults.version = 1\n" + MODEL).list_urls())
-    values = ["1002", "1002.0", "True", "true", "nan", None, 0.1, np.float32(0.1), "é", "e\u0301", "é "]
+    values = ["1002", "1002.0", "True", "true", "nan", None, 0.1, np.float32(0.1)]
+    values += ["é", "e\u0301", "é "]
     assert len(set(client.score_rows([{"shop": value} for value in values]).logits)) == len(values)
