@@ -9,6 +9,7 @@
 #include "engine/partition.h"
 #include "engine/range_digests.h"
 #include "model/load_network.h"
+#include "plan/layer_cut.h"
 
 namespace neurocut {
 namespace {
@@ -33,23 +34,29 @@ Status MeasureScrub(const engine::Partition& partition) {
   return OkStatus();
 }
 
-Status MeasureLoad(const std::string& model_path, PartitionId id, uint32_t partition_count) {
-  ASSIGN_OR_RETURN(const auto network,
-                   model::LoadNetwork(model_path, model::ParameterAccess::kSlicesOnly));
-  ThreadPool threads(CountAvailableCores());
+Status MeasureLoad(const std::string& model_path, PartitionId id, uint32_t partition_count,
+                   bool is_uniform) {
   ASSIGN_OR_RETURN(
-      const auto partition,
-      engine::Partition::Load(*network, id, model::MakeUniformAssignment(*network, partition_count),
-                              threads));
-  const double load_seconds = GetCpuSeconds();
+      const auto network,
+      model::LoadNetwork(model_path, is_uniform ? model::ParameterAccess::kSlicesOnly
+                                                : model::ParameterAccess::kWholeNetwork));
+  const model::LayerAssignment assignment =
+      is_uniform ? model::MakeUniformAssignment(*network, partition_count)
+                 : plan::AssignLayers(plan::ProfileNetwork(*network), partition_count);
+  const double start_seconds = GetCpuSeconds();
+  ThreadPool threads(CountAvailableCores());
+  ASSIGN_OR_RETURN(const auto partition,
+                   engine::Partition::Load(*network, id, assignment, threads));
+  const double load_seconds = GetCpuSeconds() - start_seconds;
   const model::Digest digest = partition->ComputeDigest(threads);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print(
       "{} connections in {:.2f} CPU s; digest {:016x} in {:.2f} CPU s; {} MiB, peak resident {} "
       "MiB\n",
-      partition->connection_count(), load_seconds, digest, GetCpuSeconds() - load_seconds,
-      partition->GetMemoryBytes() >> 20, usage.ru_maxrss >> 10);
+      partition->connection_count(), load_seconds, digest,
+      GetCpuSeconds() - start_seconds - load_seconds, partition->GetMemoryBytes() >> 20,
+      usage.ru_maxrss >> 10);
   return MeasureScrub(*partition);
 }
 
@@ -65,8 +72,11 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("MODEL", model_path)->required();
   app.add_option("PARTITION_COUNT", partition_count)->required();
   app.add_option("PARTITION", partition);
+  bool is_uniform = false;
+  app.add_flag("--uniform", is_uniform, "A slice of every layer, instead of the layer cut");
   CLI11_PARSE(app, argument_count, arguments);
-  const Status status = MeasureLoad(model_path, PartitionId(partition), partition_count);
+  const Status status =
+      MeasureLoad(model_path, PartitionId(partition), partition_count, is_uniform);
   if (!status.ok()) fmt::print(stderr, "{}\n", GetMessage(status));
   return status.ok() ? 0 : 1;
 }

@@ -1,4 +1,4 @@
-neurocut_add_library(api neurocut_model neurocut_runtime neurocut_transport
+neurocut_add_library(api neurocut_model neurocut_plan neurocut_runtime neurocut_transport
                      simdjson::simdjson PkgConfig::nghttp2 ${PROMETHEUS_CORE_LIBRARY})
 set_source_files_properties(inference/inference.cc PROPERTIES COMPILE_DEFINITIONS
                             NEUROCUT_VERSION="${PROJECT_VERSION}")

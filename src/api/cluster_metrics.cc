@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "api/node_health.h"
+#include "plan/placement.h"
 
 namespace neurocut::api {
 namespace {
@@ -94,9 +95,23 @@ void AddHealthMetrics(const wire::ClusterReport& report, const runtime::Topology
       ++replica_counts[topology.GetPartition(NodeId(node.node())).value()];
     }
   }
-  AddValue("replicas", "Servers in each replica group.", topology.GetMinReplicaCount(), families);
+  AddValue("replicas", "Servers in the smallest replica group.", topology.GetMinReplicaCount(),
+           families);
   AddValue("min_healthy_replicas", "Healthy servers in the replica group that has the fewest.",
            std::ranges::min(replica_counts), families);
+  const auto add_partition_family = [&](const char* name, const char* help,
+                                        std::span<const uint32_t> values) {
+    auto& family = AddFamily(name, help, families);
+    for (uint32_t index = 0; index < values.size(); ++index) {
+      AddSeries(family, values[index],
+                {{"layers", plan::FormatLayers(topology.assignment.ListLayers(PartitionId(index)))},
+                 {"partition", std::to_string(index)}});
+    }
+  };
+  add_partition_family("partition_replicas", "Servers of the partition.",
+                       topology.ListReplicaCounts());
+  add_partition_family("partition_healthy_replicas", "Healthy servers of the partition.",
+                       replica_counts);
 }
 
 void AddServerMetrics(const wire::ClusterReport& report, const runtime::Topology& topology,

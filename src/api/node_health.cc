@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "plan/placement.h"
+
 namespace neurocut::api {
 namespace {
 
@@ -19,15 +21,25 @@ bool IsHealthyServer(const wire::NodeReport& node, const runtime::Topology& topo
          topology.GetRole(NodeId(node.node())) == runtime::Role::kServer;
 }
 
-float GetMedianBusyFraction(const wire::ClusterReport& report, const runtime::Topology& topology) {
-  std::vector<float> fractions;
-  for (const wire::NodeReport& node : report.nodes()) {
-    if (IsHealthyServer(node, topology)) fractions.push_back(node.busy_fraction());
+// By partition. Layers differ in work, so a median covers the servers that hold the same layers.
+std::vector<float> ListMedianBusyFractions(const wire::ClusterReport& report,
+                                           const runtime::Topology& topology) {
+  std::vector<float> medians;
+  for (const plan::PartitionRange& range :
+       plan::ListPartitionRanges(topology.assignment, topology.ListReplicaCounts())) {
+    const size_t end = range.first_partition + range.replica_counts.size();
+    std::vector<float> fractions;
+    for (const wire::NodeReport& node : report.nodes()) {
+      if (!IsHealthyServer(node, topology)) continue;
+      const uint32_t partition = topology.GetPartition(NodeId(node.node())).value();
+      if (partition >= range.first_partition && partition < end) {
+        fractions.push_back(node.busy_fraction());
+      }
+    }
+    std::ranges::sort(fractions);
+    medians.resize(end, fractions.empty() ? 0 : fractions[(fractions.size() - 1) / 2]);
   }
-  if (fractions.empty()) return 0;
-  const auto median = fractions.begin() + (fractions.size() - 1) / 2;
-  std::ranges::nth_element(fractions, median);
-  return *median;
+  return medians;
 }
 
 NodeAssessment AssessHealthyServer(const wire::NodeReport& server, float median_busy_fraction) {
@@ -61,12 +73,13 @@ std::string_view GetHealthName(wire::NodeReport::Health health) {
 
 std::vector<NodeAssessment> AssessNodes(const wire::ClusterReport& report,
                                         const runtime::Topology& topology) {
-  const float median_busy_fraction = GetMedianBusyFraction(report, topology);
+  const std::vector<float> medians = ListMedianBusyFractions(report, topology);
   std::vector<NodeAssessment> assessments;
   for (const wire::NodeReport& node : report.nodes()) {
     NodeAssessment& assessment = assessments.emplace_back();
     if (IsHealthyServer(node, topology)) {
-      assessment = AssessHealthyServer(node, median_busy_fraction);
+      assessment =
+          AssessHealthyServer(node, medians[topology.GetPartition(NodeId(node.node())).value()]);
     } else if (node.health() == wire::NodeReport::LAGGING) {
       assessment.detail =
           node.has_disk_error() ? "disk error" : fmt::format("version {}", node.version());

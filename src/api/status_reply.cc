@@ -6,6 +6,7 @@
 
 #include "api/json_replies.h"
 #include "api/node_health.h"
+#include "plan/placement.h"
 
 namespace neurocut::api {
 namespace {
@@ -30,6 +31,17 @@ Json DescribeNode(const wire::NodeReport& report, const NodeAssessment& assessme
     json["sent_bytes"] = report.sent_bytes();
     json["connection_count"] = report.connection_count();
     json["parameter_bytes"] = report.parameter_bytes();
+  }
+  return json;
+}
+
+Json DescribePlacement(const runtime::Topology& topology) {
+  Json json = Json::array();
+  for (const plan::PartitionRange& range :
+       plan::ListPartitionRanges(topology.assignment, topology.ListReplicaCounts())) {
+    json.push_back({{"first_partition", range.first_partition},
+                    {"layers", range.layers},
+                    {"replicas", range.replica_counts}});
   }
   return json;
 }
@@ -69,7 +81,8 @@ void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topolog
                {"applied_rows", nullptr},
                {"is_fresh", reply.CanScore(now)},
                {"partitions", topology.partition_count},
-               {"replicas", topology.GetMinReplicaCount()}};
+               {"replicas", topology.GetMinReplicaCount()},
+               {"placement", DescribePlacement(topology)}};
   if (const auto& current = reply.current) {
     json["version"] = current->version.value();
     if (current->committed_after > kDistantPast) json["version_age_ms"] = GetAgeMs(*current, now);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <span>
@@ -52,12 +53,6 @@ Status ValidateCounts(const ClusterConfig& config) {
     return MakeError(kInvalid, "{} nodes exceed the limit of {}", config.nodes.size(),
                      kMaxNodeCount);
   }
-  const uint64_t expected_count = uint64_t{config.partition_count} * config.replica_count;
-  if (expected_count == 0 || config.CountNodes(runtime::Role::kServer) != expected_count) {
-    return MakeError(kInvalid, "the {} servers must equal partitions ({}) times replicas ({})",
-                     config.CountNodes(runtime::Role::kServer), config.partition_count,
-                     config.replica_count);
-  }
   if (const uint32_t count = config.CountNodes(runtime::Role::kController);
       count != 3 && count != 5) {
     return MakeError(kInvalid, "a cluster needs 3 or 5 controllers, not {}", count);
@@ -69,6 +64,36 @@ Status ValidateCounts(const ClusterConfig& config) {
     return MakeError(kInvalid, "nodes must list the servers, then controllers, then gateways");
   }
   return OkStatus();
+}
+
+Status ValidatePartitions(const ClusterConfig& config) {
+  if (config.partitions.empty())
+    return MakeError(kInvalid, "a cluster needs at least one partition");
+  std::vector<bool> has_server(config.partition_count());
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != runtime::Role::kServer) continue;
+    if (node.partition.value() >= config.partition_count()) {
+      return MakeError(kInvalid, "node {}: partition is {}; expected 0 to {}", node.name,
+                       node.partition.value(), config.partition_count() - 1);
+    }
+    has_server[node.partition.value()] = true;
+  }
+  for (uint32_t index = 0; index < config.partition_count(); ++index) {
+    if (!has_server[index]) return MakeError(kInvalid, "partition {} has no server", index);
+    const std::vector<uint32_t>& layers = config.partitions[index].layers;
+    if (std::ranges::adjacent_find(layers, std::greater_equal()) != layers.end()) {
+      return MakeError(kInvalid, "partitions[{}].layers must ascend strictly", index);
+    }
+  }
+  return OkStatus();
+}
+
+runtime::ReplicaGroups BuildReplicaGroups(const ClusterConfig& config) {
+  std::vector<PartitionId> server_partitions;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == runtime::Role::kServer) server_partitions.push_back(node.partition);
+  }
+  return runtime::ReplicaGroups(std::move(server_partitions));
 }
 
 // Numbers the distinct values of `key` in the order of their first appearance.
@@ -134,6 +159,26 @@ NodeConfig MakeNode(runtime::Role role, size_t index, std::string host, std::str
           .zone = std::move(zone)};
 }
 
+void SetPlacement(const plan::Placement& placement, const std::string& host,
+                  ClusterConfig& config) {
+  config.partitions.clear();
+  for (uint32_t index = 0; index < placement.partition_count(); ++index) {
+    std::vector<uint32_t> layers = placement.assignment.ListLayers(PartitionId(index));
+    NEUROCUT_CHECK(!layers.empty());
+    if (layers.size() == placement.assignment.layer_partitions.size()) layers.clear();
+    config.partitions.push_back({std::move(layers), placement.costs[index]});
+  }
+  std::vector<NodeConfig> nodes;
+  for (const PartitionId partition :
+       runtime::ReplicaGroups::NumberServers(placement.replica_counts)) {
+    nodes.push_back(MakeNode(runtime::Role::kServer, nodes.size(), host, ""));
+    nodes.back().partition = partition;
+  }
+  nodes.insert(nodes.end(), config.nodes.begin() + config.CountNodes(runtime::Role::kServer),
+               config.nodes.end());
+  config.nodes = std::move(nodes);
+}
+
 StatusOr<std::string> GenerateClusterId() {
   ASSIGN_OR_RETURN(const std::string random_digits, transport::GenerateBearerToken());
   return random_digits.substr(0, 16);
@@ -146,6 +191,7 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
     return MakeError(kInvalid, "checkpoint_interval_ms must be positive");
   }
   RETURN_IF_ERROR(ValidateCounts(config));
+  RETURN_IF_ERROR(ValidatePartitions(config));
   std::set<std::string> names;
   std::set<std::string> addresses;
   for (const NodeConfig& node : config.nodes) {
@@ -166,7 +212,7 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
 }
 
 runtime::Topology BuildTopology(const ClusterConfig& config) {
-  runtime::Topology topology{.groups = {config.partition_count, config.replica_count},
+  runtime::Topology topology{.groups = BuildReplicaGroups(config),
                              .controller_count = config.CountNodes(runtime::Role::kController),
                              .gateway_count = config.CountNodes(runtime::Role::kGateway)};
   for (const NodeConfig& node : config.nodes) topology.names.push_back(node.name);
@@ -176,6 +222,56 @@ runtime::Topology BuildTopology(const ClusterConfig& config) {
     if (std::ranges::max(topology.failure_domains) > 0) break;
   }
   return topology;
+}
+
+StatusOr<model::LayerAssignment> BuildLayerAssignment(const ClusterConfig& config,
+                                                      const model::ModelSettings& settings) {
+  const size_t layer_count = settings.layers.size();
+  model::LayerAssignment assignment{config.partition_count(),
+                                    {layer_count, std::vector<PartitionId>()}};
+  for (uint32_t index = 0; index < config.partition_count(); ++index) {
+    const std::vector<uint32_t>& layers = config.partitions[index].layers;
+    if (layers.empty()) {
+      for (auto& partitions : assignment.layer_partitions) partitions.emplace_back(index);
+    } else if (layers.back() >= layer_count) {
+      return MakeError(kInvalid, "partitions[{}].layers has layer {}, but the model has {} layers",
+                       index, layers.back(), layer_count);
+    }
+    for (const uint32_t layer : layers) assignment.layer_partitions[layer].emplace_back(index);
+  }
+  RETURN_IF_ERROR(assignment.Validate(layer_count));
+  return assignment;
+}
+
+std::optional<uint64_t> HashPlacement(const ClusterConfig& config) {
+  const std::vector<PartitionId> servers = BuildReplicaGroups(config).server_partitions();
+  const runtime::ReplicaGroups equal_groups(config.partition_count(),
+                                            servers.size() / config.partition_count());
+  bool is_uniform = servers == equal_groups.server_partitions();
+  uint64_t hash = HashBytes(ViewBytes(servers));
+  for (const PartitionConfig& partition : config.partitions) {
+    is_uniform &= partition.layers.empty();
+    hash = HashBytes(ViewBytes(partition.layers), hash);
+  }
+  return is_uniform ? std::nullopt : std::optional(hash);
+}
+
+size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
+                         size_t mean_thread_count) {
+  if (node.role != runtime::Role::kServer) return std::max<size_t>(1, mean_thread_count);
+  const runtime::ReplicaGroups groups = BuildReplicaGroups(config);
+  const auto get_work = [&](const NodeConfig& server) {
+    return static_cast<double>(config.partitions[server.partition.value()].cost) /
+           groups.GetMembers(server.partition).size();
+  };
+  double host_work = 0;
+  size_t host_thread_count = 0;
+  for (const NodeConfig& other : config.nodes) {
+    if (other.role != runtime::Role::kServer || other.host != node.host) continue;
+    host_work += get_work(other);
+    host_thread_count += mean_thread_count;
+  }
+  return std::max<size_t>(1, std::lround(host_thread_count * get_work(node) / host_work));
 }
 
 std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config) {
@@ -197,6 +293,7 @@ std::string GetLayoutId(const ClusterConfig& config) {
   const runtime::Topology topology = BuildTopology(config);
   uint64_t hash = HashBytes(ViewBytes(topology.failure_domains),
                             CombineHashes(topology.partition_count, topology.controller_count));
+  hash = CombineHashes(hash, HashPlacement(config).value_or(0));
   for (const std::string& name : topology.names) hash = HashBytes(name, hash);
   return fmt::format("{}/layout-{:016x}", config.cluster_id, hash);
 }

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/settings.h"
+#include "plan/placement.h"
 #include "runtime/topology.h"
 #include "transport/address.h"
 
@@ -28,11 +30,19 @@ struct NodeConfig {
   uint16_t http_port = 0;     // Gateways only.
   uint16_t etcd_port = 0;     // Controllers only: the first of kEtcdPortCount ports.
   uint32_t thread_count = 0;  // 0 divides the available cores among the nodes of the host.
+  PartitionId partition;      // Servers only.
 
   // The ports that the node listens on.
   std::vector<uint16_t> ListPorts() const;
 
   bool operator==(const NodeConfig&) const = default;
+};
+
+struct PartitionConfig {
+  std::vector<uint32_t> layers;  // Ascending. Empty stands for a slice of every layer.
+  uint32_t cost = 1;  // Relative to the other partitions. It weighs default thread counts.
+
+  bool operator==(const PartitionConfig&) const = default;
 };
 
 struct ClusterConfig {
@@ -41,15 +51,15 @@ struct ClusterConfig {
   std::string model_path;
   std::string credentials_path;  // Empty turns off TLS and tokens, which requires loopback.
   std::string model_name = kDefaultModelName;  // In the Open Inference Protocol.
-  uint32_t partition_count = 1;
-  uint32_t replica_count = 1;
+  std::vector<PartitionConfig> partitions;
   uint32_t checkpoint_interval_ms = kDefaultCheckpointIntervalMs;
   // Whether `neurocut up` may move a gateway whose http_port is taken.
   bool has_automatic_http_ports = false;
-  // Indexed by NodeId: the servers, model replica by model replica, then controllers and gateways.
+  // Indexed by NodeId: the servers, then controllers and gateways.
   std::vector<NodeConfig> nodes;
 
   bool is_secure() const { return !credentials_path.empty(); }
+  uint32_t partition_count() const { return partitions.size(); }
   uint32_t CountNodes(runtime::Role role) const;
   StatusOr<NodeId> FindNode(std::string_view name) const;
   std::string GetUrl(const NodeConfig& gateway) const;
@@ -63,13 +73,29 @@ StatusOr<runtime::Role> ParseRole(std::string_view name);
 // Returns a node named "<role>-<index>", without ports.
 NodeConfig MakeNode(runtime::Role role, size_t index, std::string host, std::string zone);
 
+// Replaces the partitions and the servers of `config`. The new servers are on `host`, without
+// ports.
+void SetPlacement(const plan::Placement& placement, const std::string& host, ClusterConfig& config);
+
 StatusOr<std::string> GenerateClusterId();
 
 // Fails with kInvalidArgument, naming the key and the node.
 Status ValidateClusterConfig(const ClusterConfig& config);
 
-// These require a valid `config`.
+// The remaining functions require a valid `config`.
+
+// The topology's assignment has no layers, since it depends on the model.
 runtime::Topology BuildTopology(const ClusterConfig& config);
+// Fails with kInvalidArgument unless the partitions hold exactly the layers of `settings`.
+StatusOr<model::LayerAssignment> BuildLayerAssignment(const ClusterConfig& config,
+                                                      const model::ModelSettings& settings);
+// Of the partitions' layers and the servers' partitions. Returns nullopt for the uniform placement
+// with equal groups, which its two counts identify.
+std::optional<uint64_t> HashPlacement(const ClusterConfig& config);
+// The default for `node`, if the nodes of its host get `mean_thread_count` each. The servers there
+// divide their threads in proportion to their work.
+size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
+                         size_t mean_thread_count);
 std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config);
 std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config);
 // The cluster id and a hash of the topology. Nodes can work together only if it is equal.

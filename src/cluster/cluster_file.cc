@@ -11,7 +11,7 @@
 namespace neurocut::cluster {
 namespace {
 
-constexpr uint32_t kClusterFileVersion = 1;
+constexpr uint32_t kClusterFileVersion = 2;
 
 // Leaves `value` unchanged if the key is absent or invalid.
 template <typename Value>
@@ -31,7 +31,8 @@ void ReadKey(model::TomlReader& reader, const std::string& path, Value& value) {
   ReadOptionalKey(reader, path, value);
 }
 
-StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& prefix) {
+StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& prefix,
+                              uint32_t format_version) {
   NodeConfig node;
   std::string role_name(runtime::GetRoleName(node.role));
   ReadKey(reader, prefix + "name", node.name);
@@ -43,7 +44,50 @@ StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& pref
   ReadOptionalKey(reader, prefix + "etcd_port", node.etcd_port);
   node.thread_count = reader.ReadInteger(prefix + "threads", 0, kMaxThreadCount).value_or(0);
   ASSIGN_OR_RETURN(node.role, ParseRole(role_name));
+  if (format_version > 1 && node.role == runtime::Role::kServer) {
+    reader.RequireKey(prefix + "partition");
+    node.partition =
+        PartitionId(reader.ReadInteger(prefix + "partition", 0, kMaxNodeCount).value_or(0));
+  }
   return node;
+}
+
+StatusOr<PartitionConfig> ReadPartition(model::TomlReader& reader, const std::string& prefix) {
+  PartitionConfig partition;
+  partition.cost = reader.ReadInteger(prefix + "cost", 1, UINT32_MAX).value_or(1);
+  if (const auto layers = reader.ReadNumbers(prefix + "layers", 0, UINT32_MAX)) {
+    partition.layers.assign(layers->begin(), layers->end());
+    if (layers->empty() || !std::ranges::equal(*layers, partition.layers)) {
+      return MakeError(StatusCode::kInvalidArgument, "{}layers must list one or more integers",
+                       prefix);
+    }
+  }
+  return partition;
+}
+
+// Format 1 has two counts instead of a table: every partition has a slice of every layer, and the
+// servers take the partitions in turn.
+Status SetUniformPlacement(uint32_t partition_count, uint32_t replica_count,
+                           ClusterConfig& config) {
+  const uint32_t server_count = config.CountNodes(runtime::Role::kServer);
+  if (server_count == 0 || server_count != uint64_t{partition_count} * replica_count) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the {} servers must equal partitions ({}) times replicas ({})", server_count,
+                     partition_count, replica_count);
+  }
+  config.partitions.resize(partition_count);
+  for (uint32_t index = 0; index < server_count; ++index) {
+    config.nodes[index].partition = PartitionId(index % partition_count);
+  }
+  return OkStatus();
+}
+
+toml::table FormatPartition(const PartitionConfig& partition) {
+  toml::table table{{"cost", partition.cost}};
+  toml::array layers;
+  for (const uint32_t layer : partition.layers) layers.push_back(layer);
+  if (!layers.empty()) table.insert("layers", std::move(layers));
+  return table;
 }
 
 toml::table FormatNode(const NodeConfig& node) {
@@ -51,6 +95,7 @@ toml::table FormatNode(const NodeConfig& node) {
                     {"role", runtime::GetRoleName(node.role)},
                     {"host", node.host},
                     {"port", node.port}};
+  if (node.role == runtime::Role::kServer) table.insert("partition", node.partition.value());
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (node.http_port != 0) table.insert("http_port", node.http_port);
   if (node.etcd_port != 0) table.insert("etcd_port", node.etcd_port);
@@ -65,44 +110,63 @@ StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
   ClusterConfig config;
   uint32_t format_version = kClusterFileVersion;
   ReadKey(reader, "format_version", format_version);
-  if (format_version != kClusterFileVersion) {
-    return MakeError(StatusCode::kUnimplemented, "format_version is {}, and this program reads {}",
-                     format_version, kClusterFileVersion);
+  if (format_version == 0 || format_version > kClusterFileVersion) {
+    return MakeError(StatusCode::kUnimplemented,
+                     "format_version is {}, and this program reads 1 to {}", format_version,
+                     kClusterFileVersion);
   }
   ReadKey(reader, "cluster_id", config.cluster_id);
   ReadKey(reader, "model", config.model_path);
   ReadOptionalKey(reader, "model_name", config.model_name);
   ReadOptionalKey(reader, "credentials", config.credentials_path);
-  ReadKey(reader, "partitions", config.partition_count);
-  ReadKey(reader, "replicas", config.replica_count);
+  uint32_t partition_count = 0;
+  uint32_t replica_count = 0;
+  if (format_version == 1) {
+    ReadKey(reader, "partitions", partition_count);
+    ReadKey(reader, "replicas", replica_count);
+  } else {
+    reader.RequireKey("partitions");
+    config.partitions.resize(reader.CountTables("partitions"));
+    for (size_t index = 0; index < config.partitions.size(); ++index) {
+      ASSIGN_OR_RETURN(config.partitions[index],
+                       ReadPartition(reader, fmt::format("partitions[{}].", index)));
+    }
+  }
   ReadOptionalKey(reader, "checkpoint_interval_ms", config.checkpoint_interval_ms);
   ReadOptionalKey(reader, "automatic_http_ports", config.has_automatic_http_ports);
   reader.RequireKey("nodes");
   config.nodes.resize(reader.CountTables("nodes"));
   for (size_t index = 0; index < config.nodes.size(); ++index) {
-    ASSIGN_OR_RETURN(config.nodes[index], ReadNode(reader, fmt::format("nodes[{}].", index)));
+    ASSIGN_OR_RETURN(config.nodes[index],
+                     ReadNode(reader, fmt::format("nodes[{}].", index), format_version));
   }
   RETURN_IF_ERROR(reader.Finish());
+  if (format_version == 1) {
+    RETURN_IF_ERROR(SetUniformPlacement(partition_count, replica_count, config));
+  }
   RETURN_IF_ERROR(ValidateClusterConfig(config));
   return config;
 }
 
 StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {
   RETURN_IF_ERROR(ValidateClusterConfig(config));
+  toml::array partitions;
+  for (const PartitionConfig& partition : config.partitions) {
+    partitions.push_back(FormatPartition(partition));
+  }
   toml::array nodes;
   for (const NodeConfig& node : config.nodes) nodes.push_back(FormatNode(node));
   toml::table table{{"format_version", kClusterFileVersion},
                     {"cluster_id", config.cluster_id},
                     {"model", config.model_path},
                     {"model_name", config.model_name},
-                    {"partitions", config.partition_count},
-                    {"replicas", config.replica_count},
+                    {"partitions", std::move(partitions)},
                     {"checkpoint_interval_ms", config.checkpoint_interval_ms},
                     {"nodes", std::move(nodes)}};
   if (config.is_secure()) table.insert("credentials", config.credentials_path);
   if (config.has_automatic_http_ports) table.insert("automatic_http_ports", true);
   std::ostringstream text;
-  text << "# A neurocut cluster. The order of the nodes assigns their partitions: keep it.\n"
+  text << "# A neurocut cluster. Keep the order of the nodes and of the partitions.\n"
        << toml::toml_formatter(table, toml::format_flags::none) << "\n";
   return std::move(text).str();
 }

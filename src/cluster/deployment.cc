@@ -79,9 +79,9 @@ Status WriteDeployment(ClusterConfig& config, const fs::path& model, const model
   ASSIGN_OR_RETURN(config.cluster_id, GenerateClusterId());
   config.credentials_path = "credentials";
   RETURN_IF_ERROR(ValidateClusterConfig(config));
+  ASSIGN_OR_RETURN(const auto layers, BuildLayerAssignment(config, network.settings()));
   return CreateDirectoryAtomically(directory, [&](const fs::path& staging) -> Status {
-    ASSIGN_OR_RETURN(config.model_path,
-                     InstallModel(model, network, config.partition_count, staging));
+    ASSIGN_OR_RETURN(config.model_path, InstallModel(model, network, layers, staging));
     RETURN_IF_ERROR(CreateAuthorityFiles(staging / "authority", config.cluster_id));
     RETURN_IF_ERROR(WriteClientCredentials(staging / "authority", staging / "client"));
     for (const std::string& host : ListHosts(config)) {

@@ -23,24 +23,27 @@ bool IsDirectory(const fs::path& path) {
 }
 
 StatusOr<plan::Assignment> ChooseAssignment(const fs::path& model, const model::Network& network,
+                                            const model::LayerAssignment& layers,
                                             const plan::PartitionOptions& options,
                                             ThreadPool& threads) {
-  const fs::path path = plan::GetAssignmentPath(model, options.partition_count);
+  const fs::path path = plan::GetAssignmentPath(model, layers.partition_count);
   if (PathExists(path)) {
-    return plan::ReadAssignment(path, network.settings().neuron_count(), options.partition_count);
+    return plan::ReadAssignment(path, network.settings().neuron_count(), layers.partition_count);
   }
-  if (options.partition_count == 1) return plan::PartitionNetwork(network, options, threads);
+  if (layers.partition_count == 1) return plan::PartitionNetwork(network, layers, options, threads);
   fmt::print(stderr, "Partitioning the network, because {} does not exist.\n", path.string());
-  ASSIGN_OR_RETURN(plan::Assignment assignment, plan::PartitionNetwork(network, options, threads));
+  ASSIGN_OR_RETURN(plan::Assignment assignment,
+                   plan::PartitionNetwork(network, layers, options, threads));
   ASSIGN_OR_RETURN(const auto quality, plan::MeasureAssignment(network, assignment, {}, threads));
-  fmt::print(stderr, "{} partitions: {}", options.partition_count, plan::FormatQuality(quality));
+  fmt::print(stderr, "{} partitions: {}", layers.partition_count, plan::FormatQuality(quality));
   return assignment;
 }
 
 }  // namespace
 
 StatusOr<std::string> InstallModel(const fs::path& model, const model::Network& network,
-                                   uint32_t partition_count, const fs::path& directory) {
+                                   const model::LayerAssignment& layers,
+                                   const fs::path& directory) {
   if (!IsDirectory(model)) {
     ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(model));
     ASSIGN_OR_RETURN(const std::string pinned_text,
@@ -58,8 +61,7 @@ StatusOr<std::string> InstallModel(const fs::path& model, const model::Network& 
   ThreadPool threads(CountAvailableCores());
   ASSIGN_OR_RETURN(
       const plan::Assignment assignment,
-      ChooseAssignment(model, network,
-                       {.partition_count = partition_count, .temporary_directory = copy}, threads));
+      ChooseAssignment(model, network, layers, {.temporary_directory = copy}, threads));
   RETURN_IF_ERROR(plan::WritePartitionedDirectory(network, assignment, copy, threads));
   return std::string(kDirectoryName);
 }

@@ -16,10 +16,11 @@ namespace neurocut::cluster {
 // copy states its defaults.version, so later releases read the same settings from it.
 //
 // A network directory is rewritten with one part for each partition, by the assignment that it has
-// for `partition_count`. If it has none, this runs the partitioner on all cores and says so on
-// standard error.
+// for that partition count. If it has none, this runs the partitioner within `layers` on all cores
+// and says so on standard error.
 StatusOr<std::string> InstallModel(const std::filesystem::path& model,
-                                   const model::Network& network, uint32_t partition_count,
+                                   const model::Network& network,
+                                   const model::LayerAssignment& layers,
                                    const std::filesystem::path& directory);
 
 // Gives `directory` the files of the copy `installed_model` that a host with the servers of

@@ -127,7 +127,8 @@ void LoadNeurons(const model::NetworkSlice& slice, ThreadPool& threads, CellStor
   });
 }
 
-// With few partitions, they are only if a sample of the neurons reaches at most 60% of those.
+// With few partitions, they are only if the mean neuron of a sample reaches less than 60% of the
+// partitions that the whole sample reaches.
 bool AreDestinationsUseful(const model::NetworkSlice& slice, uint32_t partition_count,
                            const CellStore& store) {
   constexpr uint64_t kSampleCount = 256;
@@ -136,11 +137,14 @@ bool AreDestinationsUseful(const model::NetworkSlice& slice, uint32_t partition_
   const LocalIndex end = store.layer_offsets.end()[-2];
   if (partition_count == 1 || begin >= end) return false;
   uint64_t destination_count = 0;
+  uint64_t all_destinations = 0;
   for (uint64_t index = 0; index < kSampleCount; ++index) {
-    destination_count +=
-        std::popcount(slice.GetDestinations(begin + (end - begin) * index / kSampleCount));
+    const uint64_t destinations =
+        slice.GetDestinations(begin + (end - begin) * index / kSampleCount);
+    destination_count += std::popcount(destinations);
+    all_destinations |= destinations;
   }
-  return destination_count * 100 <= kSampleCount * partition_count * 60;
+  return destination_count * 100 < kSampleCount * std::popcount(all_destinations) * 60;
 }
 
 void LoadDestinations(const model::ModelSettings& settings, const model::NetworkSlice& slice,

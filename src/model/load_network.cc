@@ -102,9 +102,10 @@ StatusOr<std::unique_ptr<Network>> LoadNetwork(const std::filesystem::path& path
   return LoadFileOrDirectory(path, access, implied_defaults_version, kMaxModelFileBytes);
 }
 
-StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(const std::filesystem::path& path) {
+StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(const std::filesystem::path& path,
+                                                        ParameterAccess access) {
   // The size limit applied to the original, and the copy may also have [defaults].
-  return LoadFileOrDirectory(path, ParameterAccess::kSlicesOnly, kFirstDefaultsVersion, SIZE_MAX);
+  return LoadFileOrDirectory(path, access, kFirstDefaultsVersion, SIZE_MAX);
 }
 
 StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_text,

@@ -28,8 +28,9 @@ StatusOr<std::unique_ptr<Network>> LoadNetwork(
     const std::filesystem::path& path, ParameterAccess access = ParameterAccess::kWholeNetwork,
     uint32_t implied_defaults_version = kLatestDefaultsVersion);
 
-// Opens a cluster's copy of its model (cluster/model_copy.h), with kSlicesOnly.
-StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(const std::filesystem::path& path);
+// Opens a cluster's copy of its model (cluster/model_copy.h).
+StatusOr<std::unique_ptr<Network>> LoadInstalledNetwork(
+    const std::filesystem::path& path, ParameterAccess access = ParameterAccess::kSlicesOnly);
 
 // Fails with kInvalidArgument, naming the key, for an unknown key or an invalid value.
 StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(

@@ -16,13 +16,18 @@ constexpr uint32_t kDataDirectoryVersion = 1;
 
 std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
                            uint64_t model_fingerprint) {
-  return fmt::format(
+  const uint32_t replica_count = cluster::BuildTopology(config).GetMinReplicaCount();
+  std::string identity = fmt::format(
       "format_version = {}\ncluster_id = \"{}\"\nnode = \"{}\"\npartitions = {}\nreplicas = {}\n"
       "controllers = {}\nnode_id = {}\nmodel_fingerprint = \"{:016x}\"\n"
       "arithmetic_version = {}\nsnapshot_format_version = {}\n",
       kDataDirectoryVersion, config.cluster_id, config.nodes[self.value()].name,
-      config.partition_count, config.replica_count, config.CountNodes(runtime::Role::kController),
+      config.partition_count(), replica_count, config.CountNodes(runtime::Role::kController),
       self.value(), model_fingerprint, model::kArithmeticVersion, engine::kSnapshotFormatVersion);
+  if (const std::optional<uint64_t> hash = cluster::HashPlacement(config)) {
+    identity += fmt::format("placement = \"{:016x}\"\n", *hash);
+  }
+  return identity;
 }
 
 Status CompareIdentities(const std::string& stored, const std::string& expected) {

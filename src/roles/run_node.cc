@@ -220,6 +220,8 @@ Status RunNode(const NodeOptions& options) {
   ASSIGN_OR_RETURN(const auto network,
                    model::LoadInstalledNetwork(config_directory / config.model_path));
   malloc_trim(0);  // Releases the tables of the threshold calibration.
+  const auto assignment = cluster::BuildLayerAssignment(config, network->settings());
+  if (!assignment.ok()) return AddContext(assignment.status(), options.cluster_file.string());
   ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
                                                                 self, network->GetFingerprint()));
 
@@ -235,14 +237,15 @@ Status RunNode(const NodeOptions& options) {
       .cluster_id = cluster::GetLayoutId(config),
       .model_fingerprint = network->GetFingerprint(),
       .stop_on_signals = node.role != runtime::Role::kGateway};
-  loop_options.topology.assignment = model::MakeUniformAssignment(*network, config.partition_count);
+  loop_options.topology.assignment = *assignment;
   ASSIGN_OR_RETURN(const auto loop, transport::EventLoop::Create(std::move(loop_options)));
 
   size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
   if (thread_count == 0) {
     const size_t host_node_count =
         std::ranges::count(config.nodes, node.host, &cluster::NodeConfig::host);
-    thread_count = std::max<size_t>(1, CountAvailableCores() / host_node_count);
+    thread_count =
+        cluster::ChooseThreadCount(config, node, CountAvailableCores() / host_node_count);
   }
   const NodeContext context{options, config,           node, *network,
                             *loop,   config_directory, tls,  thread_count};

@@ -41,12 +41,10 @@ std::vector<NodeId> Topology::ListControllers() const {
   return controllers;
 }
 
-uint32_t Topology::GetMinReplicaCount() const {
-  uint32_t count = server_count();
-  for (uint32_t index = 0; index < partition_count; ++index) {
-    count = std::min(count, GetReplicaCount(PartitionId(index)));
-  }
-  return count;
+std::vector<uint32_t> Topology::ListReplicaCounts() const {
+  std::vector<uint32_t> counts(partition_count);
+  for (const PartitionId partition : groups.server_partitions()) ++counts[partition.value()];
+  return counts;
 }
 
 }  // namespace neurocut::runtime

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -77,7 +78,8 @@ struct Topology {
   uint32_t GetReplicaCount(PartitionId partition) const {
     return ListGroupMembers(partition).size();
   }
-  uint32_t GetMinReplicaCount() const;
+  std::vector<uint32_t> ListReplicaCounts() const;
+  uint32_t GetMinReplicaCount() const { return std::ranges::min(ListReplicaCounts()); }
   uint32_t GetControllerIndex(NodeId controller) const {
     return controller.value() - server_count();
   }

@@ -50,10 +50,20 @@ TEST(NodeHealthTest, SlowServersAreSaturatedOutliersOrRecentlyExcluded) {
   EXPECT_THAT(ListSlowNodes(report), ElementsAre(1));
 }
 
+TEST(NodeHealthTest, ServersAreComparedOnlyWithThoseOfTheSameLayers) {
+  runtime::Topology topology = MakeTopology();
+  topology.assignment.layer_partitions = {{PartitionId(0)}, {PartitionId(1)}};
+  for (const NodeAssessment& node : AssessNodes(MakeReport({0.2, 0.6, 0.2, 0.6}), topology)) {
+    EXPECT_FALSE(node.is_slow);
+  }
+}
+
 using MonitoringTest = GatewayFixture;
 
 TEST_F(MonitoringTest, MetricsDescribeEachNode) {
   options.topology = MakeTopology();
+  options.topology.assignment.layer_partitions = {
+      {PartitionId(0)}, {PartitionId(0)}, {PartitionId(1)}};
   wire::ClusterReport report = MakeReport({});
   report.mutable_nodes(0)->set_sent_bytes(1234);
   report.mutable_nodes(3)->set_health(wire::NodeReport::DOWN);
@@ -62,6 +72,8 @@ TEST_F(MonitoringTest, MetricsDescribeEachNode) {
   for (const std::string line :
        {R"(server_sent_bytes_total{node="s0"} 1234)",
         R"(node_is_healthy{node="s3",role="server"} 0)",
+        R"(partition_replicas{layers="0-1",partition="0"} 2)",
+        R"(partition_healthy_replicas{layers="2",partition="1"} 1)",
         R"(nodes{health="healthy",role="server"} 3)",
         R"(http_responses_total{code="overloaded",route="score"} 0)", "min_healthy_replicas 1"}) {
     EXPECT_THAT(metrics, HasSubstr("\nneurocut_" + line + "\n"));

@@ -41,7 +41,7 @@ TEST(ClusterFileTest, FormatIsTheInverseOfParse) {
 
 TEST(ClusterFileTest, ErrorsNameTheCause) {
   for (const auto& [old_text, new_text, cause] : std::vector<std::array<const char*, 3>>{
-           {"format_version = 1", "format_version = 2", "format_version is 2"},
+           {"format_version = 1", "format_version = 3", "format_version is 3"},
            {"format_version = 1", "", "format_version is missing"},
            {"replicas = 3", "replicas = 3 3", "line 6"},
            {"replicas = 3", "replicas = 2", "partitions (1) times replicas (2)"},
@@ -61,6 +61,59 @@ TEST(ClusterFileTest, ErrorsNameTheCause) {
            {"credentials = \"credentials\"", "", "host 'a' is not loopback"}}) {
     EXPECT_THAT(std::string(GetMessage(ParseWithChange(old_text, new_text).status())),
                 HasSubstr(cause));
+  }
+}
+
+std::string MakeTableFile() {
+  return absl::StrReplaceAll(kClusterFile,
+                             {{"format_version = 1", "format_version = 2"},
+                              {"partitions = 1\nreplicas = 3",
+                               "partitions = [{layers = [0, 1]}, {layers = [2], cost = 8}]"},
+                              {R"("s0",)", R"("s0", partition = 1,)"},
+                              {R"("s1",)", R"("s1", partition = 0,)"},
+                              {R"("s2",)", R"("s2", partition = 1,)"}});
+}
+
+TEST(ClusterFileTest, FormatOneIsTheUniformTable) {
+  const ClusterConfig config = ParseWithChange("1\nreplicas = 3", "3\nreplicas = 1").value();
+  EXPECT_EQ(BuildLayerAssignment(config, {.layers = {{}, {}}}).value(),
+            model::LayerAssignment::MakeUniform(2, 3));
+  EXPECT_EQ(config.nodes[2].partition, PartitionId(2));
+  EXPECT_EQ(HashPlacement(config), std::nullopt);
+}
+
+TEST(ClusterFileTest, TableDecidesLayersGroupsAndThreads) {
+  const ClusterConfig config = ParseClusterFile(MakeTableFile()).value();
+  EXPECT_EQ(ParseClusterFile(FormatClusterFile(config).value()).value(), config);
+  EXPECT_THAT(BuildTopology(config).ListGroupMembers(PartitionId(1)),
+              ElementsAre(NodeId(0), NodeId(2)));
+  const auto build_assignment = [&](size_t layer_count) {
+    return BuildLayerAssignment(config, {.layers = std::vector<model::LayerSettings>(layer_count)});
+  };
+  EXPECT_THAT(build_assignment(3).value().ListLayers(PartitionId(0)), ElementsAre(0, 1));
+  EXPECT_THAT(build_assignment(2).status().ToString(), HasSubstr("the model has 2 layers"));
+  EXPECT_THAT(build_assignment(4).status().ToString(), HasSubstr("no partition holds layer 3"));
+  EXPECT_EQ(ChooseThreadCount(config, config.nodes[0], 5), 5);
+  EXPECT_EQ(ChooseThreadCount(config, config.nodes[1], 5), 2);
+  EXPECT_EQ(ChooseThreadCount(config, config.nodes[2], 5), 8);
+
+  ClusterConfig changed = config;
+  std::swap(changed.partitions[0], changed.partitions[1]);
+  EXPECT_NE(GetLayoutId(changed), GetLayoutId(config));
+}
+
+TEST(ClusterFileTest, TableErrorsNameTheCause) {
+  for (const auto& [old_text, new_text, cause] : std::vector<std::array<const char*, 3>>{
+           {"partition = 0,", "", "nodes[1].partition is missing"},
+           {"partition = 0", "partition = 2", "node s1: partition is 2"},
+           {"partition = 0", "partition = 1", "partition 0 has no server"},
+           {"http_port", "partition = 0, http_port", "unknown key nodes[6].partition"},
+           {"[0, 1]", "[1, 0]", "partitions[0].layers must ascend"},
+           {"[2]", "[1.5]", "partitions[1].layers must list one or more integers"},
+           {"[2]", "[]", "partitions[1].layers"},
+           {"cost = 8", "cost = 0", "partitions[1].cost is 0"}}) {
+    const std::string text = absl::StrReplaceAll(MakeTableFile(), {{old_text, new_text}});
+    EXPECT_THAT(ParseClusterFile(text).status().ToString(), HasSubstr(cause));
   }
 }
 

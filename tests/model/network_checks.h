@@ -56,14 +56,13 @@ inline void AppendSliceEdges(const NetworkSlice& slice, uint32_t neuron_count, E
   EXPECT_TRUE(std::is_sorted(edges.begin() + first_index, edges.end()));
 }
 
-inline void ExpectSlicesCoverNetwork(const Network& network, uint32_t partition_count) {
+inline void ExpectSlicesCoverNetwork(const Network& network, const LayerAssignment& assignment) {
+  const uint32_t partition_count = assignment.partition_count;
   const uint32_t neuron_count = network.settings().neuron_count();
   std::vector<int> owner_counts(neuron_count);
   EdgeList edges;
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    const auto slice =
-        network.OpenSlice(PartitionId(partition), MakeUniformAssignment(network, partition_count))
-            .value();
+    const auto slice = network.OpenSlice(PartitionId(partition), assignment).value();
     uint32_t index = 0;
     for (const NeuronId id : slice->GetNeuronIds()) {
       ++owner_counts.at(id);
@@ -74,10 +73,11 @@ inline void ExpectSlicesCoverNetwork(const Network& network, uint32_t partition_
   EXPECT_THAT(owner_counts, testing::Each(1));
   std::ranges::sort(edges);
   EXPECT_TRUE(edges == ListEdges(network)) << "partition_count " << partition_count;
-  EXPECT_FALSE(
-      network
-          .OpenSlice(PartitionId(partition_count), MakeUniformAssignment(network, partition_count))
-          .ok());
+  EXPECT_FALSE(network.OpenSlice(PartitionId(partition_count), assignment).ok());
+}
+
+inline void ExpectSlicesCoverNetwork(const Network& network, uint32_t partition_count) {
+  ExpectSlicesCoverNetwork(network, MakeUniformAssignment(network, partition_count));
 }
 
 }  // namespace neurocut::model

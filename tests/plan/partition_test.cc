@@ -7,6 +7,7 @@
 #include "model/directory/destination_file.h"
 #include "model/directory/part_file.h"
 #include "model/load_network.h"
+#include "plan/layer_cut.h"
 #include "plan/partitioner/partitioned_directory.h"
 #include "plan/partitioner/partitioner.h"
 #include "plan/partitioner/quality.h"
@@ -48,12 +49,11 @@ std::unique_ptr<model::Network> MakeShuffledNetwork() {
   return CreateExplicitNetwork(std::move(data)).value();
 }
 
-Assignment GetSliceAssignment(const model::Network& network, uint32_t partition_count) {
+Assignment GetSliceAssignment(const model::Network& network, const model::LayerAssignment& layers) {
+  const uint32_t partition_count = layers.partition_count;
   Assignment assignment{partition_count, std::vector(network.settings().neuron_count(), 0U)};
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    const auto slice =
-        network.OpenSlice(PartitionId(partition), MakeUniformAssignment(network, partition_count))
-            .value();
+    const auto slice = network.OpenSlice(PartitionId(partition), layers).value();
     for (const model::NeuronId id : slice->GetNeuronIds()) assignment.partitions[id] = partition;
   }
   return assignment;
@@ -104,13 +104,37 @@ TEST_F(PartitionTest, GraphListsEveryNeighborInBothDirections) {
 
 TEST_F(PartitionTest, RecoversPlantedCommunitiesWithAndWithoutCoarsening) {
   const auto network = MakeShuffledNetwork();
-  const AssignmentQuality planted = Measure(*network, GetSliceAssignment(*network, 4));
+  const AssignmentQuality planted =
+      Measure(*network, GetSliceAssignment(*network, MakeUniformAssignment(*network, 4)));
   for (const uint64_t in_memory_count : {50'000, 10'000'000}) {
-    const PartitionOptions options{.partition_count = 4,
-                                   .in_memory_connection_count = in_memory_count};
-    const auto quality = Measure(*network, PartitionNetwork(*network, options, one_thread).value());
+    const PartitionOptions options{.in_memory_connection_count = in_memory_count};
+    const auto quality =
+        Measure(*network,
+                PartitionNetwork(*network, MakeUniformAssignment(*network, 4), options, one_thread)
+                    .value());
     EXPECT_LT(quality.crossing_share, 1.1 * planted.crossing_share) << in_memory_count;
     EXPECT_LT(quality.layer_imbalance, 0.05);
+  }
+}
+
+TEST_F(PartitionTest, RecoversPlantedCommunitiesWithinALayerCut) {
+  const auto network = MakeShuffledNetwork();
+  model::LayerAssignment layers = MakeUniformAssignment(*network, 4);
+  layers.partition_count = 8;
+  for (PartitionId& id : layers.layer_partitions[2]) id = PartitionId(id.value() + 4);
+  const Assignment assignment = PartitionNetwork(*network, layers, {}, one_thread).value();
+  EXPECT_EQ(DeriveLayerAssignment(assignment, network->settings().layers), layers);
+  const AssignmentQuality planted = Measure(*network, GetSliceAssignment(*network, layers));
+  EXPECT_LT(Measure(*network, assignment).remote_pair_count, 1.05 * planted.remote_pair_count);
+  EXPECT_LT(Measure(*network, assignment).layer_imbalance, 0.05);
+}
+
+TEST_F(PartitionTest, LayerCutsCoverAGeneratedNetwork) {
+  const auto network =
+      model::ParseGeneratedNetwork("network = {neurons = 3000, fan_out = 20}").value();
+  for (const uint32_t partition_count : {2, 3, 6, 70}) {
+    model::ExpectSlicesCoverNetwork(*network,
+                                    AssignLayers(ProfileNetwork(*network), partition_count));
   }
 }
 
@@ -133,8 +157,11 @@ TEST_F(PartitionTest, ActivityLowersTheCostOfVisitedConnections) {
   const std::vector<float> activity =
       reference::Reference(*network, threads).MeasureNeuronActivity(batches);
   const auto measure_visited = [&](std::span<const float> weights) {
-    const PartitionOptions options{.partition_count = 4, .activity = weights};
-    return Measure(*network, PartitionNetwork(*network, options, one_thread).value(), activity);
+    const PartitionOptions options{.activity = weights};
+    return Measure(
+        *network,
+        PartitionNetwork(*network, MakeUniformAssignment(*network, 4), options, one_thread).value(),
+        activity);
   };
   const AssignmentQuality weighted = measure_visited(activity);
   EXPECT_LT(weighted.crossing_share, 0.5 * measure_visited({}).crossing_share);
@@ -148,23 +175,26 @@ TEST_F(PartitionTest, PartitionedDirectoryHoldsAnyNetwork) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     const auto network = MakeRandomNetwork(seed, {.max_layer_count = 12, .max_layer_size = 40});
     const uint32_t partition_count = std::array{1, 2, 3, 17}[seed % 4];
-    const PartitionOptions options{.partition_count = partition_count,
-                                   .in_memory_connection_count = seed % 3 == 0 ? 10U : 10'000U};
-    const Assignment assignment = PartitionNetwork(*network, options, threads).value();
+    const model::LayerAssignment layers =
+        seed % 8 < 4 ? MakeUniformAssignment(*network, partition_count)
+                     : AssignLayers(ProfileNetwork(*network), partition_count);
+    const PartitionOptions options{.in_memory_connection_count = seed % 3 == 0 ? 10U : 10'000U};
+    const Assignment assignment = PartitionNetwork(*network, layers, options, threads).value();
     const TemporaryDirectory output;
     ASSERT_TRUE(WritePartitionedDirectory(*network, assignment, output.path(), threads).ok());
     const auto loaded = model::LoadNetwork(output.path()).value();
-    EXPECT_EQ(GetSliceAssignment(*loaded, partition_count).partitions, assignment.partitions);
+    EXPECT_EQ(GetSliceAssignment(*loaded, layers).partitions, assignment.partitions);
     EXPECT_EQ(reference::Reference(*loaded, threads).GetDigest(),
               reference::Reference(*network, threads).GetDigest());
-    model::ExpectSlicesCoverNetwork(*loaded, partition_count);
+    model::ExpectSlicesCoverNetwork(*loaded, layers);
   }
 }
 
 TEST_F(PartitionTest, ASliceNeedsOnlyItsOwnPartAndRefusesAnother) {
   const auto network = MakeShuffledNetwork();
-  ASSERT_TRUE(WritePartitionedDirectory(*network, GetSliceAssignment(*network, 3), directory.path(),
-                                        threads)
+  ASSERT_TRUE(WritePartitionedDirectory(
+                  *network, GetSliceAssignment(*network, MakeUniformAssignment(*network, 3)),
+                  directory.path(), threads)
                   .ok());
   std::filesystem::rename(model::GetPartPath(directory.path(), 0),
                           model::GetPartPath(directory.path(), 2));

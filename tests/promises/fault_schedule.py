@@ -93,7 +93,7 @@ class FaultSchedule:
         """Leaves the coordinator one server of a group, which the other zones cannot use."""
         zone, partition_count = self._coordinator.zone, self._cluster.partition_count
         partition = self._generator.randrange(partition_count)
-        group = self._cluster.get_hosts("server")[partition::partition_count]
+        group = self._cluster.get_group(partition)
         remote_servers = [host for host in group if host.zone != zone]
         remote_gateways = [host for host in self._cluster.get_hosts("gateway") if host.zone != zone]
         cuts = {host: remote_servers + remote_gateways for host in group if host.zone == zone}
@@ -116,14 +116,13 @@ class FaultSchedule:
 
     def _choose_outage_targets(self):
         hosts, partition_count = self._cluster.hosts, self._cluster.partition_count
-        servers = self._cluster.get_hosts("server")
         controllers = self._cluster.get_hosts("controller")
         candidates = [
             hosts,
             controllers,
             [self._coordinator],
             [host for host in hosts if host.zone == self._coordinator.zone],
-            servers[self._generator.randrange(partition_count) :: partition_count],
+            self._cluster.get_group(self._generator.randrange(partition_count)),
             self._generator.sample(controllers, len(controllers) // 2 + 1),
             self._generator.sample(self._cluster.get_hosts("gateway"), 2),
             self._generator.sample(hosts, len(hosts) // 2),

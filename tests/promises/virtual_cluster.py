@@ -44,6 +44,9 @@ class VirtualCluster:
     def get_hosts(self, role):
         return [host for host in self.hosts if host.role == role]
 
+    def get_group(self, partition):
+        return [host for host in self.hosts if host.partition == partition]
+
     def wait_until_healthy(self):
         """Waits for the conditions of docs/operations.md for a restart. Returns the coordinator."""
 

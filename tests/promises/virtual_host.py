@@ -41,6 +41,7 @@ class VirtualHost:
         """`node` is an entry of the cluster file in `directory`/deployment."""
         self.name, self.role, self.zone = node["name"], node["role"], node["zone"]
         self.address = node["host"]
+        self.partition = node.get("partition")
         self._binary = binary
         self._cluster_file = directory / "deployment/hosts" / self.address / "cluster.toml"
         self._mount_point = directory / "disks" / self.name

@@ -9,8 +9,8 @@ from harness.workload import PROBE_ROWS, make_batch
 
 
 def get_layout(cluster):
-    replica_count = cluster.read_config()["replicas"]
-    return len(cluster.list_nodes("server")) // replica_count, replica_count
+    partition_count = len(cluster.read_config()["partitions"])
+    return partition_count, len(cluster.list_nodes("server")) / partition_count
 
 
 def train_and_stop(cluster, sequence=1):
@@ -105,7 +105,7 @@ def test_stopped_cluster_of_hosts_restarts_with_another_layout(create_deployment
         shutil.rmtree(directory)
     new.start()
     gateway = new.get_gateway()
-    assert (old.read_config()["partitions"], new.read_config()["partitions"]) == (2, 3)
+    assert [len(each.read_config()["partitions"]) for each in (old, new)] == [2, 3]
     assert gateway.get_model_state() == state
     new_scores = gateway.score_rows(PROBE_ROWS)
     assert new_scores["logits"] == scores["logits"]

@@ -38,6 +38,17 @@ def test_stored_cluster_is_recovered(stored_directory, manage_cluster, name):
     check_model(cluster, stored_directory / f"{name}.json")
 
 
+def test_stored_cluster_is_replanned_on_request_only(stored_directory, manage_cluster):
+    cluster = manage_cluster(Cluster(stored_directory / "generated"))
+    cluster.start(partitions=2, replicas=1)
+    (uniform,) = cluster.get_gateway().get_status()["placement"]
+    cluster.stop()
+    cluster.start(replan=True)
+    first, second = cluster.get_gateway().get_status()["placement"]
+    assert sorted(first["layers"] + second["layers"]) == uniform["layers"]
+    check_model(cluster, stored_directory / "generated.json")
+
+
 def test_stored_cluster_accepts_its_original_model_file(stored_directory, manage_cluster):
     cluster = manage_cluster(Cluster(stored_directory / "generated"))
     cluster.start(model=stored_directory / "model.toml", servers=1)
@@ -63,3 +74,15 @@ def test_node_refuses_a_directory_of_another_version(create_deployment):
         assert count == 1
         identity_file.write_text(changed_identity)
         assert f"{key} = 99" in get_error_output("node", **options)
+
+
+def test_node_refuses_a_directory_of_another_placement(create_deployment):
+    deployment = create_deployment(partitions=2, replicas=1)
+    deployment.start_node("server-0")
+    deployment.stop_node("server-0")
+    options = deployment.get_node_options("server-0")
+    text = options["cluster"].read_text()
+    swapped = re.sub(r"(?<=partition = )\d", lambda match: str(1 - int(match[0])), text)
+    for changed_text in (swapped, re.sub(r"layers = .*", "", text)):
+        options["cluster"].write_text(changed_text)
+        assert "the data directory has 'placement" in get_error_output("node", **options)

@@ -26,6 +26,16 @@ const formatInteger = (value) => value?.toLocaleString("en") ?? "unknown";
 const formatValue = (value) =>
   value?.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 }) ?? "none";
 
+const formatInterval = (first, last) => (first === last ? `${first}` : `${first}-${last}`);
+const formatExtent = (values) => formatInterval(Math.min(...values), Math.max(...values));
+const listReplicaCounts = (status) => status.placement.flatMap((range) => range.replicas);
+
+function formatLayers(layers) {
+  const firsts = layers.filter((layer, index) => layers[index - 1] !== layer - 1);
+  const lasts = layers.filter((layer, index) => layers[index + 1] !== layer + 1);
+  return firsts.map((first, index) => formatInterval(first, lasts[index])).join(",");
+}
+
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
@@ -140,7 +150,7 @@ function drawFigures(status) {
     "Applied rows": formatInteger(status.applied_rows),
     "Waiting rows": formatInteger(status.backlog_rows),
     Step: status.coordinator ? `${formatValue(1000 * status.step_seconds)} ms` : "unknown",
-    "Partitions × replicas": `${status.partitions} × ${status.replicas}`,
+    "Partitions × replicas": `${status.partitions} × ${formatExtent(listReplicaCounts(status))}`,
     Coordinator: status.coordinator ?? "none",
   };
   select("#figures").replaceChildren(
@@ -189,11 +199,23 @@ function drawCells(row, nodes, hasNames) {
   });
 }
 
-function drawMap({ nodes, replicas }) {
+function drawPartitionRange(element, range, servers) {
+  const first = range.first_partition;
+  const last = first + range.replicas.length - 1;
+  const [caption, ...rows] = resizeChildren(element, 1 + Math.max(...range.replicas), "div");
+  const layers = formatLayers(range.layers);
+  caption.textContent = `partitions ${formatInterval(first, last)}: layers ${layers}`;
+  const members = servers.filter(({ partition }) => partition >= first && partition <= last);
+  rows.forEach((row, replica) => {
+    const cells = members.filter((server) => server.replica === replica);
+    drawCells(row, cells, servers.length <= MAX_NAMED_SERVERS);
+  });
+}
+
+function drawMap({ nodes, placement }) {
   const servers = nodes.filter((node) => node.role === "server");
-  resizeChildren(select("#servers"), replicas, "div").forEach((row, replica) => {
-    const members = servers.filter((server) => server.replica === replica);
-    drawCells(row, members, servers.length <= MAX_NAMED_SERVERS);
+  resizeChildren(select("#servers"), placement.length, "div").forEach((element, index) => {
+    drawPartitionRange(element, placement[index], servers);
   });
   const otherNodes = nodes.filter((node) => node.role !== "server");
   drawCells(select("#other-nodes"), otherNodes, true);

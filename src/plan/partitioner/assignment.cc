@@ -8,6 +8,24 @@
 
 namespace neurocut::plan {
 
+model::LayerAssignment DeriveLayerAssignment(const Assignment& assignment,
+                                             std::span<const model::LayerSettings> layers) {
+  model::LayerAssignment result{.partition_count = assignment.partition_count};
+  std::vector<bool> is_member(assignment.partition_count, true);
+  for (const uint32_t partition : assignment.partitions) is_member[partition] = false;
+  for (const model::LayerSettings& layer : layers) {
+    for (model::NeuronId id = layer.begin; id < layer.end; ++id) {
+      is_member[assignment.partitions[id]] = true;
+    }
+    std::vector<PartitionId>& partitions = result.layer_partitions.emplace_back();
+    for (uint32_t partition = 0; partition < is_member.size(); ++partition) {
+      if (is_member[partition]) partitions.emplace_back(partition);
+    }
+    is_member.assign(is_member.size(), false);
+  }
+  return result;
+}
+
 std::filesystem::path GetAssignmentPath(const std::filesystem::path& directory,
                                         uint32_t partition_count) {
   return directory / fmt::format("assignment-{}.txt", partition_count);

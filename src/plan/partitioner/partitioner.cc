@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "model/settings_checks.h"
 #include "plan/partitioner/initial_assignment.h"
@@ -36,43 +37,71 @@ StatusOr<std::vector<uint16_t>> ComputeSourceWeights(const model::Network& netwo
   return weights;
 }
 
-StatusOr<Assignment> ComputeInitialAssignment(const NeuronGraph& graph,
+StatusOr<Assignment> ComputeInitialAssignment(const NeuronGraph& graph, uint32_t partition_count,
                                               const PartitionOptions& options) {
   options.report_phase("clustering neurons");
   const uint32_t target_cluster_count =
       graph.connection_count() <= options.in_memory_connection_count
           ? graph.neuron_count()
-          : kClustersPerPartition * options.partition_count;
-  ASSIGN_OR_RETURN(
-      const Clustering clustering,
-      ClusterNeurons(graph, options.partition_count, target_cluster_count, kMaxClusterShare));
+          : kClustersPerPartition * partition_count;
+  ASSIGN_OR_RETURN(const Clustering clustering,
+                   ClusterNeurons(graph, partition_count, target_cluster_count, kMaxClusterShare));
   options.report_phase("assigning clusters");
   const uint64_t sample_size = std::min(
       kMaxSampleSize,
       std::max<uint64_t>(options.in_memory_connection_count, graph.neuron_count() / 4) + 1);
-  return AssignClusters(graph, clustering, options.partition_count, options.imbalance, sample_size);
+  return AssignClusters(graph, clustering, partition_count, options.imbalance, sample_size);
+}
+
+// Cuts every layer into `slice_count` slices. A layer's communities show only in the connections to
+// other layers, so those are cut too, even if only one layer's slices are used.
+StatusOr<Assignment> CutCommunities(const NeuronGraph& graph, uint32_t slice_count,
+                                    const PartitionOptions& options) {
+  ASSIGN_OR_RETURN(Assignment slices, ComputeInitialAssignment(graph, slice_count, options));
+  options.report_phase("reducing crossing connections");
+  RETURN_IF_ERROR(RefineCrossings(graph, options.imbalance, slices));
+  options.report_phase("reducing remote pairs");
+  RETURN_IF_ERROR(RefinePairs(graph, options.imbalance, slices));
+  return slices;
 }
 
 }  // namespace
 
 StatusOr<Assignment> PartitionNetwork(const model::Network& network,
+                                      const model::LayerAssignment& layers,
                                       const PartitionOptions& options, ThreadPool& threads) {
+  const model::ModelSettings& settings = network.settings();
   RETURN_IF_ERROR(
-      model::CheckRange("the partition count", options.partition_count, 1, kMaxPartitionCount));
+      model::CheckRange("the partition count", layers.partition_count, 1, kMaxPartitionCount));
   RETURN_IF_ERROR(model::CheckRange("the imbalance", options.imbalance, 0.001, 1));
-  if (options.partition_count == 1) {
-    return Assignment{1, std::vector(network.settings().neuron_count(), 0U)};
+  RETURN_IF_ERROR(layers.Validate(settings.layers.size()));
+  Assignment assignment{layers.partition_count};
+  assignment.partitions.reserve(settings.neuron_count());
+  std::set<uint32_t> slice_counts;
+  for (size_t index = 0; index < settings.layers.size(); ++index) {
+    const std::vector<PartitionId>& partitions = layers.layer_partitions[index];
+    assignment.partitions.resize(settings.layers[index].end, partitions.front().value());
+    if (partitions.size() > 1) slice_counts.insert(partitions.size());
   }
+  if (slice_counts.empty()) return assignment;
+
   options.report_phase("indexing connections");
   ASSIGN_OR_RETURN(auto weights, ComputeSourceWeights(network, options.activity, threads));
   ASSIGN_OR_RETURN(
       const NeuronGraph graph,
       NeuronGraph::Build(network, std::move(weights), options.temporary_directory, threads));
-  ASSIGN_OR_RETURN(Assignment assignment, ComputeInitialAssignment(graph, options));
-  options.report_phase("reducing crossing connections");
-  RETURN_IF_ERROR(RefineCrossings(graph, options.imbalance, assignment));
-  options.report_phase("reducing remote pairs");
-  RETURN_IF_ERROR(RefinePairs(graph, options.imbalance, assignment));
+  for (const uint32_t slice_count : slice_counts) {
+    options.report_phase(fmt::format("cutting the layers that have {} partitions", slice_count));
+    ASSIGN_OR_RETURN(const Assignment slices, CutCommunities(graph, slice_count, options));
+    for (size_t index = 0; index < settings.layers.size(); ++index) {
+      const std::vector<PartitionId>& partitions = layers.layer_partitions[index];
+      if (partitions.size() != slice_count) continue;
+      const model::LayerSettings& layer = settings.layers[index];
+      for (model::NeuronId id = layer.begin; id < layer.end; ++id) {
+        assignment.partitions[id] = partitions[slices.partitions[id]].value();
+      }
+    }
+  }
   return assignment;
 }
 

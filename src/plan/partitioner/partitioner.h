@@ -15,7 +15,6 @@
 namespace neurocut::plan {
 
 struct PartitionOptions {
-  uint32_t partition_count = 1;  // 1 to kMaxPartitionCount.
   // How far a partition's connections into a layer may exceed the mean, as a share of it.
   double imbalance = 0.04;
   // For each neuron, the share of rows in which it is active. If it is not empty, stored and
@@ -29,10 +28,13 @@ struct PartitionOptions {
   std::function<void(std::string_view)> report_phase = [](std::string_view) {};
 };
 
+// Divides each layer by community among its partitions in `layers`.
+//
 // Memory is proportional to the neurons; the connections are streamed from temporary files of 10
 // bytes for each. With several threads the result differs from run to run. One call at a time may
 // run in a process.
 StatusOr<Assignment> PartitionNetwork(const model::Network& network,
+                                      const model::LayerAssignment& layers,
                                       const PartitionOptions& options, ThreadPool& threads);
 
 }  // namespace neurocut::plan

@@ -17,9 +17,9 @@ struct alignas(64) Totals {
   std::vector<uint32_t> row_partitions;       // Of the current row's targets.
 };
 
-double ComputeImbalance(std::span<const double> loads) {
+double ComputeImbalance(std::span<const double> loads, size_t partition_count) {
   const double sum = std::reduce(loads.begin(), loads.end());
-  return sum > 0 ? std::ranges::max(loads) * loads.size() / sum - 1 : 0;
+  return sum > 0 ? std::ranges::max(loads) * partition_count / sum - 1 : 0;
 }
 
 }  // namespace
@@ -57,6 +57,7 @@ StatusOr<AssignmentQuality> MeasureAssignment(const model::Network& network,
         }
       }));
 
+  const model::LayerAssignment layers = DeriveLayerAssignment(assignment, settings.layers);
   AssignmentQuality quality;
   std::vector<double> partition_loads(partition_count);
   for (size_t layer_index = 0; layer_index < settings.layers.size(); ++layer_index) {
@@ -68,9 +69,11 @@ StatusOr<AssignmentQuality> MeasureAssignment(const model::Network& network,
       partition_loads[partition] += loads[partition];
       quality.connection_count += loads[partition];
     }
-    quality.layer_imbalance = std::max(quality.layer_imbalance, ComputeImbalance(loads));
+    quality.layer_imbalance =
+        std::max(quality.layer_imbalance,
+                 ComputeImbalance(loads, layers.layer_partitions[layer_index].size()));
   }
-  quality.imbalance = ComputeImbalance(partition_loads);
+  quality.imbalance = ComputeImbalance(partition_loads, partition_count);
   for (const Totals& totals : thread_totals) {
     if (totals.crossing_count > 0)
       quality.crossing_share += totals.crossing_count / quality.connection_count;

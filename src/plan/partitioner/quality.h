@@ -18,7 +18,7 @@ struct AssignmentQuality {
   double remote_pair_count = 0;
   // By how much the connections of the largest partition exceed the mean, as a share of the mean.
   double imbalance = 0;
-  // The same for the connections into one layer, in the layer where it is highest.
+  // The same among the partitions of one layer, in the layer where it is highest.
   double layer_imbalance = 0;
 };
 

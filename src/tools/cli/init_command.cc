@@ -7,8 +7,9 @@
 
 #include "cluster/deployment.h"
 #include "cluster/files.h"
-#include "cluster/placement.h"
+#include "cluster/node_placement.h"
 #include "model/load_network.h"
+#include "plan/sizing.h"
 #include "tools/cli/command.h"
 
 namespace neurocut::tools {
@@ -46,17 +47,22 @@ void PrintControllerWarnings(const cluster::ClusterConfig& config) {
   }
 }
 
-void PrintPlacement(cluster::ModelSize model, const cluster::Placement& placement,
+void PrintPlacement(const plan::ModelProfile& model, const cluster::NodePlacement& placement,
                     const std::string& directory) {
   const cluster::ClusterConfig& config = placement.config;
-  fmt::print("Model:       {} neurons, about {} connections\n", model.neuron_count,
-             model.connection_count);
+  const plan::Placement& partitions = placement.partitions;
+  fmt::print("Model:       {:.0f} neurons, about {:.0f} connections\n",
+             model.GetTotalSize().neuron_count, model.GetTotalSize().connection_count);
   fmt::print("Servers:     {} = {} partitions x {} replicas\n",
-             config.CountNodes(runtime::Role::kServer), config.partition_count,
-             config.replica_count);
-  fmt::print("Memory:      each server needs about {}, and the smallest has {}\n",
-             cluster::FormatBytes(cluster::EstimateServerBytes(model, config.partition_count)),
-             cluster::FormatBytes(placement.smallest_server_bytes));
+             config.CountNodes(runtime::Role::kServer), config.partition_count(),
+             plan::FormatReplicaCounts(partitions.replica_counts));
+  for (const plan::PartitionRange& range :
+       plan::ListPartitionRanges(partitions.assignment, partitions.replica_counts)) {
+    fmt::print("Placement:   {}\n", plan::FormatPartitionRange(range));
+  }
+  fmt::print("Memory:      a server needs up to {}, and the smallest has {}\n",
+             plan::FormatBytes(plan::EstimateLargestServerBytes(model, partitions.assignment)),
+             plan::FormatBytes(placement.smallest_server_bytes));
   for (const cluster::NodeConfig& node : config.nodes) {
     if (node.role == runtime::Role::kController) {
       fmt::print("Controller:  {} on {} in zone {}\n", node.name, node.host, node.zone);
@@ -68,8 +74,8 @@ void PrintPlacement(cluster::ModelSize model, const cluster::Placement& placemen
     fmt::print("No server:   {} is left over\n", entry.host);
   }
   PrintControllerWarnings(config);
-  if (config.replica_count == 1) {
-    fmt::print("With 1 replica, scoring and training stop while any server is down.\n");
+  if (std::ranges::min(partitions.replica_counts) == 1) {
+    fmt::print("With 1 replica, scoring and training stop while that server is down.\n");
   }
   fmt::print(
       "\nCopy {0}/hosts/HOST to each host. There, for each NAME in its file `nodes`, run:\n"
@@ -85,15 +91,15 @@ Status RunInit(InitOptions options) {
   if (!entries.ok()) return AddContext(entries.status(), options.hosts_file);
   uint64_t& memory_bytes = options.placement.host_memory_bytes;
   ASSIGN_OR_RETURN(memory_bytes, options.host_memory.empty()
-                                     ? cluster::GetAvailableMemoryBytes()
+                                     ? plan::GetAvailableMemoryBytes()
                                      : cluster::ParseMemorySize(options.host_memory));
   if (options.host_memory.empty() &&
       std::ranges::count(*entries, 0U, &cluster::HostEntry::memory_bytes) > 0) {
     fmt::print("Assuming that each host has {} like this machine; --memory states otherwise.\n",
-               cluster::FormatBytes(memory_bytes));
+               plan::FormatBytes(memory_bytes));
   }
-  const cluster::ModelSize model = cluster::GetModelSize(*network);
-  ASSIGN_OR_RETURN(cluster::Placement placement,
+  const plan::ModelProfile model = plan::ProfileNetwork(*network, options.model);
+  ASSIGN_OR_RETURN(cluster::NodePlacement placement,
                    cluster::PlaceNodes(model, *entries, options.placement));
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
@@ -119,11 +125,11 @@ void AddInitCommand(CLI::App& app) {
                      "Memory of each host whose lines state none (default: as on this machine)");
   command
       .add_option("--partitions", placement.layout.partition_count,
-                  "Partitions (default: servers divided by replicas)")
+                  "Partitions (default: servers divided by --replicas, or the fewest that fit)")
       ->check(CLI::Range(1U, cluster::kMaxNodeCount));
   command
       .add_option("--replicas", placement.layout.replica_count,
-                  "Copies of each partition (default: as many as the memory holds)")
+                  "Copies of each partition (default: all servers, divided by work)")
       ->check(CLI::Range(1U, cluster::kMaxNodeCount));
   command.add_option("--port", placement.first_http_port, "The first HTTPS port of each host")
       ->capture_default_str();

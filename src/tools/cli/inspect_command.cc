@@ -9,6 +9,7 @@
 #include "cluster/cluster_config.h"
 #include "cluster/hosts_file.h"
 #include "model/load_network.h"
+#include "plan/sizing.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
 #include "tools/inspect/capacity.h"
@@ -50,18 +51,23 @@ void PrintVisits(const SampleActivity& activity) {
   }
 }
 
-void PrintEstimate(cluster::ModelSize model, const CapacityRequest& request,
-                   CapacityEstimate estimate) {
-  const cluster::ServerLayout& layout = estimate.layout;
+void PrintEstimate(const plan::ModelProfile& model, const CapacityRequest& request,
+                   const CapacityEstimate& estimate) {
+  const plan::Placement& placement = estimate.placement;
   fmt::print("\nEstimate for {:.0f} scored and {:.0f} trained rows a second\n",
              request.scored_rows_per_second, request.trained_rows_per_second);
   fmt::print("Servers:     {} = {} partitions x {} replicas, each with {} cores and {}\n",
-             layout.server_count(), layout.partition_count, layout.replica_count,
-             request.server_core_count, cluster::FormatBytes(request.server_bytes));
+             placement.CountServers(), placement.partition_count(),
+             plan::FormatReplicaCounts(placement.replica_counts), request.server_core_count,
+             plan::FormatBytes(request.server_bytes));
+  for (const plan::PartitionRange& range :
+       plan::ListPartitionRanges(placement.assignment, placement.replica_counts)) {
+    fmt::print("Placement:   {}\n", plan::FormatPartitionRange(range));
+  }
   fmt::print("CPU:         about {:.1f} of their {} cores are busy\n", estimate.busy_core_count,
-             layout.server_count() * request.server_core_count);
-  fmt::print("Memory:      each server needs about {}\n",
-             cluster::FormatBytes(cluster::EstimateServerBytes(model, layout.partition_count)));
+             placement.CountServers() * request.server_core_count);
+  fmt::print("Memory:      a server needs up to {}\n",
+             plan::FormatBytes(plan::EstimateLargestServerBytes(model, placement.assignment)));
   fmt::print(
       "Controllers and gateways are additional. The CPU cost is from other hardware, and training\n"
       "moves activity toward the targets: confirm the estimate with `neurocut bench`.\n");
@@ -76,10 +82,11 @@ Status RunInspect(InspectOptions options) {
     options.sample.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
     ASSIGN_OR_RETURN(activity, MeasureActivity(*network, options.sample));
   }
-  const cluster::ModelSize model = cluster::GetModelSize(*network);
+  const plan::ModelProfile model = plan::ProfileNetwork(*network);
+  const plan::ModelSize size = model.GetTotalSize();
   fmt::print("Model:       {} neurons, about {} connections; {} as one partition\n\n",
-             model.neuron_count, model.connection_count,
-             cluster::FormatBytes(cluster::EstimateServerBytes(model, 1)));
+             network->settings().neuron_count(), network->EstimateConnectionCount(),
+             plan::FormatBytes(plan::EstimateServerBytes(size, size)));
   PrintLayers(network->settings(), activity);
   if (!activity) return WriteOutput("\nGive --sample FILE for activity and the servers needed.\n");
   PrintVisits(*activity);

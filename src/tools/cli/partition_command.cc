@@ -6,6 +6,7 @@
 
 #include "cluster/files.h"
 #include "model/load_network.h"
+#include "plan/layer_cut.h"
 #include "plan/partitioner/partitioner.h"
 #include "plan/partitioner/quality.h"
 #include "tools/cli/command.h"
@@ -16,6 +17,7 @@ namespace {
 
 struct PartitionArguments {
   std::string directory;
+  uint32_t partition_count = 1;
   plan::PartitionOptions options;
   std::string assignment_file;
   SampleOptions sample{.max_row_count = 100'000};
@@ -48,10 +50,13 @@ Status RunPartition(const PartitionArguments& arguments) {
   ASSIGN_OR_RETURN(
       const plan::Assignment assignment,
       arguments.assignment_file.empty()
-          ? plan::PartitionNetwork(*network, options, threads)
+          ? plan::PartitionNetwork(
+                *network,
+                plan::AssignLayers(plan::ProfileNetwork(*network), arguments.partition_count),
+                options, threads)
           : plan::ReadAssignment(arguments.assignment_file, network->settings().neuron_count(),
-                                 options.partition_count));
-  const auto path = plan::GetAssignmentPath(arguments.directory, options.partition_count);
+                                 arguments.partition_count));
+  const auto path = plan::GetAssignmentPath(arguments.directory, arguments.partition_count);
   RETURN_IF_ERROR(cluster::WriteFileAtomically(path, plan::FormatAssignment(assignment)));
 
   options.report_phase("measuring the assignment");
@@ -63,7 +68,7 @@ Status RunPartition(const PartitionArguments& arguments) {
     fmt::print("Visited by the mean row: {}", plan::FormatQuality(visited));
   }
   fmt::print("Wrote {}, which a new cluster of {} partitions uses.\n", path.string(),
-             options.partition_count);
+             arguments.partition_count);
   return OkStatus();
 }
 
@@ -75,7 +80,7 @@ void AddPartitionCommand(CLI::App& app) {
   const auto arguments = std::make_shared<PartitionArguments>();
   plan::PartitionOptions& options = arguments->options;
   command.add_option("DIRECTORY", arguments->directory, "The network directory")->required();
-  command.add_option("--partitions", options.partition_count, "The number of partitions")
+  command.add_option("--partitions", arguments->partition_count, "The number of partitions")
       ->required()
       ->check(CLI::Range(1U, plan::kMaxPartitionCount));
   command

@@ -22,11 +22,13 @@ void AddUpCommand(CLI::App& app) {
   command.add_option("--model", cluster.model,
                      "The model file or network directory; required for a new cluster");
   add_count("--servers", cluster.server_count, cluster::kMaxNodeCount,
-            "Servers: partitions times replicas (default: from the cores and the model)");
+            "Servers (default: from the cores and the model)");
   add_count("--replicas", cluster.layout.replica_count, cluster::kMaxNodeCount,
             "Copies of each partition (default: 3, or 2 or 1 if that divides --servers)");
   add_count("--partitions", cluster.layout.partition_count, cluster::kMaxNodeCount,
             "Partitions (default: servers divided by replicas)");
+  command.add_flag("--replan", cluster.replans,
+                   "Resize an existing cluster to the placement that a new one would get");
   add_count("--gateways", cluster.gateway_count, 64, "Gateways (default: 1)");
   command.add_option("--port", cluster.http_port,
                      "The first gateway's port; 0 picks free ports (default: 8470)");

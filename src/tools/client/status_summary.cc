@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "plan/placement.h"
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
@@ -102,12 +103,21 @@ void AppendNodes(const Json& json, StatusStyle style, std::string& output) {
     if (node.at("is_slow").get<bool>()) slow_nodes.push_back(&node);
   }
   AppendServerLoad(nodes_by_health["healthy"], output);
-  AppendLine("Nodes",
-             fmt::format("{} of {} healthy; {} partitions x {} replicas; coordinator {}",
-                         nodes_by_health["healthy"].size(), json.at("nodes").size(),
-                         json.at("partitions").get<uint32_t>(), json.at("replicas").get<uint32_t>(),
-                         json.at("coordinator").get<std::string>()),
-             output);
+  std::vector<uint32_t> replica_counts;
+  for (const Json& entry : json.at("placement")) {
+    const plan::PartitionRange range{entry.at("first_partition"), entry.at("layers"),
+                                     entry.at("replicas")};
+    AppendLine(replica_counts.empty() ? "Placement" : "", plan::FormatPartitionRange(range),
+               output);
+    std::ranges::copy(range.replica_counts, std::back_inserter(replica_counts));
+  }
+  AppendLine(
+      "Nodes",
+      fmt::format("{} of {} healthy; {} partitions x {} replicas; coordinator {}",
+                  nodes_by_health["healthy"].size(), json.at("nodes").size(),
+                  json.at("partitions").get<uint32_t>(), plan::FormatReplicaCounts(replica_counts),
+                  json.at("coordinator").get<std::string>()),
+      output);
   using enum fmt::terminal_color;
   AppendNodeList("Down", nodes_by_health["down"], red, style, output);
   AppendNodeList("Lagging", nodes_by_health["lagging"], magenta, style, output);

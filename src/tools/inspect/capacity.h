@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/status.h"
-#include "cluster/sizing.h"
+#include "plan/planner.h"
 
 namespace neurocut::tools {
 
@@ -30,12 +30,12 @@ struct CapacityRequest {
 
 struct CapacityEstimate {
   double busy_core_count = 0;
-  cluster::ServerLayout layout;  // What `neurocut init` chooses for that many servers.
+  plan::Placement placement;  // What `neurocut init` chooses for that many servers.
 };
 
 // Returns the fewest servers that have the memory, the replicas and the cores. Fails with
 // kInvalidArgument if kMaxNodeCount servers do not.
-StatusOr<CapacityEstimate> EstimateCapacity(cluster::ModelSize model, RowWork work,
+StatusOr<CapacityEstimate> EstimateCapacity(const plan::ModelProfile& model, RowWork work,
                                             const CapacityRequest& request);
 
 }  // namespace neurocut::tools

@@ -8,6 +8,7 @@
 #include "cluster/model_copy.h"
 #include "consensus/etcd_options.h"
 #include "model/load_network.h"
+#include "plan/sizing.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/resize.h"
 #include "transport/posix_directory.h"
@@ -38,18 +39,16 @@ std::string ChooseInternalHost(const std::string& cluster_id) {
 }
 
 StatusOr<cluster::ClusterConfig> DesignCluster(const LocalClusterOptions& options,
-                                               const model::Network& network) {
-  ASSIGN_OR_RETURN(const uint64_t memory_bytes, cluster::GetAvailableMemoryBytes());
-  ASSIGN_OR_RETURN(const cluster::ServerLayout layout,
-                   cluster::ChooseLocalLayout(cluster::GetModelSize(network), options.server_count,
-                                              options.layout, memory_bytes, CountAvailableCores()));
-  cluster::ClusterConfig config{.credentials_path = options.is_secure ? "credentials" : "",
-                                .partition_count = layout.partition_count,
-                                .replica_count = layout.replica_count};
+                                               const plan::ModelProfile& model) {
+  ASSIGN_OR_RETURN(const uint64_t memory_bytes, plan::GetAvailableMemoryBytes());
+  ASSIGN_OR_RETURN(const plan::Placement placement,
+                   plan::PlanLocalCluster(model, options.server_count, options.layout, memory_bytes,
+                                          CountAvailableCores()));
+  cluster::ClusterConfig config{.credentials_path = options.is_secure ? "credentials" : ""};
   ASSIGN_OR_RETURN(config.cluster_id, cluster::GenerateClusterId());
+  cluster::SetPlacement(placement, ChooseInternalHost(config.cluster_id), config);
   for (const auto& [role, count] :
-       {std::pair(runtime::Role::kServer, layout.server_count()),
-        std::pair(runtime::Role::kController, kControllerCount),
+       {std::pair(runtime::Role::kController, kControllerCount),
         std::pair(runtime::Role::kGateway, options.gateway_count.value_or(1))}) {
     const std::string host =
         role == runtime::Role::kGateway ? "127.0.0.1" : ChooseInternalHost(config.cluster_id);
@@ -144,8 +143,8 @@ Status ReserveAllPorts(LocalCluster& cluster) {
 
 Status WriteNewConfig(const fs::path& model, const model::Network& network,
                       cluster::ClusterConfig& config, const fs::path& directory) {
-  ASSIGN_OR_RETURN(config.model_path,
-                   cluster::InstallModel(model, network, config.partition_count, directory));
+  ASSIGN_OR_RETURN(const auto layers, cluster::BuildLayerAssignment(config, network.settings()));
+  ASSIGN_OR_RETURN(config.model_path, cluster::InstallModel(model, network, layers, directory));
   if (config.is_secure()) {
     const fs::path authority = directory / "authority";
     RETURN_IF_ERROR(cluster::CreateAuthorityFiles(authority, config.cluster_id));
@@ -168,7 +167,7 @@ Status KillRemainingNodes(const LocalPaths& paths, const cluster::ClusterConfig&
   return OkStatus();
 }
 
-Status ResizeCluster(const LocalClusterOptions& options, cluster::ServerLayout layout,
+Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& placement,
                      const ClusterExporter& export_cluster, LocalCluster& cluster) {
   RETURN_IF_ERROR(ApplySettings(options, cluster));
   // This refuses an occupied --port first, and keeps the old layout's gateways off the public
@@ -187,7 +186,7 @@ Status ResizeCluster(const LocalClusterOptions& options, cluster::ServerLayout l
   cluster.paths.is_resizing = false;
 
   cluster.config = public_config;
-  SetLayout(layout, cluster.config);
+  ReplaceServers(placement, cluster.config);
   cluster.ports = {};
   RETURN_IF_ERROR(ReserveAllPorts(cluster));
   RETURN_IF_ERROR(CommitResize(cluster.paths, network_directory, cluster.config));
@@ -214,13 +213,14 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
   std::unique_ptr<model::Network> network;
   if (cluster.is_new) {
     ASSIGN_OR_RETURN(network, model::LoadNetwork(*options.model));
-    ASSIGN_OR_RETURN(cluster.config, DesignCluster(options, *network));
+    ASSIGN_OR_RETURN(cluster.config,
+                     DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
-    ASSIGN_OR_RETURN(const auto layout, ChooseNewLayout(options, cluster));
-    if (layout) RETURN_IF_ERROR(ResizeCluster(options, *layout, export_cluster, cluster));
+    ASSIGN_OR_RETURN(const auto placement, ChooseNewPlacement(options, cluster));
+    if (placement) RETURN_IF_ERROR(ResizeCluster(options, *placement, export_cluster, cluster));
   }
   const cluster::ClusterConfig stored_config = cluster.config;
   RETURN_IF_ERROR(ApplySettings(options, cluster));

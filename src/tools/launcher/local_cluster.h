@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 #include "cluster/cluster_config.h"
-#include "cluster/sizing.h"
+#include "plan/planner.h"
 #include "roles/directory_lock.h"
 #include "tools/launcher/local_paths.h"
 #include "tools/launcher/port_reservations.h"
@@ -24,7 +24,8 @@ struct LocalClusterOptions {
   bool is_secure = false;
   // Other values than the stored ones resize the cluster.
   std::optional<uint32_t> server_count;
-  cluster::LayoutRequest layout;
+  plan::LayoutRequest layout;
+  bool replans = false;  // Also resizes it if only its placement differs from the planner's.
   // These may change with each start.
   std::optional<uint16_t> http_port;  // Of the first gateway; 0 picks free ports.
   std::optional<uint32_t> thread_count;

@@ -7,6 +7,7 @@
 #include "cluster/credential_files.h"
 #include "cluster/model_copy.h"
 #include "model/load_network.h"
+#include "plan/sizing.h"
 
 namespace neurocut::tools {
 namespace {
@@ -52,52 +53,56 @@ StatusOr<std::unique_ptr<model::Network>> LoadStoredModel(const LocalPaths& path
   return model::LoadInstalledNetwork(paths.GetConfigDirectory() / config.model_path);
 }
 
-StatusOr<std::optional<cluster::ServerLayout>> ChooseNewLayout(const LocalClusterOptions& options,
-                                                               const LocalCluster& cluster) {
-  const cluster::ServerLayout stored{cluster.config.partition_count, cluster.config.replica_count};
-  cluster::LayoutRequest request = options.layout;
+StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOptions& options,
+                                                            const LocalCluster& cluster) {
+  const runtime::Topology stored = cluster::BuildTopology(cluster.config);
+  const auto [min_count, max_count] = std::ranges::minmax(stored.ListReplicaCounts());
+  plan::LayoutRequest request = options.layout;
+  std::optional<uint32_t> server_count = options.server_count;
   if (request.partition_count.value_or(stored.partition_count) == stored.partition_count &&
-      request.replica_count.value_or(stored.replica_count) == stored.replica_count &&
-      options.server_count.value_or(stored.server_count()) == stored.server_count()) {
-    return std::nullopt;
-  }
-  if (!options.server_count) {
+      request.replica_count.value_or(min_count) == min_count &&
+      request.replica_count.value_or(max_count) == max_count &&
+      server_count.value_or(stored.server_count()) == stored.server_count()) {
+    if (!options.replans) return std::nullopt;
+    request.partition_count = stored.partition_count;
+    server_count = stored.server_count();
+  } else if (!server_count) {
     request = {request.partition_count.value_or(stored.partition_count),
-               request.replica_count.value_or(stored.replica_count)};
-  } else if (!request.partition_count && *options.server_count % stored.replica_count == 0) {
-    request.replica_count = request.replica_count.value_or(stored.replica_count);
+               request.replica_count.value_or(min_count)};
+  } else if (!request.partition_count && *server_count % min_count == 0) {
+    request.replica_count = request.replica_count.value_or(min_count);
   }
-  ASSIGN_OR_RETURN(const auto network, LoadStoredModel(cluster.paths, cluster.config));
-  ASSIGN_OR_RETURN(const uint64_t memory_bytes, cluster::GetAvailableMemoryBytes());
-  ASSIGN_OR_RETURN(const cluster::ServerLayout layout,
-                   cluster::ChooseLocalLayout(cluster::GetModelSize(*network), options.server_count,
-                                              request, memory_bytes, CountAvailableCores()));
-  return layout;
+  ASSIGN_OR_RETURN(
+      const auto network,
+      model::LoadInstalledNetwork(cluster.paths.GetConfigDirectory() / cluster.config.model_path,
+                                  model::ParameterAccess::kWholeNetwork));
+  ASSIGN_OR_RETURN(const uint64_t memory_bytes, plan::GetAvailableMemoryBytes());
+  ASSIGN_OR_RETURN(plan::Placement placement,
+                   plan::PlanLocalCluster(plan::ProfileNetwork(*network), server_count, request,
+                                          memory_bytes, CountAvailableCores()));
+  cluster::ClusterConfig planned = cluster.config;
+  ReplaceServers(placement, planned);
+  if (cluster::GetLayoutId(planned) == cluster::GetLayoutId(cluster.config)) return std::nullopt;
+  return placement;
 }
 
-void SetLayout(cluster::ServerLayout layout, cluster::ClusterConfig& config) {
-  std::vector<cluster::NodeConfig> servers;
-  for (uint32_t index = 0; index < layout.server_count(); ++index) {
-    servers.push_back(
-        cluster::MakeNode(runtime::Role::kServer, index, config.nodes.front().host, ""));
-    servers.back().thread_count = config.nodes.front().thread_count;
+void ReplaceServers(const plan::Placement& placement, cluster::ClusterConfig& config) {
+  const cluster::NodeConfig old_server = config.nodes.front();
+  cluster::SetPlacement(placement, old_server.host, config);
+  for (cluster::NodeConfig& server : std::span(config.nodes).first(placement.CountServers())) {
+    server.thread_count = old_server.thread_count;
   }
-  std::erase_if(config.nodes, [](const cluster::NodeConfig& node) {
-    return node.role == runtime::Role::kServer;
-  });
-  config.nodes.insert(config.nodes.begin(), servers.begin(), servers.end());
-  config.partition_count = layout.partition_count;
-  config.replica_count = layout.replica_count;
 }
 
 Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
                     cluster::ClusterConfig config) {
   ASSIGN_OR_RETURN(const std::string fingerprint, GetOriginalFingerprint(paths, config));
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(network_directory));
+  ASSIGN_OR_RETURN(const auto layers, cluster::BuildLayerAssignment(config, network->settings()));
   return cluster::CreateDirectoryAtomically(
       paths.GetResizedConfigDirectory(), [&](const fs::path& staging) {
-        ASSIGN_OR_RETURN(config.model_path, cluster::InstallModel(network_directory, *network,
-                                                                  config.partition_count, staging));
+        ASSIGN_OR_RETURN(config.model_path,
+                         cluster::InstallModel(network_directory, *network, layers, staging));
         if (config.is_secure()) {
           RETURN_IF_ERROR(CopyCredentials(paths.GetConfigDirectory(), config, staging));
         }

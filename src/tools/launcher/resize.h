@@ -16,11 +16,11 @@ StatusOr<std::unique_ptr<model::Network>> LoadStoredModel(const LocalPaths& path
 
 // Returns nullopt if `options` agree with the cluster's layout. A count that they leave open keeps
 // its value where possible.
-StatusOr<std::optional<cluster::ServerLayout>> ChooseNewLayout(const LocalClusterOptions& options,
-                                                               const LocalCluster& cluster);
+StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOptions& options,
+                                                            const LocalCluster& cluster);
 
 // Replaces the servers of `config`. The new ones have no ports.
-void SetLayout(cluster::ServerLayout layout, cluster::ClusterConfig& config);
+void ReplaceServers(const plan::Placement& placement, cluster::ClusterConfig& config);
 
 // Writes the configuration directory of the new cluster, whose model is `network_directory`. It
 // appears atomically in the resize directory, and that is the commit point.

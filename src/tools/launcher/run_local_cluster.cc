@@ -154,7 +154,8 @@ Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
       "{} the cluster in {}: servers {} (partitions {} x replicas {}), "
       "controllers {}, gateways {}",
       cluster.is_new ? "Starting" : "Recovering", cluster.paths.root.string(),
-      config.CountNodes(runtime::Role::kServer), config.partition_count, config.replica_count,
+      config.CountNodes(runtime::Role::kServer), config.partition_count(),
+      plan::FormatReplicaCounts(cluster::BuildTopology(config).ListReplicaCounts()),
       config.CountNodes(runtime::Role::kController), config.CountNodes(runtime::Role::kGateway)));
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));

@@ -107,9 +107,10 @@ StatusOr<pid_t> Supervisor::SpawnNode(const cluster::NodeConfig& node) const {
       node.role == runtime::Role::kGateway
           ? std::min(children_.size(), 10 * cluster_.config.ListUrls().size())
           : children_.size();
-  const size_t thread_count = node.thread_count != 0
-                                  ? node.thread_count
-                                  : std::max<size_t>(1, CountAvailableCores() / share_count);
+  const size_t thread_count =
+      node.thread_count != 0
+          ? node.thread_count
+          : cluster::ChooseThreadCount(cluster_.config, node, CountAvailableCores() / share_count);
   std::vector<std::string> arguments = {executable_,  "node",
                                         "--cluster",  cluster_.paths.GetClusterFile(),
                                         "--name",     node.name,

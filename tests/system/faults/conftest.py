@@ -47,8 +47,7 @@ class Scenario:
 
     def check_server_state(self, name):
         """Makes `name` the only server of its group, so that every score and digest needs it."""
-        servers = self.cluster.list_names("server")
-        group = self.cluster.list_group(servers.index(name) % self.cluster.partition_count)
+        group = self.cluster.list_group(self.cluster.nodes[name]["partition"])
         recovery_count = self.cluster.count_recoveries()
         self.cluster.kill_nodes(*(member for member in group if member != name))
         self.cluster.wait_for_training()

@@ -51,7 +51,8 @@ def test_cut_off_coordinator(start_scenario):
 def test_cut_off_all_servers_but_one_model_replica(start_scenario):
     scenario = start_scenario(NamespaceCluster)
     cluster = scenario.cluster
-    names = cluster.list_names("server")[cluster.partition_count :]
+    groups = map(cluster.list_group, range(cluster.partition_count))
+    names = [name for group in groups for name in group[1:]]
     run_cuts(scenario, lambda: names, lambda _: cluster.wait_for_training())
     scenario.finish()
 

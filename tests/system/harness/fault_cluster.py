@@ -48,7 +48,7 @@ class FaultCluster(Deployment):
         return [name for name, node in self.nodes.items() if role in (None, node["role"])]
 
     def list_group(self, partition):
-        return self.list_names("server")[partition :: self.partition_count]
+        return [name for name, node in self.nodes.items() if node.get("partition") == partition]
 
     def list_zone(self, zone):
         return [name for name, node in self.nodes.items() if node["zone"] == zone]

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "model/load_network.h"
+#include "plan/sizing.h"
+#include "tests/plan/model_profiles.h"
 #include "tests/tools/client/temporary_file.h"
 #include "tools/inspect/sample_activity.h"
 
@@ -11,25 +13,25 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr cluster::ModelSize kSmallModel = {200'000, 20'000'000};
-constexpr cluster::ModelSize kLargeModel = {2'000'000'000, 150'000'000'000};
+const plan::ModelProfile kSmallModel = plan::MakeProfile(2e5, 2e7);
+const plan::ModelProfile kLargeModel = plan::MakeProfile(2e9, 150e9);
 constexpr RowWork kRowWork = {.visit_count = 10'000, .active_neuron_count = 200};
 
 TEST(CapacityTest, AnIdleSmallModelNeedsOneReplicaGroup) {
   const CapacityRequest request{.scored_rows_per_second = 0, .trained_rows_per_second = 0};
-  EXPECT_EQ(EstimateCapacity(kSmallModel, kRowWork, request).value().layout,
-            (cluster::ServerLayout{1, 3}));
+  EXPECT_THAT(EstimateCapacity(kSmallModel, kRowWork, request).value().placement.replica_counts,
+              ElementsAre(3));
 }
 
 TEST(CapacityTest, LayoutHasTheCoresAndTheMemory) {
-  for (const cluster::ModelSize model : {kSmallModel, kLargeModel}) {
+  for (const plan::ModelProfile& model : {kSmallModel, kLargeModel}) {
     const CapacityRequest request{.scored_rows_per_second = 1e6, .trained_rows_per_second = 0};
-    const auto [busy_core_count, layout] = EstimateCapacity(model, kRowWork, request).value();
-    EXPECT_GT(layout.server_count(), request.min_replica_count);
-    EXPECT_GE(kTargetUtilization * layout.server_count() * request.server_core_count,
+    const auto [busy_core_count, placement] = EstimateCapacity(model, kRowWork, request).value();
+    EXPECT_GT(placement.CountServers(), request.min_replica_count);
+    EXPECT_GE(kTargetUtilization * placement.CountServers() * request.server_core_count,
               busy_core_count);
-    EXPECT_GE(layout.replica_count, request.min_replica_count);
-    EXPECT_LT(cluster::EstimateServerBytes(model, layout.partition_count), request.server_bytes);
+    EXPECT_GE(std::ranges::min(placement.replica_counts), request.min_replica_count);
+    EXPECT_LT(plan::EstimateLargestServerBytes(model, placement.assignment), request.server_bytes);
   }
 }
 
@@ -37,7 +39,7 @@ TEST(CapacityTest, ARowCostsMoreWithMorePartitions) {
   const auto estimate_load_cores = [](uint32_t partition_count) {
     CapacityRequest request{.server_core_count = 64, .partition_count = partition_count};
     const CapacityEstimate loaded = EstimateCapacity(kSmallModel, kRowWork, request).value();
-    EXPECT_EQ(loaded.layout, (cluster::ServerLayout{partition_count, 3}));
+    EXPECT_EQ(loaded.placement.replica_counts, std::vector(partition_count, 3U));
     request.scored_rows_per_second = request.trained_rows_per_second = 0;
     return loaded.busy_core_count -
            EstimateCapacity(kSmallModel, kRowWork, request).value().busy_core_count;

@@ -7,12 +7,12 @@
 #include "base/status.h"
 #include "cluster/cluster_config.h"
 #include "cluster/hosts_file.h"
-#include "cluster/sizing.h"
+#include "plan/planner.h"
 
 namespace neurocut::cluster {
 
 struct PlacementOptions {
-  LayoutRequest layout;
+  plan::LayoutRequest layout;
   // Of each host. It is divided among the host's lines that state no memory.
   uint64_t host_memory_bytes = 0;
   // Each host's nodes take consecutive ports from these.
@@ -20,15 +20,17 @@ struct PlacementOptions {
   uint16_t first_http_port = kDefaultHttpPort;
 };
 
-struct Placement {
-  ClusterConfig config;  // Has the nodes and the layout only.
+struct NodePlacement {
+  ClusterConfig config;  // Has the nodes and the partitions only.
+  plan::Placement partitions;
   uint64_t smallest_server_bytes = 0;
   std::vector<HostEntry> unused_entries;
 };
 
 // Chooses controllers and gateways unless `entries` names some. Each replica group, and the
-// controllers, are spread over zones and hosts as evenly as possible.
-StatusOr<Placement> PlaceNodes(ModelSize model, std::vector<HostEntry> entries,
-                               const PlacementOptions& options);
+// controllers, are spread over zones and hosts as evenly as possible. Consecutive members of a
+// group are in different zones where its shares allow, so any part of a group spans the zones.
+StatusOr<NodePlacement> PlaceNodes(const plan::ModelProfile& model, std::vector<HostEntry> entries,
+                                   const PlacementOptions& options);
 
 }  // namespace neurocut::cluster

@@ -1,19 +1,19 @@
-#include "cluster/placement.h"
+#include "cluster/node_placement.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
 #include <map>
 #include <set>
 
+#include "tests/plan/model_profiles.h"
+
 namespace neurocut::cluster {
 namespace {
 
 using ::testing::HasSubstr;
 
-constexpr ModelSize kSmallModel{200'000, 15'000'000};
-constexpr ModelSize kStandInModel{20'000'000, 1'500'000'000};
-constexpr ModelSize kFullModel{2'000'000'000, 155'000'000'000};
 constexpr uint64_t kGigabyte = 1'000'000'000;
 
 template <typename T>
@@ -57,51 +57,14 @@ TEST(HostsFileTest, RejectsCarriageReturnLineEndings) {
   }
 }
 
-TEST(SizingTest, ClusterTakesTheReplicasThatMemoryHolds) {
-  EXPECT_EQ(ChooseClusterLayout(kFullModel, 410, 64 * kGigabyte, {}).value(),
-            (ServerLayout{41, 10}));
-  EXPECT_EQ(ChooseClusterLayout(kFullModel, 400, 64 * kGigabyte, {}).value(),
-            (ServerLayout{40, 10}));
-  EXPECT_EQ(ChooseClusterLayout(kStandInModel, 40, 4 * kGigabyte, {}).value(),
-            (ServerLayout{6, 6}));
-  EXPECT_EQ(ChooseClusterLayout(kSmallModel, 960, 4 * kGigabyte, {}).value(),
-            (ServerLayout{40, 24}));
-  EXPECT_EQ(ChooseClusterLayout(kStandInModel, 400, 4 * kGigabyte, {.partition_count = 40}).value(),
-            (ServerLayout{40, 10}));
-  EXPECT_EQ(ChooseClusterLayout(kStandInModel, 400, 4 * kGigabyte, {.replica_count = 3}).value(),
-            (ServerLayout{133, 3}));
-}
-
-TEST(SizingTest, ClusterRefusesWhatCannotFit) {
-  EXPECT_THAT(GetError(ChooseClusterLayout(kStandInModel, 3, 4 * kGigabyte, {})),
-              HasSubstr("the smallest has 4.0 GB"));
-  EXPECT_THAT(GetError(ChooseClusterLayout(kFullModel, 30, 999 * kGigabyte, {})),
-              HasSubstr("at least 40 partitions"));
-  EXPECT_THAT(GetError(ChooseClusterLayout(kSmallModel, 5, kGigabyte, {2, 3})),
-              HasSubstr("more than the 5 servers"));
-}
-
-TEST(SizingTest, LocalLayoutFollowsServersCoresAndMemory) {
-  const auto choose_layout = [](std::optional<uint32_t> server_count, LayoutRequest request,
-                                size_t core_count = 32) {
-    return ChooseLocalLayout(kStandInModel, server_count, request, 64 * kGigabyte, core_count);
-  };
-  EXPECT_EQ(choose_layout({}, {}).value(), (ServerLayout{4, 3}));
-  EXPECT_EQ(choose_layout({}, {}, 2).value(), (ServerLayout{1, 3}));
-  EXPECT_EQ(choose_layout(21, {}).value(), (ServerLayout{7, 3}));
-  EXPECT_EQ(choose_layout(4, {}).value(), (ServerLayout{2, 2}));
-  EXPECT_EQ(choose_layout(400, {.replica_count = 1}).value(), (ServerLayout{400, 1}));
-  EXPECT_EQ(choose_layout(8, {.partition_count = 8}).value(), (ServerLayout{8, 1}));
-  EXPECT_THAT(GetError(choose_layout(2, {.replica_count = 3})), HasSubstr("multiple of 3"));
-  EXPECT_THAT(GetError(choose_layout({}, {.replica_count = 5})), HasSubstr("64.0 GB is available"));
-}
-
 TEST(PlacementTest, LargeClusterHasOneNodeOnEachHost) {
   std::vector<HostEntry> entries = MakeEntries(47, 3);
   entries[20].core_count = 8;
   const ClusterConfig config =
-      PlaceNodes(kStandInModel, entries, {{.replica_count = 2}, 4 * kGigabyte}).value().config;
-  EXPECT_EQ(config.partition_count, 20);
+      PlaceNodes(plan::MakeProfile(2e7, 1.5e9), entries, {{.replica_count = 2}, 4 * kGigabyte})
+          .value()
+          .config;
+  EXPECT_EQ(config.partition_count(), 20);
   EXPECT_EQ(config.CountNodes(runtime::Role::kController), 5);
   EXPECT_EQ(config.nodes[config.FindNode("gateway-0")->value()].host, "h20");
   std::set<std::string> hosts;
@@ -125,10 +88,10 @@ TEST(PlacementTest, EveryGroupGetsItsShareOfEachZoneAndHost) {
     }
     const uint32_t replica_count =
         *rc::gen::inRange<uint32_t>(1, std::min<size_t>(entries.size(), 4) + 1);
-    ClusterConfig config =
-        PlaceNodes(kSmallModel, entries, {{.replica_count = replica_count}, 8 * kGigabyte})
-            .value()
-            .config;
+    ClusterConfig config = PlaceNodes(plan::MakeProfile(2e5, 1.5e7), entries,
+                                      {{.replica_count = replica_count}, 8 * kGigabyte})
+                               .value()
+                               .config;
     config.cluster_id = "c1";
     config.credentials_path = "credentials";
     RC_ASSERT(ValidateClusterConfig(config).ok());
@@ -147,6 +110,30 @@ TEST(PlacementTest, EveryGroupGetsItsShareOfEachZoneAndHost) {
   }));
 }
 
+TEST(PlacementTest, UnequalGroupsUseEveryServerAndAlternateZones) {
+  for (size_t host_count = 140; host_count <= 440; ++host_count) {
+    const NodePlacement placement =
+        PlaceNodes(plan::MakeProfile(2e7, 1.5e9), MakeEntries(host_count, 3),
+                   {{.partition_count = 40}, 4 * kGigabyte})
+            .value();
+    EXPECT_THAT(placement.unused_entries, testing::IsEmpty());
+    const runtime::Topology topology = BuildTopology(placement.config);
+    for (uint32_t partition = 0; partition < topology.partition_count; ++partition) {
+      std::vector<uint32_t> zones;
+      for (const NodeId server : topology.ListGroupMembers(PartitionId(partition))) {
+        zones.push_back(topology.failure_domains[server.value()]);
+      }
+      SCOPED_TRACE(fmt::format("{} hosts, zones {}", host_count, fmt::join(zones, " ")));
+      ASSERT_EQ(std::ranges::adjacent_find(zones), zones.end());
+      ASSERT_EQ(std::set(zones.begin(), zones.end()).size(), 3);
+      const auto middle = zones.begin() + zones.size() / 2;
+      const size_t expected_count = std::min<size_t>(3, zones.size() / 2);
+      ASSERT_GE(std::set(zones.begin(), middle).size(), expected_count);
+      ASSERT_GE(std::set(middle, zones.end()).size(), expected_count);
+    }
+  }
+}
+
 TEST(PlacementTest, NoHostGetsAMajorityOfTheControllersInUnevenZones) {
   for (int host_count = 3; host_count <= 14; ++host_count) {
     std::vector<HostEntry> entries(host_count);
@@ -155,7 +142,9 @@ TEST(PlacementTest, NoHostGetsAMajorityOfTheControllersInUnevenZones) {
                         .zone = index == 0 ? "east" : "west"};
     }
     const ClusterConfig config =
-        PlaceNodes({1000, 10'000}, entries, {.host_memory_bytes = 1 << 30}).value().config;
+        PlaceNodes(plan::MakeProfile(1e3, 1e4), entries, {.host_memory_bytes = 1 << 30})
+            .value()
+            .config;
     std::map<std::string, uint32_t> controller_counts;
     for (const NodeConfig& node : config.nodes) {
       if (node.role != runtime::Role::kController) continue;
