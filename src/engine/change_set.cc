@@ -21,36 +21,22 @@ void ChangeSet::Reserve(size_t change_count, size_t cell_count) {
   bucket_offsets_.reserve(GetBucket(cell_count) + 2);
 }
 
-void ChangeSet::AppendChanges(size_t count, ParameterIndex last_index) {
+std::span<Change> ChangeSet::AppendOldValues(size_t count, ParameterIndex last_index) {
   old_values_.resize(old_values_.size() + count);
   bucket_offsets_.resize(GetBucket(last_index) + 2);
   bucket_offsets_.end()[-1] = old_values_.size();
+  return std::span(old_values_).last(count);
 }
 
-bool ChangeSet::WriteCells(std::span<const CellDifference> differences, size_t position,
-                           ParameterIndex previous_index, CellStore& store, Change* new_values) {
-  Cell* const cells = store.cells.data();
-  bool is_valid = true;
-  for (Change* old_value = &old_values_[position]; const CellDifference difference : differences) {
-    const ParameterIndex index = difference.index;
-    const float new_value = difference.ComputeNewValue(cells[index].value);
-    *old_value++ = {index, std::exchange(cells[index].value, new_value)};
-    *new_values++ = {index, new_value};
-    if (!store.IsValidValue(index, new_value)) [[unlikely]]
-      is_valid = false;
-  }
-  SetBucketOffsets(position == 0 ? 0 : GetBucket(previous_index) + 1, position,
-                   position + differences.size());
-  return is_valid;
-}
-
-void ChangeSet::SetBucketOffsets(size_t first_bucket, size_t begin, size_t end) {
+void ChangeSet::IndexOldValues(std::span<const Change> old_values, ParameterIndex previous_index) {
   uint32_t* const offsets = bucket_offsets_.data();
-  const Change* const old_values = old_values_.data();
-  const size_t end_bucket = GetBucket(old_values[end - 1].index) + 1;
+  const size_t begin = old_values.data() - old_values_.data();
+  const size_t end = begin + old_values.size();
+  const size_t first_bucket = begin == 0 ? 0 : GetBucket(previous_index) + 1;
+  const size_t end_bucket = GetBucket(old_values.back().index) + 1;
   std::fill(offsets + first_bucket, offsets + end_bucket, end);
   for (size_t position = end; position-- > begin;) {
-    const size_t bucket = GetBucket(old_values[position].index);
+    const size_t bucket = GetBucket(old_values[position - begin].index);
     if (bucket < first_bucket) break;
     offsets[bucket] = position;
   }

@@ -10,7 +10,6 @@
 
 #include "base/ids.h"
 #include "engine/cell_store.h"
-#include "engine/delta.h"
 #include "engine/scratch_array.h"
 
 namespace neurocut::engine {
@@ -33,15 +32,13 @@ class ChangeSet {
 
   // Allocates for `change_count` changes to a store of `cell_count` cells. Call it once.
   void Reserve(size_t change_count, size_t cell_count);
-  // Appends `count` old values, of which the last has `last_index`. WriteCells must set all of them
-  // before any other method is called. Indices must ascend over all calls.
-  void AppendChanges(size_t count, ParameterIndex last_index);
-  // Adds the non-empty `differences` to their cells, keeps the old values from `position` on, and
-  // sets `new_values`. `previous_index` is that of the change before `position`, if there is one.
-  // Returns whether all new values are valid. Calls for different positions may run concurrently.
-  bool WriteCells(std::span<const CellDifference> differences, size_t position,
-                  ParameterIndex previous_index, CellStore& store, Change* new_values);
-  // Undoes every call of WriteCells. No later step may have been written.
+  // Appends `count` old values, of which the last has `last_index`, and returns them. Set them all,
+  // and pass them to IndexOldValues, before any other call. Indices must ascend over all calls.
+  std::span<Change> AppendOldValues(size_t count, ParameterIndex last_index);
+  // `old_values` is a non-empty part of old_values(). `previous_index` is that of the element
+  // before it, if there is one. Calls for different parts may run concurrently.
+  void IndexOldValues(std::span<const Change> old_values, ParameterIndex previous_index);
+  // Writes the old values back. No later step may have been written.
   void RestoreCells(CellStore& store) const;
 
   void PrefetchOldValues(std::span<const ParameterIndex> indices) const;
@@ -67,8 +64,6 @@ class ChangeSet {
 
  private:
   size_t GetBucket(ParameterIndex index) const { return uint64_t{index} >> bucket_shift_; }
-  // Sets the offsets of the buckets, from `first_bucket` on, that start in old_values_[begin, end).
-  void SetBucketOffsets(size_t first_bucket, size_t begin, size_t end);
   // The position in old_values_ where `bucket` starts.
   const uint32_t& GetOffset(size_t bucket) const {
     return bucket_offsets_[std::min(bucket, bucket_offsets_.size() - 1)];

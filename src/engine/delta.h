@@ -1,11 +1,14 @@
-// A delta holds one shard's changes in a step, as a sorted list (sorted_list.h) of differences:
+// A delta holds one shard's changes in a step, as a sorted list (sorted_list.h) with one record for
+// each changed connection or neuron:
 //
-//   fields = column(zigzag(difference))[3]
+//   fields = uint8(column mask) column(zigzag(difference))*
 //
-// Column n has the records whose index is n modulo 3. That separates the fields of neurons, whose
-// differences have different magnitudes.
+// Bit n of the mask is set, and column n is present, if a record of the block has a non-zero
+// differences[n].
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -15,19 +18,46 @@
 
 namespace neurocut::engine {
 
-struct CellDifference {
-  static CellDifference Compute(ParameterIndex index, float old_value, float new_value) {
-    return {index, std::bit_cast<uint32_t>(new_value) - std::bit_cast<uint32_t>(old_value)};
-  }
-  float ComputeNewValue(float old_value) const {
-    return std::bit_cast<float>(std::bit_cast<uint32_t>(old_value) + difference);
-  }
+// The difference between two bit patterns, modulo 2^32.
+inline uint32_t SubtractBits(float value, float base) {
+  return std::bit_cast<uint32_t>(value) - std::bit_cast<uint32_t>(base);
+}
+inline float AddBits(float base, uint32_t difference) {
+  return std::bit_cast<float>(std::bit_cast<uint32_t>(base) + difference);
+}
 
+// Solves model::ApplyAdagrad for the new square sum. The result has about as many correct bits as
+// the weight's difference has, so a delta need not repeat them. Any arguments are allowed.
+inline float PredictSquareSum(model::AdagradParameter old_parameter, float new_weight, float rate) {
+  const float step = (new_weight - old_parameter.value) / rate;
+  const float ratio = step * step;
+  if (!(ratio < 1)) return old_parameter.square_sum;
+  return old_parameter.square_sum + (old_parameter.square_sum + 1) * ratio / (1 - ratio);
+}
+
+struct CellDifference {
   static void AppendFields(std::string& output, std::span<const CellDifference> block);
   static bool ReadFields(ByteReader& reader, std::span<CellDifference> block);
 
+  // The record covers the cells [GetFirstCell(store), GetLastCell(store)].
+  ParameterIndex GetFirstCell(const CellStore& store) const {
+    return store.IsConnection(index) ? index : store.GetNeuronCell(index - store.connection_count);
+  }
+  ParameterIndex GetLastCell(const CellStore& store) const {
+    return GetFirstCell(store) + (store.IsConnection(index) ? 0 : kNeuronFieldCount - 1);
+  }
+
+  // A connection's cell index, or CellStore::connection_count plus a neuron's LocalIndex.
   ParameterIndex index;
-  uint32_t difference;  // Between the bit patterns of the two floats, modulo 2^32.
+  // SubtractBits(new value, old value), by NeuronField. A connection has only the first. For a
+  // square sum, PredictSquareSum replaces the old value.
+  std::array<uint32_t, kNeuronFieldCount> differences;
 };
+
+// The number of cells that the ascending `records` cover.
+inline size_t CountCells(std::span<const CellDifference> records, const CellStore& store) {
+  const size_t connection_count = store.CountConnections(records);
+  return connection_count + (records.size() - connection_count) * kNeuronFieldCount;
+}
 
 }  // namespace neurocut::engine

@@ -20,7 +20,7 @@ StatusOr<bool> DeltaMerger::ComputeSlice(ThreadPool& threads) {
 }
 
 Status DeltaMerger::Range::ComputeSlice() {
-  constexpr size_t kDifferencesPerSlice = 24'000;
+  constexpr size_t kDifferencesPerSlice = 16'000;
   differences.reserve(merger.max_record_count());
   for (const size_t end = differences.size() + kDifferencesPerSlice;
        differences.size() < end && !is_complete();) {
@@ -33,6 +33,12 @@ Status DeltaMerger::Range::ComputeSlice() {
     differences.insert(differences.end(), merged.begin(), merged.end());
   }
   return OkStatus();
+}
+
+size_t DeltaMerger::CountCells(const CellStore& store) const {
+  size_t cell_count = 0;
+  for (const Range& range : ranges_) cell_count += engine::CountCells(range.differences, store);
+  return cell_count;
 }
 
 std::span<const CellDifference> DeltaMerger::TakeDifferences(size_t max_count) {

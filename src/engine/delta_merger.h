@@ -20,6 +20,8 @@ class DeltaMerger {
   // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Fails with
   // kDataLoss if a delta is malformed, or if two have the same index.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
+  // The number of cells that the differences cover. Requires that ComputeSlice has returned true.
+  size_t CountCells(const CellStore& store) const;
   // Removes and returns up to `max_count` of the next differences, and none only at the end.
   // Requires that ComputeSlice has returned true.
   std::span<const CellDifference> TakeDifferences(size_t max_count);

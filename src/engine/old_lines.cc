@@ -29,14 +29,21 @@ bool OldLines::ComputeClearingSlice() {
   return stale_count_ == 0;
 }
 
-void OldLines::AppendLines(std::span<const CellDifference> differences) {
+void OldLines::AppendLines(std::span<const CellDifference> records, const CellStore& store) {
   LineIndex previous_index =
       line_count() == 0 ? std::numeric_limits<LineIndex>::max() : indices_.end()[-1];
-  Appender indices(indices_, differences.size());
-#pragma GCC unroll 4
-  for (const CellDifference& difference : differences) {
-    const LineIndex index = difference.index / kCellsPerLine;
+  Appender indices(indices_, 2 * records.size());
+  const auto append_line = [&](ParameterIndex cell) {
+    const LineIndex index = cell / kCellsPerLine;
     indices.AppendIf(index != std::exchange(previous_index, index), index);
+  };
+  const size_t connection_count = store.CountConnections(records);
+#pragma GCC unroll 4
+  for (const CellDifference& record : records.first(connection_count)) append_line(record.index);
+  for (const CellDifference& record : records.subspan(connection_count)) {
+    const ParameterIndex cell = store.GetNeuronCell(record.index - store.connection_count);
+    append_line(cell);
+    append_line(cell + kSquareSumField);
   }
   if (lines_.size() < indices.size()) lines_.Grow(indices.size() - lines_.size());
 }

@@ -31,9 +31,9 @@ class OldLines {
   void Clear();
   // Does about 0.2 ms of the work that Clear leaves. AppendLines requires that it returned true.
   bool ComputeClearingSlice();
-  // Lists the lines that `differences` change, without copying them. Indices must ascend over all
+  // Lists the lines that `records` cover, without copying them. Indices must ascend over all
   // calls since Clear.
-  void AppendLines(std::span<const CellDifference> differences);
+  void AppendLines(std::span<const CellDifference> records, const CellStore& store);
   // Copies the listed lines at the positions [begin, end), before they change. Calls may run
   // concurrently unless they share an aligned group of RankBitmap::kIdsPerWord lines.
   void CopyLines(size_t begin, size_t end, const CellStore& store);

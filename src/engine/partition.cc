@@ -76,8 +76,8 @@ void Partition::PrepareDeltas(Version version, std::vector<std::string> deltas) 
   }
   old_lines_.back().Clear();
   overwritten_hashes_.assign(store_.range_count(), 0);
-  step_writer_.emplace(*steps_.back(), store_, old_lines_.back(), dirty_cells_, bias_bounds_,
-                       overwritten_hashes_);
+  step_writer_.emplace(settings_, *steps_.back(), store_, old_lines_.back(), dirty_cells_,
+                       bias_bounds_, overwritten_hashes_);
 }
 
 StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {

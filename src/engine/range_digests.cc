@@ -17,6 +17,30 @@ constexpr size_t kBlocksPerSlice = 16;
 constexpr size_t kMaxWordsPerBlock = 2048;
 constexpr size_t kIndexBytesPerSlice = 1 << 20;
 
+// The record with the index `first_index` + n starts at the cell `first_index` + n * kCellCount.
+template <uint32_t kCellCount>
+[[gnu::flatten]] void AddRecordHashes(const ParameterReader reader, ParameterIndex first_index,
+                                      std::span<const CellDifference> records,
+                                      std::span<uint64_t> range_hashes) {
+  const auto get_first_cell = [first_index](const CellDifference& record) {
+    return first_index + (record.index - first_index) * kCellCount;
+  };
+  for (auto next = records.begin(); next != records.end();) {
+    const size_t range_index = get_first_cell(*next) / kCellsPerRange;
+    uint64_t sum = 0;
+    for (; next != records.end() && get_first_cell(*next) / kCellsPerRange == range_index; ++next) {
+      uint64_t hash = next->index;
+#pragma GCC unroll 3
+      for (uint32_t offset = 0; offset < kCellCount; ++offset) {
+        const auto [key, value] = reader.ReadCell(get_first_cell(*next) + offset);
+        hash = hash * kGoldenRatio64 + (uint64_t{key} << 32 | std::bit_cast<uint32_t>(value));
+      }
+      sum += MixBits(hash);
+    }
+    std::atomic_ref(range_hashes[range_index]).fetch_add(sum, std::memory_order_relaxed);
+  }
+}
+
 }  // namespace
 
 std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads) {
@@ -35,18 +59,12 @@ std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPoo
   return digests;
 }
 
-void AddOverwrittenHashes(const ParameterReader& reader,
-                          std::span<const CellDifference> differences,
+void AddOverwrittenHashes(const ParameterReader& reader, std::span<const CellDifference> records,
                           std::span<uint64_t> range_hashes) {
-  for (auto next = differences.begin(); next != differences.end();) {
-    const size_t range_index = next->index / kCellsPerRange;
-    uint64_t sum = 0;
-    for (; next != differences.end() && next->index / kCellsPerRange == range_index; ++next) {
-      sum += MixBits(std::bit_cast<uint64_t>(reader.ReadCell(next->index)) +
-                     next->index * kGoldenRatio64);
-    }
-    std::atomic_ref(range_hashes[range_index]).fetch_add(sum, std::memory_order_relaxed);
-  }
+  const size_t connection_count = reader.store().CountConnections(records);
+  AddRecordHashes<1>(reader, 0, records.first(connection_count), range_hashes);
+  AddRecordHashes<kNeuronFieldCount>(reader, reader.store().connection_count,
+                                     records.subspan(connection_count), range_hashes);
 }
 
 RangeHasher::RangeHasher(const CellStore& store, size_t range_index,

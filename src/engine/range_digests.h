@@ -23,11 +23,10 @@ inline model::Digest SumDigests(std::span<const model::Digest> digests) {
   return std::reduce(digests.begin(), digests.end());
 }
 
-// Adds a hash of each cell that `differences` name to its range's element of `range_hashes`. A
-// difference gives the intended value only on a replica whose sums equal those of its author. Calls
-// with the same `range_hashes` may run concurrently.
-void AddOverwrittenHashes(const ParameterReader& reader,
-                          std::span<const CellDifference> differences,
+// Adds a hash of the cells of each record to the element of `range_hashes` for the first one's
+// range. A difference gives the intended value only on a replica whose sums equal those of its
+// author. Calls with the same `range_hashes` may run concurrently.
+void AddOverwrittenHashes(const ParameterReader& reader, std::span<const CellDifference> records,
                           std::span<uint64_t> range_hashes);
 
 // Computes one range's share of the digest in slices. Any key or value may be corrupt. Not

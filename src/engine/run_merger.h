@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <span>
 #include <vector>
 
@@ -25,17 +25,14 @@ class RunMerger {
       count += runs_.emplace_back(input.begin(), end).size();
       input = {end, input.end()};
     }
-    for (size_t level = 0; runs_.size() > 1; ++level) {
-      buffers_[level % 2].resize(count);
-      Record* output = buffers_[level % 2].data();
-      runs_.resize(runs_.size() + runs_.size() % 2);
-      for (size_t pair = 0; pair < runs_.size() / 2; ++pair) {
-        runs_[pair] = MergeRuns(runs_[2 * pair], runs_[2 * pair + 1], output);
-        output += runs_[pair].size();
-      }
-      runs_.resize(runs_.size() / 2);
+    // Each run is merged at most this many times, and each result has a part of buffer_ to itself.
+    buffer_.clear();
+    buffer_.resize(runs_.empty() ? 0 : count * std::bit_width(runs_.size() - 1));
+    Record* output = buffer_.data();
+    for (size_t next = 0; next + 1 < runs_.size(); next += 2) {
+      output += runs_.emplace_back(MergeRuns(runs_[next], runs_[next + 1], output)).size();
     }
-    return runs_.empty() ? std::span<Record>() : runs_.front();
+    return runs_.empty() ? std::span<Record>() : runs_.back();
   }
 
  private:
@@ -51,14 +48,14 @@ class RunMerger {
     Record* output_end = output + result.size();
     while (const ptrdiff_t count = std::min(left_end - left, right_end - right) / 2) {
       for (const Record* const stop = output + count; output != stop;) {
-        const size_t takes_right = right->index < left->index ? 1 : 0;
-        *output++ = *std::array{left, right}[takes_right];
-        right += takes_right;
-        left += 1 - takes_right;
-        const size_t takes_left = right_end[-1].index < left_end[-1].index ? 1 : 0;
-        *--output_end = std::array{right_end, left_end}[takes_left][-1];
-        left_end -= takes_left;
-        right_end -= 1 - takes_left;
+        const bool takes_right = right->index < left->index;
+        *output++ = *SelectValue(takes_right, right, left);
+        right += static_cast<size_t>(takes_right);
+        left += static_cast<size_t>(!takes_right);
+        const bool takes_left = right_end[-1].index < left_end[-1].index;
+        *--output_end = SelectValue(takes_left, left_end, right_end)[-1];
+        left_end -= static_cast<size_t>(takes_left);
+        right_end -= static_cast<size_t>(!takes_left);
       }
     }
     std::ranges::merge(left, left_end, right, right_end, output, {}, &Record::index,
@@ -67,7 +64,7 @@ class RunMerger {
   }
 
   std::vector<std::span<Record>> runs_;
-  std::array<ScratchArray<Record>, 2> buffers_;
+  ScratchArray<Record> buffer_;
 };
 
 }  // namespace neurocut::engine

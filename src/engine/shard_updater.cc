@@ -12,13 +12,6 @@ namespace {
 // The loops below are software pipelines, so that the arithmetic overlaps the cache misses.
 constexpr size_t kStageDistance = 16;
 
-[[gnu::always_inline]] inline void AppendDifference(Appender<CellDifference>& differences,
-                                                    ParameterIndex index, float old_value,
-                                                    float new_value) {
-  const uint32_t difference = CellDifference::Compute(index, old_value, new_value).difference;
-  differences.AppendIf(difference != 0, index, difference);
-}
-
 [[gnu::noinline]] Status MakeInvalidIndexError(ParameterIndex index) {
   return MakeError(StatusCode::kDataLoss, "parameter index {} cannot have a gradient", index);
 }
@@ -33,8 +26,13 @@ void ShardUpdater::AddGradients(std::string encoded_shard) {
 StatusOr<bool> ShardUpdater::ComputeSlice(ThreadPool& threads) {
   if (ranges_.empty()) {
     ASSIGN_OR_RETURN(lists_, ParsedLists::Parse(encoded_shards_));
-    const std::vector bounds = lists_.SplitIndices(ChooseRangeCount(lists_.record_count, threads));
-    overwritten_hashes_.resize(partition_->store().range_count());
+    const CellStore& store = partition_->store();
+    std::vector bounds = lists_.SplitIndices(ChooseRangeCount(lists_.record_count, threads));
+    // A neuron has one record, so its gradients must be in one range.
+    for (ParameterIndex& bound : bounds) {
+      if (!store.IsConnection(bound) && bound < store.cell_count()) bound -= store.GetField(bound);
+    }
+    overwritten_hashes_.resize(store.range_count());
     for (size_t range = 0; range + 1 < bounds.size(); ++range) {
       ranges_.push_back({partition_,
                          {lists_, bounds[range], bounds[range + 1]},
@@ -71,10 +69,11 @@ Status ShardUpdater::Range::ComputeSlice() {
     count += gradients.size();
     const std::span<const Gradient> sums = SumByIndex(gradients);
     const size_t connection_count = reader.store().CountConnections(sums);
+    const size_t hashed_count = differences.size();
     UpdateConnections(reader, sums.first(connection_count));
     RETURN_IF_ERROR(UpdateNeurons(reader, sums.subspan(connection_count)));
+    AddOverwrittenHashes(reader, std::span(differences).subspan(hashed_count), overwritten_hashes);
   }
-  AddOverwrittenHashes(reader, differences, overwritten_hashes);
   AppendRecords<CellDifference>(delta, differences);
   differences.clear();
   return OkStatus();
@@ -103,56 +102,80 @@ Status ShardUpdater::Range::ComputeSlice() {
     const model::NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
     digest_changes[index / kCellsPerRange] += model::HashConnection(source, target_id, new_weight) -
                                               model::HashConnection(source, target_id, weight);
-    AppendDifference(appender, index, weight, new_weight);
+    const uint32_t difference = SubtractBits(new_weight, weight);
+    appender.AppendIf(difference != 0, index, difference);
   }
 }
 
-[[gnu::flatten]] Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
-                                                           std::span<const Gradient> gradients) {
-  if (gradients.empty()) return OkStatus();
+Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
+                                          std::span<const Gradient> gradients) {
   const CellStore& store = reader.store();
-  const ParameterIndex last_index = gradients.back().index;
-  if (last_index >= store.cells.size()) return MakeInvalidIndexError(last_index);
-  const Cell* const cells = store.cells.data();
-  Appender appender(differences, 2 * gradients.size() + 1);
-  const auto set_cell = [&](NeuronField field, ParameterIndex index, Cell cell, float value) {
-    AppendDifference(appender, index, cell.value, value);
-    digest_changes[index / kCellsPerRange] +=
-        HashNeuronCell(field, {cell.key, value}) - HashNeuronCell(field, cell);
-  };
-  uint32_t layer_index = store.FindLayer(store.GetNeuron(gradients.front().index));
-  for (size_t position = 0; position < gradients.size() + kStageDistance; ++position) {
-    if (position < gradients.size()) {
-      PrefetchLine(cells + gradients[position].index);
-      PrefetchLine(cells + gradients[position].index + 1);
-    }
-    if (position < kStageDistance) continue;
-    const auto [index, source, sum] = gradients[position - kStageDistance];
-    while (store.GetNeuron(index) >= store.layer_offsets[layer_index + 1]) ++layer_index;
-    const model::LayerSettings& layer = partition->settings().layers[layer_index];
-    const Cell cell = reader.ReadCell(index);
+  const ParameterIndex first_hidden_cell = store.GetNeuronCell(store.layer_offsets[1]);
+  size_t count = neuron_sums.size();
+  neuron_sums.resize(count + gradients.size());
+  std::ranges::fill(std::span(neuron_sums).subspan(count), NeuronSums{});
+  LocalIndex last_neuron = count == 0 ? kNoParameterIndex : neuron_sums[0].neuron;
+  for (const auto& [index, source, sum] : gradients) {
     const NeuronField field = store.GetField(index);
-    if (field == kOutputWeightField) {
-      const Cell square_sum = reader.ReadCell(index + 1);
-      const model::AdagradParameter updated =
-          model::ApplyAdagrad({cell.value, square_sum.value}, sum, layer.output_rate);
-      set_cell(kOutputWeightField, index, cell, updated.value);
-      set_cell(kSquareSumField, index + 1, square_sum, updated.square_sum);
-      // The new weight depends on the square sum, so the overwritten hashes must cover that.
-      appender.AppendIf(
-          CellDifference::Compute(index + 1, square_sum.value, updated.square_sum).difference ==
-                  0 &&
-              updated.value != cell.value,
-          index + 1, 0U);
-    } else if (field == kBiasField && layer_index > 0) {
-      set_cell(kBiasField, index, cell,
-               model::ApplyClippedSgd(cell.value, sum, layer.bias_rate, layer.clip,
-                                      layer.is_regulated() ? 0 : model::kMaxParameter));
-    } else {
+    if (index >= store.cell_count() ||
+        (index < first_hidden_cell ? field != kOutputWeightField : field == kSquareSumField)) {
       return MakeInvalidIndexError(index);
     }
+    const LocalIndex neuron = store.GetNeuron(index);
+    count += neuron != std::exchange(last_neuron, neuron) ? 1 : 0;
+    neuron_sums[count - 1].neuron = neuron;
+    neuron_sums[count - 1].sums[field] = sum;
   }
+  if (count == 0) return OkStatus();
+  // The last neuron's second sum may come with the next call.
+  const size_t pending_count = is_complete() ? 0 : 1;
+  ApplyNeuronSums(reader, std::span(neuron_sums).first(count - pending_count));
+  neuron_sums[0] = neuron_sums[count - 1];
+  neuron_sums.resize(pending_count);
   return OkStatus();
+}
+
+[[gnu::flatten]] void ShardUpdater::Range::ApplyNeuronSums(const ParameterReader reader,
+                                                           std::span<const NeuronSums> neurons) {
+  if (neurons.empty()) return;
+  const CellStore& store = reader.store();
+  Appender appender(differences, neurons.size());
+  uint32_t layer_index = store.FindLayer(neurons.front().neuron);
+  for (size_t position = 0; position < neurons.size() + kStageDistance; ++position) {
+    if (position < neurons.size()) {
+      const Cell* const fields = &store.cells[store.GetNeuronCell(neurons[position].neuron)];
+      PrefetchLine(fields);
+      PrefetchLine(fields + kSquareSumField);
+    }
+    if (position < kStageDistance) continue;
+    const auto& [neuron, sums] = neurons[position - kStageDistance];
+    while (neuron >= store.layer_offsets[layer_index + 1]) ++layer_index;
+    const model::LayerSettings& layer = partition->settings().layers[layer_index];
+    const ParameterIndex index = store.GetNeuronCell(neuron);
+    const Cell bias = reader.ReadCell(index + kBiasField);
+    const Cell weight = reader.ReadCell(index + kOutputWeightField);
+    const Cell square_sum = reader.ReadCell(index + kSquareSumField);
+    const model::AdagradParameter output = {weight.value, square_sum.value};
+    const float new_bias =
+        model::ApplyClippedSgd(bias.value, sums[kBiasField], layer.bias_rate, layer.clip,
+                               layer.is_regulated() ? 0 : model::kMaxParameter);
+    const model::AdagradParameter new_output =
+        model::ApplyAdagrad(output, sums[kOutputWeightField], layer.output_rate);
+    uint32_t changed_bits = 0;
+    const auto record_value = [&](NeuronField field, Cell cell, float value) {
+      changed_bits |= SubtractBits(value, cell.value);
+      digest_changes[(index + field) / kCellsPerRange] +=
+          HashNeuronCell(field, {cell.key, value}) - HashNeuronCell(field, cell);
+    };
+    if (layer_index > 0) record_value(kBiasField, bias, new_bias);
+    record_value(kOutputWeightField, weight, new_output.value);
+    record_value(kSquareSumField, square_sum, new_output.square_sum);
+    appender.AppendIf(changed_bits != 0, store.connection_count + neuron,
+                      SubtractBits(new_bias, bias.value),
+                      SubtractBits(new_output.value, weight.value),
+                      SubtractBits(new_output.square_sum,
+                                   PredictSquareSum(output, new_output.value, layer.output_rate)));
+  }
 }
 
 }  // namespace neurocut::engine

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,8 +25,7 @@ class ShardUpdater {
   // results are complete. Fails on malformed gradients.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
 
-  // Omits the parameters whose value stays the same, except a changed weight's square sum. Call it
-  // once.
+  // Omits the connections and neurons that stay the same. Call it once.
   std::string TakeDelta();
   // What the changes add to the digest.
   model::Digest digest_change() const;
@@ -35,6 +35,11 @@ class ShardUpdater {
   const std::vector<uint64_t>& overwritten_hashes() const { return overwritten_hashes_; }
 
  private:
+  struct NeuronSums {
+    LocalIndex neuron;
+    std::array<model::Fixed, kSquareSumField> sums;  // By NeuronField.
+  };
+
   // Updates one range of indices.
   struct alignas(kCacheLineBytes) Range {
     bool is_complete() const { return merger.is_complete(); }
@@ -42,12 +47,14 @@ class ShardUpdater {
     // These two take sums by ascending index, append to `differences` and add to `digest_changes`.
     void UpdateConnections(ParameterReader reader, std::span<const Gradient> gradients);
     Status UpdateNeurons(ParameterReader reader, std::span<const Gradient> gradients);
+    void ApplyNeuronSums(ParameterReader reader, std::span<const NeuronSums> neurons);
 
     const Partition* partition;
     ListMerger<Gradient> merger;
     std::span<uint64_t> overwritten_hashes;
     std::vector<model::Digest> digest_changes;  // By index / kCellsPerRange.
     ScratchArray<CellDifference> differences;   // Those that are not yet in `delta`.
+    ScratchArray<NeuronSums> neuron_sums;       // At most one between calls of UpdateNeurons.
     std::string delta;
   };
 

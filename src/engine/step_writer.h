@@ -17,9 +17,11 @@ namespace neurocut::engine {
 class StepWriter {
  public:
   // The arguments must outlive this object. `overwritten_hashes` is for AddOverwrittenHashes.
-  StepWriter(ChangeSet& step, CellStore& store, OldLines& old_lines, DirtyCells& dirty_cells,
-             BiasBounds& bias_bounds, std::span<uint64_t> overwritten_hashes)
-      : step_(step),
+  StepWriter(const model::ModelSettings& settings, ChangeSet& step, CellStore& store,
+             OldLines& old_lines, DirtyCells& dirty_cells, BiasBounds& bias_bounds,
+             std::span<uint64_t> overwritten_hashes)
+      : settings_(settings),
+        step_(step),
         store_(store),
         old_lines_(old_lines),
         dirty_cells_(dirty_cells),
@@ -31,24 +33,26 @@ class StepWriter {
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
   // A value out of range fails only the last slice, so that the hashes can show its cause.
   bool has_written_all() const {
-    return is_merged_ && step_.old_values().size() == merger_->difference_count();
+    return is_merged_ && written_record_count_ == merger_->difference_count();
   }
 
  private:
   // The work of one task. No two chunks of a slice share a block of DirtyCells.
   struct Chunk {
-    std::span<const CellDifference> differences;
-    size_t position;                // In the step's old values.
-    ParameterIndex previous_index;  // Of the change before `position`.
+    std::span<const CellDifference> records;
+    std::span<Change> old_values;   // In step_: one for each cell of the records.
+    ParameterIndex previous_index;  // Of the old value before those.
     size_t line_begin;              // Positions in old_lines_.
     size_t line_end;
-    Change* new_values;
-    bool is_valid = false;
+    std::span<Change> new_values;  // In new_values_: one for each cell that changed.
+    bool is_valid = true;
   };
 
-  std::vector<Chunk> PlanChunks(std::span<const CellDifference> differences);
-  Status WriteDifferences(std::span<const CellDifference> differences, ThreadPool& threads);
+  std::vector<Chunk> PlanChunks(std::span<const CellDifference> records);
+  Status WriteRecords(std::span<const CellDifference> records, ThreadPool& threads);
+  void WriteChunk(Chunk& chunk) const;
 
+  const model::ModelSettings& settings_;
   ChangeSet& step_;
   CellStore& store_;
   OldLines& old_lines_;
@@ -57,6 +61,7 @@ class StepWriter {
   std::span<uint64_t> overwritten_hashes_;
   std::optional<DeltaMerger> merger_;
   bool is_merged_ = false;
+  size_t written_record_count_ = 0;
   Status value_status_;              // The first value that was out of range.
   ParameterIndex last_index_ = 0;    // Of the last planned chunk.
   ScratchArray<Change> new_values_;  // Of one slice.

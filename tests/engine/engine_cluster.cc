@@ -1,23 +1,59 @@
 #include "tests/engine/engine_cluster.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 namespace neurocut::engine {
+namespace {
+
+CellDifference MakeNeuronRecord(const Partition& partition, LocalIndex neuron,
+                                std::span<const Change> changes) {
+  const CellStore& store = partition.store();
+  std::array<Cell, kNeuronFieldCount> old_cells{};
+  partition.OpenVersion(partition.newest_version())
+      .ReadCells(store.GetNeuronCell(neuron), old_cells);
+  std::array new_cells = old_cells;
+  for (const auto [index, value] : changes) new_cells[store.GetField(index)].value = value;
+  old_cells[kSquareSumField].value =
+      PredictSquareSum({old_cells[kOutputWeightField].value, old_cells[kSquareSumField].value},
+                       new_cells[kOutputWeightField].value,
+                       partition.settings().layers[store.FindLayer(neuron)].output_rate);
+  CellDifference record = {store.connection_count + neuron};
+  for (size_t field = 0; field < kNeuronFieldCount; ++field) {
+    record.differences[field] = SubtractBits(new_cells[field].value, old_cells[field].value);
+  }
+  return record;
+}
+
+}  // namespace
 
 std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<const Change> changes,
                                       size_t shard_count) {
   const ParameterReader reader = partition.OpenVersion(partition.newest_version());
+  const CellStore& store = reader.store();
+  std::vector<CellDifference> records;
+  std::map<LocalIndex, std::vector<Change>> neuron_changes;
+  for (const auto [index, value] : changes) {
+    if (store.IsConnection(index)) {
+      records.push_back({index, SubtractBits(value, reader.ReadValue(index))});
+    } else if (index < store.cell_count()) {
+      neuron_changes[store.GetNeuron(index)].push_back({index, value});
+    } else {
+      records.push_back({store.connection_count + store.GetNeuron(index)});
+    }
+  }
+  for (const auto& [neuron, field_changes] : neuron_changes) {
+    records.push_back(MakeNeuronRecord(partition, neuron, field_changes));
+  }
+  std::ranges::sort(records, {}, &CellDifference::index);
+  std::vector<std::vector<CellDifference>> shards(shard_count);
+  for (size_t position = 0; position < records.size(); ++position) {
+    shards[MixBits(position) % shard_count].push_back(records[position]);
+  }
   std::vector<std::string> deltas(shard_count);
   for (size_t shard = 0; shard < shard_count; ++shard) {
-    std::vector<CellDifference> differences;
-    for (size_t position = shard; position < changes.size(); position += shard_count) {
-      const auto [index, value] = changes[position];
-      const float old_value = index < reader.store().cells.size() ? reader.ReadValue(index) : 0;
-      differences.push_back(CellDifference::Compute(index, old_value, value));
-    }
-    std::ranges::sort(differences, {}, &CellDifference::index);
-    AppendRecords<CellDifference>(deltas[shard], differences);
+    AppendRecords<CellDifference>(deltas[shard], shards[shard]);
   }
   return deltas;
 }

@@ -263,7 +263,7 @@ TEST(PassTest, TrainsWithTheHighestNeuronIds) {
   EXPECT_EQ(cluster.ApplyStep({&batch, 1}).batches[0][0].logit, 1 + 0.5 + 0.25);
   // Both weights and both biases fell by the clip.
   EXPECT_EQ(cluster.ScoreRows(batch.rows)[0].logit, 1 + 0.25);
-  EXPECT_EQ(cluster.GetPartition(0, 0).GetLastChangeCount(), 4 + 3);
+  EXPECT_EQ(cluster.GetPartition(0, 0).GetLastChangeCount(), 2 + 3 * kNeuronFieldCount);
 }
 
 TEST(PassTest, RefusesAPartitionWithTooManyParameters) {
