@@ -39,9 +39,11 @@ Status CopyConnections(const model::SourceRows& rows, ParameterIndex first_cell,
   return OkStatus();
 }
 
-// Reads ranges of sources in parallel, a few at a time, so that temporary memory stays small.
+// Reads ranges of sources in parallel, a few at a time, so that temporary memory stays small. The
+// slice has about 1 / `min_slice_count` of a source's connections at most.
 Status LoadConnections(const model::Network& network, const model::NetworkSlice& slice,
-                       uint32_t partition_count, ThreadPool& threads, CellStore& store) {
+                       uint32_t partition_count, size_t min_slice_count, ThreadPool& threads,
+                       CellStore& store) {
   constexpr double kConnectionsPerTask = 1 << 16;
   constexpr size_t kTasksPerThread = 8;
   struct Task {
@@ -53,7 +55,7 @@ Status LoadConnections(const model::Network& network, const model::NetworkSlice&
   const uint64_t neuron_count = network.settings().neuron_count();
   const uint64_t source_end = network.settings().layers.back().begin;
   const auto sources_per_task = static_cast<uint64_t>(
-      std::clamp(kConnectionsPerTask * source_end * partition_count /
+      std::clamp(kConnectionsPerTask * source_end * min_slice_count /
                      static_cast<double>(network.EstimateConnectionCount() + 1),
                  1.0, 0x1p20));
   const uint64_t neuron_cell_count = slice.GetNeuronIds().size() * kNeuronFieldCount;
@@ -183,7 +185,12 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
   for (const model::LayerSettings& layer : network.settings().layers) {
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
   }
-  RETURN_IF_ERROR(LoadConnections(network, *slice, partition_count, threads, store));
+  size_t min_slice_count = partition_count;
+  for (const uint32_t layer : assignment.ListLayers(partition)) {
+    min_slice_count = std::min(min_slice_count, assignment.layer_partitions[layer].size());
+  }
+  RETURN_IF_ERROR(
+      LoadConnections(network, *slice, partition_count, min_slice_count, threads, store));
   LoadNeurons(*slice, threads, store);
   if (AreDestinationsUseful(*slice, partition_count, store)) {
     LoadDestinations(network.settings(), *slice, threads, store);

@@ -40,7 +40,7 @@ ModelProfile ProfileNetwork(const model::Network& network, std::filesystem::path
       std::clamp(connection_count / kConnectionsPerSample, kMinSampleCount, kMaxSampleCount);
   // One random source stands for each range between two of these.
   std::vector<model::NeuronId> boundaries =
-      network.SplitSources(connection_count / sample_count + 1);
+      network.SplitSources((connection_count + settings.neuron_count()) / sample_count + 1);
 
   ModelProfile profile{.path = std::move(path)};
   const StageGraph stages(settings, MakeUniformAssignment(network, 2));

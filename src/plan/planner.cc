@@ -73,6 +73,7 @@ StatusOr<Placement> PlanPartitions(const ModelProfile& model, uint32_t partition
   if (const std::filesystem::path path = GetAssignmentPath(model.path, partition_count);
       !model.path.empty() && PathExists(path)) {
     std::vector<model::LayerSettings> layers;
+    layers.reserve(model.layers.size());
     for (model::NeuronId end = 0; const LayerProfile& layer : model.layers) {
       layers.push_back(
           {.begin = end, .end = end += static_cast<uint32_t>(layer.size.neuron_count)});

@@ -77,6 +77,14 @@ TEST(PlannerTest, ADenseLayerJoinsTheFirstStage) {
   EXPECT_EQ(StageGraph(network->settings(), assignment).request_count(), 40);
 }
 
+TEST(PlannerTest, SlicesAHugeModelWithoutConnections) {
+  const auto network =
+      model::ParseGeneratedNetwork(
+          "network = {neurons = 4_000_000_000, layer_shares = [1], dense_neurons = 0}")
+          .value();
+  EXPECT_THAT(ListSliceCounts(AssignLayers(ProfileNetwork(*network), 5)), ElementsAre(5));
+}
+
 TEST(PlannerTest, ADeepNetworkGetsRunsOfWholeLayers) {
   const model::LayerAssignment assignment = AssignLayers(MakeChain(std::vector(120, 1e6)), 4);
   EXPECT_THAT(ListSliceCounts(assignment), Each(1));
