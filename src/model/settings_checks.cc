@@ -37,6 +37,7 @@ Status ValidateLayer(const LayerSettings& layer, NeuronId expected_begin) {
       CheckRange("threshold", layer.initial_threshold, 0, is_input ? 0 : kMaxParameter));
   RETURN_IF_ERROR(
       CheckRange("target_active", layer.target_active, 0, is_input ? 0 : kMaxHiddenMass));
+  RETURN_IF_ERROR(CheckRange("max_active", layer.max_active, 0, is_input ? 0 : kMaxNeuronCount));
   RETURN_IF_ERROR(CheckRange("connection_rate", layer.connection_rate, 0, kMaxRate));
   RETURN_IF_ERROR(CheckRange("bias_rate", layer.bias_rate, 0, kMaxRate));
   RETURN_IF_ERROR(CheckRange("clip", layer.clip, 0, kMaxParameter));
@@ -102,6 +103,10 @@ uint64_t HashSettings(const ModelSettings& settings) {
   if (settings.has_weighted_regulation) {
     bytes += "weighted_regulation";
     AppendValue(bytes, settings.inputs_per_row);
+  }
+  if (std::ranges::any_of(settings.layers, &LayerSettings::max_active)) {
+    bytes += "max_active";
+    for (const LayerSettings& layer : settings.layers) AppendValue(bytes, layer.max_active);
   }
   return HashBytes(bytes);
 }

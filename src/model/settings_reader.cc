@@ -50,6 +50,14 @@ void ReadLayerValues(TomlReader& reader, const std::string& path, double maximum
   }
 }
 
+void ReadMaxActive(TomlReader& reader, std::span<LayerSettings> layers) {
+  const auto values =
+      reader.ReadRepeatedNumber("training.hidden.max_active", layers.size(), 0, kMaxNeuronCount);
+  for (size_t index = 0; values && index < layers.size(); ++index) {
+    layers[index].max_active = static_cast<uint32_t>(std::ceil((*values)[index]));
+  }
+}
+
 void ReadRates(TomlReader& reader, const std::string& table, const LearningRates& defaults,
                std::span<LayerSettings> layers) {
   ReadLayerValues(reader, table + ".connection_rate", kMaxRate, defaults.connection_rate,
@@ -97,6 +105,7 @@ uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSetti
   ReadRates(reader, "training.hidden", kDefaultHiddenRates, hidden_layers);
   ReadLayerValues(reader, "training.hidden.target_active", kMaxHiddenMass, std::nullopt,
                   &LayerSettings::target_active, hidden_layers);
+  ReadMaxActive(reader, hidden_layers);
   ReadRates(reader, "training.dense", GetDefaultDenseRates(inputs_per_row),
             layers.last(dense_count));
   return inputs_per_row;

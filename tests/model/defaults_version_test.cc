@@ -12,6 +12,12 @@ uint32_t ParseVersion(std::string_view text, uint32_t implied_version) {
   return ParseGeneratedNetwork(text, implied_version).value()->settings().defaults_version;
 }
 
+std::vector<uint32_t> ListMaxActive(const ModelSettings& settings) {
+  std::vector<uint32_t> limits(settings.layers.size());
+  std::ranges::transform(settings.layers, limits.begin(), &LayerSettings::max_active);
+  return limits;
+}
+
 TEST(DefaultsVersionTest, PinnedVersionOverridesTheImpliedVersion) {
   for (const char* text : {"[network]\nneurons = 1000", "\xEF\xBB\xBFnetwork.neurons = 1000\r\n"}) {
     EXPECT_EQ(ParseVersion(text, 1), 1);
@@ -43,6 +49,21 @@ TEST(DefaultsVersionTest, NetworkDirectoryImpliesTheFirstVersionAndStoresItsOwn)
   EXPECT_EQ(model.settings.defaults_version, kFirstDefaultsVersion);
   model.settings.defaults_version = 2;
   EXPECT_EQ(ParseModelFile(FormatModelFile(model))->settings.defaults_version, 2);
+}
+
+TEST(DefaultsVersionTest, MaxActiveIsStoredAndChangesTheFingerprintOnlyIfItIsSet) {
+  const auto parse = [](const std::string& text) {
+    return ParseGeneratedNetwork("network.neurons = 1000\n" + text, 1).value();
+  };
+  EXPECT_EQ(parse("training.hidden.max_active = 0")->GetFingerprint(), parse("")->GetFingerprint());
+  const auto network = parse("training.hidden.max_active = [7, 0, 3]");
+  EXPECT_NE(network->GetFingerprint(), parse("")->GetFingerprint());
+  EXPECT_THAT(ListMaxActive(ParseModelFile(FormatModelFile({network->settings()}))->settings),
+              testing::ElementsAre(0, 7, 0, 3, 0));
+  EXPECT_THAT(
+      GetMessage(ParseGeneratedNetwork("network.neurons = 1000\ntraining.hidden.max_active = -1")
+                     .status()),
+      testing::HasSubstr("training.hidden.max_active"));
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ namespace {
 
 TEST(ReferenceAccuracyTest, ScoresMatchFloat64OnRandomNetworksAtEveryVersion) {
   ThreadPool thread_pool(1);
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    const auto network = MakeRandomNetwork(seed);
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const auto network = MakeRandomNetwork(seed, {.has_max_active = seed >= 200});
     Reference reference(*network, thread_pool);
     Random random(seed);
     for (int step = 0; step < 8; ++step) {
@@ -50,9 +50,10 @@ TEST(ReferenceAccuracyTest, UpdatesMatchFiniteDifferencesOfTheLoss) {
   constexpr double kTolerance = 2e-6;
   ThreadPool thread_pool(2);
   int unclipped_weight_count = 0;
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);
-    ExplicitNetworkData data = MakeRandomNetworkData(seed, {.max_layer_size = 10});
+    ExplicitNetworkData data =
+        MakeRandomNetworkData(seed, {.max_layer_size = 10, .has_max_active = seed >= 100});
     // A neuron with no input and a bias equal to its threshold has no derivative.
     for (size_t index = 1; index < data.settings.layers.size(); ++index) {
       data.settings.layers[index].initial_threshold += 0.01F;

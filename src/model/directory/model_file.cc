@@ -139,16 +139,21 @@ std::string FormatTraining(const ModelSettings& settings) {
   const std::span hidden_layers = std::span(settings.layers).subspan(1);
   if (hidden_layers.empty()) return text;
   text += "\n[training.hidden]\n";
+  const auto append_key = [&](std::string_view key, auto format_value) {
+    std::vector<std::string> values;
+    for (const LayerSettings& layer : hidden_layers) values.push_back(format_value(layer));
+    const bool is_uniform = std::ranges::count(values, values.front()) == std::ssize(values);
+    text += fmt::format("{} = {}\n", key, is_uniform ? values.front() : FormatArray(values));
+  };
   for (const auto& [key, member] :
        {std::pair("connection_rate", &LayerSettings::connection_rate),
         std::pair("bias_rate", &LayerSettings::bias_rate), std::pair("clip", &LayerSettings::clip),
         std::pair("output_rate", &LayerSettings::output_rate),
         std::pair("target_active", &LayerSettings::target_active)}) {
-    std::vector<std::string> values;
-    for (const LayerSettings& layer : hidden_layers) values.push_back(FormatFloat(layer.*member));
-    const bool is_uniform = std::ranges::count(values, values.front()) == std::ssize(values);
-    text += fmt::format("{} = {}\n", key, is_uniform ? values.front() : FormatArray(values));
+    append_key(key, [&](const LayerSettings& layer) { return FormatFloat(layer.*member); });
   }
+  append_key("max_active",
+             [](const LayerSettings& layer) { return std::to_string(layer.max_active); });
   return text;
 }
 
