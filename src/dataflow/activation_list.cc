@@ -13,6 +13,8 @@ namespace {
 
 using engine::ScratchArray;
 
+using CodeBuffer = std::array<uint64_t, kMaxListSize>;
+
 // hwy::Sorter makes a system call, which fewer keys do not repay.
 constexpr size_t kMinVectorSortSize = 64;
 
@@ -22,6 +24,7 @@ bool DecodeNeurons(std::span<const uint64_t> gaps, const model::LayerSettings& l
                    model::NeuronId* neurons) {
   uint64_t neuron = layer.begin;
   uint64_t gap_bits = 0;
+#pragma GCC unroll 4
   for (const uint64_t gap : gaps) {
     gap_bits |= gap;
     neuron += gap;
@@ -30,28 +33,36 @@ bool DecodeNeurons(std::span<const uint64_t> gaps, const model::LayerSettings& l
   return gap_bits <= UINT32_MAX && neuron < layer.end;
 }
 
-bool DecodeValues(std::span<const uint64_t> codes, uint32_t highest_bits, bool is_signed,
-                  float max_magnitude, uint32_t* value_bits) {
+// The range checks below collect the sign bits of differences, which the compiler vectorizes.
+
+bool ReadValues(ByteReader& reader, uint32_t highest_bits, bool is_signed, float max_magnitude,
+                std::span<uint64_t> codes, std::span<uint32_t> value_bits) {
   const uint32_t magnitude_mask = is_signed ? INT32_MAX : UINT32_MAX;
-  uint32_t max_rank = 0;  // A magnitude of 0 wraps around to the highest rank.
-  for (const uint64_t code : codes) {
-    const uint32_t bits = highest_bits - code;
-    max_rank = std::max(max_rank, (bits & magnitude_mask) - 1);
-    *value_bits++ = bits;
+  const auto max_bits = std::bit_cast<uint32_t>(max_magnitude);
+  uint32_t sign_bits = 0;
+  const auto decode_value = [&](uint32_t code) {
+    const uint32_t magnitude = (highest_bits - code) & magnitude_mask;
+    sign_bits |= (magnitude - 1) | (max_bits - magnitude);
+    return highest_bits - code;
+  };
+  if (reader.ReadValue<uint8_t>() == 0) {
+    std::ranges::fill(value_bits, decode_value(0));
+  } else {
+    if (!ReadColumn(reader, codes)) return false;
+    std::ranges::transform(codes, value_bits.begin(), decode_value);
   }
-  return max_rank < std::bit_cast<uint32_t>(max_magnitude);
+  return sign_bits >> 31 == 0;
 }
 
 bool AreOccurrencesValid(std::span<const uint32_t> occurrences, size_t activation_count,
                          uint32_t row_count) {
-  uint32_t max_occurrence = 0;
+  uint32_t sign_bits = 0;
   uint32_t last_count = 0;
   for (const uint32_t occurrence : occurrences) {
-    max_occurrence = std::max(max_occurrence, occurrence);
+    sign_bits |= 2 * row_count - 1 - occurrence;
     last_count += occurrence & 1;
   }
-  return max_occurrence >> 1 < row_count && last_count == activation_count &&
-         (occurrences.back() & 1) != 0;
+  return sign_bits >> 31 == 0 && last_count == activation_count && (occurrences.back() & 1) != 0;
 }
 
 }  // namespace
@@ -101,14 +112,14 @@ ActivationList ActivationList::FromRecords(std::span<const ActivationRecord> rec
 
 void ActivationList::AppendTo(std::string& output, const model::LayerSettings& layer,
                               uint32_t row_count) const {
-  NEUROCUT_CHECK(neurons.size() > 0);
-  ScratchArray<uint64_t> codes(neurons.size());
+  NEUROCUT_CHECK(neurons.size() > 0 && neurons.size() <= kMaxListSize);
+  CodeBuffer buffer;
+  const std::span codes = std::span(buffer).first(neurons.size());
+  codes[0] = neurons[0] - layer.begin;
+  std::transform(neurons.begin() + 1, neurons.end(), neurons.begin(), codes.begin() + 1,
+                 std::minus());
   uint32_t highest_bits = 0;
-  model::NeuronId previous_neuron = layer.begin;
-  for (size_t index = 0; uint64_t& code : codes) {
-    code = neurons[index] - std::exchange(previous_neuron, neurons[index]);
-    highest_bits = std::max(highest_bits, value_bits[index++]);
-  }
+  for (const uint32_t bits : value_bits) highest_bits = std::max(highest_bits, bits);
   AppendVarint(output, neurons.size());
   AppendVarint(output, occurrences.size());
   AppendValue(output, highest_bits);
@@ -130,14 +141,14 @@ bool ActivationList::ReadFrom(ByteReader& reader, const model::ModelSettings& se
   neurons.resize(count);
   value_bits.resize(count);
   occurrences.resize(occurrence_count);
-  ScratchArray<uint64_t> codes(count);
+  CodeBuffer buffer;
+  const std::span codes = std::span(buffer).first(count);
   const bool is_input = layer_index == 0;
   return ReadColumn(reader, codes) &&
          DecodeNeurons(codes, settings.layers[layer_index], neurons.data()) &&
-         ReadOptionalColumn(reader, codes) &&
-         DecodeValues(codes, highest_bits, is_input,
-                      is_input ? static_cast<float>(model::kMaxInputMass) : settings.activation_cap,
-                      value_bits.data()) &&
+         ReadValues(reader, highest_bits, is_input,
+                    is_input ? static_cast<float>(model::kMaxInputMass) : settings.activation_cap,
+                    codes, value_bits) &&
          ReadBits(reader, occurrences, GetOccurrenceWidth(row_count)) &&
          AreOccurrencesValid(occurrences, count, row_count);
 }

@@ -25,6 +25,10 @@ constexpr int64_t kReturnedNeuronTime = 16;
 constexpr size_t kGatheredSourceCount = 8192;
 constexpr size_t kGradientGroupSize = 400;
 
+// Typical sizes, so that few arrays are copied as they grow.
+constexpr size_t kReservedItemsPerRow = 16;
+constexpr size_t kReservedBytesPerRecord = 16;
+
 uint64_t GetNeuronLimitKey(const ActiveNeuron& neuron) {
   return GetLimitKey(neuron.id, std::bit_cast<uint32_t>(neuron.activation));
 }
@@ -67,6 +71,13 @@ void RangeEvaluator::StartForwardLayer() {
   next_row_ = gathered_row_end_ = row_begin_;
   next_position_ = 0;
   layers_[finished_layer_count_].first_error_sum = neuron_count_;
+  engine::LayerOutput& output = layers_[finished_layer_count_].output;
+  const size_t row_count = row_end_ - row_begin_;
+  output.neurons.offsets.reserve(row_count + 1);
+  output.neurons.items.reserve(kReservedItemsPerRow * row_count);
+  if (stage_->header.is_training() && task_layers[finished_layer_count_] > 0) {
+    output.connections.reserve(kReservedItemsPerRow * row_count);
+  }
   local_source_layers_.clear();
   received_source_ids_ = {};
   for (const uint32_t source : stage_->GetSourceLayers(task_layers[finished_layer_count_])) {
@@ -159,7 +170,10 @@ int64_t RangeEvaluator::ComputeRows(int64_t time_budget, engine::LayerScratch& s
     }
   }
   const size_t row_count = row_begin_ + output.neurons.row_count() - next_row_;
-  const size_t source_count = input.source_offsets[row_count] - input.source_offsets[0];
+  // The input layer only compares the ids of its sources.
+  const size_t source_count = stage_->task.layers[finished_layer_count_] == 0
+                                  ? 0
+                                  : input.source_offsets[row_count] - input.source_offsets[0];
   work_ +=
       output.visit_count - previous_visit_count +
       kWorkPerActivation * (row_count + source_count + output.neurons.items.size() - first_neuron);
@@ -247,6 +261,7 @@ int64_t RangeEvaluator::ReturnList() {
       terms.Append(model::ComputeTerm(neuron->output_weight, neuron->activation));
     }
   }
+  returned_lists_.reserve(returned_lists_.size() + kReservedBytesPerRecord * records.size());
   returned.AppendTo(returned_lists_, stage_->graph, stage_->header.row_count);
   ++returned_list_count_;
   if (stage_->header.is_training()) {
