@@ -163,6 +163,9 @@ void Pass::State::FinishForwardHop() {
 }
 
 void Pass::State::MergeReplies() {
+  // The partitions that hold the inputs return them with their destinations.
+  if (stage_index == 0 && graph.GetRoute(0).is_returned())
+    tables[0] = LayerTable(graph, 0, row_count());
   for (size_t position = 0; const PartitionId partition : graph.GetPartitions(stage_index)) {
     for (const ReturnedList& list : *replies[position++]) {
       tables[list.layer_index].AddList(partition, list);

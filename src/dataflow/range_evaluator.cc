@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <functional>
 
 #include "engine/layer_gradients.h"
@@ -214,9 +215,12 @@ int64_t RangeEvaluator::ReturnList() {
   const uint32_t layer_index = stage_->task.layers[finished_layer_count_];
   const plan::LayerRoute& route = stage_->graph.GetRoute(layer_index);
   const engine::CellStore& store = stage_->partition.store();
-  const uint32_t word_count = store.destinations.size() == 0 ? 0 : CountDestinationWords(route);
-  const auto get_destinations = [&](const ActiveNeuron& neuron) -> const uint64_t& {
-    return store.destinations[neuron.index - store.layer_offsets[1]];
+  const std::span<const uint64_t> destinations =
+      layer_index == 0 ? store.input_destinations.span() : store.destinations.span();
+  const engine::LocalIndex first_index = layer_index == 0 ? 0 : store.layer_offsets[1];
+  const uint32_t word_count = destinations.empty() ? 0 : CountDestinationWords(route);
+  const auto get_destinations = [=](const ActiveNeuron& neuron) -> const uint64_t& {
+    return destinations[neuron.index - first_index];
   };
 
   uint32_t position = next_position_;
@@ -233,7 +237,7 @@ int64_t RangeEvaluator::ReturnList() {
            ++position) {
         const ActiveNeuron& neuron = neurons.items[position];
         if (word_count > 0) PrefetchLine(&get_destinations(neuron));
-        appender.AppendIf(!is_stopped && neuron.activation > 0, neuron.id,
+        appender.AppendIf(!is_stopped && std::islessgreater(neuron.activation, 0.0F), neuron.id,
                           std::bit_cast<uint32_t>(neuron.activation), row_begin_ + row, position);
       }
     }

@@ -4,8 +4,10 @@
 #include <cmath>
 #include <limits>
 #include <memory>
+#include <ranges>
 
 #include "base/bytes.h"
+#include "base/destination_bit.h"
 
 namespace neurocut::engine {
 namespace {
@@ -165,6 +167,25 @@ void LoadDestinations(const model::ModelSettings& settings, const model::Network
   }
 }
 
+// Whether a layer may read both inputs and hidden neurons, and so inputs after the first stage.
+bool HasLaterInputReader(const model::ModelSettings& settings) {
+  return std::ranges::any_of(settings.layers | std::views::drop(2),
+                             [](const model::LayerSettings& layer) {
+                               const auto& sources = layer.source_layers;
+                               return !sources || (sources->size() > 1 && sources->front() == 0);
+                             });
+}
+
+void LoadInputDestinations(const model::NetworkSlice& slice, ThreadPool& threads,
+                           CellStore& store) {
+  store.input_destinations.Grow(store.layer_offsets[1]);
+  VisitRanges(store.layer_offsets[1], threads, [&](size_t begin, size_t end) {
+    for (LocalIndex neuron = begin; neuron < end; ++neuron) {
+      store.input_destinations[neuron] = slice.GetDestinations(neuron);
+    }
+  });
+}
+
 }  // namespace
 
 StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId partition,
@@ -194,6 +215,9 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
   LoadNeurons(*slice, threads, store);
   if (AreDestinationsUseful(*slice, partition_count, store)) {
     LoadDestinations(network.settings(), *slice, threads, store);
+  }
+  if (partition_count >= kMinFilteredInputReaders && HasLaterInputReader(network.settings())) {
+    LoadInputDestinations(*slice, threads, store);
   }
   for (const std::string_view block : store.ListIndexBlocks()) {
     store.index_block_hashes.push_back(HashBytes(block));
@@ -228,13 +252,14 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
   add_array(inputs.bytes());
   add_array(ViewBytes(layer_offsets));
   add_array(ViewBytes(destinations.span()));
+  add_array(ViewBytes(input_destinations.span()));
   add_array(ViewBytes(range_source_words));
   return blocks;
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
   return cells.size_bytes() + sources.size_bytes() + inputs.size_bytes() +
-         destinations.size_bytes();
+         destinations.size_bytes() + input_destinations.size_bytes();
 }
 
 }  // namespace neurocut::engine

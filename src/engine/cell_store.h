@@ -120,6 +120,8 @@ struct CellStore {
   // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It
   // is empty if there are so few partitions that nearly every neuron reaches all of them.
   HugePageArray<uint64_t> destinations;
+  // The same for the inputs. Empty unless many partitions may read them after the first stage.
+  HugePageArray<uint64_t> input_destinations;
   model::SourceLayers source_layers;  // NetworkSlice::GetSourceLayers.
   // For each range that starts with a connection, the word of `sources` that has its source.
   std::vector<uint32_t> range_source_words;

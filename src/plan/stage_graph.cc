@@ -43,6 +43,8 @@ StageGraph::StageGraph(const model::ModelSettings& settings, model::LayerAssignm
     if (routes_[index].stage_index == stage_layers.size()) stage_layers.emplace_back();
     stage_layers[routes_[index].stage_index].push_back(index);
   }
+  if (std::popcount(routes_[0].destinations) < kMinFilteredInputReaders)
+    routes_[0].destinations = 0;
   for (LayerRoute& route : routes_) ChooseDestinationShift(route);
   for (const std::vector<uint32_t>& layers : stage_layers) AddStage(layers);
   for (uint32_t index = 0; index < routes_.size(); ++index) {
@@ -77,11 +79,10 @@ void StageGraph::AddRoute(uint32_t layer_index) {
   for (const uint32_t source : route.source_layers) {
     LayerRoute& source_route = routes_[source];
     source_route.last_reader_stage = std::max(source_route.last_reader_stage, route.stage_index);
-    if (source == 0) continue;
-    if (source_route.stage_index == route.stage_index) {
-      source_route.last_local_reader = layer_index;
-    } else {
+    if (source_route.stage_index != route.stage_index) {
       source_route.destinations |= destinations;
+    } else if (source > 0) {
+      source_route.last_local_reader = layer_index;
     }
   }
 }

@@ -23,8 +23,8 @@ struct LayerRoute {
   // The last layer of its own stage that reads it, or else the layer itself.
   uint32_t last_local_reader = 0;
   uint32_t last_reader_stage = 0;
-  // Of a hidden layer: the GetDestinationBit of each partition that reads it in a later stage.
-  // Rotated right by `destination_shift`, they fit into `destination_width` bits.
+  // The GetDestinationBit of each partition that reads it in a later stage, or 0 for inputs that
+  // are not filtered. Rotated right by `destination_shift`, they fit into `destination_width` bits.
   uint64_t destinations = 0;
   int destination_shift = 0;
   uint32_t destination_width = 0;

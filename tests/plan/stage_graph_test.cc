@@ -55,6 +55,16 @@ TEST_F(GeneratedStageGraphTest, GivesAPartitionOnlyTheLayersThatFeedIt) {
   EXPECT_FALSE(graph.FindPartition(1, PartitionId(5)));
 }
 
+TEST_F(GeneratedStageGraphTest, FiltersInputsOnlyForManyLaterReaders) {
+  const auto are_inputs_returned = [&](uint32_t end) {
+    return StageGraph(settings_, MakeAssignment({{0, 1}, {0, 1}, {1, end}, {0, 20}, {0, 20}}))
+        .GetRoute(0)
+        .is_returned();
+  };
+  EXPECT_FALSE(are_inputs_returned(8));
+  EXPECT_TRUE(are_inputs_returned(9));
+}
+
 TEST_F(GeneratedStageGraphTest, PutsTheDenseLayerOfAUniformAssignmentInTheFirstStage) {
   const StageGraph graph(settings_, model::LayerAssignment::MakeUniform(5, 4));
   EXPECT_EQ(graph.request_count(), 12);
