@@ -5,7 +5,6 @@
 
 #include "base/time.h"
 #include "bench/engine/benchmark_main.h"
-#include "dataflow/activation_list.h"
 #include "tests/engine/engine_cluster.h"
 #include "tools/traffic/traffic_generator.h"
 
@@ -125,28 +124,6 @@ class Benchmark {
     fmt::print("\n");
   }
 
-  void CompareDesigns(uint32_t rows_per_pass) {
-    std::vector<uint64_t> masks;
-    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
-      std::ranges::copy(cluster_.GetPartition(0, index).store().input_destinations.span(),
-                        std::back_inserter(masks));
-    }
-    const auto get_route = [&](uint32_t layer) -> plan::LayerRoute& {
-      return const_cast<plan::LayerRoute&>(cluster_.graph().GetRoute(layer));
-    };
-    const uint64_t destinations = get_route(0).destinations;
-    for (const std::string_view design :
-         {"row-major", "no-input-masks", "router-input-masks", "no-max-active", "default"}) {
-      dataflow::payload_design = {.is_row_major = design == "row-major"};
-      if (design == "router-input-masks") dataflow::payload_design.input_destinations = masks;
-      get_route(0).destinations = design.ends_with("masks") ? 0 : destinations;
-      for (uint32_t layer = 1; layer < cluster_.parameters().thresholds.size(); ++layer)
-        get_route(layer).is_limited_by_router = design != "no-max-active";
-      fmt::print("design {} {}\n", design, rows_per_pass);
-      TimeNodes(rows_per_pass, /*is_training=*/false);
-    }
-  }
-
  private:
   struct Recording {
     dataflow::PassInput input;
@@ -235,7 +212,9 @@ void RunBenchmark(const model::Network& network, const Options& options) {
     benchmark.TimeTrainingStep(true);
     for (const uint32_t rows_per_pass : options.pass_row_counts) {
       fmt::print("{} rows in a pass:\n", rows_per_pass);
-      benchmark.CompareDesigns(rows_per_pass);
+      benchmark.TimeScoring(rows_per_pass, /*is_one_version_behind=*/false);
+      benchmark.TimeScoring(rows_per_pass, /*is_one_version_behind=*/true);
+      benchmark.TimeNodes(rows_per_pass, /*is_training=*/false);
       benchmark.TimeNodes(rows_per_pass, /*is_training=*/true);
     }
   }

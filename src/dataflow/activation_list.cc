@@ -75,10 +75,6 @@ void SortRecords(ScratchArray<ActivationRecord>& records) {
   for (uint32_t index = 0; index < records.size(); ++index) {
     const uint32_t hash = records[index].value_bits * 0x9e3779b1U;
     keys[index] = uint64_t{records[index].neuron} << 32 | (hash & ~index_mask) | index;
-    if (payload_design.is_row_major) {
-      const uint64_t position = uint64_t{records[index].row} << 32 | records[index].neuron;
-      keys[index] = position * (index_mask + 1) | index;
-    }
   }
   if (keys.size() < kMinVectorSortSize) {
     std::ranges::sort(keys);
@@ -106,7 +102,7 @@ ActivationList ActivationList::FromRecords(std::span<const ActivationRecord> rec
   for (size_t index = 0; index + 1 < records.size(); ++index) {
     const uint32_t difference = (records[index].neuron ^ records[index + 1].neuron) |
                                 (records[index].value_bits ^ records[index + 1].value_bits);
-    add_record(index, difference != 0 || payload_design.is_row_major ? 1 : 0);
+    add_record(index, difference != 0 ? 1 : 0);
   }
   add_record(records.size() - 1, 1);
   list.neurons.resize(count);
@@ -124,16 +120,6 @@ void ActivationList::AppendTo(std::string& output, const model::LayerSettings& l
                  std::minus());
   uint32_t highest_bits = 0;
   for (const uint32_t bits : value_bits) highest_bits = std::max(highest_bits, bits);
-  std::vector<uint64_t> row_sizes(payload_design.is_row_major ? row_count : 0);
-  if (payload_design.is_row_major) {
-    for (size_t index = 0; index < codes.size(); ++index)
-      row_sizes[occurrences[index] >> 1] = index + 1;
-    for (uint64_t begin = 0; uint64_t& size : row_sizes) {
-      if (size == 0) continue;
-      codes[begin] = neurons[begin] - layer.begin;
-      size -= std::exchange(begin, size);
-    }
-  }
   AppendVarint(output, neurons.size());
   AppendVarint(output, occurrences.size());
   AppendValue(output, highest_bits);
@@ -141,7 +127,6 @@ void ActivationList::AppendTo(std::string& output, const model::LayerSettings& l
   std::ranges::transform(value_bits, codes.begin(),
                          [highest_bits](uint32_t bits) { return highest_bits - bits; });
   AppendOptionalColumn(output, codes);
-  if (payload_design.is_row_major) return AppendColumn(output, row_sizes);
   AppendBits(output, occurrences, GetOccurrenceWidth(row_count));
 }
 
@@ -159,22 +144,6 @@ bool ActivationList::ReadFrom(ByteReader& reader, const model::ModelSettings& se
   CodeBuffer buffer;
   const std::span codes = std::span(buffer).first(count);
   const bool is_input = layer_index == 0;
-  if (payload_design.is_row_major) {
-    if (!ReadColumn(reader, codes)) return false;
-    std::ranges::copy(codes, neurons.begin());
-    std::vector<uint64_t> row_sizes(row_count);
-    if (!ReadValues(reader, highest_bits, is_input, settings.activation_cap, codes, value_bits) ||
-        !ReadColumn(reader, row_sizes))
-      return false;
-    for (uint32_t row = 0, index = 0; row < row_count; ++row) {
-      model::NeuronId neuron = settings.layers[layer_index].begin;
-      for (const uint32_t end = std::min(count, index + row_sizes[row]); index < end; ++index) {
-        neurons[index] = neuron += neurons[index];
-        occurrences[index] = row << 1 | 1;
-      }
-    }
-    return true;
-  }
   return ReadColumn(reader, codes) &&
          DecodeNeurons(codes, settings.layers[layer_index], neurons.data()) &&
          ReadValues(reader, highest_bits, is_input,

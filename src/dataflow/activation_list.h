@@ -20,13 +20,6 @@ namespace neurocut::dataflow {
 // The most occurrences of one list, which can then be coded within a slice.
 inline constexpr size_t kMaxListSize = 16'384;
 
-// The designs that engine_benchmark compares.
-struct PayloadDesign {
-  bool is_row_major = false;  // Lists are by row, and repeat an activation for each row.
-  std::span<const uint64_t> input_destinations;  // If not empty, the router filters all inputs.
-};
-inline PayloadDesign payload_design;
-
 struct ActivationRecord {
   model::NeuronId neuron;
   uint32_t value_bits;  // Of a float.

@@ -36,19 +36,8 @@ void LayerTable::AddInputs(const model::RowBatch& rows) {
   Appender records(records_, rows.input_count());
   for (uint32_t row = 0; row < rows.row_count(); ++row) {
     for (const auto [neuron, value] : rows.GetRow(row)) {
-      records.Append(neuron, std::bit_cast<uint32_t>(value), row,
-                     static_cast<uint32_t>(records.size()));
+      records.Append(neuron, std::bit_cast<uint32_t>(value), row, 0U);
     }
-  }
-  if (payload_design.input_destinations.empty()) return;
-  static const plan::LayerRoute kRoute = {.destinations = UINT64_MAX, .destination_width = 64};
-  route_ = &kRoute;
-  is_filtered_ = true;
-  for (uint32_t word = 0; word < 2; ++word) {
-    Appender masks(destinations_[word], records_.size());
-    for (const ActivationRecord& record : records_)
-      masks.Append(
-          static_cast<uint32_t>(payload_design.input_destinations[record.neuron] >> 32 * word));
   }
 }
 
@@ -127,16 +116,7 @@ void LayerTable::SealRows(std::span<const uint8_t> is_stopped, bool is_training)
     records_.resize(records_.size() - removed.size());
   }
   // The lists of partitions that hold consecutive ranges of the layer are already in order.
-  if (payload_design.is_row_major) {
-    std::vector<uint32_t> offsets(row_count_ + 1);
-    for (const ActivationRecord& record : records_) ++offsets[record.row + 1];
-    for (uint32_t row = 0; row < row_count_; ++row) offsets[row + 1] += offsets[row];
-    ScratchArray<ActivationRecord> sorted_records(records_.size());
-    for (const ActivationRecord& record : records_) sorted_records[offsets[record.row]++] = record;
-    records_ = std::move(sorted_records);
-  } else if (!std::ranges::is_sorted(records_, {}, &ActivationRecord::neuron)) {
-    SortRecords(records_);
-  }
+  if (!std::ranges::is_sorted(records_, {}, &ActivationRecord::neuron)) SortRecords(records_);
   for (std::span<const ActivationRecord> records = records_; !records.empty();) {
     const size_t count = std::min(kMaxListSize, records.size());
     const Block& block = blocks_.emplace_back(MakeBlock(records.first(count)));
