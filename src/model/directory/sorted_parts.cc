@@ -115,11 +115,14 @@ StatusOr<SortedPart> SortedPart::Open(const std::filesystem::path& directory,
   part.source_layers_ = checker.source_layers();
   for (size_t index = 0; index < model.settings.layers.size(); ++index) {
     for (const uint32_t source_index : part.source_layers_[index]) {
-      if (MayConnectLayers(model.settings, source_index, index)) continue;
-      status.Update(MakeError(kInvalid,
-                              "{}: a connection from layer {} to layer {} contradicts "
-                              "contents.sink_layers or contents.connected_layers",
-                              part.reader_.name(), source_index, index));
+      if (!model.settings.layers[source_index].has_outgoing_connections) {
+        status.Update(MakeError(kInvalid, "{}: a connection starts in sink layer {}",
+                                part.reader_.name(), source_index));
+      } else if (!MayConnectLayers(model.settings, source_index, index)) {
+        status.Update(MakeError(
+            kInvalid, "{}: contents.connected_layers lacks a connection from layer {} to layer {}",
+            part.reader_.name(), source_index, index));
+      }
     }
   }
   if (status.ok()) return part;
