@@ -56,6 +56,43 @@ void FailureDetector::WatchPeer(NodeId peer) {
   if (!request_tick && peer != self()) request_tick = tick_;
 }
 
+void FailureDetector::HandleLinkFailure(NodeId peer) {
+  Peer& entry = peers_[peer.value()];
+  WatchPeer(peer);
+  entry.await_time = kDistantPast;
+  if (entry.first_ping_time) entry.first_ping_time = kDistantPast;
+}
+
+TimePoint FailureDetector::Await(NodeId peer, Duration ping_delay) {
+  if (peer == self()) return kDistantFuture;
+  const TimePoint now = GetTime();
+  Peer& entry = peers_[peer.value()];
+  WatchPeer(peer);
+  if (!entry.await_time) entry.await_time = now;
+  if (!entry.first_ping_time) {
+    if (now < *entry.await_time + ping_delay) return *entry.await_time + ping_delay;
+    entry.first_ping_time = now;
+  }
+  if (now >= entry.next_ping_time) {
+    entry.next_ping_time = now + tuning().pause_timeout / 2;
+    wire::Envelope message;
+    message.mutable_ping();
+    base_.Send(peer, message);
+  }
+  return entry.next_ping_time;
+}
+
+Duration FailureDetector::GetWaitDuration(NodeId peer) const {
+  const std::optional<TimePoint>& await_time = peers_[peer.value()].await_time;
+  return await_time ? GetTime() - *await_time : Duration();
+}
+
+std::optional<Duration> FailureDetector::GetSilence(NodeId peer) const {
+  const std::optional<TimePoint>& ping_time = peers_[peer.value()].first_ping_time;
+  if (!ping_time) return std::nullopt;
+  return GetTime() - *ping_time;
+}
+
 void FailureDetector::WatchOneOf(std::span<const NodeId> peers) {
   if (std::ranges::any_of(peers, [this](NodeId peer) { return IsUnreachable(peer); })) {
     for (const NodeId peer : peers) WatchPeer(peer);

@@ -16,6 +16,8 @@ namespace neurocut::dataflow {
 // silent. So a link with traffic in both directions needs no ping, and an unused link is opened
 // only at a controller's request. Time counts in ticks of Advance, so a pause of this process makes
 // no peer unreachable.
+//
+// A peer that a pass or an attempt waits for is pinged much sooner; see Await.
 class FailureDetector final : public runtime::Environment {
  public:
   // `base` must outlive this object.
@@ -25,6 +27,20 @@ class FailureDetector final : public runtime::Environment {
   // the detector.
   bool ConsumeMessage(NodeId sender, const wire::Envelope& message);
   TimePoint Advance();
+
+  void HandleLinkFailure(NodeId peer);
+
+  // Pings `peer` once nothing has come from it for `ping_delay` since the first such call, and then
+  // repeatedly. Returns when to call it again if the wait goes on.
+  TimePoint Await(NodeId peer, Duration ping_delay);
+  TimePoint Await(NodeId peer) { return Await(peer, tuning().ping_delay); }
+  // Since the first call of Await that no message has followed, or 0.
+  Duration GetWaitDuration(NodeId peer) const;
+  // Since the first unanswered ping of Await, if there is one. A refused connection counts as more
+  // than every timeout.
+  std::optional<Duration> GetSilence(NodeId peer) const;
+  // Whether the peer has been silent for half of the pause timeout.
+  bool IsSuspect(NodeId peer) const { return GetSilence(peer) >= tuning().pause_timeout / 2; }
 
   // Checks the link to the most recently heard of `peers`, or to all if one is unreachable.
   void WatchOneOf(std::span<const NodeId> peers);
@@ -36,6 +52,7 @@ class FailureDetector final : public runtime::Environment {
 
   NodeId self() const override { return base_.self(); }
   const runtime::Topology& topology() const override { return base_.topology(); }
+  const runtime::Tuning& tuning() const override { return base_.tuning(); }
   TimePoint GetTime() const override { return base_.GetTime(); }
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
   void FlushMessages() override { base_.FlushMessages(); }
@@ -50,6 +67,9 @@ class FailureDetector final : public runtime::Environment {
   struct Peer {
     std::optional<int64_t> request_tick;  // Of the first message to it since `reply_tick`.
     int64_t reply_tick = -1;
+    std::optional<TimePoint> await_time;
+    std::optional<TimePoint> first_ping_time;
+    TimePoint next_ping_time = kDistantPast;
   };
   struct DiskQueue {
     uint32_t job_count = 0;

@@ -8,6 +8,16 @@
 
 namespace neurocut::model {
 
+RowBatch RowBatch::CopyRows(uint32_t row_begin, uint32_t row_count) const {
+  NEUROCUT_CHECK(uint64_t{row_begin} + row_count < offsets_.size());
+  const std::span offsets = std::span(offsets_).subspan(row_begin, row_count + 1);
+  RowBatch copy;
+  copy.inputs_.assign(inputs_.begin() + offsets.front(), inputs_.begin() + offsets.back());
+  for (const uint32_t offset : offsets.subspan(1))
+    copy.offsets_.push_back(offset - offsets.front());
+  return copy;
+}
+
 Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count) {
   if (inputs.size() > kMaxInputsPerRow) {
     return MakeError(StatusCode::kOutOfRange, "the row has {} inputs; the limit is {}",

@@ -33,6 +33,9 @@ class RowBatch {
                                       offsets_[row_index + 1] - offsets_[row_index]);
   }
 
+  // Requires that the batch has those rows.
+  RowBatch CopyRows(uint32_t row_begin, uint32_t row_count) const;
+
   // Sorts `inputs` in place, adds up the values of equal neurons and drops zeros. On an error the
   // batch is unchanged: kInvalidArgument for a non-finite value or a neuron that is not below
   // `input_neuron_count`, and kOutOfRange beyond kMaxInputsPerRow or kMaxInputMass.

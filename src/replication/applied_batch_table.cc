@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "runtime/gateway_service.h"
+#include "runtime/identifiers.h"
 
 namespace neurocut::replication {
 namespace {
@@ -178,11 +179,10 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
   version_ = Version(record.version());
   const auto elapsed_seconds = static_cast<uint32_t>(record.elapsed_ms() / 1000);
   for (int segment_index = 0; segment_index < record.segments_size(); ++segment_index) {
-    const auto& rejected = record.segments(segment_index).rejected_batches();
     const auto& batches = segments[segment_index]->batches();
-    for (int index = 0; index < batches.size(); ++index) {
-      if (std::ranges::binary_search(rejected, static_cast<uint32_t>(index))) continue;
-      const wire::Batch& batch = batches[index];
+    for (const uint32_t position :
+         runtime::ListAppliedPositions(record.segments(segment_index), batches.size())) {
+      const wire::Batch& batch = batches[position];
       Producer& producer = MakeResident(batch);
       AddSequence(producer.ranges, batch.sequence());
       AddIdempotencyRecord({batch.sequence(), batch.content_hash(), record.version(),

@@ -74,6 +74,11 @@ std::optional<uint64_t> LogReplica::FindHash(Version version) const {
   return found == records_.end() ? std::nullopt : std::optional(found->second.hash);
 }
 
+const wire::Segment* LogReplica::FindSegmentHeader(runtime::SegmentKey key) const {
+  const auto found = segments_.find(key);
+  return found == segments_.end() ? nullptr : &found->second.header;
+}
+
 Version LogReplica::GetOldestNeededVersion() const {
   return records_.empty() ? initial_version_ : Version(head()->previous_checkpoint().version());
 }
@@ -105,16 +110,16 @@ void LogReplica::AddRecord(const wire::Record& record) {
   AdvanceAppliedBatchTable();
 }
 
-void LogReplica::AddSegment(const wire::Segment& segment, std::optional<NodeId> proposer) {
-  const Version version(segment.version());
+void LogReplica::AddSegment(const wire::Segment& segment, std::optional<NodeId> writer) {
+  const Version version(segment.last_version());
   if (version < GetOldestKeptVersion()) return;
   const runtime::SegmentKey key = runtime::GetSegmentKey(segment);
   const auto [found, is_new] = segments_.try_emplace(key);
   SegmentEntry& entry = found->second;
   if (is_new) entry.header = storage::CopyWithoutRows(segment);
-  if (proposer) entry.proposer = proposer;
+  if (writer) entry.writer = writer;
   if (entry.location) {
-    if (proposer) ReportStored(key, *proposer);
+    if (writer) ReportStored(key, *writer);
   } else if (!entry.is_queued && queued_byte_count_ < kMaxQueuedBytes) {
     entry.is_queued = true;
     QueueBlock(storage::BlockType::kSegment, version, segment.SerializeAsString(), key);
@@ -201,13 +206,13 @@ void LogReplica::MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocatio
   if (found == segments_.end()) return;
   found->second.is_queued = false;
   found->second.location = location;
-  if (found->second.proposer) ReportStored(key, *found->second.proposer);
+  if (found->second.writer) ReportStored(key, *found->second.writer);
 }
 
-void LogReplica::ReportStored(runtime::SegmentKey key, NodeId proposer) {
+void LogReplica::ReportStored(runtime::SegmentKey key, NodeId writer) {
   wire::Envelope message;
   runtime::SetSegmentKey(*message.mutable_segment_stored(), key);
-  environment_.Send(proposer, message);
+  environment_.Send(writer, message);
 }
 
 void LogReplica::AdvanceDurableVersion() {
@@ -272,7 +277,7 @@ void LogReplica::StoreAppliedBatchTableAndTrim() {
   trimmed_version_ = oldest;
   records_.erase(records_.begin(), records_.lower_bound(oldest));
   std::erase_if(segments_, [oldest](const auto& entry) {
-    return Version(entry.second.header.version()) < oldest;
+    return Version(entry.second.header.last_version()) < oldest;
   });
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,

@@ -31,6 +31,7 @@ class LogReplica {
   // The newest known record, or nullptr.
   const wire::Record* head() const;
   const wire::Record* FindRecord(Version version) const;
+  const wire::Segment* FindSegmentHeader(runtime::SegmentKey key) const;
   std::optional<uint64_t> FindHash(Version version) const;
   const AppliedBatchTable& applied_batch_table() const { return applied_batch_table_; }
   // The disk alone suffices to recover the applied batch table and to replay up to this version.
@@ -38,8 +39,8 @@ class LogReplica {
 
   // Halts the node if `record` contradicts a known one.
   void AddRecord(const wire::Record& record);
-  // Tells `proposer`, if any, once the segment is durable. May drop it while the disk lags.
-  void AddSegment(const wire::Segment& segment, std::optional<NodeId> proposer);
+  // Tells `writer`, if any, once the segment is durable. May drop it while the disk lags.
+  void AddSegment(const wire::Segment& segment, std::optional<NodeId> writer);
   // Keeps the page for a later InstallAppliedBatchTable.
   void AddAppliedBatchTablePage(std::string_view bytes);
   void InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot);
@@ -62,7 +63,7 @@ class LogReplica {
     wire::Segment header;  // Without rows.
     bool is_queued = false;
     std::optional<storage::LogLocation> location;  // Present once it is durable.
-    std::optional<NodeId> proposer;
+    std::optional<NodeId> writer;
   };
 
   void Load(storage::LogContents contents);
@@ -74,7 +75,7 @@ class LogReplica {
                   runtime::SegmentKey key);
   void WriteQueuedBlocks();
   void MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocation location);
-  void ReportStored(runtime::SegmentKey key, NodeId proposer);
+  void ReportStored(runtime::SegmentKey key, NodeId writer);
   void AdvanceAppliedBatchTable();
   void AdvanceDurableVersion();
   AppliedBatchTablePagesByHash ListKnownPages() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
+#include "replication/row_reader.h"
 
 namespace neurocut::roles {
 namespace {
@@ -45,6 +46,9 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return;
     case wire::Envelope::kSegment:
       return log_.AddSegment(message.segment(), sender);
+    case wire::Envelope::kRowRead:
+      return replication::ServeRowRead(environment_, log_, settings_.input_count(), sender,
+                                       std::move(*message.mutable_row_read()));
     case wire::Envelope::kLogRequest:
       return repairer_.HandleRequest(sender, message.log_request());
     case wire::Envelope::kLogReply:
@@ -65,6 +69,7 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 }
 
 void ControllerNode::HandleLinkFailure(NodeId peer) {
+  environment_.HandleLinkFailure(peer);
   if (coordinator_) coordinator_->HandleLinkFailure(peer);
 }
 

@@ -2,45 +2,30 @@
 
 #include <algorithm>
 
-#include "dataflow/routing.h"
-#include "scoring/pass_dispatcher.h"
-#include "scoring/star_dispatcher.h"
-
 namespace neurocut::roles {
-namespace {
-
-std::unique_ptr<scoring::ScoreDispatcher> MakeDispatcher(
-    runtime::Environment& environment, const model::ModelSettings& settings,
-    const replication::VersionReader& versions) {
-  if (dataflow::UsesStarForScoring(environment.topology())) {
-    return std::make_unique<scoring::StarDispatcher>(environment, settings, versions);
-  }
-  return std::make_unique<scoring::PassDispatcher>(environment, settings, versions);
-}
-
-}  // namespace
 
 GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings)
     : environment_(environment),
       locator_(environment_.topology()),
       versions_(environment_),
       partitions_(environment_, versions_),
-      dispatcher_(MakeDispatcher(environment_, settings, versions_)),
-      scores_(environment_, settings, versions_, *dispatcher_),
+      graph_(settings, environment_.topology().assignment),
+      roles_(environment_.topology(), environment_.tuning()),
+      router_(environment_, graph_, roles_),
+      scores_(environment_, versions_, partitions_, router_),
       batches_(environment_, locator_, versions_),
       queries_(environment_, versions_),
-      exports_(environment_, settings, versions_) {}
+      exports_(environment_, settings, versions_) {
+  environment_.KeepConnected(roles_.ListPeers(environment_.self()));
+}
 
 void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (environment_.ConsumeMessage(sender, message)) return;
   switch (message.body_case()) {
-    case wire::Envelope::kPassResult:
-    case wire::Envelope::kRoundReply:
-    case wire::Envelope::kRoundReport:
-    case wire::Envelope::kDelegatedPass:
-    case wire::Envelope::kDelegatedResult:
-    case wire::Envelope::kProbeReply:
-      return dispatcher_->HandleMessage(sender, message);
+    case wire::Envelope::kStageReply:
+      return router_.HandleReply(sender, message.stage_reply());
+    case wire::Envelope::kSegmentStored:
+      return batches_.HandleSegmentStored(sender, message.segment_stored());
     case wire::Envelope::kVersionReply:
       ObserveHint(message.version_reply().hint());
       return versions_.HandleReply(sender, *message.mutable_version_reply());
@@ -64,7 +49,8 @@ void GatewayNode::ObserveHint(const wire::CoordinatorHint& hint) {
 }
 
 void GatewayNode::HandleLinkFailure(NodeId peer) {
-  dispatcher_->HandleLinkFailure(peer);
+  environment_.HandleLinkFailure(peer);
+  router_.HandleLinkFailure(peer);
   if (peer == locator_.coordinator()) batches_.ResubmitAll();
 }
 
@@ -84,9 +70,13 @@ TimePoint GatewayNode::Advance() {
     next_detection_time_ = environment_.Advance();
     versions_.set_failures(environment_.MakeReport());
   }
+  if (auto record = versions_.GetPassVersion().record; record != routed_record_) {
+    if (record) router_.selector().set_view(runtime::ServerSet(record->view()));
+    routed_record_ = std::move(record);
+  }
   // In this order, what one part starts is sent by a later part in the same call.
   return std::min({scores_.Advance(), queries_.Advance(), exports_.Advance(), versions_.Advance(),
-                   dispatcher_->Advance(), batches_.Advance(), next_detection_time_});
+                   router_.Advance(), batches_.Advance(), next_detection_time_});
 }
 
 }  // namespace neurocut::roles

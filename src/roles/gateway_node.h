@@ -56,11 +56,14 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   replication::CoordinatorLocator locator_;
   replication::VersionReader versions_;
   scoring::PartitionMonitor partitions_;
-  std::unique_ptr<scoring::ScoreDispatcher> dispatcher_;
+  const plan::StageGraph graph_;
+  const dataflow::RoleAssignment roles_;
+  dataflow::Router router_;
   scoring::ScoreBatcher scores_;
   training::BatchForwarder batches_;
   replication::QueryRunner queries_;
   state::ExportRelay exports_;
+  std::shared_ptr<const wire::Record> routed_record_;  // The router has its view.
   TimePoint next_detection_time_ = kDistantPast;
 };
 

@@ -22,8 +22,12 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       clock_(environment_),
       threads_(thread_count),
       replica_(environment_),
-      attempts_(environment_, replica_, threads_),
-      passes_(environment_, network.settings(), replica_, threads_),
+      graph_(network.settings(), environment_.topology().assignment),
+      roles_(environment_.topology(), environment_.tuning()),
+      stalls_(environment_),
+      attempts_(environment_, replica_, threads_, stalls_),
+      stages_(environment_, graph_, threads_),
+      router_(environment_, graph_, roles_, stalls_),
       state_source_(environment_, replica_),
       export_source_(environment_, replica_),
       synchronizer_(
@@ -31,40 +35,36 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
           [this] { RequestStatus(); }, std::move(on_loaded)),
       checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
-      scrubber_(environment, replica_, checkpoint_store_,
+      scrubber_(environment_, replica_, checkpoint_store_,
                 [this] { synchronizer_.LoadInitialNetwork(); }),
-      peer_checker_(environment_),
       locator_(environment_.topology()),
       load_{environment_.GetTime()} {
-  environment_.KeepConnected(environment_.topology().ListControllers());
+  environment_.KeepConnected(roles_.ListPeers(environment_.self()));
 }
 
 void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (environment_.ConsumeMessage(sender, message)) return;
   switch (message.body_case()) {
-    case wire::Envelope::kPassStart:
-      return HandlePassStart(sender, message);
-    case wire::Envelope::kPassFrame:
-      return passes_.HandleFrame(sender, std::move(*message.mutable_pass_frame()));
-    case wire::Envelope::kRoundRequest:
-      return passes_.HandleRoundRequest(sender, *message.mutable_round_request());
+    case wire::Envelope::kStageRequest:
+      return HandleStageRequest(sender, *message.mutable_stage_request());
+    case wire::Envelope::kStageReply:
+      return router_.HandleStageReply(sender, message.stage_reply());
+    case wire::Envelope::kTrainingRequest:
+      return router_.HandleRequest(sender, *message.mutable_training_request());
+    case wire::Envelope::kRowReadReply:
+      return router_.HandleRows(sender, *message.mutable_row_read_reply());
     case wire::Envelope::kPrepare:
-      locator_.Observe(Epoch(message.prepare().attempt().epoch()),
-                       NodeId(message.prepare().coordinator()));
-      slice_scheduler_.set_last_commit_time(environment_.GetTime() -
-                                            message.prepare().version_age_ms() * 1ms);
-      return attempts_.HandlePrepare(message);
+      return HandlePrepare(message);
     case wire::Envelope::kShardGradients:
-      return attempts_.HandleGradients(*message.mutable_shard_gradients());
+      return attempts_.HandleGradients(sender, *message.mutable_shard_gradients());
     case wire::Envelope::kShardDelta:
-      return attempts_.HandleDelta(*message.mutable_shard_delta());
+      return attempts_.HandleDelta(sender, *message.mutable_shard_delta());
     case wire::Envelope::kPrepared:
-      return attempts_.HandlePrepared(message.prepared());
-    case wire::Envelope::kProbe:
-      return message.probe().has_route() ? peer_checker_.HandleIndirectProbe(sender, message)
-                                         : HandleProbe(sender, message.probe());
-    case wire::Envelope::kProbeReply:
-      return peer_checker_.HandleReply(sender, message);
+      return attempts_.HandlePrepared(sender, message.prepared());
+    case wire::Envelope::kAttemptQuery:
+      return stalls_.HandleQuery(sender, message.attempt_query(),
+                                 router_.HasPasses(message.attempt_query().attempt()) ||
+                                     attempts_.OwesReport(message.attempt_query().attempt()));
     case wire::Envelope::kDesiredState:
       return HandleDesiredState(sender, message.desired_state());
     case wire::Envelope::kCoordinatorHint:
@@ -95,32 +95,36 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   }
 }
 
-// Lost frames are the concern of the node that started the pass or the attempt.
-void ServerNode::HandleLinkFailure(NodeId peer) { checkpoint_writer_.DropCheckpointReplica(peer); }
-
-void ServerNode::HandlePassStart(NodeId sender, const wire::Envelope& message) {
-  const wire::PassStart& start = message.pass_start();
-  if (!start.has_attempt()) return passes_.StartPass(sender, message, nullptr);
-  if (attempts_.IsObsolete(start.attempt())) return;
-  slice_scheduler_.set_last_commit_time(environment_.GetTime() - start.version_age_ms() * 1ms);
-  passes_.StartPass(sender, message, attempts_.JoinPass(start));
+void ServerNode::HandleLinkFailure(NodeId peer) {
+  environment_.HandleLinkFailure(peer);
+  router_.HandleLinkFailure(peer);
+  checkpoint_writer_.DropCheckpointReplica(peer);
 }
 
-void ServerNode::HandleProbe(NodeId sender, const wire::Probe& probe) {
-  wire::Envelope message;
-  wire::ProbeReply& reply = *message.mutable_probe_reply();
-  reply.set_id(probe.id());
-  reply.set_has_state(replica_.is_open());
-  reply.set_has_training_work(attempts_.HasWork() ||
-                              passes_.HasRunnablePass(training::PassKind::kTraining));
-  reply.set_training_event_count(attempts_.event_count() + passes_.training_event_count());
-  if (probe.requests_report()) attempts_.ReportDirectly();
-  if (probe.checks_peers()) {
-    for (const NodeId peer : peer_checker_.CheckPeers(attempts_.ListContactedPeers())) {
-      reply.add_silent_peers(peer.value());
-    }
+void ServerNode::HandleStageRequest(NodeId router, wire::StageRequest& request) {
+  replica_.CommitThrough(state::CommittedStateId(request.state()));
+  const state::StateHandle state = replica_.FindCommitted(request.state());
+  const bool is_training = request.pass_class() == wire::TRAINING;
+  const auto gradients = is_training ? attempts_.JoinAttempt(request) : nullptr;
+  if (!state || (is_training && !gradients)) {
+    return stages_.HandleRequest(router, request, std::nullopt);
   }
-  environment_.Send(sender, message);
+  if (is_training) {
+    slice_scheduler_.set_last_commit_time(environment_.GetTime() - request.version_age_ms() * 1ms);
+  }
+  stages_.HandleRequest(
+      router, request,
+      dataflow::StageContext{replica_.partition(), state->version(), state, gradients});
+}
+
+void ServerNode::HandlePrepare(const wire::Envelope& message) {
+  const wire::Prepare& prepare = message.prepare();
+  const NodeId coordinator(prepare.coordinator());
+  locator_.Observe(Epoch(prepare.attempt().epoch()), coordinator);
+  slice_scheduler_.set_last_commit_time(environment_.GetTime() - prepare.version_age_ms() * 1ms);
+  stalls_.ObserveAttempt(prepare.attempt(), coordinator, prepare.timeout_scale());
+  router_.ObserveAttempt(prepare.attempt());
+  attempts_.HandlePrepare(message);
 }
 
 void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& desired_state) {
@@ -134,15 +138,14 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
       (desired_state_ && status_time < clock_.GetTimestampTime(desired_state_->timestamp()))) {
     return;
   }
-  const bool has_state = replica_.Acquire(desired_state.state()) != nullptr;
+  replica_.CommitThrough(state::CommittedStateId(desired_state.state()));
+  const bool has_state = replica_.FindCommitted(desired_state.state()) != nullptr;
   // The coordinator waits for the answer if it is wrong about the server, or has no view of it.
-  const bool is_news = !desired_state_ || desired_state_->state() != desired_state.state();
-  if (is_news &&
+  const bool has_state_changed =
+      !desired_state_ || desired_state_->state() != desired_state.state();
+  if (has_state_changed &&
       (desired_state.is_in_view() ? !has_state : has_state || desired_state.sources().empty())) {
     RequestStatus();
-  }
-  if (!desired_state_ || !std::ranges::equal(desired_state_->peers(), desired_state.peers())) {
-    ConnectToPeers(desired_state);
   }
   desired_state_ = desired_state;
   synchronizer_.HandleDesiredState(desired_state);
@@ -153,19 +156,11 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   checkpoint_writer_.HandleDesiredState(desired_state);
 }
 
-void ServerNode::ConnectToPeers(const wire::DesiredState& desired_state) {
-  std::vector<NodeId> peers = environment_.topology().ListControllers();
-  for (const uint32_t peer : desired_state.peers()) {
-    if (peer < environment_.topology().node_count()) peers.emplace_back(peer);
-  }
-  environment_.KeepConnected(peers);
-}
-
 TimePoint ServerNode::Advance() {
   const TimePoint now = environment_.GetTime();
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kCleanupInterval;
-    passes_.DiscardObsoletePasses();
+    stages_.DiscardExpiredTraces();
     export_source_.DiscardExpiredLeases();
     replica_.TrimHistory();
   }
@@ -175,26 +170,28 @@ TimePoint ServerNode::Advance() {
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
   const TimePoint checkpoint_time = checkpoint_writer_.Advance();
+  const TimePoint training_time =
+      std::min({router_.Advance(), attempts_.AwaitMembers(), stalls_.Advance()});
   if (export_source_.ComputeSlice(/*is_idle=*/false) || ComputeSlice() ||
       export_source_.ComputeSlice(/*is_idle=*/true)) {
     compute_time_ += environment_.GetTime() - now;
     return now;
   }
-  return std::min(
-      {next_status_time_, detector_time, synchronizer_time, checkpoint_time, scrub_time});
+  return std::min({next_status_time_, detector_time, synchronizer_time, checkpoint_time, scrub_time,
+                   training_time});
 }
 
 bool ServerNode::ComputeSlice() {
   return slice_scheduler_.ComputeSlice(
-      slice_scheduler_.IsStepOverdue(environment_.GetTime(), passes_.GetScoringDelay()),
-      [this] { return passes_.ComputeSlice(training::PassKind::kScoring); },
-      [this] {
-        return attempts_.ComputeSlice() || passes_.ComputeSlice(training::PassKind::kTraining);
+      slice_scheduler_.IsStepOverdue(environment_.GetTime(), stages_.GetScoringDelay()),
+      [this](wire::PassClass pass_class) {
+        return (pass_class == wire::TRAINING && attempts_.ComputeSlice()) ||
+               stages_.ComputeSlice(pass_class);
       });
 }
 
 void ServerNode::ReleaseReplica() {
-  passes_.DiscardAllPasses();
+  stages_.DiscardAll();
   attempts_.Abandon();
   state_source_.DiscardLeases();
   export_source_.DiscardLeases();
@@ -210,9 +207,9 @@ void ServerNode::SampleLoad() {
   const TimePoint now = environment_.GetTime();
   if (now - load_.time < kLoadSampleInterval) return;
   const double seconds = ToSeconds(now - load_.time);
-  load_ = {now, compute_time_, passes_.scored_row_count(),
+  load_ = {now, compute_time_, stages_.scored_row_count(),
            static_cast<float>(ToSeconds(compute_time_ - load_.compute_time) / seconds),
-           static_cast<float>((passes_.scored_row_count() - load_.scored_row_count) / seconds)};
+           static_cast<float>((stages_.scored_row_count() - load_.scored_row_count) / seconds)};
 }
 
 void ServerNode::SendStatus() {
@@ -229,7 +226,7 @@ void ServerNode::SendStatus() {
   wire::ServerStatus& status = *message.mutable_server_status();
   *status.mutable_timestamp() = clock_.TakeTimestamp();
   *status.mutable_seen_record() = seen_record_;
-  if (desired_state_ && !replica_.Acquire(desired_state_->state()) &&
+  if (desired_state_ && !replica_.FindCommitted(desired_state_->state()) &&
       !(replica_.is_open() && !desired_state_->is_restoring() &&
         replica_.newest()->id.version() > desired_state_->state().version())) {
     *status.mutable_missing_state() = desired_state_->state();
@@ -249,9 +246,8 @@ void ServerNode::SendStatus() {
   report.set_corruption_count(scrubber_.corruption_count());
   status.set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);
-  passes_.delays().FillStatus(status);
   report.set_busy_fraction(load_.busy_fraction);
-  report.set_visit_count(passes_.visit_count());
+  report.set_visit_count(stages_.workspace().visit_count());
   report.set_sent_bytes(environment_.GetSentByteCount());
   *status.mutable_failures() = environment_.MakeReport();
 

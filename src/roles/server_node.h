@@ -19,8 +19,7 @@
 #include "state/state_source.h"
 #include "state/synchronizer.h"
 #include "training/attempt_participant.h"
-#include "training/pass_runner.h"
-#include "training/peer_checker.h"
+#include "training/training_router.h"
 
 namespace neurocut::roles {
 
@@ -38,7 +37,8 @@ class ServerNode final : public runtime::Node {
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;
   runtime::WorkCounters GetWorkCounters() const override {
-    return {passes_.visit_count(), attempts_.GetGradientCount(), replica_.change_count()};
+    return {stages_.workspace().visit_count(), attempts_.GetGradientCount(),
+            replica_.change_count()};
   }
 
   // For tests that inject memory errors.
@@ -49,16 +49,15 @@ class ServerNode final : public runtime::Node {
   struct LoadSample {
     TimePoint time;
     Duration compute_time{};
-    uint64_t scored_row_count = 0;
+    double scored_row_count = 0;
     float busy_fraction = 0;
     float scored_rows_per_second = 0;
   };
 
-  void HandlePassStart(NodeId sender, const wire::Envelope& message);
-  void HandleProbe(NodeId sender, const wire::Probe& probe);
+  void HandleStageRequest(NodeId router, wire::StageRequest& request);
+  void HandlePrepare(const wire::Envelope& message);
   void HandleDesiredState(NodeId sender, const wire::DesiredState& desired_state);
   bool ComputeSlice();
-  void ConnectToPeers(const wire::DesiredState& desired_state);
   void ReleaseReplica();
   void RequestStatus();
   void SendStatus();
@@ -68,15 +67,18 @@ class ServerNode final : public runtime::Node {
   runtime::TimestampClock clock_;
   ThreadPool threads_;
   state::Replica replica_;
+  const plan::StageGraph graph_;
+  const dataflow::RoleAssignment roles_;
+  training::StallReporter stalls_;
   training::AttemptParticipant attempts_;
-  training::PassRunner passes_;
+  dataflow::StageRunner stages_;
+  training::TrainingRouter router_;
   state::StateSource state_source_;
   state::ExportSource export_source_;
   state::Synchronizer synchronizer_;
   state::CheckpointStore checkpoint_store_;
   state::CheckpointWriter checkpoint_writer_;
   state::Scrubber scrubber_;
-  training::PeerChecker peer_checker_;
   replication::CoordinatorLocator locator_;
 
   std::optional<wire::DesiredState> desired_state_;

@@ -17,6 +17,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "runtime/topology.h"
+#include "runtime/tuning.h"
 #include "wire/messages.pb.h"
 
 namespace neurocut::runtime {
@@ -34,6 +35,7 @@ class Environment {
 
   virtual NodeId self() const = 0;
   virtual const Topology& topology() const = 0;
+  virtual const Tuning& tuning() const = 0;
   virtual TimePoint GetTime() const = 0;
   // Differs between processes and between restarts.
   virtual uint64_t DrawRandomBits() = 0;

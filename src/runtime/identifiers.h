@@ -1,9 +1,11 @@
 // Comparison and construction of the identifiers in messages.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "model/settings.h"
 #include "wire/messages.pb.h"
@@ -39,17 +41,32 @@ inline wire::StateId MakeInitialState(const model::ModelSettings& settings) {
   return state;
 }
 
-// (epoch, number) of a Segment, SegmentReference or SegmentId.
+// (writer, number) of a Segment, SegmentReference or SegmentId.
 using SegmentKey = std::pair<uint64_t, uint64_t>;
+
+// The ascending positions of the batches that a step applied, in a segment of `batch_count`.
+inline std::vector<uint32_t> ListAppliedPositions(const wire::SegmentReference& reference,
+                                                  uint32_t batch_count) {
+  const auto& ranges = reference.batch_ranges();
+  std::vector<uint32_t> positions;
+  for (uint32_t position = 0; position < batch_count; ++position) {
+    const bool is_in_step =
+        ranges.empty() || (std::ranges::upper_bound(ranges, position) - ranges.begin()) % 2 == 1;
+    if (is_in_step && !std::ranges::binary_search(reference.rejected_batches(), position)) {
+      positions.push_back(position);
+    }
+  }
+  return positions;
+}
 
 template <typename Message>
 SegmentKey GetSegmentKey(const Message& message) {
-  return {message.epoch(), message.number()};
+  return {message.writer(), message.number()};
 }
 
 template <typename Message>
 void SetSegmentKey(Message& message, SegmentKey key) {
-  message.set_epoch(key.first);
+  message.set_writer(key.first);
   message.set_number(key.second);
 }
 

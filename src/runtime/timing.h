@@ -8,9 +8,6 @@
 
 namespace neurocut::runtime {
 
-// A score that takes longer is too stale to be returned.
-inline constexpr Duration kScoringPassTimeout = 2s;
-
 // A peer that answers no ping for this long is unreachable. It covers a TCP retransmission timeout.
 inline constexpr Duration kPingTimeout = 500ms;
 

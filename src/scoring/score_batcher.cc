@@ -4,7 +4,6 @@
 #include <array>
 
 #include "dataflow/work_limit.h"
-#include "engine/pass_result.h"
 #include "runtime/identifiers.h"
 
 namespace neurocut::scoring {
@@ -13,18 +12,19 @@ namespace {
 // A request with more rows never shares a pass with small ones, which it would delay.
 constexpr uint32_t kMaxSmallRequestRows = 64;
 constexpr uint32_t kMaxMicroBatchRows = 1000;
-constexpr Duration kMaxCutDelay = 500ms;
+constexpr int64_t kUsualMicroBatchCount = 2;  // In flight.
 // A request waits for its min_version only if this much of its timeout is left.
 constexpr Duration kMinRetryTime = 20ms;
 
 }  // namespace
 
-ScoreBatcher::ScoreBatcher(runtime::Environment& environment, const model::ModelSettings& settings,
-                           replication::VersionReader& versions, ScoreDispatcher& dispatcher)
+ScoreBatcher::ScoreBatcher(runtime::Environment& environment, replication::VersionReader& versions,
+                           const PartitionMonitor& partitions, dataflow::Router& router)
     : environment_(environment),
-      settings_(settings),
+      settings_(router.graph().settings()),
       versions_(versions),
-      dispatcher_(dispatcher) {}
+      partitions_(partitions),
+      context_{environment, router} {}
 
 void ScoreBatcher::Score(runtime::ScoreRequest request,
                          runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
@@ -58,15 +58,29 @@ TimePoint ScoreBatcher::Advance() {
     }
   }
   if (waiting_.empty()) return deadline;
-  const TimePoint next_cut_time =
-      std::min(dispatcher_.GetNextSubmitTime(
-                   cut_time_, std::ranges::count_if(batches_, &MicroBatch::has_small_requests)),
-               std::max(cut_time_, waiting_.front().arrival_time) + kMaxCutDelay);
+  const TimePoint next_cut_time = GetNextCutTime();
   if (environment_.GetTime() < next_cut_time) return std::min(deadline, next_cut_time);
   DropCancelledRequests();
   if (waiting_.empty()) return deadline;
   CutMicroBatches();
   return std::ranges::min_element(batches_, {}, &MicroBatch::next_deadline)->next_deadline;
+}
+
+// A pass costs messages however few rows it has, so requests collect for a part of a pass's
+// duration.
+TimePoint ScoreBatcher::GetNextCutTime() const {
+  const runtime::Tuning& tuning = environment_.tuning();
+  if (waiting_.size() >= tuning.max_scoring_pass_size && waiting_.back().is_admitted) {
+    return kDistantPast;
+  }
+  const Duration interval = std::min(
+      std::chrono::round<Duration>(context_.median_live_pass_duration.value().value_or(0ms) *
+                                   tuning.pass_interval_share),
+      tuning.score_latency_target / 5);
+  if (batches_.empty() && waiting_.back().is_admitted) return cut_time_ + interval;
+  // Passes that pile up would only make each other slower.
+  return cut_time_ + std::max(interval, tuning.min_pass_interval) *
+                         std::max<int64_t>(1, std::ssize(batches_) - kUsualMicroBatchCount);
 }
 
 void ScoreBatcher::CutMicroBatches() {
@@ -88,11 +102,11 @@ void ScoreBatcher::CutMicroBatches() {
   }
   waiting_.clear();
   for (MicroBatch& batch : batches_) {
-    if (!batch.work && CanStartBeforeRead(batch)) SubmitWork(batch);
+    if (!batch.job && CanStartBeforeRead(batch)) StartJob(batch);
   }
 }
 
-// If so, SubmitWork answers no request, so nothing is decided on a version that the read may
+// If so, StartJob answers no request, so nothing is decided on a version that the read may
 // overrule.
 bool ScoreBatcher::CanStartBeforeRead(const MicroBatch& batch) const {
   const runtime::CurrentVersion& current = versions_.snapshot().current;
@@ -107,16 +121,19 @@ bool ScoreBatcher::AdvanceMicroBatch(MicroBatch& batch) {
     const replication::VersionSnapshot& snapshot = versions_.snapshot();
     batch.read_result = snapshot.current;
     batch.stage_times.read_end_time = environment_.GetTime();
-    const bool is_current =
-        batch.work && (batch.work_record->version() >= snapshot.record->version() ||
-                       batch.work_record->state() == snapshot.record->state());
-    if (!is_current && SubmitWork(batch)) return true;
+    const bool is_current = batch.job && (batch.job_version.version >= snapshot.current.version ||
+                                          batch.job->record().state() == snapshot.record->state());
+    if (!is_current && StartJob(batch)) return true;
   }
-  if (batch.work && batch.work->results && batch.stage_times.pass_end_time == TimePoint()) {
+  if (batch.read_result && environment_.GetTime() >= batch.job->deadline() && StartJob(batch)) {
+    return true;
+  }
+  if (batch.job) batch.job->Advance();
+  if (batch.job && batch.job->is_finished() && batch.stage_times.pass_end_time == TimePoint()) {
     batch.stage_times.pass_end_time = environment_.GetTime();
   }
-  if (batch.read_result && batch.work->results &&
-      batch.work->version.current.version <= versions_.snapshot().current.version) {
+  if (batch.read_result && batch.job->is_finished() &&
+      batch.job_version.version <= versions_.snapshot().current.version) {
     AnswerRequests(batch);
     return true;
   }
@@ -131,10 +148,10 @@ Status ScoreBatcher::CheckFreshness(const runtime::CurrentVersion& current) cons
                    current.version.value());
 }
 
-bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
+bool ScoreBatcher::StartJob(MicroBatch& batch) {
   const runtime::CurrentVersion& current = versions_.snapshot().current;
   const Status freshness = CheckFreshness(current);
-  auto work = std::make_shared<ScoringWork>();
+  std::string rows;
   std::vector<Request> included;
   for (Request& request : batch.requests) {
     if (!request.on_reply) continue;
@@ -142,8 +159,7 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
       Answer(request, freshness);
     } else if (request.content.min_version <= current.version) {
       if (!Admit(request)) continue;
-      work->rows += request.content.rows;
-      work->row_count += request.content.row_count;
+      rows += request.content.rows;
       included.push_back(std::move(request));
     } else if (environment_.GetTime() + kMinRetryTime < request.GetDeadline()) {
       waiting_.push_back(std::move(request));
@@ -155,11 +171,13 @@ bool ScoreBatcher::SubmitWork(MicroBatch& batch) {
   }
   batch.requests = std::move(included);
   if (batch.requests.empty()) return true;
-  work->has_small_requests = batch.has_small_requests;
-  batch.work = std::move(work);
+  const replication::VersionSnapshot version = versions_.GetPassVersion();
+  batch.job = std::make_unique<ScoringJob>(
+      context_, batch.has_small_requests ? wire::LIVE_SCORING : wire::BULK_SCORING, version.record,
+      rows);
+  batch.job_version = version.current;
   batch.stage_times.pass_end_time = {};
-  batch.work_record = versions_.GetPassVersion().record;
-  dispatcher_.Submit(batch.work);
+  batch.job->Advance();
   return false;
 }
 
@@ -168,7 +186,7 @@ bool ScoreBatcher::ExpireRequests(MicroBatch& batch) {
   const char* cause = "no pass completed within the timeout";
   if (!batch.read_result) {
     cause = "no majority of controllers reported a committed version within the timeout";
-  } else if (!dispatcher_.CanReachEveryPartition()) {
+  } else if (partitions_.FindUnreachablePartition()) {
     cause = "some partition has no reachable server that holds the newest version";
   }
   batch.next_deadline = kDistantFuture;
@@ -176,7 +194,7 @@ bool ScoreBatcher::ExpireRequests(MicroBatch& batch) {
     if (!request.on_reply) continue;
     if (now < request.GetDeadline()) {
       batch.next_deadline = std::min(batch.next_deadline, request.GetDeadline());
-    } else if (batch.work || request.content.min_version <= versions_.snapshot().current.version) {
+    } else if (batch.job || request.content.min_version <= versions_.snapshot().current.version) {
       Answer(request, absl::UnavailableError(cause));
     } else {
       Answer(request, MakeError(StatusCode::kFailedPrecondition,
@@ -189,18 +207,17 @@ bool ScoreBatcher::ExpireRequests(MicroBatch& batch) {
 }
 
 void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
-  const ScoringWork& work = *batch.work;
+  const ScoringJob& job = *batch.job;
   const TimePoint now = environment_.GetTime();
   // Empty steps may have been committed meanwhile. They prove the same parameters to be fresher.
   const replication::VersionSnapshot& newest = versions_.snapshot();
   const runtime::CurrentVersion current =
-      newest.record->state() == work.version.record->state()
+      newest.record->state() == job.record().state()
           ? newest.current
-          : std::ranges::max(work.version.current, *batch.read_result, {},
+          : std::ranges::max(batch.job_version, *batch.read_result, {},
                              &runtime::CurrentVersion::version);
-  const StatusOr<std::vector<engine::RowResult>>& results = *work.results;
   const Status status =
-      results.ok() ? CheckFreshness(current) : absl::UnavailableError(results.status().message());
+      job.status().ok() ? CheckFreshness(current) : absl::UnavailableError(job.status().message());
 
   size_t first_row = 0;
   for (Request& request : batch.requests) {
@@ -214,14 +231,14 @@ void ScoreBatcher::AnswerRequests(MicroBatch& batch) {
       Answer(request, status);
       continue;
     }
-    const auto rows = std::span(*results).subspan(first_row - row_count, row_count);
-    if (const Status limit_status = dataflow::CheckWorkLimit(settings_, rows); !limit_status.ok()) {
-      Answer(request, limit_status);
+    const auto rows = std::span(job.results()).subspan(first_row - row_count, row_count);
+    if (const std::optional<size_t> row_index = dataflow::FindRowOverWorkLimit(rows)) {
+      Answer(request, dataflow::MakeWorkLimitError(settings_, *row_index));
       continue;
     }
     runtime::ScoreReply reply{current, std::vector<float>(row_count), batch.stage_times};
     reply.stage_times.arrival_time = request.arrival_time;
-    std::ranges::transform(rows, reply.logits.begin(), &engine::RowResult::logit);
+    std::ranges::transform(rows, reply.logits.begin(), &dataflow::RowResult::logit);
     Answer(request, std::move(reply));
   }
 }

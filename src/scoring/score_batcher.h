@@ -8,7 +8,8 @@
 #include "replication/version_reader.h"
 #include "runtime/gateway_service.h"
 #include "scoring/admission_controller.h"
-#include "scoring/score_dispatcher.h"
+#include "scoring/partition_monitor.h"
+#include "scoring/scoring_job.h"
 
 namespace neurocut::scoring {
 
@@ -18,8 +19,8 @@ namespace neurocut::scoring {
 class ScoreBatcher {
  public:
   // The arguments must outlive this object.
-  ScoreBatcher(runtime::Environment& environment, const model::ModelSettings& settings,
-               replication::VersionReader& versions, ScoreDispatcher& dispatcher);
+  ScoreBatcher(runtime::Environment& environment, replication::VersionReader& versions,
+               const PartitionMonitor& partitions, dataflow::Router& router);
 
   void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
   TimePoint Advance();
@@ -40,19 +41,20 @@ class ScoreBatcher {
     replication::ReadId read_id;
     TimePoint next_deadline = kDistantFuture;
     std::optional<runtime::CurrentVersion> read_result;
-    std::shared_ptr<ScoringWork> work;
-    std::shared_ptr<const wire::Record> work_record;  // Its passes read this or a later version.
+    std::unique_ptr<ScoringJob> job;
+    runtime::CurrentVersion job_version;
     runtime::ScoreStageTimes stage_times;
   };
 
   // Returns false if it has refused the request.
   bool Admit(Request& request);
   void DropCancelledRequests();
+  TimePoint GetNextCutTime() const;
   void CutMicroBatches();
   bool CanStartBeforeRead(const MicroBatch& batch) const;
   // Each of these returns whether the micro-batch is finished.
   bool AdvanceMicroBatch(MicroBatch& batch);
-  bool SubmitWork(MicroBatch& batch);
+  bool StartJob(MicroBatch& batch);
   bool ExpireRequests(MicroBatch& batch);
   void AnswerRequests(MicroBatch& batch);
   void Answer(Request& request, StatusOr<runtime::ScoreReply> reply);
@@ -61,7 +63,8 @@ class ScoreBatcher {
   runtime::Environment& environment_;
   const model::ModelSettings& settings_;
   replication::VersionReader& versions_;
-  ScoreDispatcher& dispatcher_;
+  const PartitionMonitor& partitions_;
+  ScoringContext context_;
   AdmissionController admission_;
   std::vector<Request> waiting_;
   TimePoint cut_time_ = kDistantPast;

@@ -40,7 +40,8 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
        (target == chain_->state && environment_.GetTime() < chain_->end_time + kRewriteDelay))) {
     return;
   }
-  StateHandle state = replica_.Acquire(target);
+  replica_.CommitThrough(CommittedStateId(target));
+  StateHandle state = replica_.FindCommitted(target);
   if (!state) return;
   std::vector<NodeId> checkpoint_replicas(desired_state.remote_checkpoint_replicas().begin(),
                                           desired_state.remote_checkpoint_replicas().end());

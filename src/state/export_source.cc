@@ -27,7 +27,8 @@ void ExportSource::HandleLease(const wire::ExportLease& lease) {
   } else if (const auto found = leases_.find(lease.export_id()); found != leases_.end()) {
     found->second.expiry_time = expiry_time;
   } else if (lease.has_state()) {
-    if (StateHandle state = replica_.Acquire(lease.state())) {
+    replica_.CommitThrough(CommittedStateId(lease.state()));
+    if (StateHandle state = replica_.FindCommitted(lease.state())) {
       leases_.emplace(
           lease.export_id(),
           Lease{.undo_table = engine::UndoTable(replica_.partition().store().cells.size()),

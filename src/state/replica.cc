@@ -35,8 +35,12 @@ std::unique_ptr<engine::Partition> Replica::Close() {
   return std::move(partition_);
 }
 
-StateHandle Replica::Acquire(const wire::StateId& id) {
-  if (prepared_ && prepared_->id == id && !PromotePreparedState().ok()) return nullptr;
+void Replica::CommitThrough(const CommittedStateId& id) {
+  // A failure discards the prepared state, which the server then reports as missing.
+  if (prepared_ && prepared_->id == id.value()) PromotePreparedState().IgnoreError();
+}
+
+StateHandle Replica::FindCommitted(const wire::StateId& id) const {
   for (const HistoryEntry& entry : std::views::reverse(history_)) {
     if (entry.state->id == id) return entry.state;
   }
@@ -59,7 +63,7 @@ void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
 }
 
 StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
-  // Acquire discards the prepared state if it cannot complete it.
+  // CommitThrough discards the prepared state if it cannot complete it.
   if (!prepared_) return MakeError(StatusCode::kAborted, "the staged state has been discarded");
   const size_t previous_change_count = partition_->GetLastChangeCount();
   StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads);

@@ -28,6 +28,18 @@ struct ReplicaState {
 // Adds one shard's `changes` to `sum`.
 void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum);
 
+// The id of a state that comes from a committed record, directly or through other messages.
+class CommittedStateId {
+ public:
+  // `id` must outlive this object.
+  explicit CommittedStateId(const wire::StateId& id) : id_(id) {}
+
+  const wire::StateId& value() const { return id_; }
+
+ private:
+  const wire::StateId& id_;
+};
+
 // Keeps its state readable for as long as it exists, unless the replica is closed.
 using StateHandle = std::shared_ptr<const ReplicaState>;
 
@@ -47,9 +59,11 @@ class Replica {
   // No user of the partition or of a handle may remain.
   std::unique_ptr<engine::Partition> Close();
 
-  // `id` must come from a committed record. Naming the prepared state therefore proves that its
-  // attempt committed, and promotes it. Returns nullptr if the state is not readable.
-  StateHandle Acquire(const wire::StateId& id);
+  // Promotes the prepared state if it is `id`. No commit message exists: whatever names a committed
+  // state proves that its attempt committed.
+  void CommitThrough(const CommittedStateId& id);
+  // Returns nullptr if the state is not readable. A prepared state never is.
+  StateHandle FindCommitted(const wire::StateId& id) const;
   // The state that followed `id`, or nullptr.
   StateHandle FindSuccessor(const wire::StateId& id) const;
 

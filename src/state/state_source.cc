@@ -10,7 +10,8 @@ constexpr Duration kDigestTimePerConnection = 100ns;
 }  // namespace
 
 void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
-  if (StateHandle state = replica_.Acquire(request.after())) {
+  replica_.CommitThrough(CommittedStateId(request.after()));
+  if (StateHandle state = replica_.FindCommitted(request.after())) {
     leases_[reader] = {std::move(state), environment_.GetTime() + kLeaseDuration, true};
   } else if (replica_.is_open() && replica_.newest()->id.version() > request.after().version()) {
     wire::Envelope message;
@@ -26,7 +27,8 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
   StateHandle state;
   if (replica_.is_open() && PartitionId(request.partition()) ==
                                 environment_.topology().GetPartition(environment_.self())) {
-    state = request.has_state() ? replica_.Acquire(request.state()) : replica_.newest();
+    if (request.has_state()) replica_.CommitThrough(CommittedStateId(request.state()));
+    state = request.has_state() ? replica_.FindCommitted(request.state()) : replica_.newest();
   }
   if (state) {
     const engine::Partition& partition = replica_.partition();

@@ -79,7 +79,7 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
   const std::string name = GetLogName(file_number);
   // A killed process may have left blocks that only the page cache holds.
   RETURN_IF_ERROR(directory_.SyncFile(name));
-  RETURN_IF_ERROR(TolerateDamage(CheckFileHeader(directory_, name), contents));
+  RETURN_IF_ERROR(TolerateDamage(CheckFileHeader(directory_, name, kLogFormatVersion), contents));
   ASSIGN_OR_RETURN(const uint64_t file_size, directory_.GetFileSize(name));
   Version& newest_version = newest_versions_[file_number];
   for (uint64_t offset = kFirstBlockOffset; offset < file_size;) {
@@ -95,7 +95,7 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
       newest_version = std::max(newest_version, Version(record.version()));
       contents.records.push_back(std::move(record));
     } else if (block->type == BlockType::kSegment && segment.ParseFromString(block->payload)) {
-      newest_version = std::max(newest_version, Version(segment.version()));
+      newest_version = std::max(newest_version, Version(segment.last_version()));
       contents.segments.emplace_back(CopyWithoutRows(segment), LogLocation{file_number, offset});
     } else {
       contents.damage_reports.push_back(
@@ -108,7 +108,8 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
 
 StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> blocks) {
   if (!writer_ || writer_->size() >= kMaxFileSize) {
-    ASSIGN_OR_RETURN(writer_, BlockWriter::Create(directory_, GetLogName(++file_number_)));
+    ASSIGN_OR_RETURN(
+        writer_, BlockWriter::Create(directory_, GetLogName(++file_number_), kLogFormatVersion));
     RETURN_IF_ERROR(directory_.Sync());
   }
   std::vector<LogLocation> locations;
@@ -180,20 +181,24 @@ StatusOr<wire::Segment> LogFiles::ReadSegment(LogLocation location) const {
   return segment;
 }
 
+wire::Batch CopyWithoutRows(const wire::Batch& batch) {
+  wire::Batch header;
+  header.set_producer_id(batch.producer_id());
+  header.set_sequence(batch.sequence());
+  header.set_content_hash(batch.content_hash());
+  header.set_only_if_first(batch.only_if_first());
+  if (!batch.producer_metadata().empty()) header.set_producer_metadata(batch.producer_metadata());
+  header.set_row_count(batch.labels().size());
+  header.set_row_byte_count(batch.rows().size());
+  return header;
+}
+
 wire::Segment CopyWithoutRows(const wire::Segment& segment) {
   wire::Segment copy;
-  copy.set_epoch(segment.epoch());
+  copy.set_writer(segment.writer());
   copy.set_number(segment.number());
-  copy.set_version(segment.version());
-  for (const wire::Batch& batch : segment.batches()) {
-    wire::Batch& batch_copy = *copy.add_batches();
-    batch_copy.set_producer_id(batch.producer_id());
-    batch_copy.set_sequence(batch.sequence());
-    batch_copy.set_content_hash(batch.content_hash());
-    if (!batch.producer_metadata().empty()) {
-      batch_copy.set_producer_metadata(batch.producer_metadata());
-    }
-  }
+  copy.set_last_version(segment.last_version());
+  for (const wire::Batch& batch : segment.batches()) *copy.add_batches() = CopyWithoutRows(batch);
   return copy;
 }
 

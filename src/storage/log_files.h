@@ -21,6 +21,9 @@ namespace neurocut::storage {
 // A reader of format 1 would ignore the pages, and so forget applied batches.
 inline constexpr uint32_t kAppliedBatchTableFormatVersion = 2;
 
+// In format 1, a record uses every batch of its segments.
+inline constexpr uint32_t kLogFormatVersion = 2;
+
 struct LogLocation {
   uint64_t file_number = 0;
   uint64_t offset = 0;
@@ -32,7 +35,8 @@ struct LogBlock {
   std::string payload;
 };
 
-// Keeps what identifies the segment and its batches.
+// Returns a header, which has the sizes of each batch's rows and labels instead of their bytes.
+wire::Batch CopyWithoutRows(const wire::Batch& batch);
 wire::Segment CopyWithoutRows(const wire::Segment& segment);
 
 struct LogContents {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "training/participants.h"
-
 namespace neurocut::training {
 
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
@@ -12,161 +10,165 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
     newest_id_ = id;
     attempt_ = Attempt();
   }
-  if (id != newest_id_ || !attempt_) return nullptr;
-  ++event_count_;
-  return &*attempt_;
+  return id == newest_id_ && attempt_ ? &*attempt_ : nullptr;
 }
 
 uint64_t AttemptParticipant::GetGradientCount() const {
   return past_gradient_count_ +
-         (attempt_ && attempt_->work ? attempt_->work->gradients.GetTableSize() : 0);
+         (attempt_ && attempt_->gradients ? attempt_->gradients->sums.GetTableSize() : 0);
 }
 
 void AttemptParticipant::Abandon() {
   past_gradient_count_ = GetGradientCount();
-  if (attempt_ && attempt_->work) attempt_->work->is_abandoned = true;
   attempt_.reset();
 }
 
-void AttemptParticipant::AbandonIfOvertaken() {
-  if (attempt_ && attempt_->base && attempt_->base != replica_.newest()) Abandon();
-}
-
 bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
-  state::StateHandle state = replica_.Acquire(base);
+  replica_.CommitThrough(state::CommittedStateId(base));
+  state::StateHandle state = replica_.FindCommitted(base);
   if (!state || state != replica_.newest()) return false;
   if (!attempt_->base) {
-    attempt_->base = std::move(state);
-    attempt_->work = std::make_shared<AttemptWork>(replica_.partition(), gradient_table_size_);
+    attempt_->base = state;
+    attempt_->gradients = std::make_shared<dataflow::AttemptGradients>(
+        engine::GradientAccumulator(replica_.partition(), gradient_table_size_));
   }
-  return true;
+  return attempt_->base == state;
 }
 
-std::shared_ptr<AttemptWork> AttemptParticipant::JoinPass(const wire::PassStart& start) {
-  const Attempt* attempt = EnterAttempt(start.attempt());
+bool AttemptParticipant::HasPromotedResult() const {
+  return replica_.newest()->id == attempt_->prepare.result();
+}
+
+bool AttemptParticipant::IsMember(std::span<const NodeId> servers) const {
+  return std::ranges::count(servers, environment_.self()) != 0;
+}
+
+bool AttemptParticipant::OwesReport(const wire::AttemptId& attempt) const {
+  return attempt == newest_id_ && attempt_ && attempt_->phase != Phase::kRunningPasses &&
+         attempt_->phase != Phase::kDone;
+}
+
+void AttemptParticipant::EnterPhase(Phase phase) {
+  NEUROCUT_CHECK(phase > attempt_->phase);
+  attempt_->phase = phase;
+  attempt_->phase_start_time = environment_.GetTime();
+}
+
+std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
+    const wire::StageRequest& request) {
+  const Attempt* attempt = EnterAttempt(request.attempt());
   if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return nullptr;
-  return AcquireBase(start.state()) ? attempt->work : nullptr;
-}
-
-bool AttemptParticipant::IsOwner() const {
-  return std::ranges::count(attempt_->owners, environment_.self()) != 0;
+  return AcquireBase(request.state()) ? attempt->gradients : nullptr;
 }
 
 void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   const wire::Prepare& prepare = message.prepare();
-  const NodeId self = environment_.self();
-  const auto position = std::ranges::find(prepare.subtree(), self.value());
-  if (position == prepare.subtree().end() || prepare.pass_counts_size() != prepare.subtree_size()) {
+  std::vector<NodeId> members(prepare.members().begin(), prepare.members().end());
+  if (!IsMember(members) || prepare.owner_count() == 0 ||
+      std::cmp_greater(prepare.owner_count(), prepare.backward_counts_size()) ||
+      prepare.backward_counts_size() > prepare.members_size()) {
     return;
   }
   Attempt* attempt = EnterAttempt(prepare.attempt());
   if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return;
-  if (position == prepare.subtree().begin()) {
-    environment_.Multicast(std::vector<NodeId>(position + 1, prepare.subtree().end()), message);
-  }
-
-  const runtime::Topology& topology = environment_.topology();
-  const PartitionId partition = topology.GetPartition(self);
+  const auto position = std::ranges::find(members, environment_.self()) - members.begin();
+  if (position == 0) environment_.Multicast(std::span(members).subspan(1), message);
   attempt->prepare = prepare;
-  const Participants participants{runtime::ServerSet(prepare.owners()),
-                                  runtime::ServerSet(prepare.followers())};
-  attempt->owners = participants.owners.ListGroupMembers(topology, partition);
-  attempt->members = participants.ListGroupMembers(topology, partition);
-  if (!IsOwner()) {
-    attempt->phase = Phase::kWaitingForBase;
-    return;
-  }
-  // The pass count exposes a server that restarted after it had answered a pass.
-  const uint32_t pass_count = prepare.pass_counts(position - prepare.subtree().begin());
-  if (!AcquireBase(prepare.base()) || attempt->work->completed_pass_count != pass_count) {
+  attempt->members = std::move(members);
+  attempt->prepare_time = environment_.GetTime();
+  if (position >= prepare.backward_counts_size()) return EnterPhase(Phase::kWaitingForBase);
+  // The count exposes a server that restarted after it had answered a backward request.
+  if (!AcquireBase(prepare.base()) ||
+      attempt->gradients->backward_count != prepare.backward_counts(position)) {
     return Decline();
   }
-  attempt->outgoing_gradients.resize(attempt->owners.size());
-  attempt->phase = Phase::kSendingGradients;
+  attempt->outgoing_gradients.resize(prepare.owner_count());
+  EnterPhase(Phase::kSendingGradients);
 }
 
-void AttemptParticipant::HandleGradients(wire::ShardGradients& gradients) {
-  if (Attempt* attempt = EnterAttempt(gradients.attempt())) {
-    attempt->incoming_gradients.push_back(std::move(*gradients.mutable_gradients()));
-  }
+void AttemptParticipant::HandleGradients(NodeId sender, wire::ShardGradients& gradients) {
+  Attempt* attempt = EnterAttempt(gradients.attempt());
+  if (attempt == nullptr || attempt->gradient_senders.Contains(sender)) return;
+  attempt->gradient_senders.Insert(sender);
+  attempt->incoming_gradients.push_back(std::move(*gradients.mutable_gradients()));
 }
 
-void AttemptParticipant::HandleDelta(wire::ShardDelta& delta) {
+void AttemptParticipant::HandleDelta(NodeId sender, wire::ShardDelta& delta) {
   Attempt* attempt = EnterAttempt(delta.attempt());
-  if (attempt == nullptr) return;
+  if (attempt == nullptr || attempt->delta_senders.Contains(sender)) return;
+  attempt->delta_senders.Insert(sender);
   attempt->deltas.push_back(std::move(*delta.mutable_changes()));
   attempt->digest_change += delta.digest_change();
   state::AddRangeChanges(delta.range_changes(), attempt->range_changes);
 }
 
-void AttemptParticipant::HandlePrepared(const wire::Prepared& prepared) {
+void AttemptParticipant::HandlePrepared(NodeId sender, const wire::Prepared& prepared) {
   Attempt* attempt = EnterAttempt(prepared.attempt());
   if (attempt == nullptr) return;
-  attempt->report.mutable_prepared()->mutable_entries()->MergeFrom(prepared.entries());
-  ReportIfComplete();
+  attempt->reporters.Insert(sender);
+  attempt->report.mutable_prepared()->MergeFrom(prepared);
+  ForwardReports();
 }
 
-void AttemptParticipant::ReportDirectly() {
-  if (!attempt_ || attempt_->phase == Phase::kRunningPasses) return;
-  attempt_->reports_directly = true;
-  if (attempt_->phase == Phase::kPrepared) {
-    environment_.Send(NodeId(attempt_->prepare.coordinator()), attempt_->report);
+void AttemptParticipant::LeaveWaitingPhases() {
+  Attempt& attempt = *attempt_;
+  if (attempt.phase == Phase::kWaitingForBase && AcquireBase(attempt.prepare.base())) {
+    EnterPhase(Phase::kCollectingDeltas);
   }
-}
-
-bool AttemptParticipant::HasWork() const {
-  if (!attempt_) return false;
-  switch (attempt_->phase) {
-    case Phase::kSendingGradients:
-    case Phase::kPreparation:
-      return true;
-    case Phase::kUpdatingShard:
-      return attempt_->updater || attempt_->incoming_gradients.size() == attempt_->owners.size();
-    case Phase::kCollectingDeltas:
-      return attempt_->deltas.size() == attempt_->owners.size();
-    default:
-      return false;
+  if (attempt.phase == Phase::kCollectingGradients &&
+      attempt.incoming_gradients.size() == attempt.contributors().size()) {
+    attempt.updater.emplace(replica_.partition());
+    for (std::string& gradients : attempt.incoming_gradients) {
+      attempt.updater->AddGradients(std::move(gradients));
+    }
+    EnterPhase(Phase::kUpdatingShard);
+  }
+  if (attempt.phase == Phase::kCollectingDeltas &&
+      attempt.deltas.size() == attempt.owners().size()) {
+    NEUROCUT_CHECK(attempt.base == replica_.newest());
+    replica_.Prepare({attempt.prepare.result(), attempt.base->digest + attempt.digest_change,
+                      std::move(attempt.range_changes)},
+                     std::move(attempt.deltas));
+    EnterPhase(Phase::kPreparingDeltas);
   }
 }
 
 bool AttemptParticipant::ComputeSlice() {
-  AbandonIfOvertaken();
-  if (attempt_ && attempt_->phase == Phase::kWaitingForBase &&
-      AcquireBase(attempt_->prepare.base())) {
-    attempt_->phase = Phase::kCollectingDeltas;
+  // The replica has moved past the attempt's base. In a replay, a scoring pass that names the
+  // attempt's own result can promote that.
+  if (attempt_ && attempt_->base && attempt_->base != replica_.newest() &&
+      !(attempt_->phase >= Phase::kPreparingDeltas && HasPromotedResult())) {
+    Abandon();
   }
-  if (!HasWork()) return false;
-  ++event_count_;
+  if (!attempt_) return false;
+  LeaveWaitingPhases();
   if (attempt_->phase == Phase::kSendingGradients) {
     SendGradients();
   } else if (attempt_->phase == Phase::kUpdatingShard) {
     UpdateShard();
-  } else {
+  } else if (attempt_->phase == Phase::kPreparingDeltas) {
     PrepareDeltas();
+  } else {
+    return false;
   }
   return true;
 }
 
 void AttemptParticipant::SendGradients() {
-  if (!attempt_->work->gradients.EncodeShards(attempt_->outgoing_gradients, threads_)) return;
-  gradient_table_size_ = attempt_->work->gradients.GetTableSize();
-  for (size_t shard = 0; shard < attempt_->owners.size(); ++shard) {
+  if (!attempt_->gradients->sums.EncodeShards(attempt_->outgoing_gradients, threads_)) return;
+  gradient_table_size_ = std::exchange(attempt_->gradients, nullptr)->sums.GetTableSize();
+  past_gradient_count_ += gradient_table_size_;
+  for (size_t shard = 0; const NodeId owner : attempt_->owners()) {
     wire::Envelope message;
     wire::ShardGradients& gradients = *message.mutable_shard_gradients();
     *gradients.mutable_attempt() = newest_id_;
-    gradients.set_gradients(std::move(attempt_->outgoing_gradients[shard]));
-    environment_.Send(attempt_->owners[shard], message);
+    gradients.set_gradients(std::move(attempt_->outgoing_gradients[shard++]));
+    environment_.Send(owner, message);
   }
-  attempt_->phase = Phase::kUpdatingShard;
+  EnterPhase(IsMember(attempt_->owners()) ? Phase::kCollectingGradients : Phase::kCollectingDeltas);
 }
 
 void AttemptParticipant::UpdateShard() {
-  if (!attempt_->updater) {
-    attempt_->updater.emplace(replica_.partition());
-    for (std::string& gradients : attempt_->incoming_gradients) {
-      attempt_->updater->AddGradients(std::move(gradients));
-    }
-  }
   if (!CheckSliceResult(attempt_->updater->ComputeSlice(threads_))) return;
   wire::Envelope message;
   wire::ShardDelta& delta = *message.mutable_shard_delta();
@@ -179,31 +181,29 @@ void AttemptParticipant::UpdateShard() {
   changes.mutable_digest_changes()->Assign(digest_changes.begin(), digest_changes.end());
   changes.mutable_overwritten_hashes()->Assign(hashes.begin(), hashes.end());
   environment_.Multicast(attempt_->members, message);
-  attempt_->phase = Phase::kCollectingDeltas;
+  EnterPhase(Phase::kCollectingDeltas);
 }
 
 void AttemptParticipant::PrepareDeltas() {
-  const model::Digest digest = attempt_->base->digest + attempt_->digest_change;
-  if (attempt_->phase == Phase::kCollectingDeltas) {
-    replica_.Prepare({attempt_->prepare.result(), digest, std::move(attempt_->range_changes)},
-                     std::move(attempt_->deltas));
-    attempt_->phase = Phase::kPreparation;
-  }
-  const StatusOr<bool> is_prepared = replica_.ComputePreparationSlice(threads_);
+  const StatusOr<bool> is_prepared =
+      HasPromotedResult() ? true : replica_.ComputePreparationSlice(threads_);
+  wire::Envelope message;
   if (absl::IsAborted(is_prepared.status())) {
-    wire::Envelope message;
     message.mutable_scrub_request()->set_range_index(replica_.mismatched_range());
     environment_.Multicast(attempt_->members, message);
-    // Declining would blame this server. The scrub shows which one is corrupt.
+    // Declining would make this server the suspect. The scrub shows which one is corrupt.
     return Abandon();
   }
   if (!CheckSliceResult(is_prepared)) return;
-  wire::Prepared::Entry& entry = *attempt_->report.mutable_prepared()->add_entries();
+  *message.mutable_prepared()->mutable_attempt() = newest_id_;
+  wire::Prepared::Entry& entry = *message.mutable_prepared()->add_entries();
   entry.set_server(environment_.self().value());
   entry.set_base_digest(attempt_->base->digest);
-  entry.set_digest(digest);
-  attempt_->phase = Phase::kPrepared;
-  ReportIfComplete();
+  entry.set_digest(attempt_->base->digest + attempt_->digest_change);
+  const NodeId leader = attempt_->members.front();
+  EnterPhase(leader == environment_.self() ? Phase::kCollectingReports : Phase::kDone);
+  if (leader == environment_.self()) return HandlePrepared(leader, message.prepared());
+  environment_.Send(leader, message);
 }
 
 bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
@@ -213,16 +213,47 @@ bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
   return false;
 }
 
-void AttemptParticipant::ReportIfComplete() {
-  if (attempt_->phase != Phase::kPrepared) return;
-  const wire::Prepare& prepare = attempt_->prepare;
-  wire::Prepared& report = *attempt_->report.mutable_prepared();
-  *report.mutable_attempt() = newest_id_;
-  const NodeId leader(prepare.subtree(0));
-  if (leader != environment_.self()) environment_.Send(leader, attempt_->report);
-  if (attempt_->reports_directly || report.entries_size() == prepare.subtree_size()) {
-    environment_.Send(NodeId(prepare.coordinator()), attempt_->report);
+void AttemptParticipant::ForwardReports() {
+  Attempt& attempt = *attempt_;
+  if (attempt.phase != Phase::kCollectingReports || !attempt.report.has_prepared()) return;
+  const bool is_complete = std::ranges::all_of(
+      attempt.members, [&](NodeId member) { return attempt.reporters.Contains(member); });
+  if (!is_complete && !attempt.reports_early) return;
+  environment_.Send(NodeId(attempt.prepare.coordinator()), std::exchange(attempt.report, {}));
+  if (is_complete) EnterPhase(Phase::kDone);
+}
+
+TimePoint AttemptParticipant::AwaitMembers() {
+  if (!attempt_) return kDistantFuture;
+  Attempt& attempt = *attempt_;
+  // The others may take twice as long as this server has for the same work.
+  const TimePoint due_time =
+      attempt.phase_start_time + (attempt.phase_start_time - attempt.prepare_time);
+  TimePoint next_time = kDistantFuture;
+  const auto await_members = [&](std::span<const NodeId> members, const runtime::ServerSet& senders,
+                                 TimePoint time, Duration timeout) {
+    for (const NodeId member : members) {
+      if (senders.Contains(member)) continue;
+      next_time = std::min(next_time, stalls_.AwaitPeer(member, time, timeout));
+      attempt.reports_early |= stalls_.IsReported(member);
+    }
+  };
+  const runtime::Tuning& tuning = environment_.tuning();
+  if (attempt.phase == Phase::kCollectingGradients) {
+    await_members(attempt.contributors(), attempt.gradient_senders, due_time, tuning.link_timeout);
+  } else if (attempt.phase == Phase::kCollectingDeltas) {
+    await_members(attempt.owners(), attempt.delta_senders,
+                  IsMember(attempt.owners()) ? due_time : kDistantFuture, tuning.link_timeout);
+  } else if (attempt.phase == Phase::kCollectingReports) {
+    // A joiner serves nobody yet, so it is not worth a long wait.
+    const size_t joiner_count =
+        std::min<size_t>(attempt.prepare.joiner_count(), attempt.members.size());
+    await_members(std::span(attempt.members).last(joiner_count), attempt.reporters, due_time,
+                  tuning.pause_timeout);
+    await_members(attempt.members, attempt.reporters, due_time, tuning.link_timeout);
+    ForwardReports();
   }
+  return next_time;
 }
 
 void AttemptParticipant::Decline(const Status& error) {
@@ -232,20 +263,6 @@ void AttemptParticipant::Decline(const Status& error) {
   message.mutable_prepared()->set_is_declined(true);
   environment_.Send(NodeId(attempt_->prepare.coordinator()), message);
   Abandon();
-}
-
-std::vector<NodeId> AttemptParticipant::ListContactedPeers() const {
-  if (!attempt_) return {};
-  runtime::ServerSet peers =
-      attempt_->work ? attempt_->work->contacted_peers : runtime::ServerSet();
-  for (const NodeId member : IsOwner() ? attempt_->members : attempt_->owners) peers.Insert(member);
-  if (!attempt_->prepare.subtree().empty()) peers.Insert(NodeId(attempt_->prepare.subtree(0)));
-  if (attempt_->prepare.subtree_size() > 0 &&
-      attempt_->prepare.subtree(0) == environment_.self().value()) {
-    for (const uint32_t server : attempt_->prepare.subtree()) peers.Insert(NodeId(server));
-  }
-  peers.Erase(environment_.self());
-  return peers.ListServers();
 }
 
 }  // namespace neurocut::training

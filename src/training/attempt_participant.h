@@ -3,50 +3,46 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "dataflow/stage_runner.h"
 #include "engine/shard_updater.h"
 #include "state/replica.h"
-#include "training/running_pass.h"
+#include "training/stall_reporter.h"
 
 namespace neurocut::training {
 
 // A server's part in the newest attempt that it has heard of. Messages of earlier attempts are
 // ignored, which fences off old coordinators and old owners.
 //
-// After Prepare, each owner sends its gradients to the owners in its group, computes its shard's
-// delta and sends that to the whole group. A server that has every delta stages them and reports.
+// After Prepare, each contributor sends its gradients to the owners in its group. Each owner
+// computes its shard's delta and sends that to the whole group. A server that has every delta
+// prepares them and reports to the leader, which reports to the coordinator.
 class AttemptParticipant {
  public:
   // The arguments must outlive this object.
-  AttemptParticipant(runtime::Environment& environment, state::Replica& replica,
-                     ThreadPool& threads)
-      : environment_(environment), replica_(replica), threads_(threads) {}
+  AttemptParticipant(dataflow::FailureDetector& environment, state::Replica& replica,
+                     ThreadPool& threads, StallReporter& stalls)
+      : environment_(environment), replica_(replica), threads_(threads), stalls_(stalls) {}
 
-  uint64_t event_count() const { return event_count_; }
   // The sum of GradientAccumulator::GetTableSize over all attempts, the present one included.
   uint64_t GetGradientCount() const;
-  bool IsObsolete(const wire::AttemptId& id) const { return id < newest_id_; }
-  // The servers that this one has sent to in the attempt.
-  std::vector<NodeId> ListContactedPeers() const;
+  // Whether this server leads its group in `attempt`, and has not sent every member's report.
+  bool OwesReport(const wire::AttemptId& attempt) const;
 
-  // Returns where a training pass adds its gradients, or nullptr if the pass cannot be run.
-  std::shared_ptr<AttemptWork> JoinPass(const wire::PassStart& start);
+  // Returns where a training request adds its gradients, or nullptr if it cannot be computed.
+  std::shared_ptr<dataflow::AttemptGradients> JoinAttempt(const wire::StageRequest& request);
   void HandlePrepare(const wire::Envelope& message);
-  void HandleGradients(wire::ShardGradients& gradients);
-  void HandleDelta(wire::ShardDelta& delta);
-  void HandlePrepared(const wire::Prepared& prepared);
-  // Sends the present attempt's report to the coordinator, now or once the step is prepared,
-  // without waiting for the rest of the subtree. Does nothing before Prepare.
-  void ReportDirectly();
+  void HandleGradients(NodeId sender, wire::ShardGradients& gradients);
+  void HandleDelta(NodeId sender, wire::ShardDelta& delta);
+  void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
 
-  bool HasWork() const;
   // Returns false if there was nothing to do.
   bool ComputeSlice();
-
-  // Forgets the attempt if the replica has moved past its base.
-  void AbandonIfOvertaken();
+  // Watches the members whose messages are missing. Returns when to call it again.
+  TimePoint AwaitMembers();
   void Abandon();
 
  private:
@@ -54,49 +50,66 @@ class AttemptParticipant {
     kRunningPasses,
     kWaitingForBase,  // A joiner may still be copying the last delta.
     kSendingGradients,
+    kCollectingGradients,
     kUpdatingShard,
     kCollectingDeltas,
-    kPreparation,
-    kPrepared,
+    kPreparingDeltas,
+    kCollectingReports,  // Only the leader.
+    kDone,
   };
 
   struct Attempt {
+    std::span<const NodeId> contributors() const {
+      return std::span(members).first(prepare.backward_counts_size());
+    }
+    // Owner i has shard i.
+    std::span<const NodeId> owners() const { return contributors().first(prepare.owner_count()); }
+
     Phase phase = Phase::kRunningPasses;
     state::StateHandle base;
-    std::shared_ptr<AttemptWork> work;
+    std::shared_ptr<dataflow::AttemptGradients> gradients;  // Until they are sent.
     wire::Prepare prepare;
-    std::vector<NodeId> owners;   // Of this group; owner i has shard i.
-    std::vector<NodeId> members;  // The owners and the followers of this group.
+    std::vector<NodeId> members;
+    TimePoint prepare_time;
+    TimePoint phase_start_time;
+
     std::vector<std::string> outgoing_gradients;
     std::vector<std::string> incoming_gradients;
+    runtime::ServerSet gradient_senders;
     std::optional<engine::ShardUpdater> updater;
     std::vector<std::string> deltas;
+    runtime::ServerSet delta_senders;
     model::Digest digest_change = 0;
     wire::RangeChanges range_changes;
-    wire::Envelope report;  // The entries of this server, and of its subtree if it leads one.
-    bool reports_directly = false;
+
+    wire::Envelope report;  // The entries that the leader has not passed on.
+    runtime::ServerSet reporters;
+    bool reports_early = false;  // A member is late, so the coordinator may go on without it.
   };
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.
   Attempt* EnterAttempt(const wire::AttemptId& id);
   bool AcquireBase(const wire::StateId& base);
-  bool IsOwner() const;
+  bool HasPromotedResult() const;
+  bool IsMember(std::span<const NodeId> servers) const;
+  void EnterPhase(Phase phase);
+  void LeaveWaitingPhases();
   void SendGradients();
   void UpdateShard();
   void PrepareDeltas();
   // Returns whether the sliced work is complete. Declines the attempt on an error.
   bool CheckSliceResult(const StatusOr<bool>& slice_result);
-  void ReportIfComplete();
+  void ForwardReports();
   void Decline(const Status& error = OkStatus());
 
-  runtime::Environment& environment_;
+  dataflow::FailureDetector& environment_;
   state::Replica& replica_;
   ThreadPool& threads_;
-  size_t gradient_table_size_ = 0;  // Of the last attempt that sent gradients.
+  StallReporter& stalls_;
+  size_t gradient_table_size_ = 0;    // Of the last attempt that sent gradients.
+  uint64_t past_gradient_count_ = 0;  // Without the gradients that attempt_ holds.
   wire::AttemptId newest_id_;
   std::optional<Attempt> attempt_;  // Belongs to newest_id_.
-  uint64_t event_count_ = 0;
-  uint64_t past_gradient_count_ = 0;  // Of the attempts before attempt_.
 };
 
 }  // namespace neurocut::training

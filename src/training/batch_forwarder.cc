@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "storage/log_files.h"
 
 namespace neurocut::training {
 namespace {
@@ -10,11 +11,13 @@ namespace {
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kResubmitDelay = 3s;
 constexpr Duration kRedirectDelay = 25ms;
-// Batches that arrive within this time share a message.
-constexpr Duration kScanInterval = 2ms;
+// Batches that arrive within an interval share a segment. It grows with the gateways, which keeps
+// each controller's log at 500 segments a second.
+constexpr Duration kWriteIntervalPerGateway = 2ms;
 constexpr uint64_t kMaxBytes = 256 << 20;
 constexpr size_t kMaxRequestCount = 50'000;
-constexpr uint64_t kMaxMessageBytes = 1 << 20;
+// A router's read of a few batches makes a controller read their whole segments.
+constexpr uint64_t kTargetSegmentBytes = 64 << 10;
 
 Status MakeUnknownOutcome(std::string_view cause) {
   return MakeError(StatusCode::kDeadlineExceeded,
@@ -40,7 +43,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.deadline = environment_.GetTime() + kRequestTimeout;
   entry.submission.set_request_id(request_id);
   entry.submission.set_returns_logits(request.return_logits);
-  wire::Batch& batch = *entry.submission.mutable_batch();
+  wire::Batch& batch = entry.batch;
   byte_count_ += request.rows.size();
   batch.set_content_hash(HashBytes(request.rows, HashBytes(request.labels)));
   batch.set_producer_id(std::move(request.producer_id));
@@ -49,48 +52,104 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.set_producer_metadata(std::move(request.producer_metadata));
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
-  ScheduleSubmission(entry, environment_.GetTime());
+  *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);
+  unwritten_request_ids_.push_back(request_id);
+  next_scan_time_ = std::min(next_scan_time_, entry.deadline);
+}
+
+Version BatchForwarder::GetKnownVersion() const {
+  return std::max(versions_.GetPassVersion().current.version, outcome_version_);
+}
+
+TimePoint BatchForwarder::WriteSegments() {
+  if (unwritten_request_ids_.empty() || !versions_.snapshot().record) return kDistantFuture;
+  const TimePoint due_time =
+      write_time_ + environment_.topology().gateway_count * kWriteIntervalPerGateway;
+  if (environment_.GetTime() < due_time) return due_time;
+  write_time_ = environment_.GetTime();
+  std::vector<Request*> requests;
+  for (const uint64_t request_id : std::exchange(unwritten_request_ids_, {})) {
+    const auto found = requests_.find(request_id);
+    if (found != requests_.end()) requests.push_back(&found->second);
+  }
+  const uint64_t last_version =
+      GetKnownVersion().value() + environment_.tuning().segment_lifetime_versions;
+  for (size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
+    wire::Segment segment;
+    segment.set_last_version(last_version);
+    for (size_t byte_count = 0; end < requests.size() && byte_count < kTargetSegmentBytes; ++end) {
+      *segment.add_batches() = requests[end]->batch;
+      byte_count += requests[end]->batch.rows().size();
+    }
+    const wire::SegmentId id = segments_.WriteSegment(std::move(segment));
+    for (size_t index = begin; index < end; ++index) {
+      Request& request = *requests[index];
+      NEUROCUT_CHECK(request.phase == Phase::kUnwritten);
+      request.phase = Phase::kWriting;
+      *request.submission.mutable_segment() = id;
+      request.submission.set_position(index - begin);
+      request.submission.set_last_version(last_version);
+      ScheduleSubmission(request, write_time_ + kResubmitDelay);
+    }
+  }
+  return kDistantFuture;
+}
+
+void BatchForwarder::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
+  if (!segments_.HandleStored(controller, id)) return;
+  for (auto& [request_id, request] : requests_) {
+    if (request.phase == Phase::kWriting && request.submission.segment().number() == id.number()) {
+      request.phase = Phase::kDurable;
+      ScheduleSubmission(request, environment_.GetTime());
+    }
+  }
+}
+
+void BatchForwarder::Rewrite(Request& request) {
+  if (request.phase == Phase::kWriting) segments_.CancelWrite(request.submission.segment());
+  request.phase = Phase::kUnwritten;
+  request.submit_time = kDistantFuture;
+  unwritten_request_ids_.push_back(request.submission.request_id());
 }
 
 void BatchForwarder::ScheduleSubmission(Request& request, TimePoint time) {
   request.submit_time = time;
-  next_scan_time_ = std::min(next_scan_time_, std::max(time, last_scan_time_ + kScanInterval));
+  next_scan_time_ = std::min(next_scan_time_, time);
 }
 
 void BatchForwarder::ResubmitAll() {
-  for (auto& [id, request] : requests_) ScheduleSubmission(request, environment_.GetTime());
+  for (auto& [id, request] : requests_) {
+    if (request.phase == Phase::kDurable) ScheduleSubmission(request, environment_.GetTime());
+  }
 }
 
-TimePoint BatchForwarder::Advance() {
+void BatchForwarder::SubmitBatches() {
   const TimePoint now = environment_.GetTime();
-  if (now < next_scan_time_) return next_scan_time_;
-  last_scan_time_ = now;
   next_scan_time_ = kDistantFuture;
   while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
     Answer(requests_.begin(), MakeUnknownOutcome("no step committed within the timeout"));
   }
   wire::Envelope message;
-  uint64_t message_bytes = 0;
   for (auto& [id, request] : requests_) {
-    if (request.submit_time <= now) {
+    if (request.submit_time <= now && request.phase == Phase::kWriting) {
+      Rewrite(request);  // The controllers drop a segment that has expired on its way.
+    } else if (request.submit_time <= now) {
+      NEUROCUT_CHECK(request.phase == Phase::kDurable);
       *message.mutable_submissions()->add_submissions() = request.submission;
-      message_bytes += request.submission.batch().rows().size();
       ++request.open_submission_count;
       request.submit_time = now + kResubmitDelay;
     }
-    if (message_bytes >= kMaxMessageBytes) {
-      SendSubmissions(std::exchange(message, {}));
-      message_bytes = 0;
-    }
     next_scan_time_ = std::min({next_scan_time_, request.submit_time, request.deadline});
   }
-  if (message.has_submissions()) SendSubmissions(std::move(message));
-  return next_scan_time_;
-}
-
-void BatchForwarder::SendSubmissions(wire::Envelope message) {
+  if (!message.has_submissions()) return;
   *message.mutable_submissions()->mutable_seen_record() = versions_.seen_record_id();
   environment_.Send(locator_.coordinator(), message);
+}
+
+TimePoint BatchForwarder::Advance() {
+  if (environment_.GetTime() >= next_scan_time_) SubmitBatches();
+  const TimePoint write_time = WriteSegments();
+  return std::min({write_time, segments_.Advance(), next_scan_time_});
 }
 
 void BatchForwarder::HandleOutcomes(const wire::Outcomes& outcomes) {
@@ -98,6 +157,7 @@ void BatchForwarder::HandleOutcomes(const wire::Outcomes& outcomes) {
 }
 
 void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
+  outcome_version_ = std::max(outcome_version_, Version(outcome.version()));
   const auto found = requests_.find(outcome.request_id());
   if (found == requests_.end()) return;
   Request& request = found->second;
@@ -129,7 +189,11 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       // "Nothing was applied" may be said only if no other submission can still be applied.
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome(outcome.message()));
       return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));
+    case wire::Outcome::SEGMENT_EXPIRED:
+      if (request.phase == Phase::kDurable) Rewrite(request);
+      return;
     default:
+      if (request.phase != Phase::kDurable) return;
       return ScheduleSubmission(
           request, std::min(request.submit_time, environment_.GetTime() + kRedirectDelay));
   }
@@ -137,7 +201,11 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
 
 void BatchForwarder::Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply) {
   auto node = requests_.extract(request);
-  byte_count_ -= node.mapped().submission.batch().rows().size();
+  // Any other batch of that segment is then written again.
+  if (node.mapped().phase == Phase::kWriting) {
+    segments_.CancelWrite(node.mapped().submission.segment());
+  }
+  byte_count_ -= node.mapped().batch.rows().size();
   node.mapped().on_reply(std::move(reply));
 }
 

@@ -7,10 +7,12 @@
 #include "replication/version_reader.h"
 #include "runtime/environment.h"
 #include "runtime/gateway_service.h"
+#include "training/segment_writer.h"
 
 namespace neurocut::training {
 
-// Submits training batches to the coordinator, and again to each new one, until they are answered.
+// Writes training batches to the log, and then submits their headers to the coordinator, and again
+// to each new one, until they are answered.
 class BatchForwarder {
  public:
   // The arguments must outlive this object.
@@ -19,26 +21,35 @@ class BatchForwarder {
       : environment_(environment),
         locator_(locator),
         versions_(versions),
+        segments_(environment),
         next_request_id_(environment.DrawRandomBits() >> 1) {}
 
   void Train(runtime::TrainRequest request, runtime::ReplyHandler<runtime::TrainReply> on_reply);
+  void HandleSegmentStored(NodeId controller, const wire::SegmentId& id);
   void HandleOutcomes(const wire::Outcomes& outcomes);
   // Submits every open batch again, because the coordinator or the link to it has changed.
   void ResubmitAll();
   TimePoint Advance();
 
  private:
+  enum class Phase { kUnwritten, kWriting, kDurable };
+
   struct Request {
+    Phase phase = Phase::kUnwritten;
+    wire::Batch batch;
     wire::Submission submission;
     runtime::ReplyHandler<runtime::TrainReply> on_reply;
     TimePoint deadline;
-    TimePoint submit_time;  // Of the next submission.
+    TimePoint submit_time = kDistantFuture;  // Of the next submission, or rewrite.
     // Submissions that have had no answer. Any of them may still be applied.
     uint32_t open_submission_count = 0;
   };
   using RequestMap = std::map<uint64_t, Request>;
 
-  void SendSubmissions(wire::Envelope message);
+  Version GetKnownVersion() const;
+  TimePoint WriteSegments();
+  void SubmitBatches();
+  void Rewrite(Request& request);
   void HandleOutcome(const wire::Outcome& outcome);
   void ScheduleSubmission(Request& request, TimePoint time);
   void Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply);
@@ -46,11 +57,14 @@ class BatchForwarder {
   runtime::Environment& environment_;
   const replication::CoordinatorLocator& locator_;
   const replication::VersionReader& versions_;
+  SegmentWriter segments_;
   uint64_t next_request_id_;
   RequestMap requests_;  // By id, and so by age.
   uint64_t byte_count_ = 0;
   TimePoint next_scan_time_ = kDistantFuture;
-  TimePoint last_scan_time_ = kDistantPast;
+  std::vector<uint64_t> unwritten_request_ids_;
+  TimePoint write_time_ = kDistantPast;  // Of the last segment.
+  Version outcome_version_;              // The newest that the coordinator has named.
 };
 
 }  // namespace neurocut::training

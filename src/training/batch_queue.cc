@@ -10,11 +10,9 @@
 namespace neurocut::training {
 namespace {
 
-constexpr uint64_t kMaxWaitingBytes = 256 << 20;
-// A burst may exceed max_waiting_rows, which understates the capacity of a cluster that was idle.
+// A burst may exceed max_waiting_size, which understates the capacity of a cluster that was idle.
 constexpr uint64_t kMaxBurstRows = 2 * model::kMaxRowsPerRequest;
 constexpr Duration kMaxBurstDuration = 2s;
-constexpr uint64_t kMaxStepBytes = 128 << 20;
 constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
 constexpr Duration kThrottleDuration = 10s;
@@ -31,7 +29,7 @@ wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
   return outcome;
 }
 
-void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows) {
+void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size) {
   Answers refusals;
   const auto refuse = [&refusals](const Waiter& waiter, std::string_view reason) {
     AddOutcome(refusals, waiter, wire::Outcome::OVERLOADED).mutable_message()->assign(reason);
@@ -51,25 +49,27 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       refuse(waiter, "too many batches are waiting for an answer");
     } else if (AnswerFromAppliedBatchTable(batch, {&waiter, 1})) {
       continue;
-    } else if (const Status status = CheckCapacity(batch, max_waiting_rows); !status.ok()) {
+    } else if (const Status status = CheckCapacity(batch, max_waiting_size); !status.ok()) {
       refuse(waiter, GetMessage(status));
     } else if (batch.only_if_first() && !ReserveFirstBatch(batch)) {
       refuse(waiter, "another only_if_first batch of this producer_id is in progress");
     } else {
       waiters_[std::move(key)] = {waiter};
       if (waiting_.empty()) backlog_start_time_ = environment_.GetTime();
-      CountWaiting(batch, 1);
-      waiting_.push_back(std::move(batch));
+      const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
+      waiting_.push_back({std::move(batch), runtime::GetSegmentKey(submission.segment()),
+                          submission.position(), Version(submission.last_version()), size});
+      CountWaiting(waiting_.back(), 1);
     }
   }
   for (const auto& [receiver, message] : refusals) environment_.Send(receiver, message);
 }
 
-Status BatchQueue::CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const {
+Status BatchQueue::CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_size) const {
   if (environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration) {
-    max_waiting_rows = std::max(max_waiting_rows, kMaxBurstRows);
+    max_waiting_size = std::max(max_waiting_size, kMaxBurstRows);
   }
-  if (waiting_row_count_ >= max_waiting_rows || waiting_byte_count_ >= kMaxWaitingBytes) {
+  if (waiting_size_ >= max_waiting_size) {
     return MakeError(StatusCode::kResourceExhausted, "the training backlog is full, with {} rows",
                      waiting_row_count_);
   }
@@ -93,12 +93,12 @@ bool BatchQueue::IsThrottled(const std::string& producer_id) const {
   return throttle_end_times_.contains(producer_id);
 }
 
-void BatchQueue::CountWaiting(const wire::Batch& batch, int64_t sign) {
-  waiting_row_count_ += sign * batch.labels().size();
-  waiting_byte_count_ += sign * batch.rows().size();
-  int64_t& count = waiting_counts_[batch.producer_id()];
+void BatchQueue::CountWaiting(const LoggedBatch& batch, int64_t sign) {
+  waiting_row_count_ += sign * batch.header.row_count();
+  waiting_size_ += sign * batch.size;
+  int64_t& count = waiting_counts_[batch.header.producer_id()];
   count += sign;
-  if (count == 0) waiting_counts_.erase(batch.producer_id());
+  if (count == 0) waiting_counts_.erase(batch.header.producer_id());
 }
 
 bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
@@ -127,44 +127,48 @@ bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
   return true;
 }
 
-std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
+std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   if (has_unassigned_failure_) return {};
   const TimePoint now = environment_.GetTime();
   std::erase_if(quarantines_, [now](const auto& entry) { return entry.second.end_time < now; });
   std::erase_if(throttle_end_times_, [now](const auto& entry) { return entry.second < now; });
   std::erase_if(first_sequences_,
                 [this](const auto& entry) { return !waiters_.contains(BatchKey(entry)); });
-  std::vector<wire::Batch> taken;
-  std::vector<wire::Batch> postponed;
+  std::vector<LoggedBatch> taken;
+  std::vector<LoggedBatch> postponed;
   absl::flat_hash_set<std::string> throttled_producers;
   replication::AppliedBatchTableAdmission admission(applied_batch_table_);
-  uint64_t row_count = 0;
-  uint64_t byte_count = 0;
+  // The margin leaves versions for the empty steps that commit during a large batch.
+  const Version min_last_version(applied_batch_table_.version().value() + 1 +
+                                 environment_.tuning().segment_lifetime_versions / 4);
+  uint64_t size = 0;
   const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
-  while (!waiting_.empty() && taken.size() < max_batch_count && row_count < max_row_count &&
-         byte_count < kMaxStepBytes) {
-    wire::Batch batch = std::move(waiting_.front());
+  while (!waiting_.empty() && taken.size() < max_batch_count &&
+         (taken.empty() || size + waiting_.front().size <= max_size)) {
+    LoggedBatch entry = std::move(waiting_.front());
     waiting_.pop_front();
-    CountWaiting(batch, -1);
+    CountWaiting(entry, -1);
+    const wire::Batch& batch = entry.header;
     const auto waiters = waiters_.find(BatchKey(batch.producer_id(), batch.sequence()));
     if (AnswerFromAppliedBatchTable(batch, waiters->second)) {
       waiters_.erase(waiters);
+    } else if (entry.last_version < min_last_version) {
+      Reject(unassigned_answers_, batch, wire::Outcome::SEGMENT_EXPIRED, "");
     } else if (const auto found = quarantines_.find(batch.producer_id());
                found != quarantines_.end()) {
       Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
     } else if (IsThrottled(batch.producer_id()) &&
                // NOLINTNEXTLINE(bugprone-branch-clone): a throttled batch must not be admitted.
                !throttled_producers.insert(batch.producer_id()).second) {
-      postponed.push_back(std::move(batch));
+      postponed.push_back(std::move(entry));
     } else if (const StatusOr<bool> is_admitted = admission.AdmitBatch(batch); !is_admitted.ok()) {
       Reject(unassigned_answers_, batch, wire::Outcome::LIMIT_EXCEEDED,
              GetMessage(is_admitted.status()));
     } else if (!*is_admitted) {
-      postponed.push_back(std::move(batch));
+      postponed.push_back(std::move(entry));
     } else {
-      row_count += batch.labels().size();
-      byte_count += batch.rows().size();
-      taken.push_back(std::move(batch));
+      size += entry.size;
+      taken.push_back(std::move(entry));
     }
   }
   ReturnBatches(std::move(postponed));
@@ -172,8 +176,11 @@ std::vector<wire::Batch> BatchQueue::TakeBatches(uint64_t max_row_count) {
   return taken;
 }
 
-void BatchQueue::ReturnBatches(std::vector<wire::Batch> batches) {
-  for (const wire::Batch& batch : batches) CountWaiting(batch, 1);
+void BatchQueue::ReturnBatches(std::vector<LoggedBatch> batches) {
+  for (LoggedBatch& batch : batches) {
+    batch.rejection.clear();  // Its next step may read another version.
+    CountWaiting(batch, 1);
+  }
   waiting_.insert(waiting_.begin(), std::move_iterator(batches.begin()),
                   std::move_iterator(batches.end()));
 }
@@ -181,20 +188,26 @@ void BatchQueue::ReturnBatches(std::vector<wire::Batch> batches) {
 void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error) {
   suspect_count_ = batch_count > 1 ? batch_count : 0;
   if (batch_count > 1) return;
-  const wire::Batch& batch = waiting_.front();
+  const wire::Batch& batch = waiting_.front().header;
   Quarantine& quarantine = quarantines_[batch.producer_id()];
   quarantine = {environment_.GetTime() + kQuarantineDuration,
                 fmt::format("this producer_id is refused for {} s, because the servers could not "
                             "compute its batch with sequence {}: {}",
                             kQuarantineDuration / 1s, batch.sequence(), error)};
   Reject(unassigned_answers_, batch, wire::Outcome::FAILED, quarantine.reason);
-  CountWaiting(batch, -1);
+  CountWaiting(waiting_.front(), -1);
   waiting_.pop_front();
   has_unassigned_failure_ = true;
 }
 
-void BatchQueue::MarkApplied(const wire::Batch& batch, std::span<const float> logits) {
+void BatchQueue::AnswerBatch(const LoggedBatch& logged_batch) {
+  const wire::Batch& batch = logged_batch.header;
+  const std::vector<float>& logits = logged_batch.logits;
   auto& [version, answers] = assigned_answers_.back();
+  if (!logged_batch.rejection.empty()) {
+    throttle_end_times_[batch.producer_id()] = environment_.GetTime() + kThrottleDuration;
+    return Reject(answers, batch, wire::Outcome::LIMIT_EXCEEDED, logged_batch.rejection);
+  }
   bool is_first = true;
   const auto entry = waiters_.extract(BatchKey(batch.producer_id(), batch.sequence()));
   for (const Waiter& waiter : entry.mapped()) {
@@ -207,11 +220,6 @@ void BatchQueue::MarkApplied(const wire::Batch& batch, std::span<const float> lo
       if (waiter.returns_logits) outcome.mutable_logits()->Assign(logits.begin(), logits.end());
     }
   }
-}
-
-void BatchQueue::MarkRejected(const wire::Batch& batch, const std::string& reason) {
-  throttle_end_times_[batch.producer_id()] = environment_.GetTime() + kThrottleDuration;
-  Reject(assigned_answers_.back().second, batch, wire::Outcome::LIMIT_EXCEEDED, reason);
 }
 
 void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,

@@ -11,8 +11,10 @@
 #include <utility>
 #include <vector>
 
+#include "dataflow/work_estimator.h"
 #include "replication/applied_batch_table.h"
 #include "runtime/environment.h"
+#include "training/step.h"
 
 namespace neurocut::training {
 
@@ -25,31 +27,33 @@ class BatchQueue {
  public:
   // The arguments must outlive this object.
   BatchQueue(runtime::Environment& environment,
-             const replication::AppliedBatchTable& applied_batch_table)
-      : environment_(environment), applied_batch_table_(applied_batch_table) {}
+             const replication::AppliedBatchTable& applied_batch_table,
+             const dataflow::WorkEstimator& estimator)
+      : environment_(environment),
+        applied_batch_table_(applied_batch_table),
+        estimator_(estimator) {}
 
   uint64_t waiting_row_count() const { return waiting_row_count_; }
   bool has_waiting_batches() const { return !waiting_.empty(); }
   bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
 
-  // Refuses batches while `max_waiting_rows` or more are waiting. For 2 s after the queue was
-  // empty, that limit is at least 20,000.
-  void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_rows);
+  // Refuses batches while `max_waiting_size` or more standard rows are waiting. For 2 s after the
+  // queue was empty, that limit is at least 20,000.
+  void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size);
 
-  // Removes batches of about `max_row_count` rows, oldest first. The applied batch table must be at
-  // the newest version. Each must later be passed to ReturnBatches, MarkApplied or MarkRejected.
+  // Removes the oldest batches that fit in `max_size`, or one that does not. The applied batch
+  // table must be at the newest version. Each must later be passed to ReturnBatches or AnswerBatch.
   // After a bisection has refused a batch, this returns nothing until AssignAnswers: the refusal
   // gets an empty step, so commits go on even if every batch fails.
-  std::vector<wire::Batch> TakeBatches(uint64_t max_row_count);
-  void ReturnBatches(std::vector<wire::Batch> batches);
+  std::vector<LoggedBatch> TakeBatches(uint64_t max_size);
+  void ReturnBatches(std::vector<LoggedBatch> batches);
   // Call after ReturnBatches of a step that the servers cannot compute, with its batch count. The
   // next steps bisect those batches. A single batch is refused, and its producer is quarantined.
   void BisectFailedBatches(size_t batch_count, std::string_view error);
   // Ties the answers so far to `version`, whose commit must begin after this call.
   void AssignAnswers(Version version);
-  // Call these once `version`, the last one passed to AssignAnswers, has committed.
-  void MarkApplied(const wire::Batch& batch, std::span<const float> logits);
-  void MarkRejected(const wire::Batch& batch, const std::string& reason);
+  // Call it once the batch's step, the last version passed to AssignAnswers, has committed.
+  void AnswerBatch(const LoggedBatch& logged_batch);
   // Sends the answers of the versions for which `is_published` holds.
   void ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published);
 
@@ -70,7 +74,7 @@ class BatchQueue {
 
   static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
                                    wire::Outcome::Kind kind);
-  Status CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_rows) const;
+  Status CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_size) const;
   // Returns false while another only_if_first batch of the producer is waiting or in a step.
   bool ReserveFirstBatch(const wire::Batch& batch);
   // Answers the batch if the applied batch table settles it, and returns whether it did.
@@ -78,14 +82,15 @@ class BatchQueue {
   void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
               std::string_view reason);
   bool IsThrottled(const std::string& producer_id) const;
-  void CountWaiting(const wire::Batch& batch, int64_t sign);
+  void CountWaiting(const LoggedBatch& batch, int64_t sign);
 
   runtime::Environment& environment_;
   const replication::AppliedBatchTable& applied_batch_table_;
-  std::deque<wire::Batch> waiting_;
+  const dataflow::WorkEstimator& estimator_;
+  std::deque<LoggedBatch> waiting_;
   TimePoint backlog_start_time_ = kDistantPast;  // When a submission last found waiting_ empty.
   uint64_t waiting_row_count_ = 0;
-  uint64_t waiting_byte_count_ = 0;
+  uint64_t waiting_size_ = 0;
   absl::flat_hash_map<std::string, int64_t> waiting_counts_;  // By producer.
   // For each batch that is waiting or in a step.
   absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;

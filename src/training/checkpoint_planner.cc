@@ -18,11 +18,9 @@ constexpr uint32_t kWriterCount = 3;
 }  // namespace
 
 CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
-                                     const Membership& membership, const dataflow::Roster& roster,
-                                     Duration interval)
+                                     const Membership& membership, Duration interval)
     : environment_(environment),
       membership_(membership),
-      roster_(roster),
       interval_(interval),
       writers_(environment.topology().partition_count),
       target_time_(environment.GetTime()) {
@@ -32,13 +30,15 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
   }
 }
 
-bool CheckpointPlanner::HasWorkingDisk(NodeId server) const {
+bool CheckpointPlanner::HasWorkingDisk(NodeId server, bool accepts_stalled_disk) const {
   const wire::ServerStatus* status = membership_.FindStatus(server);
-  return status != nullptr && !status->has_disk_error() && !status->failures().is_disk_stalled();
+  return status != nullptr && !status->has_disk_error() &&
+         (accepts_stalled_disk || !status->failures().is_disk_stalled());
 }
 
 std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) const {
-  const std::vector<NodeId> members = roster_.ListMembers(partition, membership_.view());
+  const std::vector<NodeId> members =
+      membership_.view().ListGroupMembers(environment_.topology(), partition);
   std::vector<NodeId> writers;
   std::set<uint32_t> domains;
   uint32_t working_count = 0;
@@ -92,14 +92,17 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
   return true;
 }
 
+// A stalled disk may be only slow, so it is waited for if its group has no working one.
 bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partitions) const {
   return std::ranges::any_of(partitions, [this](PartitionId partition) {
-    return std::ranges::any_of(environment_.topology().ListGroupMembers(partition),
-                               [this](NodeId server) {
-                                 const wire::ServerStatus* status = membership_.FindStatus(server);
-                                 return status != nullptr && status->is_writing_checkpoint() &&
-                                        !status->failures().is_disk_stalled();
-                               });
+    const std::vector<NodeId>& members = environment_.topology().ListGroupMembers(partition);
+    const bool has_working_disk =
+        std::ranges::any_of(members, [this](NodeId server) { return HasWorkingDisk(server); });
+    return std::ranges::any_of(members, [&](NodeId server) {
+      const wire::ServerStatus* status = membership_.FindStatus(server);
+      return status != nullptr && status->is_writing_checkpoint() &&
+             !(status->failures().is_disk_stalled() && has_working_disk);
+    });
   });
 }
 
@@ -198,19 +201,22 @@ std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
   if (members.empty()) return {};
   const runtime::Topology& topology = environment_.topology();
   std::set<uint32_t> domains;
+  bool accepts_stalled_disk = false;
   const auto adds_domain = [&](NodeId checkpoint_replica) {
-    return HasWorkingDisk(checkpoint_replica) &&
+    return HasWorkingDisk(checkpoint_replica, accepts_stalled_disk) &&
            domains.insert(topology.failure_domains[checkpoint_replica.value()]).second;
   };
   std::ranges::for_each(members, adds_domain);
   const NodeId search_start =
       remote_replica_search_starts_[topology.GetPartition(members.front()).value()];
   std::vector<NodeId> remote_replicas;
-  for (uint32_t offset = 1;
-       offset <= topology.server_count() && domains.size() < membership_.required_domain_count();
+  for (uint32_t offset = 1; offset <= 2 * topology.server_count() &&
+                            domains.size() < membership_.required_domain_count();
        ++offset) {
     const NodeId remote_replica((search_start.value() + offset) % topology.server_count());
-    if (membership_.links().AreConnected(members.front(), remote_replica) &&
+    accepts_stalled_disk = offset > topology.server_count();  // As a last resort.
+    if (std::ranges::count(members, remote_replica) == 0 &&
+        membership_.links().AreConnected(members.front(), remote_replica) &&
         adds_domain(remote_replica)) {
       remote_replicas.push_back(remote_replica);
     }

@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "dataflow/roster.h"
 #include "training/membership.h"
 
 namespace neurocut::training {
@@ -18,9 +17,9 @@ class CheckpointPlanner {
  public:
   // The reference arguments must outlive this object.
   CheckpointPlanner(runtime::Environment& environment, const Membership& membership,
-                    const dataflow::Roster& roster, Duration interval);
+                    Duration interval);
 
-  // Chooses the writers from the present view, roster and disks. The other methods use this choice.
+  // Chooses the writers from the present view and disks. The other methods use this choice.
   void UpdateWriters();
   // `head` is the newest record, and the servers in the view hold its state.
   void Advance(const wire::Record& head);
@@ -37,7 +36,7 @@ class CheckpointPlanner {
  private:
   // The members of a group that write its checkpoints, ascending.
   std::vector<NodeId> ChooseWriters(PartitionId partition) const;
-  bool HasWorkingDisk(NodeId server) const;
+  bool HasWorkingDisk(NodeId server, bool accepts_stalled_disk = false) const;
   bool IsMissingOnHealthyServer(const wire::StateId& state) const;
   // Whether each group has a member that holds `checkpoint`, and that has been scrubbed since it
   // wrote that if `requires_scrub`.
@@ -50,7 +49,6 @@ class CheckpointPlanner {
 
   runtime::Environment& environment_;
   const Membership& membership_;
-  const dataflow::Roster& roster_;
   const Duration interval_;
   std::vector<std::vector<NodeId>> writers_;  // By partition.
   // For each partition, the server after which the search for remote replicas starts.

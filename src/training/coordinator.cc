@@ -15,16 +15,9 @@ constexpr Duration kMinSupervisionInterval = 25ms;
 constexpr int kSupervisionsPerStatusInterval = 8;
 // The first record waits this long for all servers, once it has one for each partition.
 constexpr Duration kStartupTimeout = 5s;
-constexpr int kMaxTimeoutScale = 16;
-// Further passes keep the servers computing while one is in an exchange.
-constexpr uint32_t kPassesInFlightPerOwner = 16;
+constexpr uint32_t kMaxTimeoutScale = 16;
 
-wire::Roster GetInitialRoster(const wire::Record* head, const StepPacer& pacer) {
-  if (head != nullptr) return head->roster();
-  wire::Roster roster;
-  roster.set_trainer_count(pacer.trainer_count());
-  return roster;
-}
+using Phase = AttemptDriver::Phase;
 
 void NotifyGateways(runtime::Environment& environment, const wire::Record& record) {
   std::vector<NodeId> gateways(environment.topology().gateway_count);
@@ -38,9 +31,9 @@ void NotifyGateways(runtime::Environment& environment, const wire::Record& recor
 
 }  // namespace
 
-Coordinator::Coordinator(runtime::Environment& environment, const model::ModelSettings& settings,
-                         replication::LogReplica& log, replication::Election& election,
-                         const replication::PeerTracker& peers,
+Coordinator::Coordinator(dataflow::FailureDetector& environment,
+                         const model::ModelSettings& settings, replication::LogReplica& log,
+                         replication::Election& election, const replication::PeerTracker& peers,
                          const replication::ConnectivityMonitor& connectivity,
                          Duration checkpoint_interval)
     : environment_(environment),
@@ -51,25 +44,23 @@ Coordinator::Coordinator(runtime::Environment& environment, const model::ModelSe
       epoch_(election.locator().epoch()),
       start_time_(environment.GetTime()),
       membership_(environment, connectivity),
-      queue_(environment, log.applied_batch_table()),
-      pacer_(environment.topology()),
+      roles_(environment.topology(), environment.tuning()),
+      estimator_(environment.tuning()),
+      queue_(environment, log.applied_batch_table(), estimator_),
+      sizer_(environment),
       failure_classifier_(environment),
-      roster_planner_(environment, GetInitialRoster(log.head(), pacer_)),
-      checkpoints_(environment, membership_, roster_planner_.roster(), checkpoint_interval),
-      recovery_(environment, log, membership_, connectivity),
-      desired_states_(environment.topology(), epoch_, membership_, roster_planner_, checkpoints_,
-                      recovery_),
+      checkpoints_(environment, membership_, checkpoint_interval),
+      recovery_(environment, log, membership_, connectivity, estimator_),
+      desired_states_(environment.topology(), epoch_, membership_, roles_, checkpoints_, recovery_),
       reporter_(environment, membership_, checkpoints_, recovery_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
-      timing_(environment.topology()),
-      next_segment_key_(epoch_.value(), 0),
       last_uncovered_time_(start_time_) {
   if (log.head() == nullptr) {
     membership_.Reset(runtime::MakeInitialState(settings), {});
   } else {
     head_ = *log.head();
     membership_.Reset(head_->state(), runtime::ServerSet(head_->view()));
-    pacer_.ResumeFrom(head_->step_row_limit(), head_->roster().trainer_count());
+    sizer_.ResumeFrom(head_->step_row_limit());
   }
   environment.Log(runtime::Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
 }
@@ -78,9 +69,7 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (message.has_server_status()) {
     HandleStatus(sender, std::move(*message.mutable_server_status()));
   } else if (message.has_submissions()) {
-    queue_.Submit(sender, *message.mutable_submissions(), pacer_.GetMaxWaitingRows());
-  } else if (message.has_segment_stored()) {
-    if (step_) step_->HandleSegmentStored(sender, message.segment_stored());
+    queue_.Submit(sender, *message.mutable_submissions(), sizer_.GetMaxWaitingSize());
   } else if (message.has_report_query()) {
     SendReport(sender, message.report_query().request_id());
   } else if (attempt_) {
@@ -95,7 +84,6 @@ void Coordinator::HandleLinkFailure(NodeId peer) {
 void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   const wire::Timestamp timestamp = status.timestamp();
-  roster_planner_.ObserveDelays(status);
   membership_.HandleStatus(server, std::move(status));
   environment_.Send(
       server, desired_states_.BuildDesiredState(server, timestamp, head_ ? &*head_ : nullptr));
@@ -138,7 +126,6 @@ void Coordinator::Supervise() {
                      runtime::GetStatusInterval(topology) / kSupervisionsPerStatusInterval);
   membership_.ExcludeUnreachableServers();
   if (!attempt_) membership_.AdmitServers();
-  roster_planner_.Advance(membership_.view(), pacer_.trainer_count());
   checkpoints_.UpdateWriters();
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
@@ -168,104 +155,112 @@ void Coordinator::CommitFirstRecordIfReady() {
   Commit(MakeFirstRecord(settings_, digest));
 }
 
-// Ends an attempt that cannot succeed. The step stays, and gets a new attempt.
+// Ends an attempt that cannot succeed.
 TimePoint Coordinator::AdvanceAttempt() {
   if (!attempt_) return kDistantFuture;
-  if (attempt_->needs_restart()) attempt_->Restart(++attempt_count_);
   const TimePoint deadline = attempt_->Advance();
   if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeSuspects(*failure);
   if (const uint64_t count = membership_.view_change_count();
       std::exchange(handled_view_change_count_, count) != count) {
-    attempt_->RetainFollowers(membership_.GetNextView());
+    attempt_->RetainServers(membership_.GetNextView());
   }
-  if (attempt_->is_prepared() && membership_.is_every_partition_covered()) return kDistantFuture;
-  const Duration duration = environment_.GetTime() - attempt_->start_time();
-  if (attempt_->failure()) {
-    HandleFailedAttempt();
-  } else if (membership_.is_attempt_intact()) {
-    if (recovery_.is_active() || step_->batch_count() == 1 ||
-        duration < timing_.timeout_scale * pacer_.GetAttemptTimeout()) {
-      return deadline;
-    }
-    environment_.Log(
-        runtime::Severity::kWarning,
-        fmt::format("splitting a step of {} rows that is too slow", step_->row_count()));
-    pacer_.ObserveTimeout(step_->row_count(), step_->last_batch_row_count());
+  const TimePoint now = environment_.GetTime();
+  const Duration progress_timeout =
+      environment_.tuning().progress_timeout * (recovery_.is_active() ? timeout_scale_ : 1);
+  if (attempt_->phase() == Phase::kFailed) {
+    HandleFailedAttempt(attempt_->failure());
+  } else if (!membership_.is_every_partition_covered()) {
+    attempt_.reset();
+  } else if (attempt_->phase() == Phase::kPrepared) {
+    return kDistantFuture;
+  } else if (now - attempt_->progress_time() >= progress_timeout) {
+    HandleFailedAttempt({.reason = "no pass or group completed within the timeout"});
+  } else if (!recovery_.is_active() && !IsStepLarge() &&
+             now - attempt_->start_time() >= timeout_scale_ * sizer_.GetAttemptTimeout()) {
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("splitting a step of {} batches that is too slow", step_.size()));
+    sizer_.ObserveTimeout(SumSizes(step_));
     WithdrawStep();
+  } else {
+    return deadline;
   }
-  attempt_.reset();
   membership_.AdmitServers();
   return kDistantFuture;
 }
 
-void Coordinator::ExcludeSuspects(const StallVerdict& failure) {
+void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
   membership_.Exclude(failure.suspects, failure.reason);
   last_exclusion_time_ = environment_.GetTime();
 }
 
-void Coordinator::HandleFailedAttempt() {
-  const StallVerdict failure = *attempt_->failure();
+void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
+  attempt_.reset();
+  // The next attempt at the same step leaves that batch out.
+  if (failure.cause == AttemptFailure::Cause::kRejectedBatch) return;
   // A replayed step has been computed before, so its batches are not at fault.
-  FailureClassifier::Blame blame{.is_on_suspects = true};
-  if (!recovery_.is_active())
-    blame = failure_classifier_.ClassifyFailure(failure, membership_.view());
-  if (blame.is_on_suspects) {
+  const FailureClassifier::Diagnosis diagnosis =
+      recovery_.is_active() ? FailureClassifier::Diagnosis{.are_suspects_faulty = true}
+                            : failure_classifier_.ClassifyFailure(failure, membership_.view());
+  if (diagnosis.are_suspects_faulty) {
     ExcludeSuspects(failure);
     if (failure.suspects.empty()) {
       environment_.Log(runtime::Severity::kWarning, "repeating an attempt: " + failure.reason);
     }
     // The second failure in a row may mean that the timeouts are too short for this cluster.
-    if (++failed_attempt_count_ > 1) {
-      timing_.timeout_scale = std::min(2 * timing_.timeout_scale, kMaxTimeoutScale);
-    }
+    if (++failed_attempt_count_ > 1)
+      timeout_scale_ = std::min(2 * timeout_scale_, kMaxTimeoutScale);
   }
-  if (blame.is_on_batches) {
-    const std::string& error = blame.is_on_suspects ? failure.reason : failure.computation_error;
-    const size_t batch_count = step_->batch_count();
-    environment_.Log(runtime::Severity::kWarning,
-                     fmt::format("cannot compute a step of {} batches: {}", batch_count, error));
-    WithdrawStep();
-    queue_.BisectFailedBatches(batch_count, error);
-  } else if (!recovery_.is_active() && pacer_.ObserveFailure(step_->row_count())) {
-    // A shorter step ends the gap between commits sooner.
-    WithdrawStep();
+  if (recovery_.is_active()) return;
+  if (failure.cause == AttemptFailure::Cause::kMissingRows) {
+    for (LoggedBatch& batch : step_) batch.last_version = Version();  // Gateways write them again.
   }
+  const size_t batch_count = step_.size();
+  if (!diagnosis.are_batches_faulty) sizer_.ObserveFailure(SumSizes(step_));
+  WithdrawStep();
+  if (!diagnosis.are_batches_faulty) return;
+  environment_.Log(
+      runtime::Severity::kWarning,
+      fmt::format("cannot compute a step of {} batches: {}", batch_count, failure.reason));
+  queue_.BisectFailedBatches(batch_count, failure.reason);
 }
 
 void Coordinator::WithdrawStep() {
   step_start_time_ = kDistantPast;  // Its replacement does not wait for the step interval.
   attempt_.reset();
-  std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
+  queue_.ReturnBatches(std::exchange(step_, {}));
 }
 
-void Coordinator::StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
-                               const wire::StateId* replayed_state) {
+void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches) {
+  NEUROCUT_CHECK(!attempt_ && base.state() == membership_.state());
   membership_.AdmitServers();
-  runtime::ServerSet owners = roster_planner_.ChooseOwners(membership_.view());
-  uint32_t owners_per_group = roster_planner_.roster().trainer_count();
-  std::vector<float> speeds = roster_planner_.EstimateSpeeds();
-  if (replayed_state != nullptr) {
-    // No score is served during a replay, so every server trains, over the links that it has.
-    owners = membership_.view();
-    owners_per_group = environment_.topology().GetReplicaCount(PartitionId(0));
-    std::ranges::fill(speeds, 1);
-  }
   AttemptPlan plan{.base = base,
-                   .segments = segments,
-                   .participants = membership_.BeginAttempt(std::move(owners)),
-                   .roster = roster_planner_.roster(),
-                   .speeds = std::move(speeds),
-                   .passes_in_flight = kPassesInFlightPerOwner * owners_per_group,
-                   .last_commit_time = last_commit_time_};
+                   .batches = batches,
+                   .view = membership_.view(),
+                   .routers = roles_.training_routers(),
+                   .timeout_scale = timeout_scale_,
+                   .last_commit_time = last_commit_time_,
+                   .is_replay = recovery_.is_active()};
   plan.id.set_epoch(epoch_.value());
   plan.id.set_number(++attempt_count_);
-  if (replayed_state != nullptr) {
-    plan.result = *replayed_state;
-  } else {
-    plan.result.set_version(base.version() + 1);
-    *plan.result.mutable_attempt() = plan.id;
-  }
-  attempt_.emplace(environment_, settings_, std::move(plan), timing_);
+  std::erase_if(plan.routers, [&](NodeId router) {
+    return !plan.view.Contains(router) || environment_.IsSuspect(router);
+  });
+  if (plan.routers.empty()) plan.routers = plan.view.ListServers();
+  attempt_.emplace(environment_, settings_, roles_, std::move(plan));
+}
+
+void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
+  wire::StateId next_state;
+  next_state.set_version(head_->version() + 1);
+  *next_state.mutable_attempt() = attempt_->plan().id;
+  membership_.ChooseJoiners();
+  attempt_->StartPreparing(replayed_state != nullptr ? *replayed_state : next_state,
+                           membership_.GetNextView());
+}
+
+// Such a step cannot be split, or would be split without knowing which batch is the large one.
+bool Coordinator::IsStepLarge() const {
+  return step_.size() == 1 || attempt_->passes().has_exceeded_budget();
 }
 
 // A coordinator that can only send finds every server outside its own zone silent. Its write would
@@ -278,31 +273,34 @@ bool Coordinator::MayCommit() const {
 // An attempt without batches gives the replayed state the next version.
 TimePoint Coordinator::AdvanceCorrection() {
   if (!attempt_) {
-    wire::Record base = recovery_.position();
-    base.set_version(head_->version());
-    StartAttempt(base, {}, nullptr);
+    StartAttempt(recovery_.position(), {});
+    StartPreparing(nullptr);
     return environment_.GetTime();
   }
-  if (!attempt_->is_prepared() || !MayCommit()) return kDistantFuture;
-  // A waiting step's segments were proposed for the version that the correction takes.
-  if (step_) std::exchange(step_, std::nullopt)->ReturnBatches(queue_);
+  if (attempt_->phase() != Phase::kPrepared || !MayCommit()) return kDistantFuture;
+  // A waiting step's rejections refer to the state that the correction replaces.
+  queue_.ReturnBatches(std::exchange(step_, {}));
   checkpoints_.Reset();
   wire::Record record = MakeNextRecord();
   recovery_.FillCorrection(record);
-  *record.mutable_state() = attempt_->plan().result;
+  *record.mutable_state() = attempt_->result_state();
   Commit(std::move(record));
   return kDistantFuture;
 }
 
 TimePoint Coordinator::AdvanceReplay() {
   if (recovery_.NeedsCorrection(*head_)) return AdvanceCorrection();
-  const Recovery::ReplayStep* step = recovery_.GetNextStep();
+  Recovery::ReplayStep* step = recovery_.GetNextStep();
   if (step == nullptr) return kDistantFuture;
   if (!attempt_) {
-    StartAttempt(recovery_.position(), *step->segments, &step->record.state());
+    StartAttempt(recovery_.position(), step->batches);
     return environment_.GetTime();
   }
-  if (!attempt_->is_prepared()) return kDistantFuture;
+  if (attempt_->phase() == Phase::kPassesComplete) {
+    StartPreparing(&step->record.state());
+    return environment_.GetTime();
+  }
+  if (attempt_->phase() != Phase::kPrepared) return kDistantFuture;
   const StatusOr<bool> is_accepted = recovery_.AcceptStep(settings_, attempt_->result());
   if (!is_accepted.ok()) {
     environment_.Halt(is_accepted.status());
@@ -319,42 +317,47 @@ TimePoint Coordinator::AdvanceReplay() {
 
 TimePoint Coordinator::AdvanceStep() {
   const TimePoint now = environment_.GetTime();
-  const Version head_version(head_->version());
-  if (!step_) {
-    if (log_.applied_batch_table().version() != head_version) return kDistantFuture;
+  if (step_.empty()) {
+    if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
     const bool has_work = queue_.has_waiting_batches() || queue_.has_unassigned_answers();
-    const TimePoint start_time = has_work ? step_start_time_ + pacer_.GetStepInterval()
+    const TimePoint start_time = has_work ? step_start_time_ + sizer_.GetStepInterval()
                                           : last_commit_time_ + kIdleCommitInterval;
     if (now < start_time) return start_time;
-    ProposeStep();
-  }
-  const bool may_commit = MayCommit();
-  if (!step_) {
-    if (!may_commit) return kDistantFuture;
+    step_ = queue_.TakeBatches(sizer_.GetNextStepSize());
+    if (step_.empty() && !MayCommit()) return kDistantFuture;
     step_start_time_ = now;
+  }
+  if (step_.empty()) {
     membership_.AdmitServers();
     Commit(MakeNextRecord());
-    return kDistantFuture;
-  }
-  if (!attempt_) {
-    StartAttempt(*head_, step_->segments(), nullptr);
+  } else if (!attempt_) {
+    StartAttempt(*head_, step_);
     return now;
+  } else if (attempt_->phase() == Phase::kRunningPasses) {
+    return KeepVersionFresh();
+  } else if (attempt_->phase() == Phase::kPassesComplete) {
+    StartPreparing(nullptr);
+    return now;
+  } else if (attempt_->phase() == Phase::kPrepared && MayCommit()) {
+    CommitStep();
   }
-  if (attempt_->is_prepared() && step_->is_durable() && may_commit) CommitStep();
-  return step_->Advance();
+  return kDistantFuture;
 }
 
-void Coordinator::ProposeStep() {
-  pacer_.set_owner_count(
-      roster_planner_.ChooseOwners(membership_.view()).CountSmallestGroup(environment_.topology()));
-  std::vector<wire::Batch> batches = queue_.TakeBatches(pacer_.GetNextStepRows());
-  if (batches.empty()) return;
-  step_start_time_ = environment_.GetTime();
-  uint64_t row_count = 0;
-  for (const wire::Batch& batch : batches) row_count += batch.labels().size();
-  step_.emplace(environment_, log_, Version(head_->version()).GetNext(), std::move(batches),
-                pacer_.ChooseSegmentCount(row_count), pacer_.GetLogWriteDuration(),
-                next_segment_key_);
+// Commits an empty step during the passes of a large batch, but only while those make progress.
+TimePoint Coordinator::KeepVersionFresh() {
+  if (!IsStepLarge()) return kDistantFuture;
+  const TimePoint fresh_time = std::max(last_commit_time_, attempt_->start_time());
+  const TimePoint due_time = last_commit_time_ + environment_.tuning().target_step_duration;
+  if (environment_.GetTime() < due_time) return due_time;
+  const auto has_spare_version = [this](const LoggedBatch& batch) {
+    return batch.last_version.value() > head_->version() + 1;
+  };
+  if (attempt_->progress_time() > fresh_time && MayCommit() &&
+      std::ranges::all_of(step_, has_spare_version)) {
+    Commit(MakeNextRecord());
+  }
+  return kDistantFuture;
 }
 
 wire::Record Coordinator::MakeNextRecord() {
@@ -368,15 +371,20 @@ wire::Record Coordinator::MakeNextRecord() {
 
 void Coordinator::CommitStep() {
   wire::Record record = MakeNextRecord();
-  *record.mutable_state() = attempt_->plan().result;
-  StatusOr<StepSummary> summary =
-      FillRecord(settings_, *head_, step_->segments(), attempt_->result(), record);
-  if (!summary.ok()) return environment_.Halt(summary.status());
-  step_summary_ = *std::move(summary);
+  *record.mutable_state() = attempt_->result_state();
+  NEUROCUT_CHECK(record.state().version() == record.version());
+  const Status status = FillRecord(settings_, *head_, step_, attempt_->result(), record);
+  if (!status.ok()) return environment_.Halt(status);
+  uint64_t byte_count = 0;
+  for (const LoggedBatch& batch : step_) {
+    NEUROCUT_CHECK(batch.last_version >= Version(record.version()));
+    byte_count += batch.header.row_byte_count();
+  }
+  estimator_.ObserveWork(byte_count, attempt_->passes().work());
+  sizer_.ObserveAttempt(SumSizes(step_), attempt_->duration());
   failure_classifier_.ObservePreparedStep();
-  pacer_.ObserveAttempt(step_->row_count(), attempt_->duration());
   failed_attempt_count_ = 0;
-  timing_.timeout_scale = std::max(1, timing_.timeout_scale / 2);
+  timeout_scale_ = std::max(1U, timeout_scale_ / 2);
   Commit(std::move(record));
 }
 
@@ -388,12 +396,13 @@ void Coordinator::Commit(wire::Record record) {
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(model::kArithmeticVersion);
   record.set_view(membership_.GetNextView().bytes());
-  *record.mutable_roster() = roster_planner_.roster().message();
-  record.set_step_row_limit(pacer_.max_step_rows());
+  record.clear_format_1_roster();
+  record.set_step_row_limit(sizer_.capacity());
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyTimestamps(record);
   queue_.AssignAnswers(Version(record.version()));
-  reporter_.ObserveCommitStart(attempt_ ? &*attempt_ : nullptr);
+  reporter_.ObserveCommitStart(attempt_ && attempt_->phase() == Phase::kPrepared ? &*attempt_
+                                                                                 : nullptr);
   election_.Commit(record);
   committing_ = std::move(record);
 }
@@ -408,13 +417,14 @@ void Coordinator::FinishCommit() {
     membership_.FinishAttempt(head_->state());
     attempt_.reset();
   }
-  if (!step_) return;
+  if (attempt_) attempt_->set_last_commit_time(last_commit_time_);
+  if (head_->segments().empty()) return;
   NotifyGateways(environment_, *head_);
-  step_->AnswerBatches(settings_, attempt_->result(), queue_);
+  for (const LoggedBatch& batch : step_) queue_.AnswerBatch(batch);
   membership_.FinishAttempt(head_->state());
-  reporter_.ObserveStep(std::move(step_summary_), last_commit_time_ - step_start_time_);
+  reporter_.ObserveStep(attempt_->result().summary, last_commit_time_ - step_start_time_);
   attempt_.reset();
-  step_.reset();
+  step_.clear();
 }
 
 }  // namespace neurocut::training

@@ -13,9 +13,8 @@
 #include "training/membership.h"
 #include "training/recovery.h"
 #include "training/reporter.h"
-#include "training/roster_planner.h"
 #include "training/step.h"
-#include "training/step_pacer.h"
+#include "training/step_sizer.h"
 
 namespace neurocut::training {
 
@@ -24,14 +23,14 @@ namespace neurocut::training {
 //
 // Version n is committed only when
 //   1. every participant of one attempt has prepared it,
-//   2. a majority of controllers has synced its segments, and
+//   2. a majority of controllers has synced its segments, which gateways wait for, and
 //   3. a majority has synced the log up to version n - 1,
 // and its batches are answered only when a majority has synced the log up to version n.
 class Coordinator {
  public:
   // The reference arguments must outlive this object, and election.is_coordinator() must hold for
   // as long as it is used.
-  Coordinator(runtime::Environment& environment, const model::ModelSettings& settings,
+  Coordinator(dataflow::FailureDetector& environment, const model::ModelSettings& settings,
               replication::LogReplica& log, replication::Election& election,
               const replication::PeerTracker& peers,
               const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval);
@@ -50,22 +49,24 @@ class Coordinator {
   void CommitFirstRecordIfReady();
 
   TimePoint AdvanceAttempt();
-  void ExcludeSuspects(const StallVerdict& failure);
-  void HandleFailedAttempt();
+  void ExcludeSuspects(const AttemptFailure& failure);
+  void HandleFailedAttempt(AttemptFailure failure);
   void WithdrawStep();
-  void StartAttempt(const wire::Record& base, std::span<const wire::Segment> segments,
-                    const wire::StateId* replayed_state);
+  void StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches);
+  // The result is `replayed_state` if there is one, and otherwise the state of the next version.
+  void StartPreparing(const wire::StateId* replayed_state);
+  bool IsStepLarge() const;
   bool MayCommit() const;
   TimePoint AdvanceReplay();
   TimePoint AdvanceCorrection();
   TimePoint AdvanceStep();
-  void ProposeStep();
+  TimePoint KeepVersionFresh();
   void CommitStep();
   wire::Record MakeNextRecord();
   void Commit(wire::Record record);
   void FinishCommit();
 
-  runtime::Environment& environment_;
+  dataflow::FailureDetector& environment_;
   const model::ModelSettings& settings_;
   replication::LogReplica& log_;
   replication::Election& election_;
@@ -74,10 +75,11 @@ class Coordinator {
   const TimePoint start_time_;
 
   Membership membership_;
+  const dataflow::RoleAssignment roles_;
+  dataflow::WorkEstimator estimator_;
   BatchQueue queue_;
-  StepPacer pacer_;
+  StepSizer sizer_;
   FailureClassifier failure_classifier_;
-  RosterPlanner roster_planner_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
   DesiredStateBuilder desired_states_;
@@ -86,14 +88,12 @@ class Coordinator {
   std::optional<wire::Record> head_;        // The last committed record.
   std::optional<wire::Record> committing_;  // Its successor, while the outcome is unknown.
   const uint64_t initial_elapsed_ms_;
-  std::optional<Step> step_;
+  std::vector<LoggedBatch> step_;         // The batches of the next step that is not empty.
   std::optional<AttemptDriver> attempt_;  // For step_, or for a step that is being replayed.
-  StepSummary step_summary_;
-  AttemptTiming timing_;
+  uint32_t timeout_scale_ = 1;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t attempt_count_ = 0;
   uint64_t handled_view_change_count_ = 0;
-  runtime::SegmentKey next_segment_key_;
 
   TimePoint last_exclusion_time_ = kDistantPast;
   TimePoint step_start_time_ = kDistantPast;

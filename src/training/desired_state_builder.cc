@@ -13,7 +13,6 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
   desired_state.set_epoch(epoch_.value());
   *desired_state.mutable_state() = membership_.state();
   desired_state.set_is_in_view(membership_.view().Contains(server));
-  for (const NodeId peer : roster_planner_.ListPeers(server)) desired_state.add_peers(peer.value());
   for (const NodeId source : ChooseSources(server)) desired_state.add_sources(source.value());
   if (head != nullptr) {
     *desired_state.mutable_head() = replication::MakeRecordId(*head);
@@ -29,8 +28,7 @@ std::vector<NodeId> DesiredStateBuilder::ChooseSources(NodeId server) const {
   std::vector<NodeId> members = membership_.ListSources(server);
   if (recovery_.is_active()) return members;
   std::vector<NodeId> trainers = members;
-  std::erase_if(trainers,
-                [this](NodeId member) { return !roster_planner_.roster().IsTrainer(member); });
+  std::erase_if(trainers, [this](NodeId member) { return !roles_.IsTrainer(member); });
   return trainers.size() < 2 ? members : trainers;
 }
 

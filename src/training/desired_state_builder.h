@@ -2,10 +2,10 @@
 
 #include <vector>
 
+#include "dataflow/role_assignment.h"
 #include "training/checkpoint_planner.h"
 #include "training/membership.h"
 #include "training/recovery.h"
-#include "training/roster_planner.h"
 
 namespace neurocut::training {
 
@@ -14,12 +14,12 @@ class DesiredStateBuilder {
  public:
   // The reference arguments must outlive this object.
   DesiredStateBuilder(const runtime::Topology& topology, Epoch epoch, const Membership& membership,
-                      const RosterPlanner& roster_planner, const CheckpointPlanner& checkpoints,
+                      const dataflow::RoleAssignment& roles, const CheckpointPlanner& checkpoints,
                       const Recovery& recovery)
       : topology_(topology),
         epoch_(epoch),
         membership_(membership),
-        roster_planner_(roster_planner),
+        roles_(roles),
         checkpoints_(checkpoints),
         recovery_(recovery) {}
 
@@ -34,7 +34,7 @@ class DesiredStateBuilder {
   const runtime::Topology& topology_;
   const Epoch epoch_;
   const Membership& membership_;
-  const RosterPlanner& roster_planner_;
+  const dataflow::RoleAssignment& roles_;
   const CheckpointPlanner& checkpoints_;
   const Recovery& recovery_;
 };

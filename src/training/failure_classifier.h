@@ -1,10 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 
-#include "runtime/server_set.h"
-#include "training/stall_detector.h"
+#include "runtime/environment.h"
+#include "training/attempt.h"
 
 namespace neurocut::training {
 
@@ -12,22 +11,26 @@ namespace neurocut::training {
 // servers cannot help with a batch that fails on all of them. A wrong decision costs only time.
 class FailureClassifier {
  public:
-  struct Blame {
-    bool is_on_suspects = false;
-    bool is_on_batches = false;
+  struct Diagnosis {
+    bool are_suspects_faulty = false;
+    bool are_batches_faulty = false;
   };
 
   // `environment` must outlive this object.
   explicit FailureClassifier(const runtime::Environment& environment) : environment_(environment) {}
 
   // `view` still contains the suspects.
-  Blame ClassifyFailure(const StallVerdict& failure, const runtime::ServerSet& view);
-  void ObservePreparedStep() { failure_count_ = 0; }
+  Diagnosis ClassifyFailure(const AttemptFailure& failure, const runtime::ServerSet& view);
+  void ObservePreparedStep() {
+    failure_count_ = 0;
+    has_seen_error_ = false;
+  }
 
  private:
   const runtime::Environment& environment_;
-  uint32_t failure_count_ = 0;  // In a row. Replayed steps do not count, and do not reset it.
-  std::map<NodeId, TimePoint> error_times_;  // Of the servers whose computation has lately failed.
+  // Since the last prepared step. Replayed steps do not count.
+  uint32_t failure_count_ = 0;
+  bool has_seen_error_ = false;
 };
 
 }  // namespace neurocut::training

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "dataflow/lineup.h"
 #include "runtime/timing.h"
 
 namespace neurocut::training {
@@ -109,7 +108,6 @@ void Membership::Reset(const wire::StateId& state, const runtime::ServerSet& vie
   state_ = state;
   view_ = {};
   joiners_ = {};
-  is_attempt_intact_ = false;
   std::ranges::fill(member_counts_, 0);
   uncovered_partition_count_ = member_counts_.size();
   StartAdmissionDelays();
@@ -138,7 +136,6 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     }
     view_.Erase(server);
     joiners_.Erase(server);
-    if (owners_.Contains(server)) is_attempt_intact_ = false;
     Server& entry = servers_[server.value()];
     const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
     entry.admission_delay =
@@ -202,17 +199,12 @@ void Membership::AdmitServers() {
                                runtime::DescribeNodes(environment_.topology(), admitted)));
 }
 
-Participants Membership::BeginAttempt(runtime::ServerSet owners) {
+void Membership::ChooseJoiners() {
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
       joiners_.Insert(server);
     }
   }
-  is_attempt_intact_ = true;
-  owners_ = std::move(owners);
-  Participants participants{owners_, GetNextView()};
-  for (const NodeId owner : participants.owners.ListServers()) participants.followers.Erase(owner);
-  return participants;
 }
 
 runtime::ServerSet Membership::GetNextView() const {

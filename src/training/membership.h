@@ -8,7 +8,7 @@
 #include "replication/connectivity_monitor.h"
 #include "runtime/environment.h"
 #include "runtime/identifiers.h"
-#include "training/participants.h"
+#include "runtime/server_set.h"
 
 namespace neurocut::training {
 
@@ -59,10 +59,9 @@ class Membership {
   // lossy zone could fail one attempt after another.
   void StartAdmissionDelays();
 
-  // `owners` are servers of the view. Call AdmitServers before choosing them.
-  Participants BeginAttempt(runtime::ServerSet owners);
-  // Whether every owner of the present attempt is still in the view.
-  bool is_attempt_intact() const { return is_attempt_intact_; }
+  // Chooses the joiners of the present attempt: servers that are about to hold its base state, and
+  // enter the view if they prepare its result.
+  void ChooseJoiners();
   // The view after the present attempt has committed.
   runtime::ServerSet GetNextView() const;
   void FinishAttempt(const wire::StateId& result);
@@ -88,9 +87,7 @@ class Membership {
   runtime::ServerSet view_;
   std::vector<uint32_t> member_counts_;  // In the view, for each partition.
   uint32_t uncovered_partition_count_;
-  runtime::ServerSet owners_;  // Of the last attempt.
   runtime::ServerSet joiners_;
-  bool is_attempt_intact_ = false;
   uint64_t view_change_count_ = 0;
 };
 

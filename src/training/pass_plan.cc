@@ -2,54 +2,48 @@
 
 #include <algorithm>
 
-#include "model/rows.h"
+#include "base/status.h"
 
 namespace neurocut::training {
 namespace {
 
-// About the size of the largest ordinary segment.
-constexpr size_t kMaxUnsplitRowCount = 1024;
-constexpr uint32_t kRowsPerSlice = 512;
+constexpr uint64_t kMaxToMinPassSizeRatio = 4;
 
-// Returns no slices if `batch` is small, or malformed, which the servers then report.
-std::vector<BatchSlice> SplitBatch(const BatchSlice& batch, uint32_t input_neuron_count) {
-  if (batch.labels.size() <= kMaxUnsplitRowCount) return {};
-  const auto parts = model::SplitEncodedRows(batch.rows, kRowsPerSlice, input_neuron_count);
-  if (!parts.ok()) return {};
-  std::vector<BatchSlice> slices;
-  size_t row_count = 0;
-  for (const model::EncodedRows& part : *parts) {
-    if (part.row_count > batch.labels.size() - row_count) return {};
-    slices.push_back(
-        {batch.row_offset + row_count, part.bytes, batch.labels.substr(row_count, part.row_count)});
-    row_count += part.row_count;
-  }
-  if (row_count != batch.labels.size()) return {};
-  return slices;
+uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
 }
 
 }  // namespace
 
-std::vector<PassPlan> PlanPasses(std::span<const wire::Segment> segments,
-                                 uint32_t input_neuron_count) {
-  std::vector<PassPlan> passes;
-  for (size_t segment_index = 0; segment_index < segments.size(); ++segment_index) {
-    std::vector<BatchSlice> unsplit_batches;
-    size_t row_offset = 0;
-    for (const wire::Batch& batch : segments[segment_index].batches()) {
-      const BatchSlice whole_batch{row_offset, batch.rows(), batch.labels()};
-      const std::vector<BatchSlice> slices = SplitBatch(whole_batch, input_neuron_count);
-      if (slices.empty()) unsplit_batches.push_back(whole_batch);
-      for (const BatchSlice& slice : slices) {
-        passes.push_back(
-            {segment_index, {slice}, SegmentRowRange{row_offset, batch.labels().size()}});
-      }
-      row_offset += batch.labels().size();
+size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count) {
+  const uint64_t min_count = DivideRoundingUp(total_size, tuning.max_training_pass_size);
+  const uint64_t max_count = total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
+  return std::max<uint64_t>(
+      1, std::min(DivideRoundingUp(min_count, router_count) * router_count, max_count));
+}
+
+std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass_count) {
+  NEUROCUT_CHECK(pass_count != 0);
+  uint64_t total_size = 0;
+  for (const BatchSlice& slice : slices) total_size += slice.size;
+  std::vector<PassPlan> passes(pass_count);
+  uint64_t offset = 0;
+  for (const BatchSlice& slice : slices) {
+    NEUROCUT_CHECK(slice.row_count != 0 && slice.size >= slice.row_count);
+    const uint64_t part_count = std::clamp<uint64_t>(
+        (slice.size * pass_count + total_size / 2) / total_size, 1, slice.row_count);
+    for (uint64_t part = 0; part < part_count; ++part) {
+      const auto begin = static_cast<uint32_t>(slice.row_count * part / part_count);
+      const auto end = static_cast<uint32_t>(slice.row_count * (part + 1) / part_count);
+      const uint64_t size =
+          slice.size * end / slice.row_count - slice.size * begin / slice.row_count;
+      // A part goes to the pass that its middle falls in.
+      passes[(2 * offset + size) * pass_count / (2 * total_size)].push_back(
+          {slice.batch_index, slice.row_begin + begin, end - begin, size});
+      offset += size;
     }
-    if (!unsplit_batches.empty()) passes.push_back({segment_index, std::move(unsplit_batches)});
   }
-  std::ranges::stable_partition(passes,
-                                [](const PassPlan& pass) { return pass.split_batch.has_value(); });
+  std::erase_if(passes, std::ranges::empty);
   return passes;
 }
 

@@ -3,38 +3,30 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
-#include <string_view>
 #include <vector>
 
-#include "wire/log.pb.h"
+#include "runtime/tuning.h"
 
 namespace neurocut::training {
 
-// A range in the concatenated rows of the batches of one segment.
-struct SegmentRowRange {
-  size_t offset = 0;
-  size_t count = 0;
-};
-
-// A batch, or consecutive rows of one. The servers apply the work limit to each slice separately.
+// A batch, or consecutive rows of one.
 struct BatchSlice {
-  size_t row_offset = 0;  // In the segment.
-  std::string_view rows;
-  std::string_view labels;
+  size_t batch_index = 0;
+  uint32_t row_begin = 0;
+  uint32_t row_count = 0;
+  uint64_t size = 0;  // Estimated, in standard rows.
 };
 
-struct PassPlan {
-  size_t segment_index = 0;
-  std::vector<BatchSlice> slices;
-  // If the only slice is part of a split batch, the rows of that whole batch.
-  std::optional<SegmentRowRange> split_batch;
-};
+using PassPlan = std::vector<BatchSlice>;
 
-// Returns several passes for each large batch, and then one for the other batches of each segment.
-// The slices point into `segments`.
-std::vector<PassPlan> PlanPasses(std::span<const wire::Segment> segments,
-                                 uint32_t input_neuron_count);
+// The fewest passes that keep `router_count` routers equally busy, unless those would be so small
+// that their messages cost more than their rows.
+size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count);
+
+// Returns about `pass_count` passes of about equal size. Only a slice that is much larger than such
+// a pass is split, since a split batch with a row over the work limit costs another attempt.
+// Several rows always give several passes if `pass_count` exceeds 1.
+std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass_count);
 
 }  // namespace neurocut::training

@@ -1,8 +1,8 @@
 #include "training/recovery.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "runtime/record_parameters.h"
 #include "runtime/timing.h"
 
 namespace neurocut::training {
@@ -13,22 +13,6 @@ namespace {
 constexpr Duration kSilentServerTimeout = 3s;
 // Replay is faster with every model replica, so it waits this long for the last servers to load.
 constexpr Duration kRestoreStragglerTimeout = 3s;
-
-// The new id keeps the step's result apart from the committed state. Rejected batches are removed,
-// since other parameters could bring them within the work limit.
-void MarkDiverged(Recovery::ReplayStep& step, uint64_t random_bits) {
-  step.is_diverged = true;
-  step.record.mutable_state()->mutable_attempt()->set_number(random_bits |
-                                                             runtime::kDivergedStateBit);
-  for (int segment_index = 0; wire::Segment & segment : *step.segments) {
-    const auto& rejected_batches = step.record.segments(segment_index++).rejected_batches();
-    for (const uint32_t index : std::views::reverse(rejected_batches)) {
-      segment.mutable_batches()->DeleteSubrange(index, 1);
-    }
-  }
-  std::erase_if(*step.segments,
-                [](const wire::Segment& segment) { return segment.batches().empty(); });
-}
 
 }  // namespace
 
@@ -125,7 +109,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
     if (checkpoint.state() != checkpoint_.state()) diverged_version_.reset();
     checkpoint_ = checkpoint;
     is_restoring_ = true;
-    next_step_ = prefetched_step_ = nullptr;
+    next_step_.reset();
     detail_.clear();
     membership_.Reset(position_->state(), {});
     return true;
@@ -162,50 +146,52 @@ void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state
   }
 }
 
-std::shared_ptr<Recovery::ReplayStep> Recovery::ReadStepAfter(Version version) {
+std::optional<Recovery::ReplayStep> Recovery::FindStepAfter(Version version) const {
   const wire::Record* record = nullptr;
   do {
     version = version.GetNext();
     record = log_.FindRecord(version);
   } while (record != nullptr && record->segments().empty());
-  if (record == nullptr || log_.durable_version() < version) return nullptr;
-  auto step = std::make_shared<ReplayStep>(ReplayStep{*record});
-  std::vector<runtime::SegmentKey> keys;
+  if (record == nullptr) return std::nullopt;
+  ReplayStep step{*record};
   for (const wire::SegmentReference& reference : record->segments()) {
-    keys.push_back(runtime::GetSegmentKey(reference));
+    const runtime::SegmentKey key = runtime::GetSegmentKey(reference);
+    const wire::Segment* segment = log_.FindSegmentHeader(key);
+    if (segment == nullptr) return std::nullopt;
+    for (const uint32_t position :
+         runtime::ListAppliedPositions(reference, segment->batches_size())) {
+      const wire::Batch& header = segment->batches(position);
+      step.batches.push_back(
+          {header, key, position, version,
+           estimator_.EstimateSize(header.row_count(), header.row_byte_count())});
+    }
   }
-  log_.ReadSegments(
-      keys, [step](std::vector<wire::Segment> segments) { step->segments = std::move(segments); });
   return step;
 }
 
-const Recovery::ReplayStep* Recovery::GetNextStep() {
-  // A damaged segment is read again once the log has repaired it.
-  if (next_step_ && next_step_->segments && !next_step_->is_diverged &&
-      std::cmp_not_equal(next_step_->segments->size(), next_step_->record.segments_size())) {
-    next_step_ = nullptr;
-  }
-  if (!next_step_) next_step_ = ReadStepAfter(Version(position_->version()));
-  if (!next_step_)
+Recovery::ReplayStep* Recovery::GetNextStep() {
+  if (!next_step_) next_step_ = FindStepAfter(Version(position_->version()));
+  if (!next_step_) {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());
-  if (!next_step_ || !next_step_->segments) return nullptr;
-  if (!prefetched_step_) prefetched_step_ = ReadStepAfter(Version(next_step_->record.version()));
-  if (diverged_version_ && next_step_->record.version() >= *diverged_version_ &&
-      !next_step_->is_diverged) {
-    MarkDiverged(*next_step_, environment_.DrawRandomBits());
+    return nullptr;
   }
-  return next_step_.get();
+  if (diverged_version_ && next_step_->record.version() >= *diverged_version_ &&
+      !std::exchange(next_step_->is_diverged, true)) {
+    // The new id keeps the step's result apart from the committed state.
+    next_step_->record.mutable_state()->mutable_attempt()->set_number(
+        environment_.DrawRandomBits() | runtime::kDivergedStateBit);
+  }
+  return &*next_step_;
 }
 
 StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
                                     const AttemptResult& result) {
   wire::Record& record = next_step_->record;
   wire::Record replayed;
-  RETURN_IF_ERROR(
-      FillRecord(settings, *position_, *next_step_->segments, result, replayed).status());
+  RETURN_IF_ERROR(FillRecord(settings, *position_, next_step_->batches, result, replayed));
   if (next_step_->is_diverged) {
     record.set_digest(replayed.digest());
-    dataflow::SetGlobalParameters(record, dataflow::GetGlobalParameters(replayed));
+    runtime::SetGlobalParameters(record, runtime::GetGlobalParameters(replayed));
     if (replayed.applied_rows() != record.applied_rows()) {
       environment_.Log(
           runtime::Severity::kWarning,
@@ -233,7 +219,7 @@ bool Recovery::NeedsCorrection(const wire::Record& head) const {
 
 void Recovery::FillCorrection(wire::Record& record) const {
   record.set_digest(position_->digest());
-  dataflow::SetGlobalParameters(record, dataflow::GetGlobalParameters(*position_));
+  runtime::SetGlobalParameters(record, runtime::GetGlobalParameters(*position_));
   *record.mutable_checkpoint() = checkpoint_;
 }
 
@@ -245,7 +231,7 @@ void Recovery::FinishCorrection(const wire::Record& head) {
 
 void Recovery::FinishStep(const wire::Record& head) {
   position_ = next_step_->record;
-  next_step_ = std::exchange(prefetched_step_, nullptr);
+  next_step_.reset();
   if (position_->state() != head.state()) return;
   position_.reset();
   environment_.Log(runtime::Severity::kInfo, fmt::format("recovered version {}", head.version()));

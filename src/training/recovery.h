@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "dataflow/work_estimator.h"
 #include "replication/log_replica.h"
 #include "training/membership.h"
 #include "training/step.h"
@@ -22,11 +23,13 @@ class Recovery {
  public:
   // The arguments must outlive this object.
   Recovery(runtime::Environment& environment, replication::LogReplica& log, Membership& membership,
-           const replication::ConnectivityMonitor& connectivity)
+           const replication::ConnectivityMonitor& connectivity,
+           const dataflow::WorkEstimator& estimator)
       : environment_(environment),
         log_(log),
         membership_(membership),
-        connectivity_(connectivity) {}
+        connectivity_(connectivity),
+        estimator_(estimator) {}
 
   // Whether the servers are at an older state than the log's head.
   bool is_active() const { return position_.has_value(); }
@@ -39,13 +42,14 @@ class Recovery {
   bool Supervise(const wire::Record& head);
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
 
-  // A step to replay. GetNextStep returns nullptr until its segments have been read.
+  // A step to replay. GetNextStep returns nullptr until the log has its record and segments.
   struct ReplayStep {
     wire::Record record;
-    std::optional<std::vector<wire::Segment>> segments;
+    // Only the applied ones. After a divergence, a rejected one could be within the work limit.
+    std::vector<LoggedBatch> batches;
     bool is_diverged = false;
   };
-  const ReplayStep* GetNextStep();
+  ReplayStep* GetNextStep();
   // The record of the state that the servers hold. Requires is_active().
   const wire::Record& position() const { return *position_; }
   // `result` is that of replaying GetNextStep(). Returns false if the replay diverges here, and the
@@ -69,21 +73,21 @@ class Recovery {
   bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
   bool StartRestore(const wire::Record& head);
   void FinishRestoreIfReady(const wire::Record& head);
-  // Starts reading the first step after `version` that is not empty.
-  std::shared_ptr<ReplayStep> ReadStepAfter(Version version);
+  // The first step after `version` that is not empty.
+  std::optional<ReplayStep> FindStepAfter(Version version) const;
 
   runtime::Environment& environment_;
   replication::LogReplica& log_;
   Membership& membership_;
   const replication::ConnectivityMonitor& connectivity_;
+  const dataflow::WorkEstimator& estimator_;
   std::optional<wire::Record> position_;
   wire::Checkpoint checkpoint_;  // Where position_ started.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
-  std::shared_ptr<ReplayStep> next_step_;
-  std::shared_ptr<ReplayStep> prefetched_step_;
+  std::optional<ReplayStep> next_step_;
   std::string detail_;
 };
 

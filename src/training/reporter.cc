@@ -121,10 +121,12 @@ void Reporter::AddStepFigures(wire::ClusterReport& report) const {
   StepSummary sum;
   sum.totals.active_counts.resize(samples_.front().summary.totals.active_counts.size());
   Duration duration{};
+  size_t step_count = 0;
   for (const StepSample& sample : samples_) {
     if (sample.time < now - kWindow) continue;
     const model::StepTotals& totals = sample.summary.totals;
     duration += sample.duration;
+    ++step_count;
     sum.totals.row_count += totals.row_count;
     sum.visit_count += sample.summary.visit_count;
     sum.log_loss_sum += sample.summary.log_loss_sum;
@@ -135,7 +137,7 @@ void Reporter::AddStepFigures(wire::ClusterReport& report) const {
   const auto row_count = static_cast<double>(std::max<uint64_t>(1, sum.totals.row_count));
   report.set_trained_rows_per_second(
       sum.totals.row_count / ToSeconds(std::clamp<Duration>(now - start_time_, 1ms, kWindow)));
-  report.set_step_seconds(ToSeconds(duration) / samples_.size());
+  report.set_step_seconds(ToSeconds(duration) / step_count);
   report.set_log_loss(sum.log_loss_sum / row_count);
   report.set_mean_visits_per_row(sum.visit_count / row_count);
   for (const uint64_t active_count : sum.totals.active_counts) {

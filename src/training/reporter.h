@@ -4,6 +4,7 @@
 #include <span>
 
 #include "replication/peer_tracker.h"
+#include "training/attempt_driver.h"
 #include "training/checkpoint_planner.h"
 #include "training/membership.h"
 #include "training/recovery.h"

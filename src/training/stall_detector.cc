@@ -1,119 +1,188 @@
 #include "training/stall_detector.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace neurocut::training {
 namespace {
 
-constexpr Duration kMinRoundInterval = 50ms;
-constexpr Duration kMaxRoundInterval = 500ms;
-// Keeps the probes from taking most of the coordinator's network interface.
-constexpr Duration kRoundIntervalPerServer = 1ms;
-// A TCP retransmission timeout stalls a working link for 200 to 300 ms.
-constexpr Duration kBrokenLinkTimeout = 300ms;
-constexpr Duration kIdleTimeout = 400ms;
-constexpr Duration kStragglerTimeout = 350ms;
-// The size of an ordinary pass. A larger batch extends kStragglerTimeout in proportion.
-constexpr size_t kRowsPerStragglerTimeout = 500;
-
-// A few servers that together touch every link, chosen greedily.
-std::vector<NodeId> CoverLinks(std::vector<std::pair<NodeId, NodeId>> links) {
-  std::vector<NodeId> servers;
-  while (!links.empty()) {
-    std::map<NodeId, int> link_counts;
-    for (const auto& [first, second] : links) {
-      ++link_counts[first];
-      ++link_counts[second];
-    }
-    const NodeId server = std::ranges::max_element(link_counts, {}, [](const auto& entry) {
-                            return entry.second;
-                          })->first;
-    servers.push_back(server);
-    std::erase_if(links, [server](const auto& link) {
-      return link.first == server || link.second == server;
-    });
-  }
-  return servers;
-}
+constexpr int kChecksPerPauseTimeout = 8;
+// Keeps the pings from taking much of the coordinator's network interface.
+constexpr Duration kPingDelayPerServer = 2ms;
+// More suspects than this have a common cause, which is not a single link.
+constexpr size_t kMaxIndependentSuspectCount = 4;
+constexpr size_t kSecondObserverCount = 2;
+constexpr const char* kStragglerReason = "it is much slower than the others";
 
 }  // namespace
 
-void StallDetector::StartRound(std::vector<NodeId> servers, ProbeScope scope) {
-  deadline_ = environment_.GetTime();
-  round_interval_ = std::clamp(std::ssize(servers) * kRoundIntervalPerServer, kMinRoundInterval,
-                               kMaxRoundInterval);
-  // Probes between servers cost much more, so they wait until the attempt has stopped advancing.
-  const bool checks_peers = scope == ProbeScope::kComplete && history_.last_event_count &&
-                            deadline_ - history_.last_event_time >= 2 * kMinRoundInterval;
-  round_.emplace(Round{{environment_, participants_, timeout_scale_, checks_peers}, scope});
-  round_->probes.ProbeServers(std::move(servers));
+void StallDetector::HandleReport(NodeId reporter, const wire::StallReport& report) {
+  const TimePoint now = detector_.GetTime();
+  if (report.kind() == wire::StallReport::IDLE) {
+    const auto wait = waits_.find(reporter);
+    if (wait != waits_.end() && wait->second.is_queried) wait->second.idle_time = now;
+    return;
+  }
+  const NodeId peer(report.peer());
+  if (peer.value() >= detector_.topology().server_count()) return;
+  reports_[{reporter, peer}] = {report.kind(), now};
+  detector_.Await(peer, 0ms);
+  if (report.kind() != wire::StallReport::SILENT) check_time_ = now;
 }
 
-void StallDetector::HandleReply(NodeId server, const wire::ProbeReply& reply) {
-  if (!round_ || !round_->probes.HandleReply(server, reply)) return;
-  round_->event_count += reply.training_event_count();
-  if (reply.has_training_work()) round_->busy_servers.push_back(server);
-  for (const uint32_t peer : reply.silent_peers()) {
-    if (participants_.Contains(NodeId(peer))) round_->broken_links.emplace_back(server, peer);
+void StallDetector::HandleLinkFailure(NodeId peer) {
+  if (!participants_.Contains(peer)) return;
+  detector_.Await(peer, 0ms);
+  check_time_ = detector_.GetTime();
+}
+
+void StallDetector::ObserveProgress(NodeId server) {
+  waits_.erase(server);
+  progress_time_ = detector_.GetTime();
+}
+
+std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_servers) {
+  const Duration ping_delay = std::max<Duration>(detector_.tuning().ping_delay,
+                                                 std::ssize(awaited_servers) * kPingDelayPerServer);
+  for (const NodeId server : awaited_servers) detector_.Await(server, ping_delay);
+  const std::vector<NodeId> participants = participants_.ListServers();
+  std::vector<NodeId> suspects;
+  for (const NodeId server : participants) {
+    if (detector_.GetSilence(server)) detector_.Await(server);
+    if (detector_.IsSuspect(server)) suspects.push_back(server);
+  }
+  // Finding the servers of a failed zone one attempt after another would take too long.
+  if (suspects.size() > 1 && !std::exchange(has_pinged_all_, true)) {
+    for (const NodeId server : participants) detector_.Await(server, 0ms);
+  }
+  return suspects;
+}
+
+void StallDetector::RequestSecondObservers(std::span<const NodeId> suspects) {
+  const runtime::Topology& topology = detector_.topology();
+  for (const NodeId suspect : suspects) {
+    if (queried_suspects_.Contains(suspect)) continue;
+    queried_suspects_.Insert(suspect);
+    std::vector<NodeId> members =
+        participants_.ListGroupMembers(topology, topology.GetPartition(suspect));
+    for (const NodeId member : members) detector_.Await(member, 0ms);  // For HasResponsiveStandby.
+    std::erase(members, suspect);
+    wire::Envelope message;
+    *message.mutable_attempt_query()->mutable_attempt() = plan_.id;
+    message.mutable_attempt_query()->set_suspect(suspect.value());
+    // The last members are trainers, which have open links to their whole group.
+    detector_.Multicast(std::span(members).last(std::min(members.size(), kSecondObserverCount)),
+                        message);
   }
 }
 
-void StallDetector::HandleLinkFailure(NodeId server) {
-  if (!round_) return StartRound({server}, ProbeScope::kPartial);
-  round_->probes.HandleLinkFailure(server);
-  round_->probes.ProbeServers({server});
+// Removing the last server of a partition cannot help the step.
+bool StallDetector::HasResponsiveStandby(NodeId server) const {
+  const runtime::Topology& topology = detector_.topology();
+  return std::ranges::any_of(
+      topology.ListGroupMembers(topology.GetPartition(server)), [&](NodeId member) {
+        return member != server && plan_.view.Contains(member) && !detector_.GetSilence(member);
+      });
 }
 
-std::optional<StallVerdict> StallDetector::Advance() {
-  if (!round_) return std::nullopt;
-  deadline_ = round_->probes.Advance();
-  if (deadline_ != kDistantPast) return std::nullopt;
-  deadline_ = environment_.GetTime() + round_interval_;
-  const Round round = *std::move(round_);
-  round_.reset();
-  if (std::vector<NodeId> silent = round.probes.ListAwaitedServers(); !silent.empty()) {
-    return StallVerdict{std::move(silent), "no answer to a probe"};
+std::optional<AttemptFailure> StallDetector::FindSilentServers(std::vector<NodeId> suspects) {
+  const runtime::Tuning& tuning = detector_.tuning();
+  const TimePoint now = detector_.GetTime();
+  const size_t last_count = std::exchange(suspect_count_, suspects.size());
+  // While many late replies keep arriving, the delay was this controller's or the network's.
+  if (last_count > std::max(suspect_count_, kMaxIndependentSuspectCount)) {
+    suspect_decrease_time_ = now;
   }
-  return round.scope == ProbeScope::kComplete ? JudgeProgress(round) : std::nullopt;
+  if (now < suspect_decrease_time_ + tuning.pause_timeout / 2) return std::nullopt;
+  const bool has_common_cause = suspects.size() > kMaxIndependentSuspectCount;
+  if (!has_common_cause) RequestSecondObservers(suspects);
+  runtime::ServerSet reported_servers;
+  for (const Link& link : std::views::keys(reports_)) reported_servers.Insert(link.second);
+  std::erase_if(suspects, [&](NodeId server) {
+    const Duration timeout = has_common_cause || reported_servers.Contains(server)
+                                 ? tuning.pause_timeout
+                                 : tuning.link_timeout;
+    return detector_.GetSilence(server) < plan_.timeout_scale * timeout ||
+           !HasResponsiveStandby(server);
+  });
+  if (suspects.empty()) return std::nullopt;
+  return AttemptFailure{.suspects = std::move(suspects), .reason = "no answer to a ping"};
 }
 
-std::optional<StallVerdict> StallDetector::JudgeProgress(const Round& round) {
-  const TimePoint now = environment_.GetTime();
-  // One sample says little about a long pause between rounds, unless the previous one agrees.
-  TimePoint sample_start_time = std::exchange(history_.last_round_end_time, now);
-  if (!history_.last_event_count) sample_start_time = round.probes.start_time();
-  if (std::exchange(history_.last_busy_servers, round.busy_servers) != round.busy_servers) {
-    sample_start_time = std::max(sample_start_time, round.probes.start_time() - kMinRoundInterval);
+std::optional<AttemptFailure> StallDetector::FindReportedServer() {
+  // While results keep arriving, an overdue server may only have a longer queue than the others.
+  const bool is_advancing = detector_.GetTime() < progress_time_ + detector_.tuning().pause_timeout;
+  std::map<NodeId, int> link_counts;
+  for (const Link& link : std::views::keys(reports_)) {
+    ++link_counts[link.first];
+    ++link_counts[link.second];
   }
-  const bool has_advanced =
-      std::exchange(history_.last_event_count, round.event_count) != round.event_count;
-  if (has_advanced || !round.busy_servers.empty()) history_.last_event_time = now;
-  const Duration idle_duration = now - history_.last_event_time;
-  if (!round.broken_links.empty() && idle_duration > kBrokenLinkTimeout) {
-    return StallVerdict{.suspects = CoverLinks(round.broken_links),
-                        .reason = "a link between servers does not work",
-                        .broken_links = round.broken_links};
+  for (auto& [link, report] : reports_) {
+    if (report.kind == wire::StallReport::SILENT ||
+        (report.kind == wire::StallReport::OVERDUE && is_advancing)) {
+      continue;
+    }
+    const auto [reporter, peer] = link;
+    AttemptFailure failure{.suspects = {peer}, .reason = kStragglerReason};
+    if (report.kind == wire::StallReport::UNREACHABLE && participants_.Contains(peer)) {
+      if (detector_.IsSuspect(peer)) continue;  // The fault is not the link's.
+      const NodeId suspect = std::ranges::max(peer, reporter, {}, [&](NodeId server) {
+        return std::pair(HasResponsiveStandby(server), link_counts[server]);
+      });
+      failure = {
+          AttemptFailure::Cause::kBrokenLink, {suspect}, "a link between servers does not work"};
+    }
+    if (!HasResponsiveStandby(failure.suspects.front())) {
+      failure.suspects.clear();
+      if (report.kind == wire::StallReport::OVERDUE) failure.reason = "a message was lost or late";
+    }
+    report.kind = wire::StallReport::SILENT;
+    return failure;
   }
-  // The second round that checks peers is the first that can show a broken link.
-  history_.idle_round_count = idle_duration == 0s ? 0 : history_.idle_round_count + 1;
-  if (idle_duration > timeout_scale_ * kIdleTimeout && history_.idle_round_count >= 2) {
-    return StallVerdict{.reason = "a message was lost"};
-  }
-
-  if (round.busy_servers.size() != 1) return std::nullopt;
-  return JudgeStraggler(round.busy_servers.front(), now - sample_start_time);
+  return std::nullopt;
 }
 
-std::optional<StallVerdict> StallDetector::JudgeStraggler(NodeId server, Duration round_duration) {
-  const runtime::Topology& topology = environment_.topology();
-  if (participants_.ListGroupMembers(topology, topology.GetPartition(server)).size() < 2) {
-    return std::nullopt;
+std::optional<AttemptFailure> StallDetector::CheckOwnWaits(
+    std::span<const NodeId> awaited_servers) {
+  const runtime::Tuning& tuning = detector_.tuning();
+  const TimePoint now = detector_.GetTime();
+  const TimePoint query_time = now + plan_.timeout_scale * tuning.link_timeout;
+  for (const NodeId server : awaited_servers) {
+    Wait& wait = waits_.try_emplace(server, Wait{query_time}).first->second;
+    // No server waits for a router, so only its late answers to pings show that it is slow.
+    if (detector_.IsSuspect(server)) {
+      wait.silence = std::min(*detector_.GetSilence(server), tuning.link_timeout);
+    } else {
+      wait.past_silence += std::exchange(wait.silence, {});
+    }
+    if (wait.past_silence != Duration() &&
+        wait.past_silence + wait.silence >= plan_.timeout_scale * tuning.link_timeout &&
+        HasResponsiveStandby(server)) {
+      return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
+    }
+    // The server's result may be just behind its answer.
+    if (wait.idle_time && now >= *wait.idle_time + tuning.ping_delay) {
+      return AttemptFailure{.reason = "a message was lost"};
+    }
+    if (now < wait.query_time || wait.idle_time) continue;
+    wait.query_time = query_time;
+    wait.is_queried = true;
+    wire::Envelope message;
+    *message.mutable_attempt_query()->mutable_attempt() = plan_.id;
+    detector_.Send(server, message);
   }
-  const Duration duration = history_.straggling_durations[server] += round_duration;
-  history_.has_straggler |= duration > ProbeRound::kMinTimeout;
-  const int batch_scale = std::max<int>(1, max_batch_rows_ / kRowsPerStragglerTimeout);
-  if (duration <= timeout_scale_ * batch_scale * kStragglerTimeout) return std::nullopt;
-  return StallVerdict{{server}, "it is much slower than the others"};
+  return std::nullopt;
+}
+
+std::optional<AttemptFailure> StallDetector::Diagnose(std::span<const NodeId> awaited_servers) {
+  const runtime::Tuning& tuning = detector_.tuning();
+  const TimePoint now = detector_.GetTime();
+  check_time_ = now + tuning.pause_timeout / kChecksPerPauseTimeout;
+  std::erase_if(reports_,
+                [&](const auto& entry) { return now > entry.second.time + tuning.link_timeout; });
+  if (auto failure = FindSilentServers(PingServers(awaited_servers))) return failure;
+  if (auto failure = FindReportedServer()) return failure;
+  return CheckOwnWaits(awaited_servers);
 }
 
 }  // namespace neurocut::training

@@ -1,88 +1,74 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
 #include <map>
 #include <optional>
-#include <string>
-#include <utility>
+#include <span>
 #include <vector>
 
-#include "training/probe_round.h"
+#include "dataflow/failure_detector.h"
+#include "training/attempt.h"
 
 namespace neurocut::training {
 
-struct StallVerdict {
-  std::vector<NodeId> suspects;  // Empty if a message was lost and every server is healthy.
-  std::string reason;
-  // The error of the only suspect's computation, if any. The batches may be its cause.
-  std::string computation_error;
-  std::vector<std::pair<NodeId, NodeId>> broken_links;  // Each has a suspect at one end.
-};
-
-enum class ProbeScope {
-  // Some of the servers that the attempt waits for. The round finds only silent servers.
-  kPartial,
-  // All of them. Successive rounds also find a straggler, a broken link and a lost message.
-  kComplete,
-};
-
-// Finds out why an attempt is late. A stalled exchange makes all its servers look slow, so this
-// probes each of them, in rounds, until the attempt ends or there is a verdict.
+// Finds out why an attempt does not advance. Every wait in an attempt is for a known peer. The
+// coordinator waits for routers and leaders, and those report the peers that they wait for.
+//
+// One observer cannot tell a paused server from a stalled link, and so must wait for the longer
+// link timeout. A server that is silent for two observers is suspected after the pause timeout.
 class StallDetector {
  public:
-  // The reference arguments must outlive this object. `timeout_scale` multiplies every timeout.
-  StallDetector(runtime::Environment& environment, const Participants& participants,
-                int timeout_scale)
-      : environment_(environment), participants_(participants), timeout_scale_(timeout_scale) {}
+  // The arguments must outlive this object.
+  StallDetector(dataflow::FailureDetector& detector, const AttemptPlan& plan,
+                const runtime::ServerSet& participants)
+      : detector_(detector), plan_(plan), participants_(participants) {}
 
-  bool is_probing() const { return round_.has_value(); }
-  // When to call Advance again during a round, and otherwise the earliest start of the next one.
-  TimePoint deadline() const { return deadline_; }
-  // Whether one server has long been the only busy one. The rounds must then go on until the
-  // attempt ends, also if it is no longer late, so that the server's delays in all phases add up.
-  bool has_straggler() const { return history_.has_straggler; }
-  // A large batch can exceed the step row limit, and healthy servers then finish far apart.
-  void ObserveBatch(size_t row_count) { max_batch_rows_ = std::max(max_batch_rows_, row_count); }
+  // When Diagnose is due.
+  TimePoint check_time() const { return check_time_; }
 
-  // Requires that is_probing() is false.
-  void StartRound(std::vector<NodeId> servers, ProbeScope scope);
-  void HandleReply(NodeId server, const wire::ProbeReply& reply);
-  // Probes the participant `server` at once.
-  void HandleLinkFailure(NodeId server);
-  std::optional<StallVerdict> Advance();
-  // Discards what the complete rounds so far have shown.
-  void ResetHistory() { history_ = {}; }
+  void HandleReport(NodeId reporter, const wire::StallReport& report);
+  void HandleLinkFailure(NodeId peer);
+  // `server` has sent a result.
+  void ObserveProgress(NodeId server);
+  // `awaited_servers` owe the coordinator a result.
+  std::optional<AttemptFailure> Diagnose(std::span<const NodeId> awaited_servers);
 
  private:
-  struct Round {
-    ProbeRound probes;
-    ProbeScope scope = ProbeScope::kPartial;
-    std::vector<NodeId> busy_servers;
-    std::vector<std::pair<NodeId, NodeId>> broken_links;
-    uint64_t event_count = 0;
+  using Link = std::pair<NodeId, NodeId>;  // The reporter, and its peer.
+
+  struct Report {
+    wire::StallReport::Kind kind;
+    TimePoint time;
   };
-  struct History {
-    std::optional<uint64_t> last_event_count;
-    TimePoint last_event_time;
-    uint32_t idle_round_count = 0;  // Since last_event_time.
-    TimePoint last_round_end_time = kDistantPast;
-    std::vector<NodeId> last_busy_servers;
-    std::map<NodeId, Duration> straggling_durations;  // For how long each was the only busy server.
-    bool has_straggler = false;
+  // The coordinator's own wait for a result.
+  struct Wait {
+    TimePoint query_time;
+    bool is_queried = false;
+    std::optional<TimePoint> idle_time;  // When the server said that it owes nothing.
+    // The present silence if that makes it a suspect, and the sum of its earlier such silences.
+    Duration silence{};
+    Duration past_silence{};
   };
 
-  std::optional<StallVerdict> JudgeProgress(const Round& round);
-  std::optional<StallVerdict> JudgeStraggler(NodeId server, Duration round_duration);
+  // Returns the participants that are suspects.
+  std::vector<NodeId> PingServers(std::span<const NodeId> awaited_servers);
+  void RequestSecondObservers(std::span<const NodeId> suspects);
+  bool HasResponsiveStandby(NodeId server) const;
+  std::optional<AttemptFailure> FindSilentServers(std::vector<NodeId> suspects);
+  std::optional<AttemptFailure> FindReportedServer();
+  std::optional<AttemptFailure> CheckOwnWaits(std::span<const NodeId> awaited_servers);
 
-  runtime::Environment& environment_;
-  const Participants& participants_;
-  const int timeout_scale_;
-  size_t max_batch_rows_ = 0;
-  std::optional<Round> round_;
-  Duration round_interval_{};  // From the end of the present round to the start of the next.
-  TimePoint deadline_ = kDistantPast;
-  History history_;
+  dataflow::FailureDetector& detector_;
+  const AttemptPlan& plan_;
+  const runtime::ServerSet& participants_;
+  TimePoint check_time_ = kDistantPast;
+
+  std::map<Link, Report> reports_;  // Those that their senders keep repeating.
+  std::map<NodeId, Wait> waits_;
+  TimePoint progress_time_ = kDistantPast;
+  runtime::ServerSet queried_suspects_;
+  bool has_pinged_all_ = false;
+  size_t suspect_count_ = 0;
+  TimePoint suspect_decrease_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::training

@@ -102,6 +102,7 @@ class AsioEventLoop final : public EventLoop {
 
   NodeId self() const override { return context_.options.self; }
   const runtime::Topology& topology() const override { return context_.options.topology; }
+  const runtime::Tuning& tuning() const override { return context_.options.tuning; }
   TimePoint GetTime() const override { return BootClock::now(); }
   uint64_t DrawRandomBits() override { return context_.random.DrawBits(); }
 

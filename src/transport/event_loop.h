@@ -17,6 +17,7 @@ namespace neurocut::transport {
 struct EventLoopOptions {
   NodeId self;
   runtime::Topology topology;
+  runtime::Tuning tuning;
   std::vector<Address> addresses;  // One for each node.
   Address listen_address;          // Port 0 picks a free port.
   std::optional<TlsFiles> tls;     // Required unless listen_address is loopback.

@@ -23,7 +23,5 @@ neurocut_add_fuzzer(pass neurocut_engine_test_support neurocut_test_support)
 neurocut_add_fuzzer(log neurocut_fuzz_disk)
 target_sources(log_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/replication/applied_batch_table.cc
                                   ${PROJECT_SOURCE_DIR}/src/replication/applied_batch_table_page.cc)
-neurocut_add_fuzzer(round neurocut_roles neurocut_reference neurocut_test_support)
-target_sources(round_fuzzer PRIVATE ../simulation/models.cc)
 neurocut_add_fuzzer(rows neurocut_model)
 neurocut_add_fuzzer(snapshot neurocut_engine neurocut_test_support)

@@ -1,6 +1,6 @@
 // Pauses and link stalls in a cluster with dedicated trainers and steps of 200 to
 // 400 ms. All bounds are in simulated time.
-#include "dataflow/roster.h"
+#include "dataflow/role_assignment.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
@@ -37,8 +37,7 @@ class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t
           run.history.TakeMaxCommitGap();
           scenario(run);
         },
-        // A step's duration follows the model's depth, so every seed uses the same model.
-        1, [](uint64_t) { return MakeModel(1, /*has_work_limit=*/false); });
+        1, [](uint64_t seed) { return MakeModel(seed, /*has_work_limit=*/false); });
   }
 
   void ExpectCommitsEverySecond(Simulation& run) {
@@ -53,10 +52,10 @@ class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t
 };
 
 NodeId DrawServer(Simulation& run, bool is_trainer) {
-  const dataflow::Roster roster(run.cluster.topology(), run.cluster.decision().record().roster());
+  const dataflow::RoleAssignment roles(run.cluster.topology(), run.cluster.tuning());
   std::vector<NodeId> servers =
       runtime::ServerSet(run.cluster.decision().record().view()).ListServers();
-  std::erase_if(servers, [&](NodeId server) { return roster.IsTrainer(server) != is_trainer; });
+  std::erase_if(servers, [&](NodeId server) { return roles.IsTrainer(server) != is_trainer; });
   return run.scheduler.DrawElement(servers);
 }
 
@@ -123,7 +122,8 @@ class LinkStaller final : public Observer {
     Scheduler& scheduler = run_.scheduler;
     const bool is_of_attempt = message.has_prepare() || message.has_prepared() ||
                                message.has_shard_gradients() || message.has_shard_delta() ||
-                               message.pass_start().has_attempt();
+                               message.has_training_request() ||
+                               message.stage_request().has_attempt();
     if (!is_of_attempt || receivers.empty() || scheduler.now() < next_stall_time_ ||
         !scheduler.random().DrawBool(1.0 / run_.cluster.topology().server_count())) {
       return;

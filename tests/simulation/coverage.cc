@@ -46,7 +46,7 @@ constexpr auto kBranchNames = std::to_array<std::string_view>({
 static_assert(kBranchNames.size() == kBranchCount);
 
 constexpr auto kLogPatterns = std::to_array<std::pair<std::string_view, Branch>>({
-    {"no answer to a probe", Branch::kSilentServerRemoved},
+    {"no answer to a ping", Branch::kSilentServerRemoved},
     {"a link between servers", Branch::kBrokenLinkFound},
     {"much slower", Branch::kStragglerRemoved},
     {"a message was lost", Branch::kLostMessageFound},
@@ -56,12 +56,6 @@ constexpr auto kLogPatterns = std::to_array<std::pair<std::string_view, Branch>>
     {"cannot write the training log", Branch::kFailedLogWrite},
 });
 
-// Dedicated scorers are followers too, but are in `view` already.
-bool HasJoiner(const wire::Prepare& prepare, const runtime::ServerSet& view) {
-  return std::ranges::any_of(runtime::ServerSet(prepare.followers()).ListServers(),
-                             [&](NodeId follower) { return !view.Contains(follower); });
-}
-
 }  // namespace
 
 std::string_view GetBranchName(size_t branch_index) { return kBranchNames[branch_index]; }
@@ -69,18 +63,12 @@ std::string_view GetBranchName(size_t branch_index) { return kBranchNames[branch
 void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
                               const wire::Envelope& message) {
   switch (message.body_case()) {
-    case wire::Envelope::kPassStart:
-      if (topology_.GetRole(sender) != runtime::Role::kGateway) return;
-      return ObserveScoringPass(sender, message.pass_start());
-    case wire::Envelope::kPassResult:
-      if (auto& last = last_score_rows_[receivers.front().value()];
-          last.first == message.pass_result().pass_id()) {
-        last.second.clear();
-      }
-      return Count(Branch::kDeclinedPass, message.pass_result().is_declined());
+    case wire::Envelope::kStageRequest:
+      return ObserveStageRequest(sender, receivers.front(), message.stage_request());
+    case wire::Envelope::kStageReply:
+      return Count(Branch::kDeclinedPass, message.stage_reply().is_declined());
     case wire::Envelope::kPrepare:
-      return Count(Branch::kPrepareWithJoiner,
-                   HasJoiner(message.prepare(), runtime::ServerSet(decision_.record().view())));
+      return Count(Branch::kPrepareWithJoiner, message.prepare().joiner_count() != 0);
     case wire::Envelope::kPrepared:
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
     case wire::Envelope::kDeltaReply:
@@ -121,10 +109,14 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
   }
 }
 
-void CoverageObserver::ObserveScoringPass(NodeId gateway, const wire::PassStart& start) {
-  auto& last = last_score_rows_[gateway.value()];
-  Count(Branch::kHedgedPass, last.second == start.rows());
-  last = {start.pass_id(), start.rows()};
+void CoverageObserver::ObserveStageRequest(NodeId router, NodeId server,
+                                           const wire::StageRequest& request) {
+  const std::pair stage(request.pass_id(), request.stage_index());
+  auto& [last_stage, last_server] = last_requests_[{router, topology_.GetPartition(server)}];
+  Count(Branch::kHedgedPass,
+        last_stage == stage && last_server != server && !request.is_backward());
+  last_stage = stage;
+  last_server = server;
 }
 
 void CoverageObserver::OnDecision(const wire::Decision& decision, bool is_late) {

@@ -57,8 +57,7 @@ std::string_view GetBranchName(size_t branch_index);
 class CoverageObserver final : public Observer {
  public:
   // `topology` must outlive this object.
-  explicit CoverageObserver(const runtime::Topology& topology)
-      : topology_(topology), last_score_rows_(topology.node_count()) {}
+  explicit CoverageObserver(const runtime::Topology& topology) : topology_(topology) {}
 
   const BranchCounts& counts() const { return counts_; }
   uint64_t GetCount(Branch branch) const { return counts_[static_cast<size_t>(branch)]; }
@@ -72,13 +71,14 @@ class CoverageObserver final : public Observer {
   void Count(Branch branch, bool is_reached = true) {
     counts_[static_cast<size_t>(branch)] += is_reached ? 1 : 0;
   }
-  void ObserveScoringPass(NodeId gateway, const wire::PassStart& start);
+  void ObserveStageRequest(NodeId router, NodeId server, const wire::StageRequest& request);
 
   const runtime::Topology& topology_;
   BranchCounts counts_ = {};
   wire::Decision decision_;
-  // For each gateway, the id and rows of its last pass, until a result for that pass is sent.
-  std::vector<std::pair<uint64_t, std::string>> last_score_rows_;
+  // For each router and partition, the pass id, stage and receiver of the last request.
+  std::map<std::pair<NodeId, PartitionId>, std::pair<std::pair<uint64_t, uint32_t>, NodeId>>
+      last_requests_;
 };
 
 }  // namespace neurocut::simulation

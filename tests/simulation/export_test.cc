@@ -1,9 +1,9 @@
 // Exports during training. HistoryChecker compares the digest of each record with the reference,
 // and these tests compare the exported parameters with that digest.
 #include "base/bytes.h"
-#include "dataflow/pass_call.h"
 #include "engine/export_chunk.h"
 #include "model/directory/sorted_parts.h"
+#include "runtime/record_parameters.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
@@ -27,7 +27,7 @@ StatusOr<wire::ExportReply> CallExport(Simulation& run, const wire::ExportReques
 // The digest of all chunks, with the global parameters of the record in `start`.
 StatusOr<model::Digest> ReadExportDigest(Simulation& run, const wire::ExportReply& start) {
   const wire::Record& record = start.record();
-  model::Digest digest = model::ComputeDigest(dataflow::GetGlobalParameters(record));
+  model::Digest digest = model::ComputeDigest(runtime::GetGlobalParameters(record));
   wire::ExportRequest request;
   request.set_action(wire::ExportRequest::READ);
   request.set_export_id(start.export_id());

@@ -1,4 +1,4 @@
-// Batches that no server can compute, as a bug in the engine or the exchange would cause.
+// Batches that no server can compute, as a bug in the engine or the router would cause.
 #include <set>
 
 #include "tests/simulation/scenario.h"
@@ -10,21 +10,25 @@ enum class Symptom { kError, kHang };
 
 // Breaks every training pass that has a batch of a producer for which `is_failing` holds.
 void BreakBatches(Simulation& run, Symptom symptom, bool (*is_failing)(const std::string&)) {
+  using BatchLocation = std::pair<runtime::SegmentKey, uint32_t>;
+  using PassKey = std::pair<wire::AttemptId, uint32_t>;
   run.cluster.set_interceptor(
-      [=, failing_rows = std::set<std::string>()](NodeId, NodeId, wire::Envelope& message) mutable {
+      [=, batches = std::set<BatchLocation>(), passes = std::set<PassKey>()](
+          NodeId, NodeId, wire::Envelope& message) mutable {
         for (const wire::Submission& submission : message.submissions().submissions()) {
-          // A shorter encoding could also occur inside another producer's rows.
-          if (const wire::Batch& batch = submission.batch();
-              is_failing(batch.producer_id()) && batch.rows().size() >= 16) {
-            failing_rows.insert(batch.rows());
+          if (!is_failing(submission.batch().producer_id())) continue;
+          batches.emplace(runtime::GetSegmentKey(submission.segment()), submission.position());
+        }
+        for (const wire::TrainingRequest::Pass& pass : message.training_request().passes()) {
+          for (const wire::BatchSlice& slice : pass.slices()) {
+            if (!batches.contains({runtime::GetSegmentKey(slice.segment()), slice.position()}))
+              continue;
+            passes.emplace(message.training_request().attempt(), pass.number());
           }
         }
-        const auto is_in_pass = [&](const std::string& rows) {
-          return message.pass_start().rows().contains(rows);
-        };
-        if (!message.pass_start().has_attempt() || std::ranges::none_of(failing_rows, is_in_pass))
-          return true;
-        message.mutable_pass_start()->clear_labels();
+        const wire::StageRequest& request = message.stage_request();
+        if (!passes.contains({request.attempt(), request.rank()})) return true;
+        message.mutable_stage_request()->clear_payload();
         return symptom == Symptom::kError;
       });
 }
@@ -86,8 +90,8 @@ INSTANTIATE_TEST_SUITE_P(ReplicaCounts, FailingBatchesTest, testing::Values(1, 3
 TEST(FailingServerTest, ErrorsOfOneServerRefuseNoBatch) {
   RunScenario({}, [](Simulation& run) {
     run.cluster.set_interceptor([](NodeId, NodeId receiver, wire::Envelope& message) {
-      if (receiver == NodeId(1) && message.has_pass_frame())
-        message.mutable_pass_frame()->set_hop_index(99);
+      if (receiver == NodeId(1) && message.has_stage_request())
+        message.mutable_stage_request()->clear_payload();
       return true;
     });
     const ClientCounters counters = ExpectCommitsAndScores(run, 5s);

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "dataflow/routing.h"
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
@@ -22,32 +21,30 @@ class FrameCounter final : public Observer {
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override {
-    if (message.has_pass_start()) {
-      first_pass_ids_.emplace(message.pass_start().has_attempt(), message.pass_start().pass_id());
+    if (message.has_stage_request()) {
+      const wire::StageRequest& request = message.stage_request();
+      first_pass_ids_.emplace(request.has_attempt(), request.pass_id());
+      CountFrame(sender, receivers, request);
     }
-    for (const wire::StageRequest& stage : message.round_request().stages()) {
-      const uint64_t pass_id = message.round_request().pipeline_id() + stage.pass_id();
-      first_pass_ids_.emplace(false, pass_id);
-      ++traffic_[pass_id].frame_count;
-      for (const std::string& input : stage.inputs()) traffic_[pass_id].byte_count += input.size();
-    }
-    if (!message.has_pass_frame()) return;
-    const wire::PassFrame& frame = message.pass_frame();
-    for (const NodeId receiver : receivers) {
-      EXPECT_TRUE(
-          frames_
-              .emplace(frame.pass_id(), frame.exchange_index(), frame.hop_index(), sender, receiver)
-              .second)
-          << "two frames between one pair of servers in one hop";
-      ++traffic_[frame.pass_id()].frame_count;
-      traffic_[frame.pass_id()].byte_count += frame.content().size();
-    }
+    if (message.has_stage_reply()) CountFrame(sender, receivers, message.stage_reply());
   }
 
  private:
+  void CountFrame(NodeId sender, std::span<const NodeId> receivers, const auto& frame) {
+    for (const NodeId receiver : receivers) {
+      EXPECT_TRUE(frames_
+                      .emplace(frame.GetTypeName(), frame.pass_id(), frame.stage_index(),
+                               frame.is_backward(), sender, receiver)
+                      .second)
+          << "two frames between one pair of nodes in one hop";
+      ++traffic_[frame.pass_id()].frame_count;
+      traffic_[frame.pass_id()].byte_count += frame.payload().size();
+    }
+  }
+
   std::map<bool, uint64_t> first_pass_ids_;
   std::map<uint64_t, PassTraffic> traffic_;
-  std::set<std::tuple<uint64_t, uint32_t, uint32_t, NodeId, NodeId>> frames_;
+  std::set<std::tuple<std::string, uint64_t, uint32_t, bool, NodeId, NodeId>> frames_;
 };
 
 PassTraffic MeasurePass(uint32_t partition_count, uint32_t layer_count, uint32_t layer_size,
@@ -75,23 +72,12 @@ TEST_P(FrameCountTest, DoesNotDependOnNeurons) {
   EXPECT_GT(wide.byte_count, 2 * narrow.byte_count);
 }
 
-TEST_P(FrameCountTest, GrowsByOneExchangeForEachLayerAndDirection) {
+TEST_P(FrameCountTest, IsOneRequestAndOneReplyForEachPartitionStageAndDirection) {
   const auto [partition_count, is_training] = GetParam();
-  const dataflow::Route route = dataflow::ChooseRoute(partition_count, 0);
-  uint64_t pair_count = 0;
-  for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    for (const dataflow::Hop& hop : route.PlanAllToAll(PartitionId(partition))) {
-      pair_count += hop.receivers.size();
-    }
+  for (const uint32_t stage_count : {2U, 5U}) {
+    EXPECT_EQ(MeasurePass(partition_count, stage_count + 1, 10, is_training).frame_count,
+              2 * partition_count * stage_count * (is_training ? 2 : 1));
   }
-  if (!is_training && dataflow::UsesStarForScoring({.groups = {partition_count, 1}})) {
-    pair_count = partition_count;
-  }
-  EXPECT_GT(pair_count, 0);
-  EXPECT_LE(pair_count, partition_count * (partition_count - 1));
-  EXPECT_EQ(MeasurePass(partition_count, 6, 10, is_training).frame_count -
-                MeasurePass(partition_count, 3, 10, is_training).frame_count,
-            3 * pair_count * (is_training ? 2 : 1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Widths, FrameCountTest,

@@ -65,19 +65,28 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
   std::vector<std::pair<wire::Batch, bool>> batches;  // With whether the record rejects each.
   std::vector<model::LabelledRows> rows;
   for (const wire::SegmentReference& reference : record.segments()) {
-    auto segment = proposed_segments_.extract(runtime::GetSegmentKey(reference));
-    if (!scheduler_.Expect(!segment.empty(), "version {} names a segment that was not proposed",
+    const auto segment = proposed_segments_.find(runtime::GetSegmentKey(reference));
+    if (!scheduler_.Expect(segment != proposed_segments_.end(),
+                           "version {} names a segment that was not written, or has expired",
                            record.version())) {
       return;
     }
-    uint32_t index = 0;
-    for (wire::Batch& batch : *segment.mapped().mutable_batches()) {
+    std::vector<uint32_t> positions;
+    for (int index = 0; index + 1 < reference.batch_ranges_size(); index += 2) {
+      for (uint32_t position = reference.batch_ranges(index);
+           position < reference.batch_ranges(index + 1); ++position) {
+        positions.push_back(position);
+      }
+    }
+    for (const uint32_t position : positions) {
+      const wire::Batch& batch = segment->second.batches(position);
       rows.push_back({.labels = {batch.labels().begin(), batch.labels().end()}});
       NEUROCUT_CHECK(rows.back().rows.AppendEncoded(batch.rows(), settings_.input_count()).ok());
-      batches.emplace_back(std::move(batch),
-                           std::ranges::count(reference.rejected_batches(), index++) != 0);
+      batches.emplace_back(batch, std::ranges::count(reference.rejected_batches(), position) != 0);
     }
   }
+  std::erase_if(proposed_segments_,
+                [&](const auto& entry) { return entry.second.last_version() <= record.version(); });
   const reference::ReferenceStepResult result = reference_.ApplyStep(rows);
   for (size_t index = 0; index < batches.size(); ++index) {
     ApplyBatch(batches[index].first, result.batches[index], batches[index].second);

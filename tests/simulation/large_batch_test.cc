@@ -2,6 +2,7 @@
 // returned logit with the reference, which never splits a batch.
 #include <set>
 
+#include "dataflow/role_assignment.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
@@ -70,25 +71,29 @@ class LargeBatchTest : public testing::TestWithParam<std::pair<uint32_t, uint32_
   }
 };
 
-TEST_P(LargeBatchTest, EveryOwnerComputesPartOfBatch) {
+TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
   RunAndReplay([](Simulation& run) {
     std::set<NodeId> trainers;
-    std::vector<NodeId> owners;
-    size_t max_pass_row_count = 0;
+    uint32_t max_pass_row_count = 0;
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
-      const size_t row_count = message.pass_start().labels().size();
-      if (row_count > 100) trainers.insert(receiver);
-      max_pass_row_count = std::max(max_pass_row_count, row_count);
-      if (message.has_prepare())
-        owners = runtime::ServerSet(message.prepare().owners()).ListServers();
+      if (message.stage_request().is_backward()) trainers.insert(receiver);
+      for (const wire::TrainingRequest::Pass& pass : message.training_request().passes()) {
+        max_pass_row_count = std::max(max_pass_row_count, pass.slices(0).row_count());
+        EXPECT_EQ(pass.slices_size(), 1);
+      }
       return true;
     });
     EXPECT_EQ(
         SendBatches(run, {MakeBatch(run, 0, model::kMaxRowsPerRequest)}).acknowledged_batch_count,
         1);
     run.cluster.set_interceptor(nullptr);
-    EXPECT_EQ(trainers, std::set(owners.begin(), owners.end()));
-    EXPECT_EQ(max_pass_row_count, 512);
+    const dataflow::RoleAssignment roles(run.cluster.topology(), run.cluster.tuning());
+    for (NodeId server; server.value() < run.cluster.topology().server_count();
+         server = server.GetNext()) {
+      EXPECT_EQ(trainers.contains(server), roles.IsTrainer(server)) << server.value();
+    }
+    EXPECT_LE(max_pass_row_count, 512);
+    EXPECT_GE(max_pass_row_count, 256);
   });
 }
 
@@ -119,17 +124,20 @@ TEST_P(LargeBatchTest, OtherBatchesOfStepAreApplied) {
 INSTANTIATE_TEST_SUITE_P(Shapes, LargeBatchTest,
                          testing::Values(std::pair(3U, 1U), std::pair(2U, 3U), std::pair(7U, 6U)));
 
-TEST(SlowBatchTest, CommitsAfterSmallBatchOfSameStep) {
+TEST(SlowBatchTest, EmptyStepsKeepScoresFreshDuringALargeBatch) {
   RunScenario(
       {.replica_count = 1, .gateway_count = 1, .slice_duration = 3ms},
       [](Simulation& run) {
-        // All three join one step, and the last alone takes longer than the attempt timeout.
+        // The last one alone takes longer than the attempt timeout.
+        const TimePoint start_time = run.scheduler.now();
         const ClientCounters counters =
             SendBatches(run, {MakeBatch(run, 0, 1), MakeBatch(run, 1, 1),
                               MakeBatch(run, 2, model::kMaxRowsPerRequest)});
         EXPECT_EQ(counters.acknowledged_batch_count, 3);
-        EXPECT_EQ(run.coverage.GetCount(Branch::kStepSplit), 1);
-        EXPECT_GT(run.history.TakeMaxCommitGap(), 1300ms);
+        EXPECT_EQ(run.coverage.GetCount(Branch::kStepSplit), 0);
+        EXPECT_GT(run.scheduler.now() - start_time, 2300ms);
+        EXPECT_LT(run.history.TakeMaxCommitGap(), 1s);
+        EXPECT_EQ(counters.refused_score_count, 0);
       },
       1, [](uint64_t) { return MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24); });
 }

@@ -14,19 +14,14 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
     case wire::Envelope::kShardDelta:
       return CheckDelta(sender, message.shard_delta());
     case wire::Envelope::kPrepared:
-      // Only a server's own report counts, not one that a subtree's leader passes on.
+      // Only a server's own report counts, not one that a group's leader passes on.
       for (const wire::Prepared::Entry& entry : message.prepared().entries()) {
         if (NodeId(entry.server()) != sender) continue;
         attempts_[message.prepared().attempt()].prepared_servers.Insert(sender);
       }
       return;
-    case wire::Envelope::kPassStart:
-      return CheckCommitted(sender, message.pass_start().state());
-    case wire::Envelope::kRoundRequest:
-      for (const wire::StageRequest& stage : message.round_request().stages()) {
-        if (stage.has_start()) CheckCommitted(sender, stage.start().state());
-      }
-      return;
+    case wire::Envelope::kStageRequest:
+      return CheckCommitted(sender, message.stage_request().state());
     case wire::Envelope::kServerStatus:
       return CheckCommitted(sender, message.server_status().state());
     case wire::Envelope::kDeltaReply:
@@ -42,9 +37,14 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
 
 void OwnershipChecker::CheckPrepare(const wire::Prepare& prepare) {
   runtime::ServerSet& owners = attempts_[prepare.attempt()].owners;
-  if (owners.bytes().empty()) owners = runtime::ServerSet(prepare.owners());
-  scheduler_.Expect(owners.bytes() == prepare.owners(), "attempt {}.{} has two sets of owners",
-                    prepare.attempt().epoch(), prepare.attempt().number());
+  const std::vector<NodeId> group_owners(prepare.members().begin(),
+                                         prepare.members().begin() + prepare.owner_count());
+  const std::vector<NodeId> known_owners =
+      owners.ListGroupMembers(topology_, topology_.GetPartition(group_owners.front()));
+  scheduler_.Expect(known_owners.empty() || std::ranges::is_permutation(known_owners, group_owners),
+                    "attempt {}.{} has two sets of owners", prepare.attempt().epoch(),
+                    prepare.attempt().number());
+  for (const NodeId owner : group_owners) owners.Insert(owner);
 }
 
 void OwnershipChecker::CheckDelta(NodeId sender, const wire::ShardDelta& delta) {

@@ -44,6 +44,35 @@ ClusterOptions DrawClusterOptions(Scheduler& source) {
   return options;
 }
 
+// Cuts by layer, and gives each group between one replica and one more than options.replica_count.
+void DrawPlacement(size_t layer_count, Random& random, ClusterOptions& options) {
+  model::LayerAssignment& assignment = options.assignment.emplace(options.partition_count);
+  assignment.layer_partitions.resize(layer_count);
+  for (PartitionId partition; partition.value() < options.partition_count;
+       partition = partition.GetNext()) {
+    assignment.layer_partitions[random.DrawBelow(layer_count)].push_back(partition);
+    options.replica_counts.push_back(
+        std::max<uint32_t>(1, options.replica_count - 1 + random.DrawBelow(3)));
+  }
+  for (std::vector<PartitionId>& partitions : assignment.layer_partitions) {
+    if (partitions.empty()) partitions.emplace_back(random.DrawBelow(options.partition_count));
+  }
+}
+
+// Small limits make the workload's small batches take the paths of large ones.
+void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
+  using enum runtime::TrainerMode;
+  tuning.standard_row_work = source.DrawElement(std::array{20'000, 20'000, 50});
+  tuning.max_scoring_pass_size = source.DrawElement(std::array{160, 16, 2});
+  tuning.max_training_pass_size = source.DrawElement(std::array{512, 128, 32});
+  tuning.live_hedge_factor = source.DrawElement(std::array{1.25, 0.5});
+  tuning.background_hedge_factor = source.DrawElement(std::array{2.5, 0.5});
+  tuning.ping_delay = source.DrawDuration(5ms, 60ms);
+  tuning.trainer_mode = source.DrawElement(std::array{kAutomatic, kShared, kDedicated});
+  tuning.max_router_count = source.DrawElement(std::array{64, 2});
+  tuning.max_owner_count = source.DrawElement(std::array{10, 2, 1});
+}
+
 // An idle cluster takes other paths: its versions share one state, and so do its checkpoints.
 void ToggleTraining(Simulation& simulation, bool is_producing, TimePoint end_time) {
   Scheduler& scheduler = simulation.scheduler;
@@ -129,10 +158,14 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   const bool is_model_large = source.random().DrawBool(0.04) && !options.shape;
   if (is_model_large) cluster.partition_count = 1 + source.random().DrawBelow(2);
   if (options.shape) std::tie(cluster.partition_count, cluster.replica_count) = *options.shape;
-  Simulation simulation(seed,
-                        is_model_large ? MakeDenseModel(3, 100 + 60 * cluster.partition_count)
-                                       : MakeModel(seed, source.random().DrawBool(0.4)),
-                        cluster, options.trace_file);
+  std::unique_ptr<model::Network> model =
+      is_model_large ? MakeDenseModel(3, 100 + 60 * cluster.partition_count)
+                     : MakeModel(seed, source.random().DrawBool(0.4));
+  if (source.random().DrawBool(0.85) && !options.shape) {
+    DrawPlacement(model->settings().layers.size(), source.random(), cluster);
+  }
+  if (source.random().DrawBool(0.6)) DrawTuning(source, cluster.tuning);
+  Simulation simulation(seed, std::move(model), cluster, options.trace_file);
   Scheduler& scheduler = simulation.scheduler;
   const std::string description = fmt::format(
       "{} partitions x {} replicas, {} controllers, {} gateways, {} zones", cluster.partition_count,

@@ -132,7 +132,7 @@ TEST(RecoveryTest, ServerThatRestartsAfterItsPassDeclinesToPrepare) {
     Simulation run(seed, MakeModel(seed, false), {.partition_count = 1, .replica_count = 1});
     bool has_killed = false;
     run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
-      if (!message.has_pass_result() || std::exchange(has_killed, true)) return true;
+      if (!message.has_pass_report() || std::exchange(has_killed, true)) return true;
       run.cluster.Kill(sender, Crash::kPower, 1ms);
       run.scheduler.Schedule(300ms, [=, &run] { run.cluster.Deliver(sender, receiver, message); });
       return false;
@@ -191,11 +191,15 @@ TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
   });
 }
 
-TEST(RecoveryTest, ReplaysASegmentThatIsCorruptOnTheCoordinator) {
+// Routers ask the coordinator last.
+TEST(RecoveryTest, ReplaysASegmentThatIsIntactOnlyOnTheCoordinator) {
   RunScenario({.checkpoint_interval = 20s}, [](Simulation& run) {
-    SimulatedDisk& disk = run.cluster.GetMachine(run.cluster.GetCoordinator()).disk;
-    for (const auto& [name, content] : disk.CopyImage()) {
-      for (size_t offset = 20; offset < content.size(); offset += 40) disk.FlipBit(name, offset);
+    for (const NodeId controller : run.cluster.topology().ListControllers()) {
+      if (controller == run.cluster.GetCoordinator()) continue;
+      SimulatedDisk& disk = run.cluster.GetMachine(controller).disk;
+      for (const auto& [name, content] : disk.CopyImage()) {
+        for (size_t offset = 20; offset < content.size(); offset += 40) disk.FlipBit(name, offset);
+      }
     }
     for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
       run.cluster.Kill(server, Crash::kProcess, 100ms);

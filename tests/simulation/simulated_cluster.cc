@@ -44,6 +44,7 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
       topology_(BuildTopology(model, options)),
       costs_(options.costs),
       links_(costs_ ? topology_.node_count() : 0),
+      tuning_(options.tuning),
       network_(scheduler),
       consensus_(scheduler, network_, topology_,
                  std::bind_front(&SimulatedCluster::HandleWrite, this)),

@@ -34,6 +34,7 @@ struct ClusterOptions {
   std::optional<model::LayerAssignment> assignment;
   // By partition. Unless it is empty, it replaces replica_count.
   std::vector<uint32_t> replica_counts;
+  runtime::Tuning tuning;
 };
 
 enum class Crash {
@@ -53,6 +54,7 @@ class SimulatedCluster final : private ProcessHost {
                    const ClusterOptions& options);
 
   const runtime::Topology& topology() const override { return topology_; }
+  const runtime::Tuning& tuning() const override { return tuning_; }
   SimulatedNetwork& network() { return network_; }
   SimulatedRegister& consensus() { return consensus_; }
   Machine& GetMachine(NodeId node) { return machines_[node.value()]; }
@@ -110,6 +112,7 @@ class SimulatedCluster final : private ProcessHost {
   const runtime::Topology topology_;
   const std::optional<CostModel> costs_;
   SimulatedLinks links_;  // Empty without costs_.
+  const runtime::Tuning tuning_;
   SimulatedNetwork network_;
   SimulatedRegister consensus_;
   std::vector<Machine> machines_;

@@ -32,6 +32,7 @@ class ProcessHost {
   virtual ~ProcessHost() = default;
 
   virtual const runtime::Topology& topology() const = 0;
+  virtual const runtime::Tuning& tuning() const = 0;
   virtual void Transmit(NodeId sender, std::span<const NodeId> receivers,
                         const wire::Envelope& message) = 0;
   virtual void KeepConnected(NodeId node, std::span<const NodeId> peers) = 0;
@@ -65,6 +66,7 @@ class SimulatedProcess final : public runtime::Environment,
   NodeId self() const override { return self_; }
   const runtime::Topology& topology() const override { return host_.topology(); }
   TimePoint GetTime() const override { return GetEventLoopTime() + machine_.clock_offset; }
+  const runtime::Tuning& tuning() const override { return host_.tuning(); }
   uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
   void KeepConnected(std::span<const NodeId> peers) override { host_.KeepConnected(self_, peers); }

@@ -32,7 +32,8 @@ TEST(ReplicaTest, AppendsOnlyDeltasThatWereComputedFromItsOwnValues) {
   state.range_changes.add_overwritten_hashes(hash + 1);
   EXPECT_TRUE(absl::IsAborted(replica.Append(state, {delta})));
   EXPECT_EQ(replica.mismatched_range(), 0);
-  EXPECT_EQ(replica.Acquire(state.id), nullptr);
+  replica.CommitThrough(CommittedStateId(state.id));
+  EXPECT_EQ(replica.FindCommitted(state.id), nullptr);
   EXPECT_EQ(replica.partition().ComputeDigest(threads), digest);
 
   state.range_changes.set_overwritten_hashes(0, hash);

@@ -20,7 +20,7 @@ LogBlock MakeRecordBlock(uint64_t version) {
 
 LogBlock MakeSegmentBlock(uint64_t version) {
   wire::Segment segment;
-  segment.set_version(version);
+  segment.set_last_version(version);
   segment.add_batches()->set_producer_id("producer");
   segment.mutable_batches(0)->set_rows("rows");
   return {BlockType::kSegment, Version(version), segment.SerializeAsString()};
@@ -144,7 +144,7 @@ TEST_F(LogFilesTest, RemovesOnlyFilesWithNothingNeeded) {
 
 TEST_F(LogFilesTest, NewerFormatIsRefusedAndLeftAsItIs) {
   const SimulatedDisk::Image original = disk_.CopyImage();
-  for (const auto& [name, version] : {std::pair(kFirstLogName, kDiskFormatVersion),
+  for (const auto& [name, version] : {std::pair(kFirstLogName, kLogFormatVersion),
                                       std::pair("ledger", kAppliedBatchTableFormatVersion)}) {
     disk_.RestoreImage(original);
     SetNewerFormat(disk_, name, version);

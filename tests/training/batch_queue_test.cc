@@ -7,6 +7,12 @@
 namespace neurocut::training {
 namespace {
 
+wire::Batch& AddBatch(wire::Submissions& submissions) {
+  wire::Submission& submission = *submissions.add_submissions();
+  submission.set_last_version(runtime::Tuning().segment_lifetime_versions);
+  return *submission.mutable_batch();
+}
+
 class BatchQueueTest : public testing::Test {
  protected:
   static constexpr uint64_t kMaxWaitingRows = 1000;
@@ -15,10 +21,10 @@ class BatchQueueTest : public testing::Test {
   uint64_t FillQueue() {
     wire::Submissions submissions;
     for (int index = 0; index < 300; ++index) {
-      wire::Batch& batch = *submissions.add_submissions()->mutable_batch();
+      wire::Batch& batch = AddBatch(submissions);
       batch.set_producer_id("producer");
       batch.set_sequence(next_sequence_++);
-      batch.set_labels(std::string(100, '\0'));
+      batch.set_row_count(100);
     }
     queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
     return queue_.waiting_row_count();
@@ -26,7 +32,8 @@ class BatchQueueTest : public testing::Test {
 
   FakeEnvironment environment_{runtime::Topology(), NodeId()};
   replication::AppliedBatchTable applied_batch_table_{Version()};
-  BatchQueue queue_{environment_, applied_batch_table_};
+  const dataflow::WorkEstimator estimator_{environment_.tuning()};
+  BatchQueue queue_{environment_, applied_batch_table_, estimator_};
   uint64_t next_sequence_ = 0;
 };
 
@@ -42,10 +49,10 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
 TEST_F(BatchQueueTest, StepStaysWithinTheRangeLimit) {
   wire::Submissions submissions;
   for (uint64_t index = 0; index < 6500; ++index) {
-    wire::Batch& batch = *submissions.add_submissions()->mutable_batch();
+    wire::Batch& batch = AddBatch(submissions);
     batch.set_producer_id("producer");
     batch.set_sequence(2 * index);
-    batch.set_labels(std::string(1, '\0'));
+    batch.set_row_count(1);
   }
   queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
   EXPECT_EQ(queue_.TakeBatches(10'000).size(), 4096);

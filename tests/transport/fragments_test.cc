@@ -72,7 +72,7 @@ TEST(FragmentsTest, RefusesInvalidFragments) {
   EXPECT_EQ(add_fragment(wire::Envelope::kPaddingFieldNumber, 2), StatusCode::kOk);
   EXPECT_EQ(add_fragment(wire::Envelope::kPaddingFieldNumber, 1), StatusCode::kDataLoss);
   EXPECT_EQ(add_fragment(wire::Envelope::kPaddingFieldNumber, UINT64_MAX), StatusCode::kDataLoss);
-  EXPECT_EQ(add_fragment(wire::Envelope::kProbeFieldNumber, 0), StatusCode::kDataLoss);
+  EXPECT_EQ(add_fragment(wire::Envelope::kPrepareFieldNumber, 0), StatusCode::kDataLoss);
   EXPECT_EQ(add_fragment(9999, 2), StatusCode::kDataLoss);
 }
 

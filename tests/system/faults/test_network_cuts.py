@@ -106,9 +106,9 @@ def test_coordinator_that_can_only_send_commits_no_step_in_its_own_zone(start_sc
     with contextlib.ExitStack() as cut:
         writes = cut.enter_context(proxy.watch_messages("etcd_write"))
         reports = cut.enter_context(proxy.drop_messages("prepared", enters_zone))
-        for kind in ("heartbeat", "probe_reply", "server_status"):
+        for kind in ("heartbeat", "ping_reply", "server_status"):
             cut.enter_context(proxy.drop_messages(kind, lambda m: reports and enters_zone(m)))
-        wait_until(lambda: reports, "a step is staged")
+        wait_until(lambda: reports, "a step is prepared")
         wait_until(lambda: {m.sender for m in writes} - {coordinator}, "a successor takes over")
     views = {m.body.record.view for m in writes if m.sender == coordinator}
     assert all(int.from_bytes(view).bit_count() > cluster.partition_count for view in views)

@@ -1,0 +1,72 @@
+// When a late request is also sent to another node.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "runtime/tuning.h"
+
+namespace neurocut::dataflow {
+
+// Follows one quantile of a stream of durations. No single sample moves it by more than a tenth.
+class QuantileTracker {
+ public:
+  explicit QuantileTracker(double quantile) : quantile_(quantile) {}
+
+  // Absent before the first sample.
+  std::optional<Duration> value() const { return value_; }
+
+  void AddSample(Duration sample) {
+    const Duration value = value_.value_or(sample);
+    const double change = kStepSize * (sample > value ? quantile_ : quantile_ - 1);
+    value_ = std::max<Duration>(1us, std::chrono::round<Duration>(value * (1 + change)));
+  }
+
+ private:
+  static constexpr double kStepSize = 0.1;
+
+  double quantile_;
+  std::optional<Duration> value_;
+};
+
+// The hedge delay for one kind of request.
+class HedgePolicy {
+ public:
+  // A request with more rows than usual gets more time.
+  Duration GetDelay(const runtime::Tuning& tuning, bool is_live, uint32_t row_count) const {
+    const double factor = (is_live ? tuning.live_hedge_factor : tuning.background_hedge_factor) *
+                          std::max(1.0, row_count / mean_row_count_.value_or(row_count));
+    const Duration latency = latency_.value().value_or(tuning.ping_delay);
+    return std::chrono::round<Duration>(latency * factor) + (is_live ? kMargin : tuning.ping_delay);
+  }
+
+  void ObserveLatency(Duration latency, uint32_t row_count) {
+    latency_.AddSample(latency);
+    mean_row_count_ = (7 * mean_row_count_.value_or(row_count) + row_count) / 8;
+  }
+
+ private:
+  // About the time for which a server's present slice delays a request.
+  static constexpr Duration kMargin = 500us;
+
+  QuantileTracker latency_{0.9};
+  std::optional<double> mean_row_count_;
+};
+
+// Limits hedges to a share of the requests, so that they cannot turn a slowdown into an overload.
+class HedgeBudget {
+ public:
+  HedgeBudget(double share, double max_credit)
+      : share_(share), max_credit_(max_credit), credit_(max_credit) {}
+
+  void AddRequest() { credit_ = std::min(credit_ + share_, max_credit_); }
+  bool has_credit() const { return credit_ >= 1; }
+  void SpendCredit() { credit_ -= 1; }
+
+ private:
+  double share_;
+  double max_credit_;
+  double credit_;
+};
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "dataflow/hedge_policy.h"
+#include "dataflow/replica_selector.h"
+
+namespace neurocut::dataflow {
+
+// A request without side effects, which any node of a route can answer. It goes to a further node
+// after each hedge delay or refusal, and is resent if it may have been lost. The first reply
+// counts.
+class HedgedCall {
+ public:
+  struct Request {
+    NodeId node;
+    TimePoint send_time;
+  };
+
+  // The reference arguments must outlive this object. The first Advance sends the request.
+  HedgedCall(ReplicaSelector& selector, HedgeBudget& budget, const Route& route,
+             Duration hedge_delay);
+  HedgedCall(const HedgedCall&) = delete;
+  HedgedCall& operator=(const HedgedCall&) = delete;
+  ~HedgedCall();
+
+  const std::vector<Request>& pending_requests() const { return pending_; }
+  // Whether every node that may be asked has refused.
+  bool IsExhausted() const;
+
+  // Calls `send` for each node that gets the request now. Returns when to call it again, which must
+  // also follow HandleRefusal. If `may_hedge` is false, a hedge waits for twice the usual delay.
+  TimePoint Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> send);
+  void HandleReply(NodeId node);
+  // Returns false if `node` had no pending request.
+  bool HandleRefusal(NodeId node);
+
+ private:
+  // Returns false if no node is left.
+  bool SendToNextNode(absl::FunctionRef<void(NodeId)> send);
+
+  ReplicaSelector& selector_;
+  HedgeBudget& budget_;
+  const Route& route_;
+  const Duration hedge_delay_;
+  const TimePoint start_time_;
+  std::vector<Request> pending_;    // At most one for each node.
+  runtime::ServerSet asked_nodes_;  // Since the last resend.
+  TimePoint send_time_ = kDistantPast;
+  TimePoint resend_time_;
+  bool has_reached_resend_time_ = false;
+};
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,69 @@
+#include "dataflow/replica_selector.h"
+
+#include <algorithm>
+
+namespace neurocut::dataflow {
+namespace {
+
+// The estimate of an unused node halves in this time, so that it is measured again.
+constexpr Duration kEstimateHalfLife = 2s;
+
+}  // namespace
+
+Duration ReplicaSelector::NodeState::EstimateLatency(TimePoint now) const {
+  return std::chrono::round<Duration>(
+      mean_latency / (1 + ToSeconds(now - request_time) / ToSeconds(kEstimateHalfLife)));
+}
+
+std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
+                                                  const runtime::ServerSet& excluded,
+                                                  Duration max_wait) const {
+  const TimePoint now = detector_.GetTime();
+  std::optional<NodeId> best_node;
+  std::pair<bool, Duration> best_cost;  // Whether the node is late, and its expected latency.
+  size_t candidate_count = 0;
+  for (size_t rank = 0; rank < route.nodes.size() && candidate_count < route.active_count; ++rank) {
+    if (rank == route.preferred_count && candidate_count != 0) break;
+    const NodeId node = route.nodes[rank];
+    const bool is_server = detector_.topology().GetRole(node) == runtime::Role::kServer;
+    if (excluded.Contains(node) || (is_server && !view_.Contains(node))) continue;
+    const NodeState& state = nodes_[node.value()];
+    const Duration wait = detector_.GetWaitDuration(node);
+    const bool is_late =
+        wait > max_wait || now < state.refusal_time + detector_.tuning().pause_timeout;
+    const std::pair cost(is_late, (std::max(state.EstimateLatency(now), wait) + 1us) *
+                                      (1 + state.outstanding_count));
+    if (!is_late) ++candidate_count;
+    if (best_node && cost >= best_cost) continue;
+    best_node = node;
+    best_cost = cost;
+  }
+  return best_node;
+}
+
+void ReplicaSelector::RecordRequest(NodeId node) {
+  NodeState& state = nodes_[node.value()];
+  ++state.outstanding_count;
+  state.mean_latency = state.EstimateLatency(detector_.GetTime());
+  state.request_time = detector_.GetTime();
+}
+
+void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
+  NodeState& state = nodes_[node.value()];
+  NEUROCUT_CHECK(state.outstanding_count-- != 0);
+  if (state.mean_latency == Duration()) state.mean_latency = latency;
+  // The bound keeps one long pause from excluding a node for minutes.
+  state.mean_latency += (std::min(latency, 4 * state.mean_latency) - state.mean_latency) / 8;
+}
+
+void ReplicaSelector::RecordRefusal(NodeId node) {
+  NodeState& state = nodes_[node.value()];
+  NEUROCUT_CHECK(state.outstanding_count-- != 0);
+  state.refusal_time = detector_.GetTime();
+}
+
+void ReplicaSelector::RecordAbandonment(NodeId node, Duration duration) {
+  RecordReply(node, std::max(duration, nodes_[node.value()].mean_latency));
+}
+
+}  // namespace neurocut::dataflow

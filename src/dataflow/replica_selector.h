@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "dataflow/failure_detector.h"
+#include "dataflow/role_assignment.h"
+#include "runtime/server_set.h"
+
+namespace neurocut::dataflow {
+
+// Chooses the node for each request, by measured latency and outstanding requests.
+class ReplicaSelector {
+ public:
+  // `detector` must outlive this object.
+  explicit ReplicaSelector(FailureDetector& detector)
+      : detector_(detector), nodes_(detector.topology().node_count()) {}
+
+  FailureDetector& detector() const { return detector_; }
+  // No server outside `view` is chosen.
+  void set_view(runtime::ServerSet view) { view_ = std::move(view); }
+
+  // A node that has refused a request lately, or has sent nothing for `max_wait` after one, is
+  // chosen only if no other remains.
+  std::optional<NodeId> ChooseNode(const Route& route, const runtime::ServerSet& excluded,
+                                   Duration max_wait) const;
+
+  // Each request ends with exactly one of the three calls after this one.
+  void RecordRequest(NodeId node);
+  void RecordReply(NodeId node, Duration latency);
+  void RecordRefusal(NodeId node);
+  // The request is no longer needed, after `duration` without a reply.
+  void RecordAbandonment(NodeId node, Duration duration);
+
+ private:
+  struct NodeState {
+    Duration EstimateLatency(TimePoint now) const;
+
+    Duration mean_latency{};
+    TimePoint request_time = kDistantPast;
+    TimePoint refusal_time = kDistantPast;
+    uint32_t outstanding_count = 0;
+  };
+
+  FailureDetector& detector_;
+  runtime::ServerSet view_;
+  std::vector<NodeState> nodes_;  // By node id.
+};
+
+}  // namespace neurocut::dataflow

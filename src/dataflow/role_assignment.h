@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "runtime/topology.h"
+#include "runtime/tuning.h"
+
+namespace neurocut::dataflow {
+
+// The nodes that can answer one kind of request, in the order in which one router prefers them.
+struct Route {
+  std::vector<NodeId> nodes;
+  size_t preferred_count = 0;  // The later ones have another role, and are only a fallback.
+  size_t active_count = 0;     // The router spreads its requests over this many.
+};
+
+// Which servers score, train and route training passes. It follows from the topology alone, so no
+// message carries it. It only steers work: any server that holds a state can evaluate it.
+class RoleAssignment {
+ public:
+  // `topology` must outlive this object.
+  RoleAssignment(const runtime::Topology& topology, const runtime::Tuning& tuning);
+
+  bool IsTrainer(NodeId server) const;
+  // The servers that route training passes. Any prefix is spread evenly over groups and replicas.
+  const std::vector<NodeId>& training_routers() const { return training_routers_; }
+
+  // A gateway prefers scorers, and a server trainers.
+  Route GetRoute(NodeId router, PartitionId partition) const;
+  // The controllers, from which `router` reads the rows of its training passes.
+  Route GetLogRoute(NodeId router, NodeId coordinator) const;
+  // The nodes that a server or gateway keeps links to. A gateway's cover several failure domains,
+  // so that losing one costs a hedge and not a new connection.
+  std::vector<NodeId> ListPeers(NodeId node) const;
+
+ private:
+  // The last members of a group train. If that is all of them, they all score too.
+  uint32_t CountTrainers(PartitionId partition) const;
+  uint32_t GetRouterIndex(NodeId router) const;
+
+  const runtime::Topology& topology_;
+  bool has_dedicated_trainers_;
+  std::vector<NodeId> training_routers_;
+};
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,145 @@
+#include "dataflow/routed_pass.h"
+
+#include <algorithm>
+
+namespace neurocut::dataflow {
+
+RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
+    : router_(router),
+      id_(router.next_pass_id_++),
+      options_(std::move(options)),
+      row_count_(input.rows.row_count()),
+      start_time_(router.detector_.GetTime()),
+      pass_(router.graph_, std::move(input)) {
+  NEUROCUT_CHECK(row_count_ != 0);
+  router.passes_[id_] = this;
+  wire::StageRequest& request = *request_.mutable_stage_request();
+  request.set_pass_id(id_);
+  request.set_pass_class(options_.pass_class);
+  *request.mutable_state() = options_.state;
+  if (options_.pass_class != wire::TRAINING) return;
+  *request.mutable_attempt() = options_.attempt;
+  request.set_rank(options_.rank);
+}
+
+RoutedPass::~RoutedPass() { router_.passes_.erase(id_); }
+
+HedgePolicy& RoutedPass::GetHedgePolicy() const {
+  return router_.hedge_policies_[pass_.hop().stage_index][options_.pass_class];
+}
+
+std::optional<size_t> RoutedPass::FindCall(NodeId server) const {
+  const runtime::Topology& topology = router_.detector_.topology();
+  if (calls_.empty() || topology.GetRole(server) != runtime::Role::kServer) return std::nullopt;
+  const std::span<const PartitionId> partitions = pass_.hop().partitions;
+  const auto matches = std::ranges::equal_range(partitions, topology.GetPartition(server));
+  const size_t index = matches.begin() - partitions.begin();
+  if (matches.empty() || calls_[index].is_answered) return std::nullopt;
+  return index;
+}
+
+void RoutedPass::StartHop() {
+  const Hop hop = pass_.hop();
+  hop_start_time_ = router_.detector_.GetTime();
+  next_check_time_ = kDistantPast;
+  unanswered_count_ = hop.partitions.size();
+  request_.mutable_stage_request()->set_stage_index(hop.stage_index);
+  request_.mutable_stage_request()->set_is_backward(hop.is_backward);
+  if (!hop.is_backward) stage_servers_.emplace_back(hop.partitions.size());
+  NEUROCUT_CHECK(hop.stage_index < stage_servers_.size());
+  const Duration hedge_delay = GetHedgePolicy().GetDelay(
+      router_.detector_.tuning(), options_.pass_class == wire::LIVE_SCORING, row_count_);
+  for (size_t index = 0; index < hop.partitions.size(); ++index) {
+    Call& call = calls_.emplace_back();
+    if (hop.is_backward) {
+      SendRequest(index, stage_servers_[hop.stage_index][index]);
+    } else {
+      call.forward.emplace(router_.selector_, router_.hedge_budget_,
+                           router_.routes_[hop.partitions[index].value()], hedge_delay);
+    }
+  }
+}
+
+void RoutedPass::SendRequest(size_t call_index, NodeId server) {
+  FailureDetector& environment = router_.detector_;
+  const TimePoint now = environment.GetTime();
+  wire::StageRequest& request = *request_.mutable_stage_request();
+  request.set_timeout_ms(std::max<Duration>(options_.deadline - now, 0ms) / 1ms + 1);
+  if (request.has_attempt()) request.set_version_age_ms((now - options_.last_commit_time) / 1ms);
+  pass_.EncodeRequest(pass_.hop().partitions[call_index], *request.mutable_payload());
+  environment.Send(server, request_);
+  environment.FlushMessages();  // It travels while the next request is encoded.
+}
+
+void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
+  const std::optional<size_t> index = FindCall(server);
+  if (!index) return;
+  const Hop hop = pass_.hop();
+  if (reply.stage_index() != hop.stage_index || reply.is_backward() != hop.is_backward) return;
+  if (reply.is_declined()) return HandleRefusal(server, reply.error());
+  if (const Status status = pass_.AddReply(hop.partitions[*index], reply.payload()); !status.ok()) {
+    router_.detector_.Log(runtime::Severity::kWarning, GetMessage(status));
+    return HandleRefusal(server, GetMessage(status));
+  }
+  Call& call = calls_[*index];
+  call.is_answered = true;
+  if (call.forward) {
+    stage_servers_.back()[*index] = server;
+    GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
+    call.forward->HandleReply(server);
+    call.forward.reset();
+  }
+  if (--unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
+  if (unanswered_count_ != 0) return;
+  calls_.clear();
+  pass_.FinishHop();
+}
+
+void RoutedPass::HandleRefusal(NodeId server, std::string_view error) {
+  const std::optional<size_t> index = FindCall(server);
+  if (!index) return;
+  if (std::optional<HedgedCall>& call = calls_[*index].forward) {
+    if (!call->HandleRefusal(server)) return;
+    next_check_time_ = kDistantPast;
+    if (!call->IsExhausted()) return;
+    if (!error.empty()) {
+      failure_ = {std::nullopt, std::string(error)};
+    } else if (options_.pass_class == wire::TRAINING) {
+      failure_ = {server};  // Only a new attempt brings a new view.
+    }
+  } else if (server == stage_servers_[pass_.hop().stage_index][*index]) {
+    failure_ = {server, std::string(error)};
+  }
+  if (failure_) calls_.clear();
+}
+
+void RoutedPass::VisitAwaitedServers(absl::FunctionRef<void(NodeId, TimePoint)> visit) const {
+  for (size_t index = 0; index < calls_.size(); ++index) {
+    if (const std::optional<HedgedCall>& call = calls_[index].forward) {
+      for (const HedgedCall::Request& request : call->pending_requests()) {
+        visit(request.node, kDistantFuture);
+      }
+    } else if (!calls_[index].is_answered) {
+      visit(stage_servers_[pass_.hop().stage_index][index],
+            hop_start_time_ + (hop_start_time_ - start_time_));
+    }
+  }
+}
+
+TimePoint RoutedPass::Advance() {
+  if (failure_ || is_finished()) return kDistantFuture;
+  if (calls_.empty()) StartHop();
+  if (router_.detector_.GetTime() < next_check_time_) return next_check_time_;
+  next_check_time_ = kDistantFuture;
+  // If most replies are late, the cause is more likely this node than any of the servers.
+  const bool may_hedge = unanswered_count_ <= std::max<size_t>(1, calls_.size() / 2);
+  for (size_t index = 0; index < calls_.size(); ++index) {
+    if (!calls_[index].forward) continue;
+    const auto send_request = [this, index](NodeId server) { SendRequest(index, server); };
+    next_check_time_ =
+        std::min(next_check_time_, calls_[index].forward->Advance(may_hedge, send_request));
+  }
+  return next_check_time_;
+}
+
+}  // namespace neurocut::dataflow

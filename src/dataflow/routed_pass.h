@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dataflow/pass.h"
+#include "dataflow/router.h"
+
+namespace neurocut::dataflow {
+
+struct PassOptions {
+  wire::PassClass pass_class = wire::LIVE_SCORING;
+  wire::StateId state;  // It must be committed.
+  TimePoint deadline;   // Servers drop the requests of the pass after this.
+  // Training only; see wire::StageRequest.
+  wire::AttemptId attempt;
+  uint32_t rank = 0;
+  TimePoint last_commit_time;
+};
+
+struct PassFailure {
+  // Without one, every replica of some partition had the error.
+  std::optional<NodeId> server;
+  std::string error;  // Empty if the server declined or its link closed.
+};
+
+// One pass on its way through the stages. A forward request may go to any replica, and is hedged. A
+// backward request goes once to the server whose forward reply was used, since it adds gradients.
+//
+// The pass keeps trying until it has finished or failed. Destroying it cancels it.
+class RoutedPass {
+ public:
+  // The router's next Advance sends the first requests.
+  RoutedPass(Router& router, PassOptions options, PassInput input);
+  RoutedPass(const RoutedPass&) = delete;
+  RoutedPass& operator=(const RoutedPass&) = delete;
+  ~RoutedPass();
+
+  bool is_finished() const { return pass_.is_finished(); }
+  const PassResult& result() const { return pass_.result(); }
+  const std::optional<PassFailure>& failure() const { return failure_; }
+  TimePoint start_time() const { return start_time_; }
+  // For each stage so far, the server of each of its partitions.
+  const std::vector<std::vector<NodeId>>& stage_servers() const { return stage_servers_; }
+
+  // Calls visit(server, due_time) for each unanswered request. A backward one is due after as much
+  // time as the pass had taken before it. A forward one has no due time, because it is hedged.
+  void VisitAwaitedServers(absl::FunctionRef<void(NodeId, TimePoint)> visit) const;
+
+ private:
+  friend class Router;
+
+  // The present hop's request for one partition.
+  struct Call {
+    bool is_answered = false;
+    std::optional<HedgedCall> forward;  // Until it is answered.
+  };
+
+  // The position of the unanswered call that `server` could answer.
+  std::optional<size_t> FindCall(NodeId server) const;
+  HedgePolicy& GetHedgePolicy() const;
+  void StartHop();
+  void SendRequest(size_t call_index, NodeId server);
+  void HandleReply(NodeId server, const wire::StageReply& reply);
+  void HandleRefusal(NodeId server, std::string_view error);
+  TimePoint Advance();
+
+  Router& router_;
+  const uint64_t id_;
+  const PassOptions options_;
+  const uint32_t row_count_;
+  const TimePoint start_time_;
+  Pass pass_;
+  std::optional<PassFailure> failure_;
+  std::vector<std::vector<NodeId>> stage_servers_;
+
+  std::deque<Call> calls_;  // One for each partition of the hop. Empty until it has started.
+  size_t unanswered_count_ = 0;
+  TimePoint hop_start_time_;
+  TimePoint next_check_time_ = kDistantPast;
+  wire::Envelope request_;  // Reused, so that its payload is allocated once.
+};
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,43 @@
+#include "dataflow/router.h"
+
+#include "dataflow/routed_pass.h"
+
+namespace neurocut::dataflow {
+namespace {
+
+// Enough to move every partition's requests through several failed replicas at once.
+constexpr double kHedgeCreditPerPartition = 6;
+
+}  // namespace
+
+Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
+               const RoleAssignment& roles)
+    : detector_(detector),
+      graph_(graph),
+      selector_(detector),
+      hedge_budget_(detector.tuning().max_hedge_share,
+                    kHedgeCreditPerPartition * detector.topology().partition_count),
+      hedge_policies_(graph.stage_count()),
+      next_pass_id_(detector.DrawRandomBits() >> 1) {
+  for (uint32_t partition = 0; partition < detector.topology().partition_count; ++partition) {
+    routes_.push_back(roles.GetRoute(detector.self(), PartitionId(partition)));
+  }
+}
+
+void Router::HandleReply(NodeId server, const wire::StageReply& reply) {
+  if (const auto found = passes_.find(reply.pass_id()); found != passes_.end()) {
+    found->second->HandleReply(server, reply);
+  }
+}
+
+void Router::HandleLinkFailure(NodeId peer) {
+  for (const auto& [id, pass] : passes_) pass->HandleRefusal(peer, "");
+}
+
+TimePoint Router::Advance() {
+  TimePoint next_time = kDistantFuture;
+  for (const auto& [id, pass] : passes_) next_time = std::min(next_time, pass->Advance());
+  return next_time;
+}
+
+}  // namespace neurocut::dataflow

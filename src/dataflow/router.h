@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "dataflow/hedged_call.h"
+#include "plan/stage_graph.h"
+
+namespace neurocut::dataflow {
+
+class RoutedPass;
+
+// What the passes of one node share: routes, latency estimates and the hedge budget. It hands each
+// reply to its RoutedPass. Gateways route scoring passes, and some servers training passes.
+class Router {
+ public:
+  // `detector` and `graph` must outlive this object, which must outlive its passes.
+  Router(FailureDetector& detector, const plan::StageGraph& graph, const RoleAssignment& roles);
+  ~Router() { NEUROCUT_CHECK(passes_.empty()); }
+
+  const plan::StageGraph& graph() const { return graph_; }
+  ReplicaSelector& selector() { return selector_; }
+  HedgeBudget& hedge_budget() { return hedge_budget_; }
+
+  void HandleReply(NodeId server, const wire::StageReply& reply);
+  void HandleLinkFailure(NodeId peer);
+  TimePoint Advance();
+
+ private:
+  friend class RoutedPass;
+
+  FailureDetector& detector_;
+  const plan::StageGraph& graph_;
+  std::vector<Route> routes_;  // By partition.
+  ReplicaSelector selector_;
+  HedgeBudget hedge_budget_;
+  std::vector<std::array<HedgePolicy, wire::PassClass_ARRAYSIZE>> hedge_policies_;  // By stage.
+  uint64_t next_pass_id_;
+  std::map<uint64_t, RoutedPass*> passes_;  // Each registers itself for its lifetime.
+};
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,63 @@
+// The timeouts and limits of passes and steps. They affect how soon work is done, never a result.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace neurocut::runtime {
+
+enum class TrainerMode {
+  kAutomatic,  // Dedicated in a large cluster, and otherwise shared.
+  kShared,     // Every server scores and trains.
+  kDedicated,  // Half of each group of three or more trains, and the rest scores.
+};
+
+// Every node of a cluster must have the same values.
+struct Tuning {
+  // Admission keeps scores within this latency.
+  Duration score_latency_target = 50ms;
+
+  // Failure detection.
+
+  // An awaited peer is pinged after this much silence.
+  Duration ping_delay = 40ms;
+  // A server that answers no node's ping for this long is paused or down. Virtual machines on
+  // shared hosts stall for up to 100 ms.
+  Duration pause_timeout = 120ms;
+  // A link that carries nothing for this long is broken. A TCP retransmission timeout stalls a
+  // working link for up to 300 ms.
+  Duration link_timeout = 350ms;
+
+  // Passes. Sizes are in standard rows; see WorkEstimator.
+
+  uint64_t standard_row_work = 20'000;
+  uint32_t max_scoring_pass_size = 160;
+  uint32_t max_training_pass_size = 512;
+  // A pass is abandoned and split once it has done this many times the work of a full one.
+  uint32_t pass_budget_factor = 8;
+  // A gateway starts a scoring pass after this share of a typical pass's duration.
+  double pass_interval_share = 0.6;
+  Duration min_pass_interval = 2ms;  // While another pass is in flight.
+  // A request is hedged after this multiple of the 90th percentile of its stage's latency.
+  double live_hedge_factor = 1.25;
+  double background_hedge_factor = 2.5;
+  double max_hedge_share = 0.1;  // Of all requests.
+
+  // Steps.
+
+  TrainerMode trainer_mode = TrainerMode::kAutomatic;
+  uint32_t max_router_count = 64;
+  uint32_t max_passes_per_router = 4;  // In flight.
+  uint32_t max_owner_count = 10;       // In one group, whose owners all exchange gradients.
+  // With the time to detect a paused server and to repeat a small step, this is under a second.
+  Duration target_step_duration = 400ms;
+  // An attempt fails if no pass or group completes for this long.
+  Duration progress_timeout = 5s;
+  // A batch whose rows together visit more connections is rejected.
+  uint64_t max_batch_visit_count = 1'000'000'000;
+  // A step may use a segment for this many versions after it was written.
+  uint64_t segment_lifetime_versions = 128;
+};
+
+}  // namespace neurocut::runtime

@@ -1,0 +1,39 @@
+// What the coordinator's parts of one attempt share.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "runtime/server_set.h"
+#include "training/step.h"
+
+namespace neurocut::training {
+
+struct AttemptPlan {
+  wire::AttemptId id;
+  wire::Record base;
+  std::span<LoggedBatch> batches;  // They must outlive the attempt, which sets their results.
+  runtime::ServerSet view;         // It covers every partition.
+  std::vector<NodeId> routers;     // At least one, and all in `view`.
+  uint32_t timeout_scale = 1;      // Grows while attempts keep failing.
+  TimePoint last_commit_time;
+  bool is_replay = false;  // The batches have been committed, so no budget applies to them.
+};
+
+struct AttemptFailure {
+  enum class Cause {
+    kStall,          // Of `suspects`. If there are none, a message was lost or a batch hangs.
+    kBrokenLink,     // Each broken link has one of `suspects` at an end.
+    kComputation,    // Of the only suspect, or else of every replica of a partition.
+    kMissingRows,    // No controller has one of the segments.
+    kRejectedBatch,  // Other passes had already added gradients of that batch.
+  };
+
+  Cause cause = Cause::kStall;
+  std::vector<NodeId> suspects;
+  std::string reason;
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,89 @@
+#include "training/prepare_phase.h"
+
+#include <algorithm>
+
+namespace neurocut::training {
+
+PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan& plan,
+                           const wire::StateId& result, const runtime::ServerSet& next_view,
+                           std::span<const uint32_t> backward_counts)
+    : topology_(environment.topology()), base_version_(plan.base.version()) {
+  wire::Envelope message;
+  wire::Prepare& prepare = *message.mutable_prepare();
+  *prepare.mutable_attempt() = plan.id;
+  prepare.set_coordinator(environment.self().value());
+  *prepare.mutable_base() = plan.base.state();
+  *prepare.mutable_result() = result;
+  prepare.set_version_age_ms((environment.GetTime() - plan.last_commit_time) / 1ms);
+  prepare.set_timeout_scale(plan.timeout_scale);
+  const auto is_joiner = [&](NodeId server) { return !plan.view.Contains(server); };
+  for (uint32_t partition = 0; partition < topology_.partition_count; ++partition) {
+    std::vector<NodeId> members = next_view.ListGroupMembers(topology_, PartitionId(partition));
+    // The routers gave the most requests to the fastest servers, which makes those the owners.
+    std::ranges::stable_sort(members, {}, [&](NodeId server) {
+      return std::pair(is_joiner(server), -int64_t{backward_counts[server.value()]});
+    });
+    NEUROCUT_CHECK(!members.empty() && !is_joiner(members.front()));
+    prepare.clear_members();
+    prepare.clear_backward_counts();
+    for (const NodeId server : members) {
+      prepare.add_members(server.value());
+      if (backward_counts[server.value()] == 0 && server != members.front()) continue;
+      prepare.add_backward_counts(backward_counts[server.value()]);
+      contributors_.Insert(server);
+    }
+    prepare.set_owner_count(
+        std::min<uint32_t>(prepare.backward_counts_size(), environment.tuning().max_owner_count));
+    prepare.set_joiner_count(std::ranges::count_if(members, is_joiner));
+    environment.Send(members.front(), message);
+    unprepared_count_ += members.size();
+    groups_.push_back({members.front(), std::move(members)});
+  }
+  for (uint32_t server = 0; server < backward_counts.size(); ++server) {
+    NEUROCUT_CHECK(backward_counts[server] == 0 || IsContributor(NodeId(server)));
+  }
+}
+
+std::vector<NodeId> PreparePhase::ListBusyLeaders() const {
+  std::vector<NodeId> leaders;
+  for (const Group& group : groups_) {
+    if (!group.unprepared_members.empty()) leaders.push_back(group.leader);
+  }
+  return leaders;
+}
+
+void PreparePhase::HandleReport(const wire::Prepared& report) {
+  for (const wire::Prepared::Entry& entry : report.entries()) {
+    const NodeId server(entry.server());
+    if (server.value() >= topology_.server_count()) continue;
+    Group& group = groups_[topology_.GetPartition(server).value()];
+    if (std::erase(group.unprepared_members, server) == 0) continue;
+    --unprepared_count_;
+    group.entries[server] = entry;
+  }
+}
+
+void PreparePhase::DropFollower(NodeId server) {
+  NEUROCUT_CHECK(!IsContributor(server));
+  Group& group = groups_[topology_.GetPartition(server).value()];
+  unprepared_count_ -= std::erase(group.unprepared_members, server);
+  group.entries.erase(server);
+}
+
+Status PreparePhase::SumDigests(AttemptResult& result) const {
+  NEUROCUT_CHECK(is_complete());
+  for (const Group& group : groups_) {
+    const wire::Prepared::Entry& first = group.entries.at(group.leader);
+    result.base_digest += first.base_digest();
+    result.digest += first.digest();
+    for (const auto& [server, entry] : group.entries) {
+      if (entry.base_digest() == first.base_digest() && entry.digest() == first.digest()) continue;
+      return MakeError(StatusCode::kDataLoss,
+                       "{} and {} disagree on the digest of their partition at version {}",
+                       topology_.GetName(server), topology_.GetName(group.leader), base_version_);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,206 @@
+#include "training/training_router.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "dataflow/work_estimator.h"
+#include "dataflow/work_limit.h"
+#include "runtime/identifiers.h"
+#include "runtime/record_parameters.h"
+
+namespace neurocut::training {
+namespace {
+
+// For reports only, so it may use libm.
+double ComputeLogLoss(float logit, bool label) {
+  const double margin = label ? logit : -logit;
+  return std::log1p(std::exp(-std::abs(margin))) + std::max(-margin, 0.0);
+}
+
+void AddSliceResult(std::span<const dataflow::RowResult> rows, std::string_view labels,
+                    wire::PassReport& report) {
+  wire::PassReport::Slice& slice = *report.add_slices();
+  for (const dataflow::RowResult& row : rows) report.add_logits(row.logit);
+  if (const std::optional<size_t> row_index = dataflow::FindRowOverWorkLimit(rows)) {
+    return slice.set_rejected_row(*row_index);
+  }
+  for (size_t index = 0; index < rows.size(); ++index) {
+    slice.set_visit_count(slice.visit_count() + rows[index].visit_count);
+    report.set_log_loss_sum(report.log_loss_sum() +
+                            ComputeLogLoss(rows[index].logit, labels[index] != 0));
+  }
+}
+
+void SetTotals(const model::StepTotals& totals, wire::PassReport::Totals& message) {
+  message.set_row_count(totals.row_count);
+  message.set_output_bias_gradient(totals.output_bias_gradient);
+  message.mutable_active_counts()->Assign(totals.active_counts.begin(), totals.active_counts.end());
+  message.set_lower_row_weight(totals.row_weights.lower);
+  message.set_upper_row_weight(totals.row_weights.upper);
+}
+
+wire::PassReport MakeFailureReport(const dataflow::PassFailure& failure) {
+  wire::PassReport report;
+  report.set_outcome(wire::PassReport::FAILED);
+  if (failure.server) report.set_failed_server(failure.server->value());
+  report.set_error(failure.error);
+  return report;
+}
+
+}  // namespace
+
+TrainingRouter::TrainingRouter(dataflow::FailureDetector& environment,
+                               const plan::StageGraph& graph, const dataflow::RoleAssignment& roles,
+                               StallReporter& stalls)
+    : environment_(environment),
+      roles_(roles),
+      stalls_(stalls),
+      router_(environment, graph, roles),
+      next_request_id_(environment.DrawRandomBits() >> 1) {}
+
+bool TrainingRouter::HasPasses(const wire::AttemptId& attempt) const {
+  return attempt == attempt_ && !jobs_.empty();
+}
+
+void TrainingRouter::ObserveAttempt(const wire::AttemptId& attempt) {
+  if (attempt <= attempt_) return;
+  attempt_ = attempt;
+  jobs_.clear();
+}
+
+void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& request) {
+  ObserveAttempt(request.attempt());
+  if (request.attempt() != attempt_) return;
+  const runtime::Tuning& tuning = environment_.tuning();
+  const TimePoint now = environment_.GetTime();
+  coordinator_ = coordinator;
+  base_ = std::move(*request.mutable_base());
+  last_commit_time_ = now - request.version_age_ms() * 1ms;
+  log_route_ = roles_.GetLogRoute(environment_.self(), coordinator);
+  router_.selector().set_view(runtime::ServerSet(base_.view()));
+  stalls_.ObserveAttempt(attempt_, coordinator, request.timeout_scale());
+  for (wire::TrainingRequest::Pass& plan : *request.mutable_passes()) {
+    Job& job = jobs_[next_request_id_++];
+    job.slices.resize(plan.slices_size());
+    job.plan = std::move(plan);
+    // By then the coordinator has given up the attempt, even if this pass was the last of its turn.
+    job.deadline =
+        now + request.timeout_scale() * tuning.max_passes_per_router * tuning.progress_timeout;
+    job.row_read.emplace(router_.selector(), router_.hedge_budget(), log_route_, tuning.ping_delay);
+  }
+}
+
+void TrainingRouter::HandleRows(NodeId controller, wire::RowReadReply& reply) {
+  const auto found = jobs_.find(reply.request_id());
+  if (found == jobs_.end() || !found->second.row_read) return;
+  Job& job = found->second;
+  if (reply.slices_size() != std::ssize(job.slices)) return;
+  const auto is_missing = [](const wire::RowReadReply::Rows& rows) {
+    return rows.labels().empty();
+  };
+  for (int index = 0; index < reply.slices_size(); ++index) {
+    if (is_missing(job.slices[index])) job.slices[index] = std::move(*reply.mutable_slices(index));
+  }
+  if (std::ranges::any_of(job.slices, is_missing)) {
+    job.row_read->HandleRefusal(controller);
+    return;
+  }
+  job.row_read->HandleReply(controller);
+  job.row_read.reset();
+  if (const Status status = StartPass(job); !status.ok()) {
+    SendReport(job, MakeFailureReport({.error = std::string(GetMessage(status))}));
+    jobs_.erase(found);
+  }
+}
+
+void TrainingRouter::HandleLinkFailure(NodeId peer) {
+  router_.HandleLinkFailure(peer);
+  for (Job& job : std::views::values(jobs_)) {
+    if (job.row_read) job.row_read->HandleRefusal(peer);
+  }
+}
+
+Status TrainingRouter::StartPass(Job& job) {
+  const model::ModelSettings& settings = router_.graph().settings();
+  const runtime::Tuning& tuning = environment_.tuning();
+  dataflow::PassInput input{
+      .parameters = runtime::GetGlobalParameters(base_),
+      .work_budget = dataflow::GetWorkBudget(tuning, tuning.max_training_pass_size)};
+  for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {
+    RETURN_IF_ERROR(input.rows.AppendEncoded(slice.rows(), settings.input_count()));
+    input.labels.insert(input.labels.end(), slice.labels().begin(), slice.labels().end());
+    input.slice_row_counts.push_back(job.plan.slices(index++).row_count());
+    if (input.labels.size() != input.rows.row_count() ||
+        input.slice_row_counts.back() != slice.labels().size()) {
+      return absl::DataLossError("the rows and labels of a batch differ in number");
+    }
+  }
+  if (job.slices.empty() || input.parameters.thresholds.size() != settings.layers.size()) {
+    return absl::DataLossError("a training request does not fit the model");
+  }
+  job.pass.emplace(router_,
+                   dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
+                                         job.plan.number(), last_commit_time_},
+                   std::move(input));
+  return OkStatus();
+}
+
+std::optional<wire::PassReport> TrainingRouter::MakeReport(const Job& job) {
+  if (job.pass && job.pass->failure()) return MakeFailureReport(*job.pass->failure());
+  if (job.pass ? !job.pass->is_finished() : !job.row_read->IsExhausted()) return std::nullopt;
+  wire::PassReport report;
+  if (!job.pass || job.pass->result().is_over_budget) {
+    report.set_outcome(job.pass ? wire::PassReport::OVER_BUDGET : wire::PassReport::ROWS_MISSING);
+    return report;
+  }
+  const dataflow::PassResult& result = job.pass->result();
+  report.set_work(result.work);
+  SetTotals(result.totals, *report.mutable_totals());
+  for (const wire::RowReadReply::Rows& slice : job.slices) {
+    AddSliceResult(std::span(result.rows).subspan(report.logits_size(), slice.labels().size()),
+                   slice.labels(), report);
+  }
+  for (const NodeId server : std::views::join(job.pass->stage_servers())) {
+    report.add_gradient_servers(server.value());
+  }
+  return report;
+}
+
+void TrainingRouter::SendReport(const Job& job, wire::PassReport report) {
+  *report.mutable_attempt() = attempt_;
+  report.set_pass_number(job.plan.number());
+  wire::Envelope message;
+  *message.mutable_pass_report() = std::move(report);
+  environment_.Send(coordinator_, message);
+}
+
+TimePoint TrainingRouter::Advance() {
+  TimePoint next_time = router_.Advance();
+  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
+    auto& [request_id, job] = *entry;
+    std::optional<wire::PassReport> report = MakeReport(job);
+    if (report || environment_.GetTime() >= job.deadline) {
+      if (report) SendReport(job, *std::move(report));
+      entry = jobs_.erase(entry);
+      continue;
+    }
+    ++entry;
+    if (job.pass) {
+      job.pass->VisitAwaitedServers([&](NodeId server, TimePoint due_time) {
+        next_time = std::min(next_time, stalls_.AwaitPeer(server, due_time));
+      });
+      continue;
+    }
+    const auto send_read = [&](NodeId controller) {
+      wire::Envelope message;
+      message.mutable_row_read()->set_request_id(request_id);
+      *message.mutable_row_read()->mutable_slices() = job.plan.slices();
+      environment_.Send(controller, message);
+    };
+    next_time = std::min(next_time, job.row_read->Advance(/*may_hedge=*/true, send_read));
+  }
+  return next_time;
+}
+
+}  // namespace neurocut::training

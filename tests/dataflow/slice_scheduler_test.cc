@@ -1,0 +1,44 @@
+#include "dataflow/slice_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+namespace neurocut::dataflow {
+namespace {
+
+// Returns one character for each slice: 's' for live scoring, 't' for training, 'b' for bulk.
+std::string RecordSlices(Duration version_age, Duration scoring_delay,
+                         std::string_view classes_with_work = "st", size_t slice_count = 10) {
+  const TimePoint now{1000s};
+  SliceScheduler scheduler;
+  scheduler.set_last_commit_time(now - version_age);
+  std::string slices;
+  const auto compute_slice = [&](wire::PassClass pass_class) {
+    if (!classes_with_work.contains("stb"[pass_class])) return false;
+    slices += "stb"[pass_class];
+    return true;
+  };
+  while (slices.size() < slice_count) {
+    EXPECT_TRUE(scheduler.ComputeSlice(scheduler.IsStepOverdue(now, scoring_delay), compute_slice));
+  }
+  return slices;
+}
+
+TEST(SliceSchedulerTest, TrainingHasPriorityOnlyWhileFreshnessIsAtRisk) {
+  EXPECT_EQ(RecordSlices(800ms, 10ms), "sssstsssst");
+  EXPECT_EQ(RecordSlices(1s, 10ms), "tttsttttst");
+  EXPECT_EQ(RecordSlices(500ms, 300ms), "tttsttttst");
+  EXPECT_EQ(RecordSlices(300ms, 1s), "sssstsssst");
+  EXPECT_EQ(RecordSlices(5s, 0s, "s"), "ssssssssss");
+}
+
+TEST(SliceSchedulerTest, BulkScoringGetsTheSmallestShare) {
+  const std::string slices = RecordSlices(0s, 0s, "stb", 210);
+  EXPECT_EQ(std::ranges::count(slices, 's'), 160);
+  EXPECT_EQ(std::ranges::count(slices, 'b'), 10);
+  EXPECT_EQ(RecordSlices(0s, 0s, "b"), "bbbbbbbbbb");
+}
+
+}  // namespace
+}  // namespace neurocut::dataflow

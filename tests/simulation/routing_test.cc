@@ -1,0 +1,138 @@
+// Hedges and resends of scoring passes. All bounds are in simulated time.
+#include <map>
+#include <ranges>
+
+#include "tests/simulation/random_run.h"
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+// For an interceptor: delivers `message` after `delay`, and returns false to drop the original.
+bool DelayMessage(Simulation& simulation, Duration delay, NodeId sender, NodeId receiver,
+                  const wire::Envelope& message) {
+  simulation.scheduler.Schedule(
+      delay, [=, &simulation] { simulation.cluster.Deliver(sender, receiver, message); });
+  return false;
+}
+
+bool IsScoringReply(const Simulation& simulation, NodeId receiver, const wire::Envelope& message) {
+  return message.has_stage_reply() &&
+         simulation.cluster.topology().GetRole(receiver) == runtime::Role::kGateway;
+}
+
+// Expects that no score is refused, and returns the highest latency.
+Duration RunWithInterceptor(Simulation& simulation, Duration duration,
+                            SimulatedCluster::Interceptor interceptor) {
+  simulation.cluster.set_interceptor(std::move(interceptor));
+  simulation.scheduler.RunFor(duration);
+  simulation.cluster.set_interceptor(nullptr);
+  const ClientCounters counters = simulation.clients.TakeCounters();
+  EXPECT_EQ(counters.refused_score_count, 0);
+  EXPECT_GT(counters.served_score_count, 20);
+  return counters.max_score_latency;
+}
+
+std::unique_ptr<model::Network> MakeDeepModel(uint64_t /*seed*/) { return MakeDenseModel(101, 6); }
+
+TEST(RoutingTest, PausedScorerDelaysNoScore) {
+  const ClusterOptions options{
+      .partition_count = 18, .replica_count = 6, .links = {.min_delay = 1800us, .max_delay = 2ms}};
+  RunScenario(options, [&](Simulation& simulation) {
+    // The first model replica scores.
+    const NodeId server(simulation.scheduler.random().DrawBelow(options.partition_count));
+    simulation.cluster.Pause(server, 2s);
+    simulation.scheduler.RunFor(4s);
+    const ClientCounters counters = simulation.clients.TakeCounters();
+    EXPECT_EQ(counters.refused_score_count, 0);
+    EXPECT_GT(counters.served_score_count, 20);
+    // Each stage takes 4 ms, a hedge 7 ms, and a repeated version read 4 ms.
+    EXPECT_LT(counters.max_score_latency, 40ms);
+  });
+}
+
+TEST(RoutingTest, StageOfOverASecondCompletes) {
+  const auto run_scenario = [](Simulation& simulation) {
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          return !IsScoringReply(simulation, receiver, message) ||
+                 DelayMessage(simulation, 1200ms, sender, receiver, message);
+        });
+    simulation.scheduler.RunFor(100ms);
+    simulation.clients.TakeCounters();
+    simulation.scheduler.RunFor(1500ms);
+    EXPECT_GT(simulation.clients.TakeCounters().served_score_count, 0);
+    simulation.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.partition_count = 17, .replica_count = 2}, run_scenario, 2,
+              [](uint64_t) { return MakeDenseModel(2, 17); });
+}
+
+TEST(RoutingTest, BusyServersGetFewRepeatedRequests) {
+  const auto run_scenario = [](Simulation& simulation) {
+    simulation.clients.AddScorer(3ms);  // One request in 100 is large.
+    std::set<std::tuple<uint64_t, uint32_t, PartitionId>> calls;
+    size_t request_count = 0;
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (const wire::StageRequest& request = message.stage_request();
+              message.has_stage_request() && !request.has_attempt()) {
+            ++request_count;
+            calls.emplace(request.pass_id(), request.stage_index(),
+                          simulation.cluster.topology().GetPartition(receiver));
+          }
+          return !IsScoringReply(simulation, receiver, message) ||
+                 DelayMessage(simulation, 300ms, sender, receiver, message);
+        });
+    simulation.scheduler.RunFor(2s);
+    simulation.cluster.set_interceptor(nullptr);
+    ASSERT_FALSE(calls.empty());
+    EXPECT_LT(request_count, calls.size() * 5 / 4);
+  };
+  RunScenario({.partition_count = 17, .replica_count = 2}, run_scenario);
+}
+
+TEST(RoutingTest, LostMessagesAreResentToTheOnlyReplica) {
+  RunScenario({.partition_count = 17, .replica_count = 1}, [](Simulation& simulation) {
+    for (const auto kind : {wire::Envelope::kStageRequest, wire::Envelope::kStageReply}) {
+      int message_count = 0;
+      const Duration latency =
+          RunWithInterceptor(simulation, 2s, [&](NodeId, NodeId, wire::Envelope& message) {
+            return message.body_case() != kind || ++message_count != 30;
+          });
+      EXPECT_LT(latency, 350ms);
+    }
+  });
+}
+
+TEST(RoutingTest, DeepNetworkHasShortHopsAndRepeatsFewRequests) {
+  const auto run_scenario = [](Simulation& simulation) {
+    std::set<std::tuple<uint64_t, uint32_t, PartitionId>> calls;
+    size_t request_count = 0;
+    const Duration latency = RunWithInterceptor(
+        simulation, 2s, [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (const wire::StageRequest& request = message.stage_request();
+              message.has_stage_request() && !request.has_attempt()) {
+            ++request_count;
+            calls.emplace(request.pass_id(), request.stage_index(),
+                          simulation.cluster.topology().GetPartition(receiver));
+          }
+          const bool is_delayed = IsScoringReply(simulation, receiver, message) &&
+                                  simulation.scheduler.random().DrawBool(0.02);
+          return !is_delayed || DelayMessage(simulation, 2ms, sender, receiver, message);
+        });
+    EXPECT_LT(latency, 200ms);
+    EXPECT_LT(request_count, calls.size() * 5 / 4);
+  };
+  RunScenario({.partition_count = 6, .replica_count = 5}, run_scenario, 1, MakeDeepModel);
+}
+
+TEST(RoutingTest, RandomFaultsKeepThePromises) {
+  for (uint64_t seed = 1;
+       const auto& shape : {std::pair(6, 5), {6, 6}, {17, 1}, {17, 2}, {18, 3}}) {
+    EXPECT_EQ(RunSeed(seed++, {.shape = shape}).failure, "");
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
