@@ -26,6 +26,17 @@ def test_nodes_form_a_cluster_in_any_order(create_deployment, bench_model, order
     assert deployment.get_gateway().get_status()["applied_rows"] > 0
 
 
+def test_unequal_groups_use_every_server_and_match_the_reference(create_deployment, bench_model):
+    deployment = create_deployment(host_count=7, model=bench_model, partitions=3)
+    deployment.start()
+    placement = deployment.get_gateway().get_status()["placement"]
+    assert len(placement) > 1
+    assert sorted(count for entry in placement for count in entry["replicas"]) == [2, 2, 3]
+    deployment.run_bench(duration=2)
+    deployment.verify_histories()
+    assert deployment.get_gateway().get_status()["applied_rows"] > 0
+
+
 def test_each_host_gets_only_its_own_secrets(create_deployment):
     deployment = create_deployment(host_count=6)
     for index in range(6):

@@ -101,11 +101,6 @@ Status RunInit(InitOptions options) {
   const plan::ModelProfile model = plan::ProfileNetwork(*network, options.model);
   ASSIGN_OR_RETURN(cluster::NodePlacement placement,
                    cluster::PlaceNodes(model, *entries, options.placement));
-  // The routing requires equal groups.
-  const uint32_t partition_count = placement.partitions.partition_count();
-  options.placement.layout = {partition_count,
-                              placement.partitions.CountServers() / partition_count};
-  ASSIGN_OR_RETURN(placement, cluster::PlaceNodes(model, *entries, options.placement));
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
                                            options.output_directory));
