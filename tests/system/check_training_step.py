@@ -56,6 +56,9 @@ def compute_step(model: dict, tensors: dict, inputs: torch.Tensor, labels: torch
         outputs = torch.nn.functional.hardtanh(
             sums + bias - network["thresholds"][layer], 0, network["activation_cap"]
         )
+        if limit := np.broadcast_to(training["hidden"]["max_active"], len(sizes) - 1)[layer - 1]:
+            order = (outputs * (layers == layer)).argsort(dim=1, descending=True, stable=True)
+            outputs = outputs.scatter(1, order[:, limit:], 0)
         activations = torch.where(layers == layer, outputs, activations)
     torch.nn.functional.binary_cross_entropy_with_logits(
         activations @ output_weight + output_bias, labels, reduction="sum"

@@ -1,0 +1,80 @@
+# The payloads of a pass
+
+On one-core servers a byte costs about 5 ns of CPU at each end. The first release sent 19 kB for a stand-in score at 40
+partitions, which is 190 us, more than the forward pass. So a coding step pays if it takes under about 1 ns for each bit
+that it saves.
+
+## Designs
+
+Commit 0827987 has all five behind `engine_benchmark`, which runs them in turn on new rows:
+
+```
+engine_benchmark MODEL --partitions 22,13,5 --rounds 7 --warmup-steps 10 --step-rows 2000 --pass-rows 12,50,100,500
+```
+
+The model is the whole stand-in with `max_active = 512`. Each line changes one thing from the first. Bytes are both
+directions together. Times are microseconds of thread CPU for a row, the best and the worst of seven rounds, on a shared
+machine at load 25 to 35. The servers' time is the sum over 40 partitions, and includes about 60 us of that commit's kernel.
+
+| Design | Bytes, 12 rows in a pass | 50 | 100 | 500 | Router, 100 rows | Servers, 100 rows |
+|---|---|---|---|---|---|---|
+| **Chosen** | 10,090 | 8,880 | 8,400 | 7,610 | 7.9 to 13.4 | 75 to 127 |
+| Lists by row, with no de-duplication | 11,230 | 11,030 | 11,080 | 11,050 | 10.8 to 17.5 | 78 to 119 |
+| No input masks | 10,990 | 9,690 | 9,200 | 8,320 | 7.2 to 12.8 | 79 to 130 |
+| All input masks on the router | 8,880 | 7,760 | 7,350 | 6,600 | 9.8 to 17.2 | 68 to 111 |
+| No `max_active` | 9,370 | 8,290 | 7,900 | 7,380 | 7.2 to 12.8 | 74 to 123 |
+
+With the chosen design the router takes 15 to 25 us at 12 rows, and 9.1 to 14.7 at 50. A training row at 500 rows takes
+8,130 bytes and 9.3 to 13.5 us, so the backward hops add only 520 bytes: an error is named by its position in the forward
+payload, in a few bits, and not by row and id.
+
+**Each distinct activation once.** At 100 rows, 54% of the inputs and 61% of the hidden activations are distinct. It saves
+24% of the bytes. The expected price was coding time, and that guess was wrong: the router is faster, because it codes
+fewer values and concatenates the replies of consecutive id ranges without a merge. Servers pay a transposition by row, and
+save as much in decoding. So there is no switch.
+
+**Input masks.** A mask for every input on the router is the fastest design, by 1 kB and about 5 us. But the table grows
+with the whole network (8 bytes for each of 1.2 billion inputs at full size), and every router would have to generate or
+read all input connections before it starts. Most of the waste was elsewhere than expected: inputs skip to layer 2, whose
+13 partitions needed 144 of the 624 inputs that they got, while layer 1 needs 596 of 1,056. The partitions that hold the
+inputs can return them with masks in the first stage, like any other layer. That saves 800 bytes with no table. It costs
+0.06 bytes for each connection, and about 1 s more to generate a first-stage partition (4.7 to 5.8 s against 3.0 to 4.4).
+
+## Smaller changes
+
+Measured with `perf` on a twentieth of the stand-in, as a share of the unchanged kernel's time in the same run, since
+absolute times moved by 70% between runs.
+
+| Change | Servers' time outside the kernel, to the kernel's |
+|---|---|
+| First version | 0.39, 0.39, 0.39 |
+| Vectorized range checks, codes on the stack, reserved outputs | 0.33, 0.36, 0.35 |
+
+Nearly all of that came from the range checks, which fell from 6% of the kernel's time to 2%. Unrolling the transposition
+made it a quarter slower, and computing its positions while counting gained nothing. What remains is about 22 us for a row:
+11 for decoding and transposing 2,700 sources, 4 for replies, and 3 in `malloc`.
+
+Rows are coded in fixed width, 8 bits at 100 rows with the flag that ends an activation. Their entropy is 5.5 bits, and
+bitmaps for frequent activations would reach 7.4. A Golomb column costs 1 to 2 ns a value, about what the saved bits are
+worth, so neither was built. Values take 26.6 bits, 23 of them mantissa.
+
+## More than 64 partitions
+
+A destination mask has 64 bits, and partitions that are equal modulo 64 share one. A twentieth of the stand-in with 1,000
+communities, at 100 rows; its ids are 4 bits shorter than the real ones.
+
+| Partitions | Bytes for a score | Of those, inputs to the first stage | Sources sent to later stages | Of those, needed |
+|---|---|---|---|---|
+| 22 + 13 + 5 | 7,170 | 1,740 | 1,160 | 1,160 |
+| 75 + 42 + 16 | 15,730 | 5,930 | 2,456 | 2,012 |
+| 227 + 125 + 48 | 39,810 | 17,930 | 6,174 | 2,739 |
+
+Shared bits cost about 5% of the bytes at 133 partitions and 25% at 400. Wider masks were not built: at 400 the unfiltered
+inputs cost more, and 400 requests for 100 rows cost as much as all the bytes.
+
+## Clusters that do not know their source layers
+
+A directory of the first release does not say which layers feed which, and a gateway has only its `model.toml`. Sending every
+earlier layer would multiply a 120-layer pass by 60. Creating or resizing a cluster rewrites the directory, and records the
+layers. That leaves stored clusters, in which every partition is in the first stage, so their servers append the layers that
+they need to that reply. It adds under 2% to a 120-layer pass, and needs neither a migration nor state between passes.
