@@ -12,6 +12,9 @@ namespace {
 
 constexpr uint32_t kInputsPerRowWithoutFeatures = 48;
 
+// Of max_active to target_active. journal/max-active.md has the measurements.
+constexpr double kDefaultMaxActiveRatio = 8;
+
 struct LearningRates {
   float connection_rate;
   float bias_rate;
@@ -50,11 +53,13 @@ void ReadLayerValues(TomlReader& reader, const std::string& path, double maximum
   }
 }
 
-void ReadMaxActive(TomlReader& reader, std::span<LayerSettings> layers) {
+void ReadMaxActive(TomlReader& reader, uint32_t defaults_version, std::span<LayerSettings> layers) {
   const auto values =
       reader.ReadRepeatedNumber("training.hidden.max_active", layers.size(), 0, kMaxNeuronCount);
-  for (size_t index = 0; values && index < layers.size(); ++index) {
-    layers[index].max_active = static_cast<uint32_t>(std::ceil((*values)[index]));
+  const double default_ratio = defaults_version >= 2 ? kDefaultMaxActiveRatio : 0;
+  for (size_t index = 0; LayerSettings & layer : layers) {
+    layer.max_active = static_cast<uint32_t>(
+        std::ceil(values ? (*values)[index++] : default_ratio * layer.target_active));
   }
 }
 
@@ -105,7 +110,7 @@ uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSetti
   ReadRates(reader, "training.hidden", kDefaultHiddenRates, hidden_layers);
   ReadLayerValues(reader, "training.hidden.target_active", kMaxHiddenMass, std::nullopt,
                   &LayerSettings::target_active, hidden_layers);
-  ReadMaxActive(reader, hidden_layers);
+  ReadMaxActive(reader, settings.defaults_version, hidden_layers);
   ReadRates(reader, "training.dense", GetDefaultDenseRates(inputs_per_row),
             layers.last(dense_count));
   return inputs_per_row;

@@ -66,5 +66,13 @@ TEST(DefaultsVersionTest, MaxActiveIsStoredAndChangesTheFingerprintOnlyIfItIsSet
       testing::HasSubstr("training.hidden.max_active"));
 }
 
+TEST(DefaultsVersionTest, OnlyRegulatedLayersOfNewModelsGetMaxActive) {
+  constexpr std::string_view kText =
+      "network.neurons = 5000\ntraining.hidden.target_active = [64, 2.1, 1]";
+  EXPECT_THAT(ListMaxActive(ParseGeneratedNetwork(kText).value()->settings()),
+              testing::ElementsAre(0, 512, 17, 8, 0));
+  EXPECT_THAT(ListMaxActive(ParseGeneratedNetwork(kText, 1).value()->settings()), testing::Each(0));
+}
+
 }  // namespace
 }  // namespace neurocut::model
