@@ -19,6 +19,7 @@ from harness.processes import (
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 
 INPUT_ROWS = [{"indices": list(range(row, 3000, 500)), "values": [1.0] * 6} for row in range(40)]
+BINDING_MAX_ACTIVE = "\n[training.hidden]\nmax_active = 20\n"
 
 
 def export_network(cluster, directory, **options):
@@ -106,8 +107,21 @@ def test_history_that_starts_at_an_export_is_verified(start_cluster, bench_model
     copy.verify_histories(model=tmp_path / "export")
 
 
-def test_numpy_example_matches_served_scores(start_cluster, tmp_path):
-    cluster = start_cluster(servers=2, replicas=1)
+def test_max_active_survives_an_export_and_is_verified(start_cluster, tmp_path):
+    (tmp_path / "model.toml").write_text(PAYMENT_MODEL + BINDING_MAX_ACTIVE)
+    original = start_cluster(model=tmp_path / "model.toml", servers=6, replicas=1)
+    original.run_bench(duration=1)
+    original.verify_histories()
+    assert export_network(original, tmp_path / "export")["applied_rows"] > 0
+    copy = start_cluster(model=tmp_path / "export", servers=1)
+    expected = original.get_gateway().score_rows(PROBE_ROWS)["scores"]
+    assert copy.get_gateway().score_rows(PROBE_ROWS)["scores"] == expected
+
+
+@pytest.mark.parametrize("settings", ["", BINDING_MAX_ACTIVE], ids=["default", "max_active"])
+def test_numpy_example_matches_served_scores(start_cluster, tmp_path, settings):
+    (tmp_path / "model.toml").write_text(PAYMENT_MODEL + settings)
+    cluster = start_cluster(model=tmp_path / "model.toml", servers=2, replicas=1)
     gateway = cluster.get_gateway()
     labels = [row % 2 for row in range(len(INPUT_ROWS))]
     for sequence in range(5):
