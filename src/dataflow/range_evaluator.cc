@@ -188,8 +188,9 @@ void RangeEvaluator::FinishRow(uint32_t row) {
     if (!stage_->header.is_training()) return;
     const uint32_t end =
         std::min(row_end_, *std::ranges::upper_bound(stage_->header.slice_offsets, row));
-    while (++row < end && !stage_->progress[row].is_stopped)
-      stage_->progress[row].is_stopped = true;
+    for (uint32_t next = row + 1; next < end && !stage_->progress[next].is_stopped; ++next) {
+      stage_->progress[next].is_stopped = true;
+    }
     return;
   }
   const uint32_t layer_index = stage_->task.layers[finished_layer_count_];
