@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 
 HWY_BEFORE_NAMESPACE();
 namespace neurocut::simd::HWY_NAMESPACE {
@@ -26,31 +27,48 @@ alignas(32) inline constexpr auto kSelectedLanes = [] {
   return table;
 }();
 
-// Returns a vector of 32-bit lanes that starts with the lanes in `mask`.
+// Bit i is set if lane i is in `mask`. Requires a vector of at most 32 lanes.
 template <typename Tag>
-HWY_INLINE hwy::HWY_NAMESPACE::Vec<Tag> CompressLanes([[maybe_unused]] Tag tag,
-                                                      hwy::HWY_NAMESPACE::Vec<Tag> lanes,
-                                                      hwy::HWY_NAMESPACE::Mask<Tag> mask) {
+HWY_INLINE uint32_t GetMaskBits(Tag tag, hwy::HWY_NAMESPACE::Mask<Tag> mask) {
+#if HWY_TARGET == HWY_AVX2
+  // StoreMaskBits would truncate the result to a byte, which costs an instruction.
+  if constexpr (sizeof(mask) == sizeof(__m256) && hwy::HWY_NAMESPACE::MaxLanes(Tag()) == 8) {
+    return _mm256_movemask_ps(RebindMask(hwy::HWY_NAMESPACE::RebindToFloat<Tag>(), mask).raw);
+  }
+#endif
+  // Highway may write 8 bytes. g++ keeps only an integer of the result's size in a register.
+  std::array<uint8_t, 8> bytes;
+  hwy::HWY_NAMESPACE::StoreMaskBits(tag, mask, bytes.data());
+  hwy::UnsignedFromSize<(hwy::HWY_NAMESPACE::MaxLanes(Tag()) + 7) / 8> bits = 0;
+  std::memcpy(&bits, bytes.data(), sizeof(bits));
+  return bits;
+}
+
+// Returns a vector of 32-bit lanes that starts with the lanes whose bit is set.
+template <typename Tag>
+HWY_INLINE hwy::HWY_NAMESPACE::Vec<Tag> CompressByBits(Tag tag, hwy::HWY_NAMESPACE::Vec<Tag> lanes,
+                                                       uint64_t bits) {
   namespace hn = hwy::HWY_NAMESPACE;
   static_assert(sizeof(hn::TFromD<Tag>) == sizeof(int32_t));
-#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4 || HWY_TARGET == HWY_SSSE3 || \
-    HWY_TARGET == HWY_NEON
-  // On these targets the Compress of Highway 1.0 has a local table, which g++ copies in each call.
-  std::array<uint8_t, 8> bits{};
-  hn::StoreMaskBits(tag, mask, bits.data());
-  const auto indices = hn::SetTableIndices(tag, kSelectedLanes[bits[0]].data());
-  return hn::TableLookupLanes(lanes, indices);
-#elif HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  if constexpr (sizeof(lanes) == sizeof(__m512i)) {
+  if constexpr (hn::MaxLanes(Tag()) <= 8) {
+    // The Compress of Highway 1.0 has a local table, which g++ copies in each call.
+    return hn::TableLookupLanes(lanes, hn::SetTableIndices(tag, kSelectedLanes[bits].data()));
+  } else {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
     // Highway's form zeroes the other lanes. On AMD CPUs that waits for the destination register's
     // previous value, which limits a loop to one vector in five cycles.
-    return {_mm512_mask_compress_epi32(lanes.raw, mask.raw, lanes.raw)};
-  } else {
-    return hn::Compress(lanes, mask);
-  }
+    return {_mm512_mask_compress_epi32(lanes.raw, bits, lanes.raw)};
 #else
-  return hn::Compress(lanes, mask);
+    return hn::CompressBits(lanes, reinterpret_cast<const uint8_t*>(&bits));
 #endif
+  }
+}
+
+// CompressByBits for the lanes in `mask`.
+template <typename Tag>
+HWY_INLINE hwy::HWY_NAMESPACE::Vec<Tag> CompressLanes(Tag tag, hwy::HWY_NAMESPACE::Vec<Tag> lanes,
+                                                      hwy::HWY_NAMESPACE::Mask<Tag> mask) {
+  return CompressByBits(tag, lanes, GetMaskBits(tag, mask));
 }
 
 // Stores the whole result of CompressLanes at `output`.

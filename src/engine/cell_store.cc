@@ -13,10 +13,12 @@ namespace neurocut::engine {
 namespace {
 
 constexpr uint32_t kMinPartitionsForDestinations = 16;
-// A flat source index may take kFlatIndexBaseBytes, and half a byte more for each connection.
-constexpr size_t kFlatIndexBaseBytes = 1 << 19;
-constexpr size_t kMinConnectionsPerFlatIndexByte = 2;
 constexpr uint64_t kMaxCellCount = std::numeric_limits<ParameterIndex>::max();
+
+// The limit for a flat SourceIndex, and again for a LayerIndex.
+size_t GetMaxFlatIndexBytes(const CellStore& store) {
+  return (size_t{1} << 19) + store.connection_count / 2;
+}
 
 Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
   if (cell_count <= kMaxCellCount) return OkStatus();
@@ -98,9 +100,16 @@ Status LoadConnections(const model::Network& network, const model::NetworkSlice&
     });
     for (const Task& task : tasks) RETURN_IF_ERROR(task.status);
   }
+  if (source_offsets.size() > SourceIndex::kMaxKeyCount) {
+    return MakeError(
+        StatusCode::kOutOfRange,
+        "{} neurons have connections into one of {} partitions; the limit is {}, so use "
+        "more partitions",
+        source_offsets.size() - 1, partition_count, SourceIndex::kMaxKeyCount - 1);
+  }
   store.sources =
-      SourceIndex(std::move(sources), source_offsets.span(),
-                  store.connection_count / kMinConnectionsPerFlatIndexByte + kFlatIndexBaseBytes);
+      SourceIndex(std::move(sources), source_offsets.span(), GetMaxFlatIndexBytes(store));
+  store.layers = LayerIndex(network.settings(), store, GetMaxFlatIndexBytes(store), threads);
   return OkStatus();
 }
 
@@ -249,6 +258,7 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
     }
   };
   std::ranges::for_each(sources.ListArrays(), add_array);
+  std::ranges::for_each(layers.ListArrays(), add_array);
   add_array(inputs.bytes());
   add_array(ViewBytes(layer_offsets));
   add_array(ViewBytes(destinations.span()));
@@ -258,7 +268,7 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
-  return cells.size_bytes() + sources.size_bytes() + inputs.size_bytes() +
+  return cells.size_bytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
          destinations.size_bytes() + input_destinations.size_bytes();
 }
 

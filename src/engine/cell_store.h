@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "engine/huge_page_array.h"
+#include "engine/layer_index.h"
 #include "engine/rank_bitmap.h"
 #include "engine/source_index.h"
 #include "model/network.h"
@@ -112,6 +113,7 @@ struct CellStore {
   HugePageArray<Cell> cells;
   uint32_t connection_count = 0;
   SourceIndex sources;
+  LayerIndex layers;
   // The input neurons of this partition, as id - first_input. The rank is the LocalIndex.
   RankBitmap inputs{0};
   model::NeuronId first_input = 0;

@@ -11,26 +11,25 @@ namespace {
 
 // Estimated costs; see kSliceWork.
 constexpr int64_t kRowWork = 20;
-constexpr int64_t kSourceWork = 16;
-constexpr int64_t kLineWork = 24;
-constexpr int64_t kCandidateWork = 40;
+constexpr int64_t kSourceWork = 8;
+constexpr int64_t kSearchWork = 16;
+constexpr int64_t kLineWork = 14;
+constexpr int64_t kCandidateWork = 30;
 constexpr int64_t kOldValueWork = 40;
 
-// Rows are evaluated in groups of about this many sources. Each kind of dependent memory access
-// (offset, cells, neuron) is prefetched for the whole group before any is used.
-constexpr size_t kGroupSourceCount = 512;
-// Bounds the work that a group does after its last check of the budget.
-constexpr size_t kMaxGroupLineCount = 4096;
-// A group is summed in tiles of whole rows, which end once they have this many cells.
-constexpr size_t kTileCellCount = 600;
+// Rows are evaluated in groups of about this many sources. Their offsets, and later their neurons,
+// are prefetched for the whole group before any is used.
+constexpr size_t kGroupSourceCount = 1024;
+// A group is summed in tiles of whole rows, which end once they have this many visits.
+constexpr size_t kTileVisitCount = 1000;
 
 // With many partitions a row has only a few items in each phase, so each loop covers a tile or a
 // group.
 class GroupEvaluator {
  public:
   GroupEvaluator(const Partition& partition, Version version, uint32_t layer_index, float threshold,
-                 std::span<const LocalIndex> bias_activated_neurons, const LayerInput& input,
-                 LayerScratch& scratch, LayerOutput& output)
+                 bool is_training, std::span<const LocalIndex> bias_activated_neurons,
+                 const LayerInput& input, LayerScratch& scratch, LayerOutput& output)
       : partition_(partition),
         reader_(partition.OpenLines(version)),
         store_(partition.store()),
@@ -42,34 +41,37 @@ class GroupEvaluator {
         target_begin_(store_.layer_offsets[layer_index]),
         target_end_(store_.layer_offsets[layer_index + 1]),
         threshold_(threshold),
+        sum_bound_(model::ToFixed(threshold) -
+                   model::ToFixed(partition.bias_bounds().GetMaxBias(layer_index))),
+        is_training_(is_training),
         old_line_work_(static_cast<int64_t>(reader_.searched_step_count()) * kOldValueWork) {}
 
-  int64_t ComputeRows(int64_t time_budget, bool is_training) {
-    for (time_budget_ = time_budget; group_end_ < input_.rows.size() && time_budget_ > 0;) {
+  int64_t ComputeRows(int64_t time_budget) {
+    while (group_end_ < input_.rows.size() && spent_time_ < time_budget) {
       SelectGroup();
       if (layer_index_ == 0) {
-        FindOwnedInputs();
-        AppendActiveNeurons<true>();
+        AppendOwnedInputs();
       } else {
+        const size_t first_connection = output_.connections.size();
         FindRanges();
-        ListLines();
-        SumTiles(is_training);
-        AppendActiveNeurons<false>();
-        TraceConnections();
+        SumTiles(time_budget);
+        AppendActiveNeurons();
+        ResolveTargets(first_connection);
       }
+      spent_time_ += (group_end_ - group_begin_) * kRowWork;
     }
-    return time_budget - time_budget_;
+    return spent_time_;
   }
 
  private:
-  // The position in scratch_.sources where the sources of `row` start.
+  // Where the sources of `row` start among those of the group.
   size_t GetPosition(uint32_t row) const {
     return input_.source_offsets[row] - input_.source_offsets[group_begin_];
   }
 
-  std::span<const Activation> GetSources(uint32_t row) const {
-    return {input_.sources + input_.source_offsets[row],
-            input_.sources + input_.source_offsets[row + 1]};
+  std::span<const Activation> GetSources(uint32_t row_begin, uint32_t row_end) const {
+    return {input_.sources + input_.source_offsets[row_begin],
+            input_.sources + input_.source_offsets[row_end]};
   }
 
   void SelectGroup() {
@@ -78,191 +80,219 @@ class GroupEvaluator {
            group_end_ - group_begin_ + GetPosition(group_end_) < kGroupSourceCount) {
       ++group_end_;
     }
-    scratch_.candidates.clear();
-    scratch_.candidate_connections.clear();
   }
 
-  // Makes the group's inputs that this partition owns the candidates.
-  [[gnu::noinline]] void FindOwnedInputs() {
-    time_budget_ -= static_cast<int64_t>(GetPosition(group_end_));
+  // Returns the prefetched line of each index in scratch_.buffer.
+  const CellLine* const* FetchNeuronLines() {
+    reader_.FindLines(scratch_.buffer, scratch_.neuron_lines);
+    PrefetchLines(scratch_.neuron_lines.addresses);
+    spent_time_ += std::ssize(scratch_.buffer) * old_line_work_;
+    return scratch_.neuron_lines.addresses.data();
+  }
+
+  // Appends the group's inputs that this partition owns to output_.
+  [[gnu::noinline]] void AppendOwnedInputs() {
     const model::NeuronId first_id = store_.first_input;
-    const size_t id_count = store_.inputs.word_count() * RankBitmap::kIdsPerWord;
-    ScratchArray<Source>& inputs = scratch_.sources;
-    inputs.clear();
+    const uint32_t id_count =
+        target_end_ == 0 ? 0
+                         : store_.GetCell(store_.GetNeuronCell(target_end_ - 1)).key - first_id + 1;
+    const size_t first_neuron = output_.neurons.items.size();
     for (uint32_t row = group_begin_; row < group_end_; ++row) {
-      if (input_.rows[row].is_stopped) continue;
-      Appender appender(inputs, GetSources(row).size());
-      for (const auto [id, value] : GetSources(row)) {
-        appender.AppendIf(id - first_id < id_count, id, value, PartitionId(), row);
+      const std::span sources = GetSources(row, input_.rows[row].is_stopped ? row : row + 1);
+      Appender neurons(output_.neurons.items, sources.size());
+      if (id_count == target_end_) {  // The ids are consecutive.
+#pragma GCC unroll 4
+        for (const auto [id, value] : sources) {
+          const LocalIndex index = SelectValue(IsNonZero(value), id - first_id, id_count);
+          neurons.AppendIf(index < id_count, id, index, value);
+        }
+      } else {
+        for (const auto [id, value] : sources) {
+          const uint32_t offset = SelectValue(IsNonZero(value), id - first_id, id_count);
+          const auto [is_member, rank] = store_.inputs.Find(std::min(offset, id_count - 1));
+          neurons.AppendIf(SelectValue(is_member, offset, id_count) < id_count, id, rank, value);
+        }
       }
+      output_.neurons.offsets.push_back(neurons.size());
     }
-    for (const Source& input : inputs) store_.inputs.Prefetch(input.neuron - first_id);
-    Appender candidates(scratch_.candidates, inputs.size());
-    for (const Source& input : inputs) {
-      const auto [is_member, rank] = store_.inputs.Find(input.neuron - first_id);
-      candidates.AppendIf(is_member, input.row, rank, model::Fixed{0}, input.activation);
+    const std::span neurons = std::span(output_.neurons.items).subspan(first_neuron);
+    const ParameterIndex first_cell = store_.GetNeuronCell(0, kOutputWeightField);
+    scratch_.buffer.resize(neurons.size());
+    for (LineIndex* index = scratch_.buffer.data(); const ActiveNeuron& neuron : neurons) {
+      *index++ = (first_cell + neuron.index * kNeuronFieldCount) / kCellsPerLine;
     }
+    for (const CellLine* const* line = FetchNeuronLines(); ActiveNeuron & neuron : neurons) {
+      neuron.output_weight =
+          (**line++)[(first_cell + neuron.index * kNeuronFieldCount) % kCellsPerLine].value;
+    }
+    spent_time_ +=
+        static_cast<int64_t>(GetPosition(group_end_)) + std::ssize(neurons) * kCandidateWork / 2;
   }
 
-  // Fills scratch_.sources and scratch_.ranges. Source::owner holds the position in input_.sources.
-  [[gnu::noinline]] void FindRanges() {
-    const size_t count = GetPosition(group_end_);
-    CellRanges& ranges = scratch_.ranges;
-    scratch_.sources.resize(count);
-    ranges.begins.resize(count + kMaxLaneCount);
-    ranges.sizes.resize(count + kMaxLaneCount);
-    ranges.size_sums.resize(count + 1);
-    Source* source = scratch_.sources.data();
-    model::NeuronId* id = ranges.begins.data();
-    for (uint32_t row = group_begin_; row < group_end_; ++row) {
-      for (const Activation& activation : GetSources(row)) {
-        *id++ = activation.neuron;
-        new (source++) Source{activation.neuron, activation.value,
-                              PartitionId(&activation - input_.sources), row};
-      }
-    }
-    store_.sources.FindRanges({ranges.begins.data(), count}, ranges.sizes.data(), scratch_.buffer);
-    if (target_end_ - target_begin_ < store_.layer_offsets.back() - store_.layer_offsets[1]) {
-      TrimRanges(count);
-    }
-    ranges.size_sums[0] = 0;
-    std::inclusive_scan(ranges.sizes.begin(), ranges.sizes.begin() + count,
-                        ranges.size_sums.begin() + 1, std::plus(), uint64_t{0});
-    time_budget_ -= static_cast<int64_t>(count) * kSourceWork;
+  static bool IsNonZero(float value) { return std::bit_cast<uint32_t>(value) << 1 != 0; }
+
+  // Sets scratch_.ranges to each source's connections into this layer.
+  void FindRanges() {
+    const std::span sources = GetSources(group_begin_, group_end_);
+    const size_t search_count = FindCellRanges(partition_.settings(), store_, layer_index_, sources,
+                                               scratch_.ranges, scratch_.buffer);
+    scratch_.key_offsets.resize(sources.size() + kMaxLaneCount);
+    spent_time_ +=
+        std::ssize(sources) * kSourceWork + static_cast<int64_t>(search_count) * kSearchWork;
   }
 
-  // Removes the connections into the partition's other layers from the ranges.
-  void TrimRanges(size_t count) {
-    CellRanges& ranges = scratch_.ranges;
-    const Cell* const cells = store_.cells.data();
-    for (size_t index = 0; index < count; ++index) {
-      PrefetchLine(cells + ranges.begins[index] + ranges.sizes[index] / 2);
-    }
-    for (size_t index = 0; index < count; ++index) {
-      const Cell* begin = cells + ranges.begins[index];
-      const Cell* const end =
-          std::ranges::lower_bound(begin, begin + ranges.sizes[index], target_end_, {}, &Cell::key);
-      begin = std::ranges::lower_bound(begin, end, target_begin_, {}, &Cell::key);
-      ranges.begins[index] = begin - cells;
-      ranges.sizes[index] = end - begin;
-    }
-    time_budget_ -= static_cast<int64_t>(count) * kSourceWork;
+  // Adds the visits of `row` to its count. Returns false if it is stopped.
+  bool AdmitRow(uint32_t row) {
+    RowProgress& progress = input_.rows[row];
+    if (progress.is_stopped) return false;
+    progress.visit_count += scratch_.ranges.CountCells(GetPosition(row), GetPosition(row + 1));
+    progress.is_stopped = progress.visit_count > partition_.settings().max_visits_per_row;
+    return !progress.is_stopped;
   }
 
-  // Cuts the group into tiles and fills scratch_.lines. Shortens the group if it has too much work.
-  [[gnu::noinline]] void ListLines() {
-    LineList& lines = scratch_.lines;
+  // Makes a tile of the next rows from `row` on, possibly of none, and returns the row after them.
+  [[gnu::noinline]] uint32_t OpenTile(uint32_t row, LayerScratch::TileBuffer& buffer) {
     const CellRanges& ranges = scratch_.ranges;
-    lines.Resize(0);
-    scratch_.tiles.clear();
-    const uint32_t max_row_count = TileSummer::kMaxKeyCount / (target_end_ - target_begin_ + 1);
-    uint32_t row = group_begin_;
-    do {
-      uint32_t begin = row;
-      const size_t first_line = lines.size();
-      bool is_stopped = false;
-      for (uint64_t cell_count = 0;
-           row < group_end_ && row - begin < max_row_count && cell_count < kTileCellCount; ++row) {
-        const uint64_t visit_count = ranges.CountCells(GetPosition(row), GetPosition(row + 1));
-        RowProgress& progress = input_.rows[row];
-        if (!progress.is_stopped) progress.visit_count += visit_count;
-        progress.is_stopped |= progress.visit_count > partition_.settings().max_visits_per_row;
-        is_stopped = progress.is_stopped;
-        if (is_stopped) break;
-        cell_count += bias_activated_neurons_.size() + visit_count;
-        // Leading empty rows would add only targets, and so make a dense tile seem sparse.
-        if (cell_count == 0) ++begin;
-        time_budget_ -= std::ssize(bias_activated_neurons_) * kCandidateWork;
+    const uint32_t target_count = target_end_ - target_begin_;
+    const uint32_t max_row_count = TileSummer::kMaxKeyCount / (target_count + 1);
+    uint32_t begin = row;
+    uint64_t visit_count = 0;
+    bool is_stopped = false;
+    for (uint64_t size = 0;
+         row < group_end_ && row - begin < max_row_count && size < kTileVisitCount; ++row) {
+      is_stopped = !AdmitRow(row);
+      if (is_stopped) break;
+      const size_t end = GetPosition(row + 1);
+      const uint32_t key_offset = (row - begin) * target_count - target_begin_;
+      for (size_t position = GetPosition(row); position < end; position += kMaxLaneCount) {
+        std::fill_n(&scratch_.key_offsets[position], kMaxLaneCount, key_offset);
       }
-      AppendLines(ranges, GetPosition(begin), GetPosition(row), lines, scratch_.buffer);
-      if (row > begin) scratch_.tiles.push_back({begin, row, first_line, lines.size()});
-      time_budget_ -=
-          static_cast<int64_t>(lines.size() - first_line) * (kLineWork + old_line_work_);
-      if (is_stopped) ++row;  // A stopped row is in no tile.
-    } while (row < group_end_ && time_budget_ > 0 && lines.size() < kMaxGroupLineCount);
+      visit_count = ranges.CountCells(GetPosition(begin), end);
+      size = visit_count + bias_activated_neurons_.size() * (row + 1 - begin);
+      // Leading empty rows would add only keys, and so make a dense tile seem sparse.
+      if (size == 0) ++begin;
+    }
+    LineList& lines = buffer.lines;
+    ListLines(ranges, GetPosition(begin), GetPosition(row), lines, scratch_.buffer);
+    reader_.FindLines(lines.indices, buffer.fetched_lines);
+    buffer.tile = {.row_begin = begin,
+                   .row_end = row,
+                   .target_begin = target_begin_,
+                   .target_count = target_count,
+                   .sum_bound = sum_bound_,
+                   .visit_count = visit_count,
+                   .sources = GetSources(group_begin_, group_end_).data(),
+                   .key_offsets = scratch_.key_offsets.data(),
+                   .line_count = lines.size(),
+                   .lines = buffer.fetched_lines.addresses.data(),
+                   .line_indices = lines.indices.data(),
+                   .cell_masks = lines.cell_masks.data(),
+                   .source_positions = lines.source_positions.data()};
+    scratch_.visit_count += visit_count;
+    output_.visit_count += visit_count;
+    spent_time_ += static_cast<int64_t>(lines.size()) * (kLineWork + old_line_work_) +
+                   std::ssize(bias_activated_neurons_) * (row - begin) * kCandidateWork;
+    return is_stopped ? row + 1 : row;  // A stopped row is in no tile.
+  }
+
+  // Finds the group's candidates, and in training the connections to them. Shortens the group if it
+  // takes twice `time_budget`; doing so earlier would often waste the lookups of its sources.
+  void SumTiles(int64_t time_budget) {
+    scratch_.candidates.clear();
+    LayerScratch::TileBuffer* current = &scratch_.tiles[0];
+    LayerScratch::TileBuffer* next = &scratch_.tiles[1];
+    uint32_t row = OpenTile(group_begin_, *current);
+    PrefetchLines(current->fetched_lines.addresses);
+    for (; row < group_end_ && spent_time_ / 2 < time_budget; std::swap(current, next)) {
+      row = OpenTile(row, *next);
+      // A TLB miss stalls the instructions after it, so the prefetches that have one get a loop of
+      // their own. The others overlap with the sums.
+      const std::span<const CellLine* const> lines = next->fetched_lines.addresses;
+      const size_t outer_count = next->lines.outer_count;
+      PrefetchLines(lines.first(outer_count));
+      SumTile(current->tile, lines.subspan(outer_count));
+    }
+    SumTile(current->tile, {});
     group_end_ = row;
   }
 
-  // Finds the group's candidates.
-  void SumTiles(bool is_training) {
-    const LineList& lines = scratch_.lines;
-    reader_.OpenRuns(lines.indices, scratch_.fetched_lines);
-    const model::Fixed sum_bound =
-        model::ToFixed(threshold_) -
-        model::ToFixed(partition_.bias_bounds().GetMaxBias(layer_index_));
-    for (const auto [row_begin, row_end, line_begin, line_end] : scratch_.tiles) {
-      const Tile tile = {row_begin,
-                         row_end,
-                         target_begin_,
-                         target_end_,
-                         sum_bound,
-                         scratch_.sources.data(),
-                         line_end - line_begin,
-                         scratch_.fetched_lines.addresses.data() + line_begin,
-                         lines.indices.data() + line_begin,
-                         lines.cell_masks.data() + line_begin,
-                         lines.source_positions.data() + line_begin};
-      scratch_.summer.SumTile(tile, bias_activated_neurons_, scratch_.candidates,
-                              is_training ? &scratch_.candidate_connections : nullptr);
-      scratch_.visit_count += scratch_.summer.filter().visit_count;
-      output_.visit_count += scratch_.summer.filter().visit_count;
-    }
+  void SumTile(const Tile& tile, std::span<const CellLine* const> next_lines) {
+    const int64_t old_count = std::ssize(scratch_.candidates);
+    scratch_.summer.SumTile(tile, bias_activated_neurons_, next_lines, scratch_.candidates);
+    spent_time_ += (std::ssize(scratch_.candidates) - old_count) * kCandidateWork;
+    if (!is_training_) return;
+    scratch_.summer.TraceTile(tile, input_.source_offsets[group_begin_], output_.connections);
   }
 
-  // Fetches two lines for each candidate: that of its bias and that of its output weight.
-  const CellLine* const* FetchNeuronLines() {
-    scratch_.buffer.resize(2 * scratch_.candidates.size());
-    for (LineIndex* index = scratch_.buffer.data();
-         const Candidate& candidate : scratch_.candidates) {
-      const ParameterIndex bias_cell = store_.GetNeuronCell(candidate.neuron);
-      *index++ = bias_cell / kCellsPerLine;
-      *index++ = (bias_cell + kOutputWeightField) / kCellsPerLine;
-    }
-    reader_.FetchLines(scratch_.buffer, scratch_.fetched_lines);
-    return scratch_.fetched_lines.addresses.data();
-  }
-
-  // Appends the group's active neurons to output_, and sets scratch_.active_positions for those in
-  // the linear range.
-  template <bool kIsInputLayer>
-  [[gnu::noinline]] void AppendActiveNeurons() {
+  // Sets scratch_.neurons, and adds the active ones to their row's element of `active_counts`.
+  [[gnu::noinline]] void ActivateCandidates(size_t* active_counts) {
     const std::span<const Candidate> candidates = scratch_.candidates;
-    const CellLine* const* line = FetchNeuronLines();
-    // These copies cannot be aliased by the loop's stores.
+    // These copies cannot be aliased by the loops' stores.
+    const ParameterIndex first_cell = store_.GetNeuronCell(0);
     const float cap = partition_.settings().activation_cap;
     const float threshold = threshold_;
-    const size_t first_row = group_begin_;
-    std::vector<size_t>& offsets = output_.neurons.offsets;
-    const uint32_t row_count = group_end_ - group_begin_;
-    offsets.resize(offsets.size() + row_count);
-    size_t* const active_counts = &offsets[offsets.size() - row_count];
-    scratch_.active_positions.resize(candidates.size());
-    uint32_t* active_position = scratch_.active_positions.data();
-    Appender neurons(output_.neurons.items, candidates.size());
-    for (const auto& [row, neuron, sum, input_value] : candidates) {
-      const ParameterIndex cell = store_.GetNeuronCell(neuron);
-      const auto [id, bias] = (**line++)[cell % kCellsPerLine];
-      const float output_weight = (**line++)[(cell + kOutputWeightField) % kCellsPerLine].value;
-      const float activation =
-          kIsInputLayer ? input_value : model::ComputeActivation(sum, bias, threshold, cap);
-      *active_position++ = model::IsInLinearRange(activation, cap) ? neurons.size() : kNoPosition;
-      const bool is_active = std::islessgreater(activation, 0.0F);
-      active_counts[row - first_row] += is_active ? 1 : 0;
-      neurons.AppendIf(is_active, id, neuron, activation, output_weight);
+    const uint32_t first_row = group_begin_;
+    scratch_.buffer.resize(2 * candidates.size());
+    for (LineIndex* index = scratch_.buffer.data(); const Candidate& candidate : candidates) {
+      const ParameterIndex cell = first_cell + candidate.neuron * kNeuronFieldCount;
+      *index++ = (cell + kBiasField) / kCellsPerLine;
+      *index++ = (cell + kOutputWeightField) / kCellsPerLine;
     }
-    std::partial_sum(active_counts - 1, active_counts + row_count, active_counts - 1);
-    time_budget_ -=
-        row_count * kRowWork + std::ssize(candidates) * (kCandidateWork + 2 * old_line_work_);
+    const CellLine* const* line = FetchNeuronLines();
+    scratch_.neurons.clear();
+    Appender neurons(scratch_.neurons, candidates.size());
+    for (const auto [row, neuron, sum] : candidates) {
+      const ParameterIndex cell = first_cell + neuron * kNeuronFieldCount;
+      const auto [id, bias] = (**line++)[(cell + kBiasField) % kCellsPerLine];
+      const float output_weight = (**line++)[(cell + kOutputWeightField) % kCellsPerLine].value;
+      const float activation = model::ComputeActivation(sum, bias, threshold, cap);
+      active_counts[row - first_row] += static_cast<size_t>(activation > 0);
+      neurons.Append(id, neuron, activation, output_weight);
+    }
   }
 
-  [[gnu::noinline]] void TraceConnections() {
-    Appender connections(output_.connections, scratch_.candidate_connections.size());
-    for (const auto& [index, weight, candidate_position, source] : scratch_.candidate_connections) {
-      const uint32_t position = scratch_.active_positions[candidate_position];
-      connections.AppendIf(position != kNoPosition, index, weight,
-                           Activation{source.neuron, source.activation}, source.owner.value(),
-                           position);
+  // Appends the group's active neurons to output_, with a counting sort by row. Sets
+  // scratch_.active_positions for those in the linear range.
+  [[gnu::noinline]] void AppendActiveNeurons() {
+    auto& [items, offsets] = output_.neurons;
+    const uint32_t row_count = group_end_ - group_begin_;
+    offsets.resize(offsets.size() + row_count);
+    const std::span row_ends = std::span(offsets).last(row_count);
+    ActivateCandidates(row_ends.data());
+    size_t end = items.size();
+    for (size_t& count : row_ends) end += std::exchange(count, end);
+    items.resize(end + 1);  // The last element takes the inactive neurons.
+    scratch_.active_positions.resize(scratch_.candidates.size());
+    ActiveNeuron* const neurons = items.data();
+    uint32_t* active_position = scratch_.active_positions.data();
+    const float cap = partition_.settings().activation_cap;
+    const uint32_t first_row = group_begin_;
+    for (const Candidate* candidate = scratch_.candidates.data();
+         const ActiveNeuron& neuron : scratch_.neurons) {
+      const float activation = neuron.activation;
+      size_t& row_end = row_ends[candidate++->row - first_row];
+      const size_t position = SelectValue(activation > 0, row_end, end);
+      row_end += static_cast<size_t>(activation > 0);
+      neurons[position] = neuron;
+      *active_position++ = SelectValue(activation < cap, position, end);
     }
+    items.resize(end);
+  }
+
+  // Of the connections from `first_connection` on, keeps those whose target is in the linear range.
+  // Replaces their candidate's position with that of the active neuron.
+  [[gnu::noinline]] void ResolveTargets(size_t first_connection) {
+    const std::span connections = std::span(output_.connections).subspan(first_connection);
+    const uint32_t* const active_positions = scratch_.active_positions.data();
+    const size_t neuron_count = output_.neurons.items.size();
+    TracedConnection* end = connections.data();
+    for (const TracedConnection& connection : connections) {
+      const uint32_t position = active_positions[connection.target_position];
+      *end = connection;
+      end->target_position = position;
+      end += static_cast<size_t>(position < neuron_count);
+    }
+    output_.connections.resize(end - output_.connections.data());
   }
 
   const Partition& partition_;
@@ -276,8 +306,10 @@ class GroupEvaluator {
   const LocalIndex target_begin_;
   const LocalIndex target_end_;
   const float threshold_;
+  const model::Fixed sum_bound_;
+  const bool is_training_;
   const int64_t old_line_work_;
-  int64_t time_budget_ = 0;
+  int64_t spent_time_ = 0;
   uint32_t group_begin_ = 0;
   uint32_t group_end_ = 0;
 };
@@ -299,9 +331,9 @@ LayerKernel::LayerKernel(const Partition& partition, Version version, uint32_t l
 int64_t LayerKernel::ComputeRows(const LayerInput& input, int64_t time_budget,
                                  LayerScratch& scratch, LayerOutput& output) const {
   NEUROCUT_CHECK(time_budget > 0 && !input.rows.empty());
-  return GroupEvaluator(*partition_, version_, layer_index_, threshold_, bias_activated_neurons_,
-                        input, scratch, output)
-      .ComputeRows(time_budget, is_training_);
+  return GroupEvaluator(*partition_, version_, layer_index_, threshold_, is_training_,
+                        bias_activated_neurons_, input, scratch, output)
+      .ComputeRows(time_budget);
 }
 
 }  // namespace neurocut::engine

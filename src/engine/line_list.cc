@@ -16,87 +16,109 @@ HWY_BEFORE_NAMESPACE();
 namespace neurocut::engine::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
-using simd::HWY_NAMESPACE::CompressLanes;
-using simd::HWY_NAMESPACE::StoreSelected;
-using LineTag = hn::CappedTag<uint32_t, kMaxLaneCount>;
+using simd::HWY_NAMESPACE::CompressByBits;
+using simd::HWY_NAMESPACE::GetMaskBits;
+using RangeTag = hn::CappedTag<uint32_t, kMaxLaneCount>;
 
-// Appends the ranges that lie within one line, and sets `long_ranges` to the positions of those
-// that do not.
-void AppendShortRanges(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
-                       ScratchArray<uint32_t>& long_ranges) {
-  const LineTag tag;
-  const hn::Rebind<uint8_t, LineTag> byte_tag;
-  size_t line_count = lines.size();
-  size_t long_count = 0;
-  lines.Resize(line_count + end - begin + kMaxLaneCount);
-  long_ranges.resize(end - begin + kMaxLaneCount);
+// The end of a LineList. Its fields are copies, so that stores cannot alias them.
+struct LineWriter {
+  HWY_INLINE void AppendSelected(uint32_t bits, hn::Vec<RangeTag> new_indices,
+                                 hn::Vec<RangeTag> new_masks, hn::Vec<RangeTag> positions) {
+    const RangeTag tag;
+    const hn::Rebind<uint8_t, RangeTag> byte_tag;
+    hn::StoreU(CompressByBits(tag, new_indices, bits), tag, indices + size);
+    hn::StoreU(hn::TruncateTo(byte_tag, CompressByBits(tag, new_masks, bits)), byte_tag,
+               cell_masks + size);
+    hn::StoreU(CompressByBits(tag, positions, bits), tag, source_positions + size);
+    size += std::popcount(bits);
+  }
+
+  HWY_INLINE void AppendFullLines(LineIndex first_line, uint32_t count, uint32_t position) {
+    // Most ranges take one iteration, so that the branch is predictable.
+    const RangeTag tag;
+    auto new_indices = hn::Add(hn::Set(tag, first_line), hn::Iota(tag, 0));
+    size_t line = size;
+    size += count;
+    do {
+      std::memset(cell_masks + line, kFullLineMask, kLinesPerIteration);
+#pragma GCC unroll 4
+      for (size_t lane = 0; lane < kLinesPerIteration; lane += hn::Lanes(tag)) {
+        hn::StoreU(new_indices, tag, indices + line + lane);
+        hn::StoreU(hn::Set(tag, position), tag, source_positions + line + lane);
+        new_indices = hn::Add(new_indices, hn::Set(tag, hn::Lanes(tag)));
+      }
+      line += kLinesPerIteration;
+    } while (line < size);
+  }
+
+  static constexpr size_t kLinesPerIteration = 2 * size_t{kMaxLaneCount};
+
+  LineIndex* indices;
+  uint8_t* cell_masks;
+  uint32_t* source_positions;
+  size_t size = 0;
+};
+
+// Appends the first and last line of each range. Stores the positions of the ranges that have
+// further lines, and returns their number.
+HWY_INLINE size_t AppendOuterLines(const CellRanges& ranges, size_t begin, size_t end,
+                                   LineWriter& writer, uint32_t* long_positions) {
+  constexpr int kLineShift = std::countr_zero(kCellsPerLine);
+  const RangeTag tag;
+  const hn::RebindToSigned<RangeTag> signed_tag;
   const ParameterIndex* const begins = ranges.begins.data();
   const uint32_t* const sizes = ranges.sizes.data();
-  LineIndex* const indices = lines.indices.data();
-  uint8_t* const cell_masks = lines.cell_masks.data();
-  uint32_t* const source_positions = lines.source_positions.data();
-  uint32_t* const long_positions = long_ranges.data();
-  const auto one = hn::Set(tag, 1);
-  auto positions = hn::Iota(tag, begin);
+  const auto full_masks = hn::Set(tag, kFullLineMask);
+  const auto last_offsets = hn::Set(tag, kCellsPerLine - 1);
+  auto positions = hn::Add(hn::Set(tag, begin), hn::Iota(tag, 0));
+  size_t long_count = 0;
   for (size_t first = begin; first < end; first += hn::Lanes(tag)) {
-    const auto first_cell = hn::LoadU(tag, begins + first);
-    const auto size =
-        hn::IfThenElseZero(hn::Lt(positions, hn::Set(tag, end)),
-                           hn::Min(hn::LoadU(tag, sizes + first), hn::Set(tag, kCellsPerLine + 1)));
-    const auto bits = hn::Shl(hn::Sub(hn::Shl(one, size), one),
-                              hn::And(first_cell, hn::Set(tag, kCellsPerLine - 1)));
-    const auto cell_mask = hn::And(bits, hn::Set(tag, kFullLineMask));
-    const auto is_long = hn::Ne(bits, cell_mask);
-    const auto is_short = hn::AndNot(is_long, hn::Ne(size, hn::Zero(tag)));
-    StoreSelected(tag, hn::ShiftRight<std::countr_zero(kCellsPerLine)>(first_cell), is_short,
-                  indices + line_count);
-    hn::StoreU(hn::TruncateTo(byte_tag, CompressLanes(tag, cell_mask, is_short)), byte_tag,
-               cell_masks + line_count);
-    StoreSelected(tag, positions, is_short, source_positions + line_count);
-    line_count += hn::CountTrue(tag, is_short);
-    StoreSelected(tag, positions, is_long, long_positions + long_count);
-    long_count += hn::CountTrue(tag, is_long);
+    const auto cell_counts = hn::LoadU(tag, sizes + first);
+    const auto first_cells = hn::LoadU(tag, begins + first);
+    const auto last_cells = hn::Sub(hn::Add(first_cells, cell_counts), hn::Set(tag, 1));
+    const auto first_lines = hn::ShiftRight<kLineShift>(first_cells);
+    const auto last_lines = hn::ShiftRight<kLineShift>(last_cells);
+    const auto is_one_line = hn::Eq(first_lines, last_lines);
+    const auto first_masks = hn::Shl(full_masks, hn::And(first_cells, last_offsets));
+    const auto last_masks = hn::Shr(full_masks, hn::AndNot(last_cells, last_offsets));
+    const uint32_t bits = ~GetMaskBits(tag, hn::Eq(cell_counts, hn::Zero(tag))) &
+                          ((1U << std::min(end - first, hn::Lanes(tag))) - 1);
+    writer.AppendSelected(bits, first_lines,
+                          hn::And(first_masks, hn::IfThenElse(is_one_line, last_masks, full_masks)),
+                          positions);
+    writer.AppendSelected(bits & ~GetMaskBits(tag, is_one_line), last_lines, last_masks, positions);
+    const uint32_t long_bits =
+        bits &
+        GetMaskBits(signed_tag, hn::Gt(hn::BitCast(signed_tag, hn::Sub(last_lines, first_lines)),
+                                       hn::Set(signed_tag, 1)));
+    hn::StoreU(CompressByBits(tag, positions, long_bits), tag, long_positions + long_count);
+    long_count += std::popcount(long_bits);
     positions = hn::Add(positions, hn::Set(tag, hn::Lanes(tag)));
   }
-  lines.Resize(line_count);
-  long_ranges.resize(long_count);
+  return long_count;
 }
 
-void AppendLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
-                 ScratchArray<uint32_t>& buffer) {
-  // Most ranges take one iteration, so that the branch is predictable.
-  constexpr size_t kLinesPerIteration = 2 * hn::MaxLanes(LineTag());
-  AppendShortRanges(ranges, begin, end, lines, buffer);
-  const LineTag tag;
+void ListLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
+               ScratchArray<uint32_t>& buffer) {
+  lines.Resize(0);
+  lines.Resize(ranges.CountCells(begin, end) / kCellsPerLine + 2 * (end - begin) +
+               LineWriter::kLinesPerIteration);
+  LineWriter writer = {lines.indices.data(), lines.cell_masks.data(),
+                       lines.source_positions.data()};
+  buffer.resize(end - begin + kMaxLaneCount);
+  buffer.resize(AppendOuterLines(ranges, begin, end, writer, buffer.data()));
+  lines.outer_count = writer.size;
   const ParameterIndex* const begins = ranges.begins.data();
   const uint32_t* const sizes = ranges.sizes.data();
-  size_t size = lines.size();
-  lines.Resize(size + ranges.CountCells(begin, end) / kCellsPerLine + 2 * buffer.size() +
-               kLinesPerIteration);
-  LineIndex* const indices = lines.indices.data();
-  uint8_t* const cell_masks = lines.cell_masks.data();
-  uint32_t* const source_positions = lines.source_positions.data();
-  const auto offsets = hn::Iota(tag, 0);
   for (const uint32_t position : buffer) {
-    const ParameterIndex first_cell = begins[position];
-    const LineIndex first_line = first_cell / kCellsPerLine;
-    const ParameterIndex last_cell = first_cell + sizes[position] - 1;
-    const uint32_t line_count = last_cell / kCellsPerLine - first_line + 1;
-    size_t line = 0;
-    do {
-      std::memset(cell_masks + size + line, kFullLineMask, kLinesPerIteration);
-#pragma GCC unroll 2
-      for (size_t count = 0; count < kLinesPerIteration; count += hn::Lanes(tag)) {
-        hn::StoreU(hn::Add(hn::Set(tag, first_line + line), offsets), tag, indices + size + line);
-        hn::StoreU(hn::Set(tag, position), tag, source_positions + size + line);
-        line += hn::Lanes(tag);
-      }
-    } while (line < line_count);
-    cell_masks[size] = kFullLineMask << first_cell % kCellsPerLine & kFullLineMask;
-    size += line_count;
-    cell_masks[size - 1] = (2U << last_cell % kCellsPerLine) - 1;
+    const LineIndex second_line = begins[position] / kCellsPerLine + 1;
+    const LineIndex last_line = (begins[position] + sizes[position] - 1) / kCellsPerLine;
+    writer.AppendFullLines(second_line, last_line - second_line, position);
   }
-  lines.Resize(size);
+  std::fill_n(writer.indices + writer.size, kLinesPerBlock, 0);
+  std::fill_n(writer.cell_masks + writer.size, kLinesPerBlock, 0);
+  std::fill_n(writer.source_positions + writer.size, kLinesPerBlock, begin);
+  lines.Resize(writer.size + -writer.size % kLinesPerBlock);
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -105,11 +127,11 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neurocut::engine {
 
-HWY_EXPORT(AppendLines);
+HWY_EXPORT(ListLines);
 
-void AppendLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
-                 ScratchArray<uint32_t>& buffer) {
-  if (begin < end) HWY_DYNAMIC_DISPATCH(AppendLines)(ranges, begin, end, lines, buffer);
+void ListLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lines,
+               ScratchArray<uint32_t>& buffer) {
+  HWY_DYNAMIC_DISPATCH(ListLines)(ranges, begin, end, lines, buffer);
 }
 
 }  // namespace neurocut::engine

@@ -10,8 +10,6 @@
 // This must follow foreach_target.h.
 #include <hwy/highway.h>
 
-#include "base/store_selected-inl.h"
-
 HWY_BEFORE_NAMESPACE();
 namespace neurocut::engine::HWY_NAMESPACE {
 
@@ -32,25 +30,63 @@ void ComputeAddresses(std::span<const LineIndex> indices, const CellLine* first_
     addresses[position] = first_line + indices[position];
 }
 
-// Sets `page_lines` to the elements of `indices` that are in another page than their predecessor,
-// and a few others.
-void FindPageLines(std::span<const LineIndex> indices, ScratchArray<LineIndex>& page_lines) {
-  // A virtual machine's TLB may hold small pages even where the guest maps huge ones.
-  constexpr int kPageShift = std::countr_zero(4096 / sizeof(CellLine));
-  const hn::ScalableTag<LineIndex> tag;
-  page_lines.resize(indices.size());
-  if (indices.empty()) return;
-  size_t position = (indices.size() - 1) % hn::Lanes(tag) + 1;
-  LineIndex* end = std::copy_n(indices.data(), position, page_lines.data());
-  for (; position < indices.size(); position += hn::Lanes(tag)) {
-    const auto lines = hn::LoadU(tag, &indices[position]);
-    const auto is_new_page =
-        hn::Ne(hn::ShiftRight<kPageShift>(lines),
-               hn::ShiftRight<kPageShift>(hn::LoadU(tag, &indices[position - 1])));
-    simd::HWY_NAMESPACE::StoreSelected(tag, lines, is_new_page, end);
-    end += hn::CountTrue(tag, is_new_page);
+using IndexTag = hn::ScalableTag<LineIndex>;
+constexpr size_t kIndicesPerBatch = 256;
+
+// Sets positions[i] to 1 more than the rank of line indices[i] in words[i], or to 0 if it is
+// absent.
+HWY_INLINE void ComputeRanks(const LineIndex* indices, const RankBitmap::Word* words,
+                             uint32_t* positions) {
+  const IndexTag tag;
+  const hn::RebindToSigned<IndexTag> signed_tag;
+  hn::Vec<IndexTag> bits;
+  hn::Vec<IndexTag> ranks;
+  hn::LoadInterleaved2(tag, &words->bits, bits, ranks);
+  // Keeps the bits up to that of the line, which becomes the sign.
+  bits =
+      hn::Shl(bits, hn::AndNot(hn::LoadU(tag, indices), hn::Set(tag, RankBitmap::kIdsPerWord - 1)));
+  const auto is_saved = hn::BitCast(tag, hn::BroadcastSignBit(hn::BitCast(signed_tag, bits)));
+  hn::StoreU(hn::And(is_saved, hn::Add(ranks, hn::PopulationCount(bits))), tag, positions);
+}
+
+// Replaces addresses[i] with the copy of line indices[i], if there is one. `addresses` has a vector
+// of spare elements.
+void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
+                const CellLine** addresses) {
+  constexpr size_t kLaneCount = hn::MaxLanes(IndexTag());
+  const hn::ScalableTag<uint64_t> tag;
+  const hn::Rebind<LineIndex, decltype(tag)> half_tag;
+  const RankBitmap::Word* const all_words = old_lines.is_saved().words();
+  const auto base = hn::Set(tag, reinterpret_cast<uint64_t>(old_lines.copies()) - sizeof(CellLine));
+  HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch + kLaneCount];
+  HWY_ALIGN uint32_t positions[kIndicesPerBatch + kLaneCount];
+  for (size_t first = 0; first < indices.size(); first += kIndicesPerBatch) {
+    const size_t count = std::min(kIndicesPerBatch, indices.size() - first);
+#pragma GCC unroll 4
+    for (size_t line = 0; line < count; ++line) {
+      PrefetchLine(&all_words[indices[first + line] / RankBitmap::kIdsPerWord]);
+    }
+    // A gather is slower on AMD CPUs.
+#pragma GCC unroll 4
+    for (size_t line = 0; line < count; ++line) {
+      words[line] = all_words[indices[first + line] / RankBitmap::kIdsPerWord];
+    }
+    std::memset(words + count, 0, kLaneCount * sizeof(words[0]));
+    std::memcpy(positions, &indices[first], count * sizeof(LineIndex));
+    std::memset(positions + count, 0, kLaneCount * sizeof(positions[0]));
+    for (size_t line = 0; line < count; line += hn::Lanes(IndexTag())) {
+      ComputeRanks(positions + line, words + line, positions + line);
+    }
+#pragma GCC unroll 2
+    for (size_t line = 0; line < count; line += hn::Lanes(tag)) {
+      auto* const output = reinterpret_cast<uint64_t*>(addresses + first + line);
+      const auto offsets = hn::ShiftLeft<std::countr_zero(sizeof(CellLine))>(
+          hn::PromoteTo(tag, hn::LoadU(half_tag, positions + line)));
+      hn::StoreU(hn::IfThenElse(hn::Eq(offsets, hn::Zero(tag)), hn::LoadU(tag, output),
+                                hn::Add(base, offsets)),
+                 tag, output);
+    }
   }
-  page_lines.resize(end - page_lines.data());
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -60,43 +96,25 @@ HWY_AFTER_NAMESPACE();
 namespace neurocut::engine {
 
 HWY_EXPORT(ComputeAddresses);
-HWY_EXPORT(FindPageLines);
+HWY_EXPORT(FindCopies);
 
-void CellLineReader::FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
-  FindAddresses(indices, lines);
-#pragma GCC unroll 4
-  for (const CellLine* line : lines.addresses) PrefetchLine(line);
-  if (searched_step_count() > 0) ReconstructLines(indices, lines);
-}
-
-void CellLineReader::OpenRuns(std::span<const LineIndex> indices, FetchedLines& lines) const {
-  const CellLine* const first_line = store().lines();
-  constexpr size_t kMinLinesPerPage = 4;
-  if (is_newest()) HWY_DYNAMIC_DISPATCH(FindPageLines)(indices, lines.page_lines);
-  if (is_newest() && lines.page_lines.size() * kMinLinesPerPage <= indices.size()) {
-#pragma GCC unroll 4
-    for (const LineIndex index : lines.page_lines) PrefetchLine(first_line + index);
-    for (const LineIndex index : indices.first(std::min(indices.size(), kPrefetchDistance))) {
-      PrefetchLine(first_line + index);
-    }
-    FindAddresses(indices, lines);
-  } else {
-    FetchLines(indices, lines);
-  }
-  lines.addresses.resize(indices.size() + kPrefetchDistance);
-  std::fill_n(&lines.addresses[indices.size()], kPrefetchDistance, first_line);
-}
-
-void CellLineReader::FindAddresses(std::span<const LineIndex> indices, FetchedLines& lines) const {
-  lines.addresses.resize(indices.size());
+void CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
+  constexpr size_t kMaxAddressesPerVector = 32;
+  lines.addresses.clear();
+  lines.addresses.resize(indices.size() + kMaxAddressesPerVector);
   HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines(), lines.addresses.data());
   for (size_t step = old_lines_.size(); step-- > 0;) {
-    old_lines_[step].FindCopies(indices, lines.addresses.data());
+    // Until it lists a line, a step may have the bits of the step whose memory it reuses.
+    if (old_lines_[step].line_count() == 0) continue;
+    HWY_DYNAMIC_DISPATCH(FindCopies)(old_lines_[step], indices, lines.addresses.data());
   }
+  lines.addresses.resize(indices.size());
+  if (searched_step_count() > 0) ReconstructLines(indices, lines);
 }
 
 void CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
                                       FetchedLines& lines) const {
+  PrefetchLines(lines.addresses);
   ScratchArray<ParameterIndex> first_cells;
   first_cells.resize(indices.size());
   std::ranges::transform(indices, first_cells.begin(),

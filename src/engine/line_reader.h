@@ -9,13 +9,15 @@
 
 namespace neurocut::engine {
 
-inline constexpr size_t kPrefetchDistance = 96;
-
 struct FetchedLines {
   ScratchArray<const CellLine*> addresses;
   ScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
-  ScratchArray<LineIndex> page_lines;
 };
+
+inline void PrefetchLines(std::span<const CellLine* const> lines) {
+#pragma GCC unroll 4
+  for (const CellLine* line : lines) PrefetchLine(line);
+}
 
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
 class CellLineReader {
@@ -26,20 +28,13 @@ class CellLineReader {
       : values_(values), old_lines_(old_lines) {}
 
   const CellStore& store() const { return values_.store(); }
-  // Whether every line is that of the store.
-  bool is_newest() const { return old_lines_.empty() && searched_step_count() == 0; }
-  // The number of steps that FetchLines searches for each line.
+  // The number of steps that FindLines searches for each line.
   size_t searched_step_count() const { return values_.later_step_count(); }
 
-  // Replaces `lines` with one address for each of `indices`, and prefetches them.
-  void FetchLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
-  // The same for a caller that prefetches kPrefetchDistance lines ahead while it reads; that many
-  // more addresses follow the last. Where pages hold long runs of the lines, it prefetches only one
-  // in each. That fills the TLB, without which the caller's prefetches would stall its loop.
-  void OpenRuns(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  // Replaces `lines` with one address for each of `indices`. It does not prefetch them.
+  void FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
  private:
-  void FindAddresses(std::span<const LineIndex> indices, FetchedLines& lines) const;
   void ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
   ParameterReader values_;

@@ -66,15 +66,4 @@ void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
   }
 }
 
-void OldLines::FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const {
-  if (indices_.size() == 0) return;
-  for (const LineIndex index : indices) is_saved_.Prefetch(index);
-  const CellLine* const copies = lines_.data();
-  for (const LineIndex index : indices) {
-    const auto [is_saved, rank] = is_saved_.Find(index);
-    *addresses = SelectValue(is_saved, copies + rank, *addresses);
-    ++addresses;
-  }
-}
-
 }  // namespace neurocut::engine

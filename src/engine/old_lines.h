@@ -38,8 +38,9 @@ class OldLines {
   // concurrently unless they share an aligned group of RankBitmap::kIdsPerWord lines.
   void CopyLines(size_t begin, size_t end, const CellStore& store);
 
-  // Replaces addresses[i] with the copy of line indices[i], if there is one.
-  void FindCopies(std::span<const LineIndex> indices, const CellLine** addresses) const;
+  // The rank of a line in is_saved() is its position in copies().
+  const RankBitmap& is_saved() const { return is_saved_; }
+  const CellLine* copies() const { return lines_.data(); }
 
  private:
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.

@@ -17,6 +17,10 @@ class RankBitmap {
  public:
   static constexpr uint32_t kIdsPerWord = 32;
 
+  struct Word {
+    uint32_t bits;
+    uint32_t rank;  // Of the word's first member. An empty word is never written.
+  };
   struct Lookup {
     bool is_member;
     uint32_t rank;  // Meaningful only for a member.
@@ -25,6 +29,7 @@ class RankBitmap {
   // Every id that is passed to a method must be below `id_count`.
   explicit RankBitmap(uint64_t id_count) : words_((id_count + kIdsPerWord - 1) / kIdsPerWord) {}
 
+  const Word* words() const { return words_.data(); }
   size_t word_count() const { return words_.size(); }
   size_t size_bytes() const { return words_.size_bytes(); }
   std::string_view bytes() const { return ViewBytes(words_.span()); }
@@ -63,11 +68,6 @@ class RankBitmap {
   }
 
  private:
-  struct Word {
-    uint32_t bits;
-    uint32_t rank;  // Of the word's first member. An empty word is never written.
-  };
-
   static uint32_t GetMask(model::NeuronId id) { return uint32_t{1} << (id % kIdsPerWord); }
 
   HugePageArray<Word> words_;

@@ -1,10 +1,142 @@
 #include "engine/source_index.h"
 
+#include <cstddef>
+#include <cstring>
 #include <limits>
 #include <numeric>
 #include <utility>
 
+#include "engine/scratch_array.h"
+
+// Highway compiles this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "engine/source_index.cc"
+#include <hwy/foreach_target.h>
+// This must follow foreach_target.h.
+#include <hwy/highway.h>
+
+#include "base/store_selected-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neurocut::engine::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using KeyTag = hn::CappedTag<uint32_t, 16>;
+
+HWY_INLINE hn::Vec<KeyTag> DivideByKeyCount(hn::Vec<KeyTag> keys) {
+  const KeyTag tag;
+#if HWY_TARGET == HWY_SCALAR
+  return hn::Set(tag, hn::GetLane(keys) / OffsetBlock::kKeyCount);
+#else
+  // With this remainder, the result is exact for every key below 2^32 - 1.
+  constexpr int kShift = 36;
+  static_assert((uint64_t{1} << kShift) % OffsetBlock::kKeyCount == 1);
+  const auto reciprocal = hn::Set(tag, (uint64_t{1} << kShift) / OffsetBlock::kKeyCount);
+  const auto successors = hn::Add(keys, hn::Set(tag, 1));
+  const auto even = hn::BitCast(tag, hn::MulEven(successors, reciprocal));
+  const auto odd = hn::BitCast(tag, hn::MulEven(hn::DupOdd(successors), reciprocal));
+  return hn::ShiftRight<kShift - 32>(hn::OddEven(odd, hn::DupOdd(even)));
+#endif
+}
+
+// SourceIndex::FindRanges for a few keys. Vector loops do the arithmetic, and scalar loops only
+// copy from the blocks, because gathers are slower on AMD CPUs.
+// NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): each step writes what the next one reads.
+class BlockLookup {
+ public:
+  static constexpr size_t kMaxKeyCount = 512;
+
+  HWY_INLINE void FindRanges(const OffsetBlock* blocks, const uint32_t* wide_offsets,
+                             std::span<uint32_t> keys, uint32_t* sizes) {
+    std::memcpy(begins_, keys.data(), keys.size_bytes());
+    hn::StoreU(hn::Zero(KeyTag()), KeyTag(), begins_ + keys.size());
+    CopyFields(reinterpret_cast<const char*>(blocks), keys.size());
+    const std::span wide_positions(wide_positions_, DecodeFields(keys.size()));
+#pragma GCC unroll 4
+    for (const uint32_t position : wide_positions) PrefetchLine(wide_offsets + begins_[position]);
+    for (const uint32_t position : wide_positions) {
+      const uint32_t* const offset = wide_offsets + begins_[position];
+      sizes_[position] = offset[1] - offset[0];
+      begins_[position] = offset[0];
+    }
+    std::memcpy(keys.data(), begins_, keys.size_bytes());
+    std::memcpy(sizes, sizes_, keys.size_bytes());
+  }
+
+ private:
+  static constexpr size_t kLaneCount = hn::MaxLanes(KeyTag());
+  static constexpr size_t kCapacity = kMaxKeyCount + kLaneCount;
+
+  // Sets headers_ and offset_pairs_ for the keys in begins_.
+  HWY_INLINE void CopyFields(const char* blocks, size_t count) {
+    const KeyTag tag;
+    // Each key becomes the byte offset of its block plus its index in that.
+    for (size_t first = 0; first < count; first += kLaneCount) {
+      const auto keys = hn::Load(tag, begins_ + first);
+      const auto padding_bytes = hn::Set(tag, sizeof(OffsetBlock) - OffsetBlock::kKeyCount);
+      hn::Store(hn::Add(keys, hn::Mul(DivideByKeyCount(keys), padding_bytes)), tag,
+                begins_ + first);
+    }
+    const size_t padded_count = count + -count % kLaneCount;
+#pragma GCC unroll 8
+    for (size_t index = 0; index < padded_count; ++index) PrefetchLine(blocks + begins_[index]);
+#pragma GCC unroll 8
+    for (size_t index = 0; index < padded_count; ++index) {
+      const size_t offset = begins_[index];
+      std::memcpy(&offset_pairs_[index], blocks + offset + offsetof(OffsetBlock, offsets),
+                  sizeof(uint16_t));
+      std::memcpy(&headers_[2 * index], blocks + (offset & -sizeof(OffsetBlock)), sizeof(uint64_t));
+    }
+  }
+
+  // Sets begins_, sizes_ and wide_positions_, and returns the number of keys in wide blocks.
+  HWY_INLINE size_t DecodeFields(size_t count) {
+    const KeyTag tag;
+    const auto byte_mask = hn::Set(tag, UINT8_MAX);
+    size_t wide_count = 0;
+    auto positions = hn::Iota(tag, 0);
+    for (size_t first = 0; first < count; first += kLaneCount) {
+      hn::Vec<KeyTag> bases;
+      hn::Vec<KeyTag> first_offsets;
+      hn::LoadInterleaved2(tag, &headers_[2 * first], bases, first_offsets);
+      const auto pairs =
+          hn::PromoteTo(tag, hn::LoadU(hn::Rebind<uint16_t, KeyTag>(), offset_pairs_ + first));
+      const auto offsets = hn::And(pairs, byte_mask);
+      hn::Store(hn::Add(bases, offsets), tag, begins_ + first);
+      hn::Store(hn::Sub(hn::ShiftRight<8>(pairs), offsets), tag, sizes_ + first);
+      const auto is_wide = hn::TestBit(first_offsets, hn::Set(tag, 1));
+      simd::HWY_NAMESPACE::StoreSelected(tag, positions, is_wide, wide_positions_ + wide_count);
+      wide_count += hn::CountTrue(tag, is_wide);
+      positions = hn::Add(positions, hn::Set(tag, kLaneCount));
+    }
+    return wide_count;
+  }
+
+  // The last vector is filled up with the key 0.
+  HWY_ALIGN uint32_t begins_[kCapacity];
+  HWY_ALIGN uint32_t sizes_[kCapacity];
+  HWY_ALIGN uint32_t headers_[2 * kCapacity];  // The first 8 bytes of the key's block.
+  uint16_t offset_pairs_[kCapacity];           // The key's offset and the next one.
+  uint32_t wide_positions_[kCapacity];
+};
+
+void FindBlockRanges(const OffsetBlock* blocks, const uint32_t* wide_offsets,
+                     std::span<uint32_t> keys, uint32_t* sizes) {
+  BlockLookup lookup;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  for (size_t first = 0; first < keys.size(); first += BlockLookup::kMaxKeyCount) {
+    const size_t count = std::min(BlockLookup::kMaxKeyCount, keys.size() - first);
+    lookup.FindRanges(blocks, wide_offsets, keys.subspan(first, count), sizes + first);
+  }
+}
+
+}  // namespace neurocut::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace neurocut::engine {
+
+HWY_EXPORT(FindBlockRanges);
+
 namespace {
 
 // With more ids for each source, blocks for all ids would take over 7 bytes a source.
@@ -25,14 +157,14 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets,
     wide_offsets_[id_count] = offsets.back();
     return;
   }
-  const bool is_keyed_by_id = id_count <= source_count_ * kMaxIdsPerSource;
+  const bool is_keyed_by_id = id_count <= std::min(source_count_ * kMaxIdsPerSource, kMaxKeyCount);
   const size_t key_count = is_keyed_by_id ? id_count : source_count_;
-  blocks_.Grow(key_count / kKeysPerBlock + 1);
-  std::array<uint32_t, kKeysPerBlock + 1> block_offsets{};
+  blocks_.Grow(key_count / OffsetBlock::kKeyCount + 1);
+  std::array<uint32_t, OffsetBlock::kKeyCount + 1> block_offsets{};
   for (size_t key = 0, rank = 0; key <= key_count;) {
-    Block& block = blocks_[key / kKeysPerBlock];
+    OffsetBlock& block = blocks_[key / OffsetBlock::kKeyCount];
     block.base = block_offsets[0] = offsets[rank];
-    for (uint32_t slot = 1; slot <= kKeysPerBlock; ++slot, ++key) {
+    for (uint32_t slot = 1; slot <= OffsetBlock::kKeyCount; ++slot, ++key) {
       if (key < key_count) rank += !is_keyed_by_id || sources.Find(key).is_member ? 1 : 0;
       block_offsets[slot] = offsets[rank];
       block.offsets[slot] = offsets[rank] - block.base;
@@ -46,8 +178,8 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets,
   if (!is_keyed_by_id) ranks_ = std::move(sources);
 }
 
-void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
-                             ScratchArray<uint32_t>& buffer) const {
+void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const {
+  if (is_flat()) return FindFlatRanges(wide_offsets_.data(), 1, ids, sizes);
   if (is_keyed_by_rank()) {
     for (const model::NeuronId id : ids) ranks_.Prefetch(id);
     for (const uint32_t empty_key = source_count_; uint32_t& id : ids) {
@@ -55,38 +187,20 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes,
       id = SelectValue(is_member, rank, empty_key);
     }
   }
-  const uint32_t* const wide_offsets = wide_offsets_.data();
-  if (is_flat()) {
-    for (const uint32_t key : ids) PrefetchLine(wide_offsets + key);
-    for (uint32_t& key : ids) {
-      const uint32_t* const offset = wide_offsets + key;
-      *sizes++ = offset[1] - offset[0];
-      key = offset[0];
-    }
-    return;
-  }
-  const Block* const blocks = blocks_.data();
-  for (const uint32_t key : ids) PrefetchLine(blocks + key / kKeysPerBlock);
-  buffer.clear();
-  {
-    Appender wide_positions(buffer, ids.size());
-    for (size_t position = 0; position < ids.size(); ++position) {
-      const Block& block = blocks[ids[position] / kKeysPerBlock];
-      const size_t slot = ids[position] % kKeysPerBlock;
-      const bool is_wide = block.is_wide();
-      const uint32_t offset = block.offsets[slot];
-      const uint32_t size = block.offsets[slot + 1] - offset;
-      ids[position] = block.base + offset;
-      sizes[position] = size;
-      wide_positions.AppendIf(is_wide, static_cast<uint32_t>(position));
-    }
-  }
-  for (const uint32_t position : buffer) PrefetchLine(wide_offsets + ids[position]);
-  for (const uint32_t position : buffer) {
-    const uint32_t* const offset = wide_offsets + ids[position];
-    sizes[position] = offset[1] - offset[0];
-    ids[position] = offset[0];
+  HWY_DYNAMIC_DISPATCH(FindBlockRanges)(blocks_.data(), wide_offsets_.data(), ids, sizes);
+}
+
+void FindFlatRanges(const uint32_t* offsets, size_t stride, std::span<uint32_t> keys,
+                    uint32_t* sizes) {
+#pragma GCC unroll 4
+  for (const uint32_t key : keys) PrefetchLine(offsets + key * stride);
+#pragma GCC unroll 4
+  for (uint32_t& key : keys) {
+    const uint32_t begin = offsets[key * stride];
+    *sizes++ = offsets[key * stride + 1] - begin;
+    key = begin;
   }
 }
 
 }  // namespace neurocut::engine
+#endif

@@ -9,15 +9,34 @@
 
 #include "engine/huge_page_array.h"
 #include "engine/rank_bitmap.h"
-#include "engine/scratch_array.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::engine {
+
+// Replaces each of `keys` with offsets[key * stride], and sets the same element of `sizes` to the
+// difference from that to the next offset.
+void FindFlatRanges(const uint32_t* offsets, size_t stride, std::span<uint32_t> keys,
+                    uint32_t* sizes);
+
+// Half a cache line of a SourceIndex. The cells of its key k start at base + offsets[k], modulo
+// 2^32. A block with too many cells for that is wide: offsets[k] is k + 1, and the sum is a
+// position in an array of 32-bit offsets.
+struct OffsetBlock {
+  static constexpr uint32_t kKeyCount = 27;
+
+  bool is_wide() const { return offsets[0] != 0; }
+
+  uint32_t base;
+  std::array<uint8_t, kKeyCount + 1> offsets;
+};
 
 // A source is a neuron with a non-empty range. Ranges are found by key: the id if sources are
 // frequent, and otherwise the rank among the sources. Const methods are thread-safe.
 class SourceIndex {
  public:
+  // The number of sources must be below this, so that a block's byte offset fits in 32 bits.
+  static constexpr size_t kMaxKeyCount = UINT32_MAX / sizeof(OffsetBlock) * OffsetBlock::kKeyCount;
+
   SourceIndex() = default;
   // The source with rank r has the cells [offsets[r], offsets[r + 1]). The index is a flat array of
   // offsets by id, which is the fastest, if that takes at most `max_flat_bytes`.
@@ -32,9 +51,14 @@ class SourceIndex {
   // Each word covers RankBitmap::kIdsPerWord ids.
   size_t word_count() const { return word_count_; }
 
+  // The first cell of each id, and the end of the last. Empty unless the index is flat.
+  std::span<const uint32_t> GetFlatOffsets() const {
+    return wide_offsets_.span().first(is_flat() ? wide_offsets_.size() : 0);
+  }
+
   // Replaces each of `ids` with its first cell, and sets the same element of `sizes` to its number
   // of cells.
-  void FindRanges(std::span<uint32_t> ids, uint32_t* sizes, ScratchArray<uint32_t>& buffer) const;
+  void FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const;
 
   // Calls visit(id, begin, end) for each source in the word, in ascending order.
   template <typename Visitor>
@@ -51,18 +75,6 @@ class SourceIndex {
   }
 
  private:
-  static constexpr uint32_t kKeysPerBlock = 27;
-
-  // Half a cache line. The cells of its key k start at base + offsets[k], modulo 2^32. A block with
-  // too many cells for that is wide: offsets[k] is k + 1, and the sum is a position in
-  // wide_offsets_.
-  struct Block {
-    bool is_wide() const { return offsets[0] != 0; }
-
-    uint32_t base;
-    std::array<uint8_t, kKeysPerBlock + 1> offsets;
-  };
-
   template <typename Visitor>
   void VisitKeys(size_t word_index, Visitor visit) const {
     if (is_keyed_by_rank()) return ranks_.VisitWord(word_index, visit);
@@ -76,15 +88,15 @@ class SourceIndex {
   bool is_flat() const { return blocks_.size() == 0; }
   uint32_t GetOffset(uint32_t key) const {
     if (is_flat()) return wide_offsets_[key];
-    const Block& block = blocks_[key / kKeysPerBlock];
-    const uint32_t sum = block.base + block.offsets[key % kKeysPerBlock];
+    const OffsetBlock& block = blocks_[key / OffsetBlock::kKeyCount];
+    const uint32_t sum = block.base + block.offsets[key % OffsetBlock::kKeyCount];
     return block.is_wide() ? wide_offsets_[sum] : sum;
   }
 
   size_t word_count_ = 0;
   uint32_t source_count_ = 0;
-  RankBitmap ranks_{0};          // Empty if the key is the id.
-  HugePageArray<Block> blocks_;  // They include an empty range after the last key.
+  RankBitmap ranks_{0};                // Empty if the key is the id.
+  HugePageArray<OffsetBlock> blocks_;  // They include an empty range after the last key.
   HugePageArray<uint32_t> wide_offsets_;
 };
 

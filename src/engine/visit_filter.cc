@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <numeric>
+#include <limits>
 
 // Highway compiles this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
@@ -13,140 +13,210 @@
 // This must follow foreach_target.h.
 #include <hwy/highway.h>
 
-#include "engine/bucket_set-inl.h"
 #include "engine/line_scanner-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neurocut::engine::HWY_NAMESPACE {
 
-constexpr size_t kMinBitmapWordCount = 32;
+constexpr uint32_t kBucketsPerWord = 32;
+constexpr int kWordShift = std::countr_zero(kBucketsPerWord);
+constexpr int kMinBucketBits = std::countr_zero(kBucketsPerWord * kMaxLaneCount);
 
-// Sets filter.bucket_bitmap from filter.bounds. Returns the sum of the bounds, or less if some are
-// near the largest value.
-HWY_NOINLINE uint32_t FindBucketsOverBound(int bucket_bits, VisitFilter& filter) {
-  const hn::CappedTag<uint16_t, 32> tag;
-  const hn::Rebind<uint16_t, WideTag> half_tag;
-  filter.bucket_bitmap.resize((size_t{1} << bucket_bits) / 32);
-  const uint16_t* bounds = filter.bounds.data();
-  const std::span<uint32_t> bitmap = filter.bucket_bitmap;
-  auto totals = hn::Zero(WideTag());
-  for (size_t first_word = 0; first_word < bitmap.size(); first_word += kMinBitmapWordCount) {
+// Returns table[indices % kLaneCount].
+HWY_INLINE hn::Vec<CellTag> LookUpLanes(hn::Vec<CellTag> table, hn::Vec<CellTag> indices) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  // These instructions ignore the higher bits.
+  return hn::TableLookupLanes(table, decltype(hn::IndicesFromVec(CellTag(), indices)){indices.raw});
+#else
+  const CellTag tag;
+  return hn::TableLookupLanes(
+      table, hn::IndicesFromVec(tag, hn::And(indices, hn::Set(tag, kLaneCount - 1))));
+#endif
+}
+
+// A superset of the buckets over the bound, as a Bloom filter in two registers. Of a bitmap of
+// those buckets, word w is merged into lane w of one table and lane w / kLaneCount of the other.
+struct BucketSummary {
+  HWY_INLINE uint32_t FindBuckets(hn::Vec<CellTag> buckets) const {
+    const CellTag tag;
+    const hn::RebindToSigned<CellTag> signed_tag;
+    const auto words = hn::And(
+        LookUpLanes(by_word, hn::ShiftRight<kWordShift>(buckets)),
+        LookUpLanes(by_vector, hn::ShiftRight<kWordShift + std::countr_zero(kLaneCount)>(buckets)));
+    const auto signs = hn::Shl(words, hn::AndNot(buckets, hn::Set(tag, kBucketsPerWord - 1)));
+    return GetMaskBits(signed_tag, hn::Lt(hn::BitCast(signed_tag, signs), hn::Zero(signed_tag)));
+  }
+
+  // A fuller filter has too many false positives to save time.
+  HWY_INLINE bool IsSelective() const {
+    return hn::GetLane(hn::SumOfLanes(CellTag(), hn::PopulationCount(by_word))) <=
+           kLaneCount * kBucketsPerWord / 2;
+  }
+
+  hn::Vec<CellTag> by_word;
+  hn::Vec<CellTag> by_vector;
+};
+
+// Exactly the buckets over the bound. Its gathers are slow.
+struct BucketTable {
+  HWY_INLINE uint32_t FindBuckets(hn::Vec<CellTag> buckets) const {
+    const hn::RebindToSigned<CellTag> tag;
+    const auto pairs = hn::GatherOffset(tag, reinterpret_cast<const int32_t*>(bounds),
+                                        hn::BitCast(tag, hn::Add(buckets, buckets)));
+    return GetMaskBits(tag, hn::Gt(hn::And(pairs, hn::Set(tag, UINT16_MAX)), hn::Set(tag, bound)));
+  }
+
+  const uint16_t* bounds;
+  uint16_t bound;
+};
+
+using BoundTag = hn::CappedTag<uint16_t, kBucketsPerWord>;
+
+// Returns a bit for each of kBucketsPerWord `bounds`, which is set if it is in (bound, 2^15).
+HWY_INLINE uint32_t CompareBounds(const uint16_t* bounds, uint16_t bound) {
+  const hn::RebindToSigned<BoundTag> tag;
+  const auto compare_vector = [&](size_t offset) HWY_ATTR {
+    return hn::Gt(hn::BitCast(tag, hn::Load(BoundTag(), bounds + offset)),
+                  hn::Set(tag, static_cast<int16_t>(bound)));
+  };
+#if HWY_TARGET == HWY_AVX2
+  // Highway 1.0 would pack and extract each of the two masks by itself.
+  return _mm256_movemask_epi8(_mm256_permute4x64_epi64(
+      _mm256_packs_epi16(compare_vector(0).raw, compare_vector(hn::Lanes(tag)).raw),
+      _MM_SHUFFLE(3, 1, 2, 0)));
+#else
+  uint32_t bits = 0;
+  for (size_t offset = 0; offset < kBucketsPerWord; offset += hn::Lanes(tag)) {
+    bits |= GetMaskBits(tag, compare_vector(offset)) << offset;
+  }
+  return bits;
+#endif
+}
+
+// Returns false if a bound may have reached 2^15, which takes over 128 terms. `term_sum` is what
+// the bounds add up to if none has wrapped around.
+HWY_NOINLINE bool SummarizeBuckets(std::span<const uint16_t> bounds, uint16_t bound,
+                                   uint32_t term_sum, BucketSummary& summary) {
+  constexpr size_t kBucketsPerVector = size_t{kLaneCount} * kBucketsPerWord;
+  // A lane adds up this many bounds. If that reaches 2^15, the filter would select most visits.
+  constexpr size_t kBucketsPerChecksum = 128 * hn::MaxLanes(BoundTag());
+  const BoundTag tag;
+  const hn::Rebind<uint16_t, CellTag> half_tag;
+  std::array<uint32_t, kLaneCount> by_word{};
+  std::array<uint32_t, kLaneCount> by_vector{};
+  auto totals = hn::Zero(CellTag());
+  auto all_sum_bits = hn::Zero(tag);
+  for (size_t first = 0; first < bounds.size();) {
     auto sums = hn::Zero(tag);
-#pragma GCC unroll 8
-    for (uint32_t& word : bitmap.subspan(first_word).first<kMinBitmapWordCount>()) {
-      uint32_t bits = 0;
+    for (const size_t end = std::min(first + kBucketsPerChecksum, bounds.size()); first < end;
+         first += kBucketsPerVector) {
+      uint32_t all_bits = 0;
+#pragma GCC unroll 16
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        const uint16_t* const word_bounds = bounds.data() + first + lane * kBucketsPerWord;
 #pragma GCC unroll 4
-      for (size_t bit = 0; bit < 32; bit += hn::Lanes(tag), bounds += hn::Lanes(tag)) {
-        const auto vector = hn::Load(tag, bounds);
-        sums = hn::SaturatedAdd(sums, vector);
-        bits |= GetMaskBits(tag, hn::Gt(vector, hn::Set(tag, kScaledBound))) << bit;
+        for (size_t offset = 0; offset < kBucketsPerWord; offset += hn::Lanes(tag)) {
+          sums = hn::SaturatedAdd(sums, hn::Load(tag, word_bounds + offset));
+        }
+        const uint32_t bits = CompareBounds(word_bounds, bound);
+        by_word[lane] |= bits;
+        all_bits |= bits;
       }
-      word = bits;
+      by_vector[first / kBucketsPerVector % kLaneCount] |= all_bits;
     }
-    std::array<uint16_t, 32> lanes;
+    all_sum_bits = hn::Or(all_sum_bits, sums);
+    std::array<uint16_t, kBucketsPerWord> lanes;
     hn::StoreU(sums, tag, lanes.data());
     for (size_t lane = 0; lane < hn::Lanes(tag); lane += hn::Lanes(half_tag)) {
-      totals = hn::Add(totals, hn::PromoteTo(WideTag(), hn::LoadU(half_tag, &lanes[lane])));
+      totals = hn::Add(totals, hn::PromoteTo(CellTag(), hn::LoadU(half_tag, &lanes[lane])));
     }
   }
-  return hn::GetLane(hn::SumOfLanes(WideTag(), totals));
+  summary = {hn::LoadU(CellTag(), by_word.data()), hn::LoadU(CellTag(), by_vector.data())};
+  return hn::AllFalse(tag, hn::TestBit(all_sum_bits, hn::Set(tag, 1U << 15))) &&
+         hn::GetLane(hn::SumOfLanes(CellTag(), totals)) == term_sum;
 }
 
-// Selects the visits whose bucket may be in the set.
+// Sets filter.match_masks to the cells whose bucket is in the set.
 template <typename BucketSet>
-HWY_NOINLINE void SelectVisits(const BucketSet& original_set, size_t cell_count,
-                               VisitFilter& filter) {
+HWY_NOINLINE void MatchCells(const BucketSet& original_set, size_t line_count,
+                             VisitFilter& filter) {
   const BucketSet set = original_set;
-  const WideTag tag;
-  const uint32_t* const cell_terms = filter.cell_terms.data();
-  filter.selected_visits.resize(cell_count + 2 * kMaxLaneCount);
-  uint32_t* end = filter.selected_visits.data();
-  auto visits = hn::Iota(tag, 0);
-  for (size_t first = 0; first < cell_count; first += 2 * hn::Lanes(tag)) {
-#pragma GCC unroll 2
-    for (const auto is_selected : set.FindTerms(cell_terms + first)) {
-      StoreSelected(tag, visits, is_selected, end);
-      end += hn::CountTrue(tag, is_selected);
-      visits = hn::Add(visits, hn::Set(tag, hn::Lanes(tag)));
+  const uint32_t* const buckets = filter.cell_buckets.data();
+  filter.match_masks.resize(line_count);
+  uint8_t* const match_masks = filter.match_masks.data();
+#pragma GCC unroll 4
+  for (size_t line = 0; line < line_count; line += sizeof(CellBits)) {
+    CellBits bits = 0;
+    for (uint32_t cell = 0; cell < kCellsPerLine; cell += kLaneCount) {
+      bits |= set.FindBuckets(hn::Load(CellTag(), buckets + line * kCellsPerLine + cell)) << cell;
     }
+    std::memcpy(match_masks + line, &bits, sizeof(bits));
   }
-  filter.selected_visits.resize(end - filter.selected_visits.data());
 }
 
-HWY_NOINLINE void RemoveFalsePositives(VisitFilter& filter) {
-  const uint32_t* const cell_terms = filter.cell_terms.data();
-  const uint16_t* const bounds = filter.bounds.data();
-  uint32_t* end = filter.selected_visits.data();
-#pragma GCC unroll 2
-  for (const uint32_t visit : filter.selected_visits) {
-    *end = visit;
-    end += bounds[cell_terms[visit] >> kTermBits] > kScaledBound ? 1 : 0;
-  }
-  filter.selected_visits.resize(end - filter.selected_visits.data());
-}
-
-void SelectAllVisits(VisitFilter& filter) {
+// Sets filter.selected_visits to the visits in `masks`, which has an element for each line.
+HWY_NOINLINE void ListVisits(const Tile tile, const uint8_t* masks, VisitFilter& filter) {
+  const hn::CappedTag<int32_t, kCellsPerLine> tag;
   filter.selected_visits.clear();
-  Appender visits(filter.selected_visits, filter.visit_count);
-  for (uint32_t line = 0; line < filter.visit_masks.size(); ++line) {
-    for (uint32_t mask = filter.visit_masks[line]; mask != 0; mask &= mask - 1) {
-      visits.Append(line * kCellsPerLine + std::countr_zero(mask));
+  filter.selected_visits.resize(tile.visit_count + kCellsPerLine);
+  auto* const visits = reinterpret_cast<int32_t*>(filter.selected_visits.data());
+  size_t count = 0;
+  auto first_visits = hn::Zero(tag);
+#pragma GCC unroll 4
+  for (size_t line = 0; line < tile.line_count; ++line) {
+    const uint64_t mask = masks[line] & tile.cell_masks[line];
+    const int32_t* const offsets = simd::HWY_NAMESPACE::kSelectedLanes[mask].data();
+    for (size_t lane = 0; lane < kCellsPerLine; lane += hn::Lanes(tag)) {
+      hn::StoreU(hn::Add(hn::Load(tag, offsets + lane), first_visits), tag, visits + count + lane);
     }
+    count += std::popcount(mask);
+    first_visits = hn::Add(first_visits, hn::Set(tag, kCellsPerLine));
   }
+  filter.selected_visits.resize(count);
 }
 
-void FindVisits(const Tile& tile, VisitFilter& filter) {
-  ScanLines<ScanMode::kVisitsOnly>(tile, 0, filter);
+HWY_NOINLINE void RemoveFalsePositives(uint16_t bound, VisitFilter& filter) {
+  const uint32_t* const buckets = filter.cell_buckets.data();
+  const uint16_t* const bounds = filter.bounds.data();
+  uint32_t* const visits = filter.selected_visits.data();
+  size_t count = 0;
+#pragma GCC unroll 4
+  for (const uint32_t visit : filter.selected_visits) {
+    const bool is_over_bound = bounds[buckets[visit]] > bound;
+    visits[count] = visit;
+    count += static_cast<size_t>(is_over_bound);
+  }
+  filter.selected_visits.resize(count);
 }
 
-void FilterVisits(const Tile& tile, VisitFilter& filter) {
-  if (tile.sum_bound < kMinSumBound) {
-    ScanLines<ScanMode::kVisitsOnly>(tile, 0, filter);
-    return SelectAllVisits(filter);
+void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
+                  VisitFilter& filter) {
+  if (tile.sum_bound < TermScale::kMinSumBound || tile.visit_count > UINT32_MAX / kMaxTerm) {
+    for (const CellLine* line : next_lines) PrefetchLine(line);
+    return ListVisits(tile, tile.cell_masks, filter);
   }
-  constexpr int kMinBucketBits = std::countr_zero(32 * kMinBitmapWordCount);
-  constexpr int kMaxBucketBits = 22;
-  const size_t cell_count = tile.line_count * kCellsPerLine;
+  const TermScale scale(tile.sum_bound);
   const int bucket_bits =
-      std::clamp<int>(std::bit_width(cell_count + cell_count / 4), kMinBucketBits, kMaxBucketBits);
-  auto* scan_lines = tile.row_end - tile.row_begin == 1 ? ScanLines<ScanMode::kOneRow>
-                                                        : ScanLines<ScanMode::kManyRows>;
-  if (bucket_bits > kMaxShortBucketBits) scan_lines = ScanLines<ScanMode::kLongBuckets>;
-  const uint32_t term_sum = scan_lines(tile, bucket_bits, filter);
-  // The sums differ if a bound wrapped around, which takes 512 terms or more.
-  if (FindBucketsOverBound(bucket_bits, filter) != term_sum) return SelectAllVisits(filter);
-  const RegisterBucketSet set(filter.bucket_bitmap);
-  if (!IsSelective(set)) {
-    return SelectVisits(MemoryBucketSet{filter.bounds.data()}, cell_count, filter);
+      std::clamp<int>(std::bit_width(tile.visit_count * 3 / 2), kMinBucketBits, kMaxBucketBits);
+  const size_t bucket_count = size_t{1} << bucket_bits;
+  ScanLines(tile, scale, bucket_bits, filter);
+  filter.bounds.clear();
+  filter.bounds.resize(bucket_count + 1);  // BucketTable reads pairs.
+  std::memset(filter.bounds.data(), 0, filter.bounds.size() * sizeof(uint16_t));
+  const uint32_t term_sum = bucket_bits <= std::numeric_limits<uint16_t>::digits
+                                ? AddTerms<uint16_t>(next_lines, filter)
+                                : AddTerms<uint32_t>(next_lines, filter);
+  BucketSummary summary;
+  if (!SummarizeBuckets({filter.bounds.data(), bucket_count}, scale.bound, term_sum, summary)) {
+    return ListVisits(tile, tile.cell_masks, filter);
   }
-  SelectVisits(set, cell_count, filter);
-  RemoveFalsePositives(filter);
-}
-
-void SortKeys(ScratchArray<uint32_t>& keys, ScratchArray<uint32_t>& order) {
-  const hn::RebindToSigned<WideTag> tag;
-  const size_t count = keys.size();
-  order.resize(count);
-  // Counting the smaller keys is quadratic, but has no unpredictable branch.
-  if (count > 64 * hn::Lanes(tag)) {
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::sort(order, {}, [&](uint32_t position) { return keys[position]; });
-    return;
+  if (!summary.IsSelective()) {
+    MatchCells(BucketTable{filter.bounds.data(), scale.bound}, tile.line_count, filter);
+    return ListVisits(tile, filter.match_masks.data(), filter);
   }
-  keys.resize(count + kMaxLaneCount);
-  const auto* signed_keys = reinterpret_cast<const int32_t*>(keys.data());
-  for (size_t first = 0; first < count; first += hn::Lanes(tag)) {
-    const auto block = hn::LoadU(tag, signed_keys + first);
-    auto ranks = hn::Zero(tag);
-    for (size_t other = 0; other < count; ++other) {
-      ranks = hn::Sub(ranks, hn::VecFromMask(tag, hn::Lt(hn::Set(tag, signed_keys[other]), block)));
-    }
-    int32_t block_ranks[kMaxLaneCount];
-    hn::StoreU(ranks, tag, block_ranks);
-    for (size_t lane = 0; lane < std::min(hn::Lanes(tag), count - first); ++lane) {
-      order[block_ranks[lane]] = first + lane;
-    }
-  }
+  MatchCells(summary, tile.line_count, filter);
+  ListVisits(tile, filter.match_masks.data(), filter);
+  RemoveFalsePositives(scale.bound, filter);
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -155,20 +225,11 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neurocut::engine {
 
-HWY_EXPORT(FindVisits);
 HWY_EXPORT(FilterVisits);
-HWY_EXPORT(SortKeys);
 
-void FindVisits(const Tile& tile, VisitFilter& filter) {
-  HWY_DYNAMIC_DISPATCH(FindVisits)(tile, filter);
-}
-
-void FilterVisits(const Tile& tile, VisitFilter& filter) {
-  HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, filter);
-}
-
-void SortKeys(ScratchArray<uint32_t>& keys, ScratchArray<uint32_t>& order) {
-  HWY_DYNAMIC_DISPATCH(SortKeys)(keys, order);
+void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
+                  VisitFilter& filter) {
+  HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, next_lines, filter);
 }
 
 }  // namespace neurocut::engine

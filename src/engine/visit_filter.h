@@ -6,68 +6,59 @@
 #include <span>
 
 #include "engine/cell_store.h"
+#include "engine/layer_kernel.h"
 #include "engine/line_list.h"
-#include "engine/line_reader.h"
 #include "engine/scratch_array.h"
 
 namespace neurocut::engine {
 
-// An input or an active hidden neuron of any partition.
-struct Source {
-  model::NeuronId neuron;
-  float activation;
-  PartitionId owner;  // Not meaningful for an input.
-  uint32_t row;
-};
-
 // The visits of a few adjacent rows in one layer: the cells of the lines that are in their line's
-// mask and have a target below `target_end`. A visit is numbered line * kCellsPerLine + offset.
+// mask. A visit is numbered line * kCellsPerLine + offset. Its key numbers its row and target:
+// (row - row_begin) * target_count + (target - target_begin).
 struct Tile {
+  size_t key_count() const { return size_t{row_end - row_begin} * target_count; }
   const Cell& GetCell(uint32_t visit) const {
     return (*lines[visit / kCellsPerLine])[visit % kCellsPerLine];
   }
   ParameterIndex GetIndex(uint32_t visit) const {
     return line_indices[visit / kCellsPerLine] * kCellsPerLine + visit % kCellsPerLine;
   }
-  const Source& GetLineSource(size_t line) const { return sources[source_positions[line]]; }
-  const Source& GetSource(uint32_t visit) const { return GetLineSource(visit / kCellsPerLine); }
+  uint32_t GetSourcePosition(uint32_t visit) const {
+    return source_positions[visit / kCellsPerLine];
+  }
 
   uint32_t row_begin;
   uint32_t row_end;
   LocalIndex target_begin;
-  LocalIndex target_end;
+  uint32_t target_count;
   model::Fixed sum_bound;  // A neuron whose sum does not exceed this is inactive.
-  const Source* sources;
-  size_t line_count;             // The length of the arrays below.
-  const CellLine* const* lines;  // With kPrefetchDistance readable elements after the last.
+  size_t visit_count;
+
+  // These two are indexed by source position.
+  const Activation* sources;
+  const uint32_t* key_offsets;  // A visit's key less its target, modulo 2^32.
+
+  size_t line_count;  // The length of the arrays below, and a multiple of kLinesPerBlock.
+  const CellLine* const* lines;
   const LineIndex* line_indices;
-  const uint8_t* cell_masks;  // With kMaxLaneCount readable elements after the last.
+  const uint8_t* cell_masks;
   const uint32_t* source_positions;
 };
 
-// The results and temporary memory of the functions below.
+// The result and the temporary memory of FilterVisits.
 struct VisitFilter {
-  ScratchArray<uint32_t> unfinished_lines;  // Those with cells for later layers.
-  uint64_t visit_count = 0;
-  ScratchArray<uint8_t> visit_masks;       // For each line, the bits of its mask that are visits.
   ScratchArray<uint32_t> selected_visits;  // In ascending order.
 
-  // For each cell of each line, its rounded term and its bucket, a hash of row and target.
-  AlignedScratchArray<uint32_t> cell_terms;
-  ScratchArray<uint32_t> positive_terms;  // The elements of cell_terms whose term is not 0.
-  AlignedScratchArray<uint16_t> bounds;   // For each bucket, the sum of its positive terms.
-  ScratchArray<uint32_t> bucket_bitmap;   // The buckets whose bound exceeds kScaledBound.
+  AlignedScratchArray<uint32_t> cell_buckets;  // For each cell of each line, a hash of its key.
+  ScratchArray<uint32_t> positive_terms;       // Each is rounded up, and has its bucket.
+  AlignedScratchArray<uint16_t> bounds;        // For each bucket, the sum of its positive terms.
+  ScratchArray<uint8_t> match_masks;           // For each line, the cells that may be selected.
 };
 
-// Sets unfinished_lines, visit_count and visit_masks.
-void FindVisits(const Tile& tile, VisitFilter& filter);
-
-// Sets selected_visits too. It selects every visit to a target whose
-// sum in that row exceeds tile.sum_bound, and all or none of the visits to any other target.
-void FilterVisits(const Tile& tile, VisitFilter& filter);
-
-// Sets `order` to the positions of `keys`, which are distinct and below 2^31, by ascending key.
-// Overwrites `keys`.
-void SortKeys(ScratchArray<uint32_t>& keys, ScratchArray<uint32_t>& order);
+// Selects every visit to a target whose sum in that row exceeds tile.sum_bound, and all or none of
+// the visits to any other target. Meanwhile it prefetches `next_lines`, whose pages should be in
+// the TLB.
+void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
+                  VisitFilter& filter);
 
 }  // namespace neurocut::engine

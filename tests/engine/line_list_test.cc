@@ -34,16 +34,19 @@ void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size)
 
   LineList lines;
   ScratchArray<uint32_t> buffer;
-  AppendLines(ranges, 0, range_count / 3, lines, buffer);
-  AppendLines(ranges, range_count / 3, range_count, lines, buffer);
   FetchedLines fetched_lines;
-  CellLineReader({store, {}}, {}).OpenRuns(lines.indices, fetched_lines);
-  ASSERT_EQ(fetched_lines.addresses.size(), lines.size() + kPrefetchDistance);
   Visits visits;
-  for (size_t line = 0; line < lines.size(); ++line) {
-    for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
-      if ((lines.cell_masks[line] >> offset & 1) == 0) continue;
-      visits.emplace(lines.source_positions[line], &(*fetched_lines.addresses[line])[offset]);
+  for (const auto& [begin, end] :
+       {std::pair{0U, range_count / 3}, {range_count / 3, range_count}}) {
+    ListLines(ranges, begin, end, lines, buffer);
+    ASSERT_EQ(lines.size() % kLinesPerBlock, 0);
+    CellLineReader({store, {}}, {}).FindLines(lines.indices, fetched_lines);
+    ASSERT_EQ(fetched_lines.addresses.size(), lines.size());
+    for (size_t line = 0; line < lines.size(); ++line) {
+      for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
+        if ((lines.cell_masks[line] >> offset & 1) == 0) continue;
+        visits.emplace(lines.source_positions[line], &(*fetched_lines.addresses[line])[offset]);
+      }
     }
   }
   EXPECT_EQ(visits, expected_visits);

@@ -1,6 +1,8 @@
 #include "engine/source_index.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <numeric>
 #include <vector>
@@ -26,8 +28,7 @@ void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0)
   std::vector<uint32_t> begins(sizes.size());
   std::iota(begins.begin(), begins.end(), 0);
   std::vector<uint32_t> found_sizes(sizes.size());
-  ScratchArray<uint32_t> buffer;
-  index.FindRanges(begins, found_sizes.data(), buffer);
+  index.FindRanges(begins, found_sizes.data());
   ASSERT_EQ(found_sizes, sizes);
   for (const auto& [id, begin, end] : expected) ASSERT_EQ(begins[id], begin);
 
@@ -40,9 +41,12 @@ void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0)
   EXPECT_EQ(visited, expected);
 }
 
-TEST(SourceIndexTest, FindsTheRangesOfRareAndFrequentSources) {
+TEST(SourceIndexTest, FindsTheRangesOfRareAndFrequentSourcesOnEveryInstructionSet) {
+  const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
+  const std::vector targets = hwy::SupportedAndGeneratedTargets();
   Random random(1);
   for (int round = 0; round < 1000 && !HasFailure(); ++round) {
+    hwy::SetSupportedTargetsForTest(targets[round % targets.size()]);
     const uint32_t ids_per_source = 1 + random.DrawBelow(12);
     const uint32_t max_size = 1U << random.DrawBelow(9);
     std::vector<uint32_t> sizes(1 + random.DrawBelow(1000));

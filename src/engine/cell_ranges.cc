@@ -1,0 +1,161 @@
+#include "engine/cell_ranges.h"
+
+#include <algorithm>
+#include <bit>
+
+// Highway compiles this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "engine/cell_ranges.cc"
+#include <hwy/foreach_target.h>
+// This must follow foreach_target.h.
+#include <hwy/highway.h>
+
+#include "base/store_selected-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neurocut::engine::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using simd::HWY_NAMESPACE::GetMaskBits;
+
+void CopyIds(std::span<const Activation> sources, uint32_t* ids) {
+  const hn::ScalableTag<uint32_t> tag;
+  size_t position = 0;
+  for (; position + hn::Lanes(tag) <= sources.size(); position += hn::Lanes(tag)) {
+    hn::Vec<decltype(tag)> neurons;
+    hn::Vec<decltype(tag)> values;
+    hn::LoadInterleaved2(tag, &sources[position].neuron, neurons, values);
+    hn::StoreU(neurons, tag, ids + position);
+  }
+  for (; position < sources.size(); ++position) ids[position] = sources[position].neuron;
+}
+
+// Bit i is set if the key of cell i is a LocalIndex below `target`, and clear for any other one.
+HWY_INLINE uint32_t FindLowerTargets(const CellLine& line, LocalIndex target) {
+  const hn::CappedTag<int32_t, kCellsPerLine> tag;
+  uint32_t bits = 0;
+  for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
+    hn::Vec<decltype(tag)> keys;
+    hn::Vec<decltype(tag)> values;
+    hn::LoadInterleaved2(tag, reinterpret_cast<const int32_t*>(&line[offset].key), keys, values);
+    bits |= GetMaskBits(tag, hn::Lt(keys, hn::Set(tag, static_cast<int32_t>(target)))) << offset;
+  }
+  return bits;
+}
+
+// The first cell of the non-empty range [begin, end) whose key is at least `target`, or `end`.
+// Few connections skip a layer, so it starts at the end.
+HWY_INLINE ParameterIndex FindLowerBound(const CellLine* lines, int64_t begin, int64_t end,
+                                         LocalIndex target) {
+  constexpr int kMaxLinePairCount = 4;
+  const int64_t first_line = static_cast<uint64_t>(begin) / kCellsPerLine;
+  for (int count = 0; count < kMaxLinePairCount; ++count) {
+    const int64_t last_line = static_cast<uint64_t>(end - 1) / kCellsPerLine;
+    const int64_t first_cell = (last_line - 1) * kCellsPerLine;
+    const uint32_t bits = (FindLowerTargets(lines[std::max(first_line, last_line - 1)], target) |
+                           FindLowerTargets(lines[last_line], target) << kCellsPerLine) &
+                          ((1U << (end - first_cell)) - 1);
+    end = std::max(begin, first_cell + std::bit_width(bits));
+    if (SelectValue(end == begin, 1U, bits) != 0) return end;
+  }
+  const Cell* const cells = lines->data();
+  return std::ranges::lower_bound(cells + begin, cells + end, target, {}, &Cell::key) - cells;
+}
+
+// Splits the ranges at `positions` at their first target of at least `target`, and keeps one part.
+void TrimRanges(const CellStore& store, LocalIndex target, bool keeps_lower_targets,
+                std::span<const uint32_t> positions, CellRanges& ranges) {
+  const CellLine* const lines = store.lines();
+  const Cell* const cells = store.cells.data();
+  ParameterIndex* const begins = ranges.begins.data();
+  uint32_t* const sizes = ranges.sizes.data();
+#pragma GCC unroll 4
+  for (const uint32_t position : positions) {
+    PrefetchLine(cells + (begins[position] + sizes[position] - 1));
+  }
+  for (const uint32_t position : positions) {
+    const Cell* const end = cells + (begins[position] + sizes[position]);
+    PrefetchLine(end - std::min(sizes[position], kCellsPerLine + 1));
+    PrefetchLine(end - std::min(sizes[position], 2 * kCellsPerLine + 1));
+  }
+  for (const uint32_t position : positions) {
+    const ParameterIndex begin = begins[position];
+    const ParameterIndex end = begin + sizes[position];
+    const ParameterIndex bound = FindLowerBound(lines, begin, end, target);
+    begins[position] = keeps_lower_targets ? begin : bound;
+    sizes[position] = keeps_lower_targets ? bound - begin : end - bound;
+  }
+}
+
+}  // namespace neurocut::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neurocut::engine {
+
+HWY_EXPORT(CopyIds);
+HWY_EXPORT(TrimRanges);
+
+namespace {
+
+// Removes the connections into the partition's other layers from the ranges. Returns the number of
+// searches.
+size_t TrimToLayer(const model::ModelSettings& settings, const CellStore& store,
+                   uint32_t layer_index, std::span<const Activation> sources, CellRanges& ranges,
+                   ScratchArray<uint32_t>& positions) {
+  size_t search_count = 0;
+  const auto trim_ranges = [&](model::NeuronId source_end, LocalIndex target,
+                               bool keeps_lower_targets) {
+    positions.resize(sources.size());
+    size_t count = 0;
+    for (uint32_t position = 0; position < sources.size(); ++position) {
+      const bool is_before_end = sources[position].neuron < source_end;
+      positions[count] = position;
+      count += static_cast<size_t>(SelectValue(is_before_end, ranges.sizes[position], 0U) != 0);
+    }
+    positions.resize(count);
+    search_count += count;
+    HWY_DYNAMIC_DISPATCH(TrimRanges)(store, target, keeps_lower_targets, positions, ranges);
+  };
+  const model::LayerSettings& previous_layer = settings.layers[layer_index - 1];
+  if (const LocalIndex end = store.layer_offsets[layer_index + 1];
+      end < store.layer_offsets.back()) {
+    const bool has_skips = store.layers.HasSkipConnections(layer_index - 1);
+    trim_ranges(has_skips ? previous_layer.end : previous_layer.begin, end, true);
+  }
+  if (const LocalIndex begin = store.layer_offsets[layer_index]; begin > store.layer_offsets[1]) {
+    trim_ranges(previous_layer.begin, begin, false);
+  }
+  return search_count;
+}
+
+}  // namespace
+
+size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& store,
+                      uint32_t layer_index, std::span<const Activation> sources, CellRanges& ranges,
+                      ScratchArray<uint32_t>& buffer) {
+  const size_t count = sources.size();
+  ranges.begins.resize(count + kMaxLaneCount);
+  ranges.sizes.resize(count + kMaxLaneCount);
+  ranges.size_sums.resize(count + 1);
+  const std::span ids(ranges.begins.data(), count);
+  const std::span sizes(ranges.sizes.data(), count);
+  HWY_DYNAMIC_DISPATCH(CopyIds)(sources, ids.data());
+  size_t search_count = 0;
+  if (store.layer_offsets[layer_index] == store.layer_offsets[layer_index + 1]) {
+    std::ranges::fill(sizes, 0);
+  } else if (store.layers.has_offsets()) {
+    store.layers.FindRanges(layer_index, ids, sizes.data());
+  } else {
+    store.sources.FindRanges(ids, sizes.data());
+    search_count = TrimToLayer(settings, store, layer_index, sources, ranges, buffer);
+  }
+  uint64_t* size_sum = ranges.size_sums.data();
+  uint64_t total = *size_sum++ = 0;
+#pragma GCC unroll 8
+  for (const uint32_t size : sizes) *size_sum++ = total += size;
+  return search_count;
+}
+
+}  // namespace neurocut::engine
+#endif
