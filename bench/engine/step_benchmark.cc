@@ -68,7 +68,11 @@ class StepBenchmark {
                  options.load_thread_count),
         version_(cluster_.version()),
         parameters_(cluster_.parameters()),
-        table_sizes_(cluster_.partition_count()) {}
+        table_sizes_(cluster_.partition_count()) {
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
+      cluster_.GetPartition(0, index).ReservePreparationMemory();
+    }
+  }
 
   // Runs some steps and one checkpoint increment.
   void RunRound() {
@@ -176,7 +180,7 @@ class StepBenchmark {
       TimeSlices(updating, [&] { return updater.ComputeSlice(cluster_.threads()).value(); });
       updating.byte_count += deltas.emplace_back(updater.TakeDelta()).size();
     }
-    PhaseCost& preparation = GetCost("stage");
+    PhaseCost& preparation = GetCost("prepare");
     TimeCall(preparation, [&] { partition.PrepareDeltas(version_, std::move(deltas)); });
     TimeSlices(preparation,
                [&] { return partition.ComputePreparationSlice(cluster_.threads()).value(); });

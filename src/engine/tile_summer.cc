@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "engine/dense_sums.h"
 #include "engine/line_reader.h"
 
 // Functions with inner loops take the tile by value, so that their stores cannot alias it.
@@ -38,7 +39,7 @@ void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_acti
   first_candidate_ = candidates.size();
   if (IsDense(tile)) {
     PrefetchLines(next_lines);
-    SumAllVisits(tile);
+    SumAllVisits(tile, dense_sums_);
     AppendDenseCandidates(tile, candidates);
   } else {
     FilterVisits(tile, next_lines, filter_);
@@ -62,21 +63,6 @@ void TileSummer::NumberCandidates(size_t count, std::span<const uint32_t> select
   std::memset(positions, static_cast<uint8_t>(kNoPosition), count * sizeof(kNoPosition));
   for (uint32_t position = first_candidate_; const uint32_t index : selected) {
     positions[index] = position++;
-  }
-}
-
-void TileSummer::SumAllVisits(const Tile tile) {
-  dense_sums_.resize(tile.key_count());
-  std::ranges::fill(dense_sums_, 0);
-  model::Fixed* const sums = dense_sums_.data();
-  for (size_t line = 0; line < tile.line_count; ++line) {
-    const float activation = tile.sources[tile.source_positions[line]].value;
-    const uint32_t key_offset = tile.key_offsets[tile.source_positions[line]];
-    const CellLine& cells = *tile.lines[line];
-    VisitOffsets(tile.cell_masks[line], [&](uint32_t offset) {
-      model::Fixed& sum = sums[cells[offset].key + key_offset];
-      sum = model::AddFixed(sum, model::ComputeTerm(cells[offset].value, activation));
-    });
   }
 }
 

@@ -36,8 +36,7 @@ class TileSummer {
                  ScratchArray<TracedConnection>& connections);
 
  private:
-  // For a tile with about as many visits as targets, or more: sums in an array, with no filter.
-  void SumAllVisits(Tile tile);
+  // A dense tile has about as many visits as keys, or more, and is summed without the filter.
   void AppendDenseCandidates(Tile tile, ScratchArray<Candidate>& candidates);
   void TraceAllVisits(Tile tile, uint32_t first_source,
                       ScratchArray<TracedConnection>& connections);
