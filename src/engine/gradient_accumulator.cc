@@ -8,7 +8,7 @@
 namespace neurocut::engine {
 
 std::span<GradientTable> GradientAccumulator::AcquireTables(size_t count) {
-  while (tables_.size() < count) tables_.emplace_back(expected_table_size_);
+  while (tables_.size() < count) tables_.emplace_back(store_->cell_count(), expected_table_size_);
   return tables_;
 }
 

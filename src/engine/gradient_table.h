@@ -1,16 +1,22 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "engine/gradient_buckets.h"
 #include "engine/scratch_array.h"
 #include "engine/sorted_list.h"
 
 namespace neurocut::engine {
 
-// In a sorted list, fields = column(source - previous source, modulo 2^32) column(zigzag(sum)).
+// In a sorted list:
+//
+//   fields = varint(source count) column(source - previous source, modulo 2^32) column(zigzag(sum))
+//
+// The first column has `source count` values. The later records have the source 0.
 struct Gradient {
   static void AppendFields(std::string& output, std::span<const Gradient> block);
   static bool ReadFields(ByteReader& reader, std::span<Gradient> block);
@@ -26,8 +32,11 @@ std::span<Gradient> SumByIndex(std::span<Gradient> gradients);
 // Sums gradients by parameter, and then sorts the sums by index. Not thread-safe.
 class alignas(kCacheLineBytes) GradientTable {
  public:
-  // The first call of AddGradients allocates for `expected_count` parameters.
-  explicit GradientTable(size_t expected_count) : expected_count_(expected_count) {}
+  // Every index must be below `index_count`. The first call of AddGradients allocates for
+  // `expected_count` parameters.
+  GradientTable(size_t index_count, size_t expected_count)
+      : expected_count_(expected_count),
+        digit_bits_((std::bit_width(index_count) + kDigitCount - 1) / kDigitCount) {}
 
   // Must not be called after ComputeSortingSlice.
   void AddGradients(std::span<const Gradient> gradients);
@@ -37,33 +46,29 @@ class alignas(kCacheLineBytes) GradientTable {
   size_t size() const { return gradient_count_; }
   bool is_sorted() const { return pass_ > kDigitCount; }
   // One for each parameter. Requires is_sorted().
-  std::span<Gradient> sorted_gradients() { return {slots_.data(), gradient_count_}; }
+  std::span<Gradient> sorted_gradients() { return gradients_; }
 
  private:
   static constexpr uint32_t kDigitCount = 3;
-  static constexpr uint32_t kDigitBits = 11;
-
-  static size_t GetBucket(ParameterIndex index, uint32_t digit) {
-    return digit << kDigitBits | (index >> digit * kDigitBits) % (1U << kDigitBits);
-  }
 
   void Rehash(size_t slot_count);
-  // Requires at most kBlockSize gradients, and enough empty slots.
-  void InsertBlock(std::span<const Gradient> gradients);
-  void CompactSlots();
+  // Requires enough empty slots.
+  void InsertAll(std::span<const Gradient> gradients);
+  void CollectGradients();
   void SortByDigit();
 
   size_t expected_count_;
-  // Linear probing. From the heap, which reuses the pages of earlier steps.
-  ScratchArray<Gradient> slots_;
+  // From the heap, which reuses the pages of earlier steps.
+  AlignedScratchArray<GradientBucket> buckets_;
   size_t gradient_count_ = 0;
 
-  // Pass 0 moves the used slots to the front, and pass n sorts them by digit n - 1.
+  // Pass 0 copies the used slots to gradients_, and pass n sorts those by digit n - 1.
   uint32_t pass_ = 0;
   size_t read_count_ = 0;  // In this pass.
-  size_t compacted_count_ = 0;
-  ScratchArray<Gradient> pass_output_;    // Exchanged with slots_ after each digit.
-  std::vector<uint32_t> bucket_offsets_;  // These are sizes until their digit's pass.
+  uint32_t digit_bits_;
+  ScratchArray<Gradient> gradients_;
+  ScratchArray<Gradient> pass_output_;   // Exchanged with gradients_ after each digit.
+  std::vector<uint32_t> digit_offsets_;  // These are counts until their digit's pass.
 };
 
 }  // namespace neurocut::engine

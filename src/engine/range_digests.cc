@@ -19,9 +19,8 @@ constexpr size_t kIndexBytesPerSlice = 1 << 20;
 
 // The record with the index `first_index` + n starts at the cell `first_index` + n * kCellCount.
 template <uint32_t kCellCount>
-[[gnu::flatten]] void AddRecordHashes(const ParameterReader reader, ParameterIndex first_index,
-                                      std::span<const CellDifference> records,
-                                      std::span<uint64_t> range_hashes) {
+void AddRecordHashes(auto read_cell_bits, ParameterIndex first_index,
+                     std::span<const CellDifference> records, std::span<uint64_t> range_hashes) {
   const auto get_first_cell = [first_index](const CellDifference& record) {
     return first_index + (record.index - first_index) * kCellCount;
   };
@@ -32,8 +31,7 @@ template <uint32_t kCellCount>
       uint64_t hash = next->index;
 #pragma GCC unroll 3
       for (uint32_t offset = 0; offset < kCellCount; ++offset) {
-        const auto [key, value] = reader.ReadCell(get_first_cell(*next) + offset);
-        hash = hash * kGoldenRatio64 + (uint64_t{key} << 32 | std::bit_cast<uint32_t>(value));
+        hash = hash * kGoldenRatio64 + read_cell_bits(get_first_cell(*next) + offset);
       }
       sum += MixBits(hash);
     }
@@ -62,9 +60,19 @@ std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPoo
 void AddOverwrittenHashes(const ParameterReader& reader, std::span<const CellDifference> records,
                           std::span<uint64_t> range_hashes) {
   const size_t connection_count = reader.store().CountConnections(records);
-  AddRecordHashes<1>(reader, 0, records.first(connection_count), range_hashes);
-  AddRecordHashes<kNeuronFieldCount>(reader, reader.store().connection_count,
-                                     records.subspan(connection_count), range_hashes);
+  const auto add_hashes = [&](auto read_cell_bits) {
+    AddRecordHashes<1>(read_cell_bits, 0, records.first(connection_count), range_hashes);
+    AddRecordHashes<kNeuronFieldCount>(read_cell_bits, reader.store().connection_count,
+                                       records.subspan(connection_count), range_hashes);
+  };
+  if (reader.later_step_count() == 0) {
+    add_hashes([cells = reader.store().cells.data()](ParameterIndex index) {
+      return std::bit_cast<uint64_t>(cells[index]);
+    });
+  } else {
+    add_hashes(
+        [&](ParameterIndex index) { return std::bit_cast<uint64_t>(reader.ReadCell(index)); });
+  }
 }
 
 RangeHasher::RangeHasher(const CellStore& store, size_t range_index,

@@ -23,7 +23,7 @@ TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
         gradient = {index, index % 1000, static_cast<model::Fixed>(random.DrawBits()) >> trial * 2};
         expected_sums[index] = model::AddFixed(expected_sums[index], gradient.sum);
       }
-      GradientTable table(random.DrawBelow(1000));
+      GradientTable table(index_count, random.DrawBelow(1000));
       table.AddGradients(gradients);
       while (!table.is_sorted()) table.ComputeSortingSlice();
       AppendRecords<Gradient>(list, table.sorted_gradients());
