@@ -1,14 +1,12 @@
 #include "dataflow/role_assignment.h"
 
 #include <algorithm>
-#include <set>
 
 namespace neurocut::dataflow {
 namespace {
 
 // A late scoring request needs a second scorer.
 constexpr uint32_t kMinDividedGroupSize = 3;
-constexpr size_t kWarmDomainCount = 3;
 
 // A small cluster usually shares one machine, where idle trainers' cores would be wasted.
 bool IsLargeCluster(const runtime::Topology& topology) {
@@ -98,20 +96,11 @@ Route RoleAssignment::GetLogRoute(NodeId router, NodeId coordinator) const {
 std::vector<NodeId> RoleAssignment::ListPeers(NodeId node) const {
   std::vector<NodeId> peers = topology_.ListControllers();
   const bool is_gateway = topology_.GetRole(node) == runtime::Role::kGateway;
-  if (!is_gateway) {
-    for (const NodeId member : topology_.ListGroupMembers(topology_.GetPartition(node))) {
-      if (IsTrainer(node) || IsTrainer(member)) peers.push_back(member);
-    }
-    if (GetRouterIndex(node) == training_routers_.size()) return peers;
-  }
-  for (uint32_t partition = 0; partition < topology_.partition_count; ++partition) {
-    const Route route = GetRoute(node, PartitionId(partition));
-    std::set<uint32_t> domains;
-    for (size_t rank = 0; rank < route.nodes.size(); ++rank) {
-      const bool adds_domain =
-          is_gateway && domains.size() < kWarmDomainCount &&
-          domains.insert(topology_.failure_domains[route.nodes[rank].value()]).second;
-      if (rank < route.active_count || adds_domain) peers.push_back(route.nodes[rank]);
+  const bool is_training_router = !is_gateway && GetRouterIndex(node) < training_routers_.size();
+  for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
+    if (is_gateway || (is_training_router && IsTrainer(server)) ||
+        topology_.GetPartition(server) == topology_.GetPartition(node)) {
+      peers.push_back(server);
     }
   }
   return peers;

@@ -30,8 +30,8 @@ class RoleAssignment {
   Route GetRoute(NodeId router, PartitionId partition) const;
   // The controllers, from which `router` reads the rows of its training passes.
   Route GetLogRoute(NodeId router, NodeId coordinator) const;
-  // The nodes that a server or gateway keeps links to. A gateway's cover several failure domains,
-  // so that losing one costs a hedge and not a new connection.
+  // The nodes that a server or gateway keeps links to. They include the replicas that it seldom
+  // uses, so that a failure costs a hedge and not a new connection.
   std::vector<NodeId> ListPeers(NodeId node) const;
 
  private:

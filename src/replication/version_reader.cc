@@ -89,6 +89,17 @@ void VersionReader::SendRead(ReadId read_id, const std::vector<NodeId>& receiver
   environment_.Multicast(receivers, message);
 }
 
+// Returns null if the reply has no head, or names one that this process no longer holds.
+std::shared_ptr<const wire::Record> VersionReader::TakeHead(wire::VersionReply& reply,
+                                                            const Controller& sender) const {
+  if (reply.has_head()) return std::make_shared<wire::Record>(std::move(*reply.mutable_head()));
+  if (!reply.has_seen_version()) return nullptr;
+  for (const auto* record : {&seen_record_, &snapshot_.record, &sender.record}) {
+    if (*record && (*record)->version() == reply.seen_version()) return *record;
+  }
+  return nullptr;
+}
+
 void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
   const TimePoint send_time = clock_.GetTimestampTime(reply.timestamp());
   const runtime::Topology& topology = environment_.topology();
@@ -97,9 +108,10 @@ void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
   history_status_ =
       reply.history_error().empty() ? OkStatus() : absl::UnavailableError(reply.history_error());
   Controller& entry = controllers_[topology.GetControllerIndex(controller)];
+  const std::shared_ptr<const wire::Record> head = TakeHead(reply, entry);
   // An older head, from a reordered reply or an old disk, proves nothing about entry.record.
-  if (!reply.has_head() || (entry.record && reply.head().version() < entry.record->version()) ||
-      IsOfAnotherHistory(reply.head())) {
+  if (!head || (entry.record && head->version() < entry.record->version()) ||
+      IsOfAnotherHistory(*head)) {
     return;
   }
   if (ReadId(reply.sequence()) == sent_read_id_ && first_responders_.size() < topology.majority() &&
@@ -107,8 +119,8 @@ void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
     first_responders_.push_back(controller);
   }
   entry.read_id = std::max(entry.read_id, ReadId(reply.sequence()));
-  if (!entry.record || entry.record->version() < reply.head().version()) {
-    entry.record = std::make_shared<wire::Record>(std::move(*reply.mutable_head()));
+  if (!entry.record || entry.record->version() < head->version()) {
+    entry.record = head;
     ObserveRecord(entry.record);
   }
   // The controller measured the age after send_time, and later versions were committed later still.

@@ -57,6 +57,8 @@ class VersionReader {
     TimePoint committed_after = kDistantPast;
   };
 
+  std::shared_ptr<const wire::Record> TakeHead(wire::VersionReply& reply,
+                                               const Controller& sender) const;
   bool IsOfAnotherHistory(const wire::Record& record) const;
   void ObserveRecord(const std::shared_ptr<const wire::Record>& record);
   bool HasUnconfirmedCommit() const;

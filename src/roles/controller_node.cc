@@ -144,7 +144,12 @@ void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& 
   reply.set_sequence(read.sequence());
   *reply.mutable_hint() = election_.locator().MakeHint();
   if (const wire::Record* head = log_.head()) {
-    *reply.mutable_head() = *head;
+    if (read.seen_record().has_hash() && read.seen_record().version() == head->version() &&
+        read.seen_record().hash() == log_.FindHash(Version(head->version()))) {
+      reply.set_seen_version(head->version());
+    } else {
+      *reply.mutable_head() = *head;
+    }
     if (const TimePoint commit_time = UpdateHeadCommitTime(); commit_time != kDistantPast) {
       reply.set_age_ns((environment_.GetTime() - commit_time).count());
     }
@@ -189,7 +194,10 @@ void ControllerNode::HandleAppliedBatchTablePageRead(NodeId gateway,
 }
 
 void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {
-  if (!message.has_server_status() && !message.has_submissions()) return;
+  const bool is_server_behind =
+      message.has_server_status() &&
+      Epoch(message.server_status().known_epoch()) < election_.locator().epoch();
+  if (!is_server_behind && !message.has_submissions()) return;
   wire::Envelope reply;
   *reply.mutable_coordinator_hint() = election_.locator().MakeHint();
   environment_.Send(sender, reply);

@@ -250,8 +250,7 @@ void ServerNode::SendStatus() {
   report.set_visit_count(stages_.workspace().visit_count());
   report.set_sent_bytes(environment_.GetSentByteCount());
   *status.mutable_failures() = environment_.MakeReport();
-
-  // Any controller that is not the coordinator answers with a hint.
+  status.set_known_epoch(locator_.epoch().value());
   environment_.Multicast(topology.ListControllers(), message);
 }
 
