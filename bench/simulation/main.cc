@@ -18,9 +18,11 @@ namespace {
 constexpr double kBaseScoresPerSecond = 25'000;
 constexpr double kBaseTrainingRowsPerSecond = 40'000;
 constexpr uint32_t kRowsPerBatch = 100;
-// With 16 gateways, this leaves about two simulated rows in each scoring pass.
-constexpr double kDefaultRowScalePerLoad = 5;
-constexpr Duration kProgressTimeout = 30s;
+// With 16 gateways, this leaves about three simulated rows in each scoring pass.
+constexpr double kDefaultRowScalePerLoad = 4;
+constexpr Duration kStartTimeout = 30s;
+// After the end of the load. A batch that is still unacknowledged has missed the benchmark's limit.
+constexpr Duration kAcknowledgementTimeout = 2s;
 
 struct BenchmarkOptions {
   uint64_t seed = 1;
@@ -32,6 +34,7 @@ struct BenchmarkOptions {
   std::vector<std::string> fault_names;
   uint32_t fault_seconds = 2;
   bool is_tracing = false;
+  bool prints_servers = false;
   // One element each for a cut by community, or one for each hidden layer.
   std::vector<uint32_t> partition_counts = {40};
   std::vector<uint32_t> replica_counts = {10};
@@ -106,10 +109,11 @@ Status RunBenchmark(const std::string& model_path, BenchmarkOptions options) {
   RETURN_IF_ERROR(ApplyPlacement(network->settings().layers.size(), options));
   const CostModel costs = ScaleCosts(options.cluster.costs.value(), options.row_scale);
   options.cluster.costs = costs;
+  options.cluster.tuning = ScaleTuning(options.cluster.tuning, options.row_scale);
   Scheduler scheduler(options.seed, options.is_tracing ? stdout : nullptr);
   SimulatedCluster cluster(scheduler, *network, options.cluster);
   const bool has_started =
-      scheduler.RunUntil([&] { return IsViewComplete(cluster); }, kProgressTimeout);
+      scheduler.RunUntil([&] { return IsViewComplete(cluster); }, kStartTimeout);
   if (!scheduler.Expect(has_started, "not every server joined the view")) {
     return absl::InternalError(scheduler.failure());
   }
@@ -120,7 +124,7 @@ Status RunBenchmark(const std::string& model_path, BenchmarkOptions options) {
       {.scores_per_second = options.scoring_load * kBaseScoresPerSecond / options.row_scale,
        .training_rows_per_second =
            options.training_load * kBaseTrainingRowsPerSecond / options.row_scale,
-       .rows_per_batch = std::max(1U, (kRowsPerBatch + options.row_scale / 2) / options.row_scale),
+       .rows_per_batch = ScaleRowCount(kRowsPerBatch, options.row_scale),
        .row_scale = options.row_scale,
        .start_time = start_time,
        .end_time = start_time + duration});
@@ -133,13 +137,14 @@ Status RunBenchmark(const std::string& model_path, BenchmarkOptions options) {
   }
   usage.StopRecording();
   scheduler.RunUntil([&] { return !load.HasUnansweredScores(); }, runtime::kDefaultScoreTimeout);
-  scheduler.RunUntil([&] { return !load.HasUnacknowledgedBatches(); }, kProgressTimeout);
+  scheduler.RunUntil([&] { return !load.HasUnacknowledgedBatches(); }, kAcknowledgementTimeout);
   if (!scheduler.failure().empty()) return absl::InternalError(scheduler.failure());
 
   fmt::print("{} servers; each simulated row stands for {}\n", cluster.topology().server_count(),
              options.row_scale);
   load.PrintReport();
   usage.PrintReport(options.row_scale);
+  if (options.prints_servers) usage.PrintServers(options.row_scale);
   return OkStatus();
 }
 
@@ -164,6 +169,20 @@ void AddClusterOptions(CLI::App& app, BenchmarkOptions& options) {
   add_cost("--network-byte-ns", costs.network.nanoseconds_per_byte);
 }
 
+void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
+  const auto add_setting = [&](const std::string& name, auto& value) {
+    app.add_option(name, value)->check(CLI::PositiveNumber)->group("Tuning");
+  };
+  add_setting("--max-scoring-pass-size", tuning.max_scoring_pass_size);
+  add_setting("--max-training-pass-size", tuning.max_training_pass_size);
+  add_setting("--pass-interval-share", tuning.pass_interval_share);
+  add_setting("--max-router-count", tuning.max_router_count);
+  app.add_flag_callback(
+         "--shared-trainers", [&tuning] { tuning.trainer_mode = runtime::TrainerMode::kShared; },
+         "Every server scores and trains")
+      ->group("Tuning");
+}
+
 int RunProgram(int argc, char** argv) {
   BenchmarkOptions options;
   std::string model_path = NEUROCUT_DEFAULT_MODEL;
@@ -175,7 +194,7 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--training-load", training_load, "Replaces --load for training")
       ->check(CLI::Range(0.0, 100.0));
   app.add_option("--row-scale", options.row_scale,
-                 "The rows that a simulated row stands for; 0 means 5 times the load")
+                 "The rows that a simulated row stands for; 0 means 4 times the load")
       ->check(CLI::Range(0, 1000));
   app.add_option("--warmup-seconds", options.warmup_seconds);
   app.add_option("--seconds", options.measured_seconds)->check(CLI::PositiveNumber);
@@ -185,7 +204,9 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--model", model_path);
   app.add_option("--seed", options.seed);
   app.add_flag("--trace", options.is_tracing, "Print faults and logs");
+  app.add_flag("--print-servers", options.prints_servers, "Print the usage of every server");
   AddClusterOptions(app, options);
+  AddTuningOptions(app, options.cluster.tuning);
   CLI11_PARSE(app, argc, argv);
   options.training_load = training_load.value_or(options.scoring_load);
   if (options.row_scale == 0) {

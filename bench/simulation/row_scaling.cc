@@ -45,6 +45,10 @@ uint64_t CountPayloadBytes(const Message& message) {
 
 }  // namespace
 
+uint32_t ScaleRowCount(uint32_t row_count, uint32_t row_scale) {
+  return std::max(1U, (row_count + row_scale / 2) / row_scale);
+}
+
 CostModel ScaleCosts(CostModel costs, uint32_t row_scale) {
   costs.nanoseconds_per_visit *= row_scale;
   costs.nanoseconds_per_gradient *= row_scale;
@@ -53,6 +57,13 @@ CostModel ScaleCosts(CostModel costs, uint32_t row_scale) {
     return message.ByteSizeLong() + (row_scale - 1) * CountPayloadBytes(message);
   };
   return costs;
+}
+
+runtime::Tuning ScaleTuning(runtime::Tuning tuning, uint32_t row_scale) {
+  for (uint32_t* size : {&tuning.max_scoring_pass_size, &tuning.max_training_pass_size}) {
+    *size = ScaleRowCount(*size, row_scale);
+  }
+  return tuning;
 }
 
 }  // namespace neurocut::simulation

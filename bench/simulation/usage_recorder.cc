@@ -31,16 +31,22 @@ void UsageRecorder::OnSend(NodeId sender, std::span<const NodeId> receivers,
                            const wire::Envelope& message) {
   const auto message_count =
       static_cast<double>(std::ssize(receivers) - std::ranges::count(receivers, sender));
-  const double byte_count = message_count * static_cast<double>(costs_.get_message_size(message));
+  const auto message_size = static_cast<double>(costs_.get_message_size(message));
+  if (message.has_prepare() && !prepare_time_) prepare_time_ = scheduler_.now();
+  for (const NodeId receiver : receivers) {
+    if (receiver != sender) nodes_[receiver.value()].received_byte_count += message_size;
+  }
   for (Traffic* traffic : {&nodes_[sender.value()].sent, &traffic_by_type_[message.body_case()]}) {
     traffic->message_count += message_count;
-    traffic->byte_count += byte_count;
+    traffic->byte_count += message_count * message_size;
   }
 }
 
 void UsageRecorder::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
   if (decision.record().version() == last_record_.version()) return;
   last_record_ = decision.record();
+  if (prepare_time_) total_prepare_duration_ += scheduler_.now() - *prepare_time_;
+  prepare_time_.reset();
   max_commit_gap_ = std::max(max_commit_gap_, scheduler_.now() - last_commit_time_);
   last_commit_time_ = scheduler_.now();
 }
@@ -83,14 +89,37 @@ void UsageRecorder::PrintMessageTypes() const {
   }
 }
 
+void UsageRecorder::PrintServers(uint32_t row_scale) const {
+  const runtime::Topology& topology = cluster_.topology();
+  fmt::print(
+      "\nserver     partition slowdown CPU %  MB/s out  MB/s in  visits/us gradients/us "
+      "changes/us\n");
+  const double microseconds = 1e6 * recorded_seconds_;
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    for (const NodeId server : topology.ListGroupMembers(partition)) {
+      const auto& [sent, received_byte_count, cpu] = nodes_[server.value()];
+      fmt::print("{:11}{:9}{:9.2f}{:6.0f}{:10.1f}{:9.1f}{:11.1f}{:13.2f}{:11.2f}\n",
+                 topology.GetName(server), partition.value(),
+                 cluster_.GetMachine(server).cpu->slowdown(),
+                 100 * ToSeconds(cpu.event_loop_time + cpu.network_time) / recorded_seconds_,
+                 sent.byte_count / microseconds, received_byte_count / microseconds,
+                 cpu.work.visit_count * row_scale / microseconds,
+                 cpu.work.gradient_count * row_scale / microseconds,
+                 cpu.work.change_count * row_scale / microseconds);
+    }
+  }
+}
+
 void UsageRecorder::PrintReport(uint32_t row_scale) const {
   const auto get_scaled_rate = [&](uint64_t count) {
     return static_cast<double>(count) * row_scale / recorded_seconds_;
   };
+  const auto step_count = static_cast<double>(last_record_.version() - first_record_.version());
   fmt::print(
-      "steps: one every {:.0f} ms; longest commit gap {:.0f} ms; {:.0f} rows a second applied\n",
-      1e3 * recorded_seconds_ /
-          static_cast<double>(last_record_.version() - first_record_.version()),
+      "steps: one every {:.0f} ms, {:.0f} of them from Prepare to the commit; longest commit gap "
+      "{:.0f} ms; {:.0f} rows a second applied\n",
+      1e3 * recorded_seconds_ / step_count, ToMilliseconds(total_prepare_duration_) / step_count,
       ToMilliseconds(max_commit_gap_),
       get_scaled_rate(last_record_.applied_rows() - first_record_.applied_rows()));
   runtime::WorkCounters work;

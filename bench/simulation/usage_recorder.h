@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "tests/simulation/simulated_cluster.h"
@@ -18,6 +19,7 @@ class UsageRecorder final : private Observer {
   void StopRecording();
   // Each simulated row stands for `row_scale` rows.
   void PrintReport(uint32_t row_scale) const;
+  void PrintServers(uint32_t row_scale) const;
 
  private:
   struct Traffic {
@@ -26,6 +28,7 @@ class UsageRecorder final : private Observer {
   };
   struct NodeUsage {
     Traffic sent;
+    double received_byte_count = 0;
     CpuUsage cpu;
   };
 
@@ -46,6 +49,8 @@ class UsageRecorder final : private Observer {
   wire::Record last_record_;
   TimePoint last_commit_time_;
   Duration max_commit_gap_{};
+  std::optional<TimePoint> prepare_time_;  // Of the first Prepare since the last commit.
+  Duration total_prepare_duration_{};
 };
 
 }  // namespace neurocut::simulation

@@ -23,7 +23,7 @@ struct CostModel {
   std::function<uint64_t(const wire::Envelope&)> get_message_size = &wire::Envelope::ByteSizeLong;
 
   // For each unit of runtime::WorkCounters.
-  double nanoseconds_per_visit = 10;
+  double nanoseconds_per_visit = 5;
   double nanoseconds_per_gradient = 200;
   double nanoseconds_per_change = 40;
 
