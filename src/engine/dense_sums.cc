@@ -66,6 +66,7 @@ HWY_INLINE void ComputeTerms(const float* weights, float activation, model::Fixe
 void AddAllVisits(const Tile tile, model::Fixed* sums) {
   constexpr size_t kCellsPerBlock = size_t{kLinesPerBlock} * kCellsPerLine;
   for (size_t first_line = 0; first_line < tile.line_count; first_line += kLinesPerBlock) {
+    tile.PrefetchLaterBlock(first_line);
     HWY_ALIGN uint32_t keys[kCellsPerBlock];
     HWY_ALIGN model::Fixed terms[kCellsPerBlock];
     for (size_t line = 0; line < kLinesPerBlock; ++line) {

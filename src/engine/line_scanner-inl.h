@@ -73,7 +73,6 @@ HWY_INLINE void LoadCells(const CellLine* const* line, [[maybe_unused]] size_t o
 // Sets filter.cell_buckets and filter.positive_terms.
 HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_bits,
                                    VisitFilter& filter) {
-  constexpr size_t kPrefetchDistance = size_t{8} * kLinesPerBlock;
   const CellTag tag;
   const hn::RebindToFloat<CellTag> float_tag;
   filter.cell_buckets.clear();
@@ -87,12 +86,7 @@ HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_
   const float zero_term = 0x1p23F * unit;
   const auto hash_shifts = hn::Set(tag, 32 - bucket_bits);
   for (size_t first_line = 0; first_line < tile.line_count; first_line += kLinesPerBlock) {
-    // The lines were prefetched during the previous tile, but may have left the first-level cache.
-    if (first_line + kPrefetchDistance < tile.line_count) {
-      const CellLine* const* const later_lines = tile.lines + first_line + kPrefetchDistance;
-#pragma GCC unroll 4
-      for (size_t line = 0; line < kLinesPerBlock; ++line) PrefetchLine(later_lines[line]);
-    }
+    tile.PrefetchLaterBlock(first_line);
 #pragma GCC unroll 8
     for (size_t cell = 0; cell < kCellsPerBlock; cell += kLaneCount) {
       const size_t line = first_line + cell / kCellsPerLine;

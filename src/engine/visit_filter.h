@@ -26,6 +26,16 @@ struct Tile {
   uint32_t GetSourcePosition(uint32_t visit) const {
     return source_positions[visit / kCellsPerLine];
   }
+  // Call it before reading each block of lines. The CPU drops prefetches that come faster than
+  // memory delivers, so an earlier burst of them does not replace this.
+  [[gnu::always_inline]] void PrefetchLaterBlock(size_t first_line) const {
+    constexpr size_t kDistance = size_t{24} * kLinesPerBlock;
+    if (first_line + kDistance >= line_count) return;
+#pragma GCC unroll 4
+    for (size_t line = 0; line < kLinesPerBlock; ++line) {
+      PrefetchLine(lines[first_line + kDistance + line]);
+    }
+  }
 
   uint32_t row_begin;
   uint32_t row_end;
