@@ -85,6 +85,8 @@ bool StageEvaluator::State::DecodeList() {
       stage.sources.offsets.push_back(offset + std::exchange(cursor, offset));
     }
     stage.sources.items.resize(source_count);
+    // A sequential write brings the array into the cache faster than the scattered ones would.
+    std::ranges::fill(std::as_writable_bytes(std::span(stage.sources.items)), std::byte{0});
     phase = Phase::kTransposing;
     return reader.ok() && reader.empty();
   }
