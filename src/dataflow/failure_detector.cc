@@ -29,6 +29,11 @@ bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& messag
     base_.Send(sender, reply);
     return true;
   }
+  // A server also sends its status unprompted, so that cannot answer a ping.
+  if (message.has_server_status() && GetSilence(sender)) {
+    Await(sender);
+    return false;
+  }
   peers_[sender.value()] = {.reply_tick = tick_};
   is_link_scan_requested_ |= message.has_link_scan_request();
   return message.has_ping_reply() || message.has_link_scan_request();
@@ -43,7 +48,7 @@ void FailureDetector::RunJob(runtime::JobQueue queue, runtime::Callback job,
                              runtime::Callback on_done) {
   if (queue == runtime::JobQueue::kCompute)
     return base_.RunJob(queue, std::move(job), std::move(on_done));
-  DiskQueue& disk_queue = disk_queues_[queue == runtime::JobQueue::kDiskWrite ? 0 : 1];
+  DiskQueue& disk_queue = disk_queues_.at(std::to_underlying(queue));
   if (disk_queue.job_count++ == 0) disk_queue.start_tick = tick_;
   base_.RunJob(queue, std::move(job), [this, &disk_queue, on_done = std::move(on_done)]() mutable {
     disk_queue = {disk_queue.job_count - 1, tick_};
@@ -107,6 +112,12 @@ bool FailureDetector::IsUnreachable(NodeId peer) const {
   return (silent_tick_count - kTicksBeforePing) * tick_interval_ >= runtime::kPingTimeout;
 }
 
+bool FailureDetector::IsDiskStalled(runtime::JobQueue queue) const {
+  const auto [job_count, start_tick] = disk_queues_.at(std::to_underlying(queue));
+  return job_count != 0 &&
+         (tick_ - start_tick) * tick_interval_ >= runtime::GetStatusTimeout(topology());
+}
+
 wire::FailureReport FailureDetector::MakeReport() const {
   runtime::ServerSet unreachable_nodes;
   for (NodeId peer; peer.value() < peers_.size(); peer = peer.GetNext()) {
@@ -114,10 +125,8 @@ wire::FailureReport FailureDetector::MakeReport() const {
   }
   wire::FailureReport report;
   report.set_unreachable_nodes(unreachable_nodes.bytes());
-  report.set_is_disk_stalled(std::ranges::any_of(disk_queues_, [this](const DiskQueue& queue) {
-    return queue.job_count != 0 &&
-           (tick_ - queue.start_tick) * tick_interval_ >= runtime::GetStatusTimeout(topology());
-  }));
+  report.set_is_disk_stalled(IsDiskStalled(runtime::JobQueue::kDiskWrite) ||
+                             IsDiskStalled(runtime::JobQueue::kDiskRead));
   return report;
 }
 

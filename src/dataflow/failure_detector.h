@@ -45,6 +45,7 @@ class FailureDetector final : public runtime::Environment {
   // Checks the link to the most recently heard of `peers`, or to all if one is unreachable.
   void WatchOneOf(std::span<const NodeId> peers);
   bool IsUnreachable(NodeId peer) const;
+  bool IsDiskStalled(runtime::JobQueue queue) const;
   wire::FailureReport MakeReport() const;
 
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;

@@ -45,7 +45,8 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
   const Duration hedge_delay = may_hedge ? hedge_delay_ : 2 * hedge_delay_;
   if (now >= resend_time_) {
     resend_time_ = now + (now - start_time_);
-    asked_nodes_ = {};
+    // Every node gets a turn, since one that answers only pings may stay the preferred one.
+    if (!selector_.ChooseNode(route_, asked_nodes_, hedge_delay_)) asked_nodes_ = {};
     // Without credit, so many requests are late that the nodes are probably just busy.
     if (std::exchange(has_reached_resend_time_, true) || pending_.empty()) {
       SendToNextNode(send);

@@ -47,7 +47,7 @@ class HedgedCall {
   const Duration hedge_delay_;
   const TimePoint start_time_;
   std::vector<Request> pending_;    // At most one for each node.
-  runtime::ServerSet asked_nodes_;  // Since the last resend.
+  runtime::ServerSet asked_nodes_;  // Emptied by a resend that finds no other node.
   TimePoint send_time_ = kDistantPast;
   TimePoint resend_time_;
   bool has_reached_resend_time_ = false;

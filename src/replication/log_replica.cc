@@ -289,38 +289,52 @@ void LogReplica::StoreAppliedBatchTableAndTrim() {
 
 void LogReplica::ReadSegments(const std::vector<runtime::SegmentKey>& keys,
                               SegmentHandler on_done) {
-  using Read = std::pair<runtime::SegmentKey, StatusOr<wire::Segment>>;
-  std::vector<std::pair<runtime::SegmentKey, storage::LogLocation>> locations;
+  auto segments = std::make_shared<std::vector<wire::Segment>>();
+  RunReadJob(
+      keys,
+      [keys, segments](SegmentLoader load_segment) {
+        for (const runtime::SegmentKey& key : keys) {
+          if (auto segment = load_segment(key)) segments->push_back(*std::move(segment));
+        }
+      },
+      [segments, on_done = std::move(on_done)]() mutable { on_done(std::move(*segments)); });
+}
+
+void LogReplica::RunReadJob(const std::vector<runtime::SegmentKey>& keys,
+                            std::move_only_function<void(SegmentLoader)> job,
+                            runtime::Callback on_done) {
+  using Errors = std::map<runtime::SegmentKey, Status>;
+  std::map<runtime::SegmentKey, storage::LogLocation> locations;
   for (const runtime::SegmentKey& key : keys) {
     const auto found = segments_.find(key);
     if (found != segments_.end() && found->second.location) {
-      locations.emplace_back(key, *found->second.location);
+      locations.emplace(key, *found->second.location);
     }
   }
+  if (locations.empty()) return on_done();
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
-      [this, locations = std::move(locations)] {
-        std::vector<Read> reads;
-        reads.reserve(locations.size());
-        for (const auto& [key, location] : locations) {
-          reads.emplace_back(key, files_.ReadSegment(location));
-        }
-        return reads;
+      [this, locations = std::move(locations), job = std::move(job)]() mutable {
+        Errors errors;
+        job([&](runtime::SegmentKey key) -> std::optional<wire::Segment> {
+          if (!locations.contains(key)) return std::nullopt;
+          StatusOr<wire::Segment> segment = files_.ReadSegment(locations.at(key));
+          if (segment.ok() && runtime::GetSegmentKey(*segment) == key) return *std::move(segment);
+          errors[key] = segment.status();
+          return std::nullopt;
+        });
+        return errors;
       },
-      [this, on_done = std::move(on_done)](std::vector<Read> reads) mutable {
-        std::vector<wire::Segment> segments;
-        for (auto& [key, segment] : reads) {
-          if (segment.ok() && runtime::GetSegmentKey(*segment) == key) {
-            segments.push_back(*std::move(segment));
-          } else if (const auto found = segments_.find(key); found != segments_.end()) {
-            environment_.Log(
-                runtime::Severity::kWarning,
-                fmt::format("cannot read a log segment: {}", GetMessage(segment.status())));
-            found->second.location.reset();
-            durable_version_.reset();
-          }
+      [this, on_done = std::move(on_done)](const Errors& errors) mutable {
+        for (const auto& [key, error] : errors) {
+          const auto found = segments_.find(key);
+          if (found == segments_.end()) continue;
+          environment_.Log(runtime::Severity::kWarning,
+                           fmt::format("cannot read a log segment: {}", GetMessage(error)));
+          found->second.location.reset();
+          durable_version_.reset();
         }
-        on_done(std::move(segments));
+        on_done();
       });
 }
 

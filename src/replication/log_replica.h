@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -21,6 +23,7 @@ namespace neurocut::replication {
 class LogReplica {
  public:
   using SegmentHandler = std::move_only_function<void(std::vector<wire::Segment>)>;
+  using SegmentLoader = absl::FunctionRef<std::optional<wire::Segment>(runtime::SegmentKey)>;
 
   // The reference arguments must outlive this object.
   LogReplica(runtime::Environment& environment, runtime::Directory& directory,
@@ -48,6 +51,10 @@ class LogReplica {
   // Passes on, in order, those of `keys` that are on the disk and intact. A damaged one becomes a
   // hole.
   void ReadSegments(const std::vector<runtime::SegmentKey>& keys, SegmentHandler on_done);
+  // Like ReadSegments, but `job` loads the segments that it needs, off the node's thread. If none
+  // of `keys` is on the disk, only `on_done` is called, and at once.
+  void RunReadJob(const std::vector<runtime::SegmentKey>& keys,
+                  std::move_only_function<void(SegmentLoader)> job, runtime::Callback on_done);
   // The first few things that are needed and missing.
   wire::LogRequest ListMissing() const;
 

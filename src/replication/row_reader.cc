@@ -1,52 +1,75 @@
 #include "replication/row_reader.h"
 
 #include <algorithm>
-
-#include "model/rows.h"
+#include <memory>
 
 namespace neurocut::replication {
-namespace {
 
-// Leaves `output` empty if the segment has no such rows. A whole batch is moved out of `segment`.
-void ExtractSlice(wire::Segment& segment, const wire::BatchSlice& slice,
-                  uint32_t input_neuron_count, wire::RowReadReply::Rows& output) {
-  if (std::cmp_greater_equal(slice.position(), segment.batches_size())) return;
-  wire::Batch& batch = *segment.mutable_batches(slice.position());
-  if (uint64_t{slice.row_begin()} + slice.row_count() > batch.labels().size()) return;
-  output.set_labels(batch.labels().substr(slice.row_begin(), slice.row_count()));
-  model::RowBatch rows;
-  // The router reports a malformed batch.
-  if (slice.row_count() == batch.labels().size() ||
-      !rows.AppendEncoded(batch.rows(), input_neuron_count).ok() ||
-      rows.row_count() != batch.labels().size()) {
-    output.set_rows(std::move(*batch.mutable_rows()));
-  } else {
-    output.set_rows(rows.CopyRows(slice.row_begin(), slice.row_count()).Encode());
+void RowReader::HandleRead(NodeId router, wire::RowRead read, bool is_disk_stalled) {
+  auto message = std::make_shared<wire::Envelope>();
+  message->mutable_row_read_reply()->set_request_id(read.request_id());
+  std::vector<runtime::SegmentKey> keys;
+  for (const wire::BatchSlice& slice : read.slices()) {
+    keys.push_back(runtime::GetSegmentKey(slice.segment()));
+    message->mutable_row_read_reply()->add_slices();
+  }
+  if (is_disk_stalled) return environment_.Send(router, *message);
+  log_.RunReadJob(
+      keys,
+      [this, message, read = std::move(read)](LogReplica::SegmentLoader load_segment) {
+        ReadSlices(read, load_segment, *message->mutable_row_read_reply());
+      },
+      [this, message, router] { environment_.Send(router, *message); });
+}
+
+void RowReader::ReadSlices(const wire::RowRead& read, LogReplica::SegmentLoader load_segment,
+                           wire::RowReadReply& reply) {
+  if (std::ranges::none_of(read.slices(), std::bind_front(&RowReader::IsDecoded, this))) {
+    decoded_batch_.reset();
+  }
+  std::optional<wire::Segment> segment;  // The slices of one segment are consecutive.
+  for (int index = 0; const wire::BatchSlice& slice : read.slices()) {
+    wire::RowReadReply::Rows& output = *reply.mutable_slices(index++);
+    if (IsDecoded(slice)) {
+      output = EncodeDecodedSlice(slice);
+      continue;
+    }
+    const runtime::SegmentKey key = runtime::GetSegmentKey(slice.segment());
+    if (!segment || runtime::GetSegmentKey(*segment) != key) segment = load_segment(key);
+    if (segment && std::cmp_less(slice.position(), segment->batches_size())) {
+      output = ExtractSlice(segment->batches(slice.position()), slice);
+    }
   }
 }
 
-}  // namespace
+bool RowReader::IsDecoded(const wire::BatchSlice& slice) const {
+  return decoded_batch_ && decoded_batch_->segment == runtime::GetSegmentKey(slice.segment()) &&
+         decoded_batch_->position == slice.position();
+}
 
-void ServeRowRead(runtime::Environment& environment, LogReplica& log, uint32_t input_neuron_count,
-                  NodeId router, wire::RowRead read) {
-  std::vector<runtime::SegmentKey> keys;
-  for (const wire::BatchSlice& slice : read.slices()) {
-    const runtime::SegmentKey key = runtime::GetSegmentKey(slice.segment());
-    if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+wire::RowReadReply::Rows RowReader::ExtractSlice(const wire::Batch& batch,
+                                                 const wire::BatchSlice& slice) {
+  if (model::RowBatch rows; slice.row_count() != batch.labels().size() &&
+                            rows.AppendEncoded(batch.rows(), input_neuron_count_).ok() &&
+                            rows.row_count() == batch.labels().size()) {
+    decoded_batch_ = {runtime::GetSegmentKey(slice.segment()), slice.position(), batch.labels(),
+                      std::move(rows)};
+    return EncodeDecodedSlice(slice);
   }
-  log.ReadSegments(keys, [&environment, input_neuron_count, router,
-                          read = std::move(read)](std::vector<wire::Segment> segments) {
-    wire::Envelope message;
-    wire::RowReadReply& reply = *message.mutable_row_read_reply();
-    reply.set_request_id(read.request_id());
-    for (const wire::BatchSlice& slice : read.slices()) {
-      wire::RowReadReply::Rows& output = *reply.add_slices();
-      const auto segment = std::ranges::find(segments, runtime::GetSegmentKey(slice.segment()),
-                                             runtime::GetSegmentKey<wire::Segment>);
-      if (segment != segments.end()) ExtractSlice(*segment, slice, input_neuron_count, output);
-    }
-    environment.Send(router, message);
-  });
+  // The router reports a malformed batch.
+  wire::RowReadReply::Rows output;
+  output.set_rows(batch.rows());
+  output.set_labels(batch.labels());
+  return output;
+}
+
+wire::RowReadReply::Rows RowReader::EncodeDecodedSlice(const wire::BatchSlice& slice) const {
+  wire::RowReadReply::Rows output;
+  if (uint64_t{slice.row_begin()} + slice.row_count() <= decoded_batch_->labels.size()) {
+    output.set_rows(decoded_batch_->rows.CopyRows(slice.row_begin(), slice.row_count()).Encode());
+    output.set_labels(decoded_batch_->labels.substr(slice.row_begin(), slice.row_count()));
+  }
+  return output;
 }
 
 }  // namespace neurocut::replication

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
-#include "replication/row_reader.h"
 
 namespace neurocut::roles {
 namespace {
@@ -27,6 +26,7 @@ ControllerNode::ControllerNode(
       reports_(environment_),
       connectivity_(environment_, peers_, reports_),
       repairer_(environment_, log_, peers_),
+      row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
       history_(environment_, consensus, log_) {}
 
@@ -47,8 +47,8 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kSegment:
       return log_.AddSegment(message.segment(), sender);
     case wire::Envelope::kRowRead:
-      return replication::ServeRowRead(environment_, log_, settings_.input_count(), sender,
-                                       std::move(*message.mutable_row_read()));
+      return row_reader_.HandleRead(sender, std::move(*message.mutable_row_read()),
+                                    environment_.IsDiskStalled(runtime::JobQueue::kDiskRead));
     case wire::Envelope::kLogRequest:
       return repairer_.HandleRequest(sender, message.log_request());
     case wire::Envelope::kLogReply:

@@ -9,6 +9,7 @@
 #include "replication/log_repairer.h"
 #include "replication/log_replica.h"
 #include "replication/peer_tracker.h"
+#include "replication/row_reader.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
 #include "runtime/environment.h"
@@ -59,6 +60,7 @@ class ControllerNode final : public runtime::Node {
   replication::ReportTable reports_;
   replication::ConnectivityMonitor connectivity_;
   replication::LogRepairer repairer_;
+  replication::RowReader row_reader_;
   replication::Election election_;
   replication::HistoryGuard history_;
   std::optional<training::Coordinator> coordinator_;

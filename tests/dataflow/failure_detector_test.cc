@@ -45,6 +45,16 @@ TEST_F(FailureDetectorTest, SilentPeerIsUnreachableUntilItSendsMoreThanAPing) {
   EXPECT_FALSE(detector_.IsUnreachable(peer_));
 }
 
+TEST_F(FailureDetectorTest, StatusOfAnAwaitedServerAnswersNoPing) {
+  detector_.Await(peer_, 0ms);
+  base_.AdvanceTime(100ms);
+  wire::Envelope message;
+  message.mutable_server_status();
+  EXPECT_FALSE(detector_.ConsumeMessage(peer_, message));
+  EXPECT_EQ(detector_.GetSilence(peer_), 100ms);
+  EXPECT_EQ(base_.TakeMessages().size(), 2);
+}
+
 TEST_F(FailureDetectorTest, OwnPauseCausesNoReport) {
   detector_.Send(peer_, {});
   detector_.RunJob(runtime::JobQueue::kDiskWrite, [] {}, [] {});
