@@ -20,7 +20,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
                                                   Duration max_wait) const {
   const TimePoint now = detector_.GetTime();
   std::optional<NodeId> best_node;
-  std::pair<bool, Duration> best_cost;  // Whether the node is late, and its expected latency.
+  std::pair<bool, double> best_cost;  // Whether the node is late, and its expected latency.
   size_t candidate_count = 0;
   for (size_t rank = 0; rank < route.nodes.size() && candidate_count < route.active_count; ++rank) {
     if (rank == route.preferred_count && candidate_count != 0) break;
@@ -31,7 +31,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late =
         wait > max_wait || now < state.refusal_time + detector_.tuning().pause_timeout;
-    const std::pair cost(is_late, (std::max(state.EstimateLatency(now), wait) + 1us) *
+    const std::pair cost(is_late, ToSeconds(std::max(state.EstimateLatency(now), wait) + 1us) *
                                       (1 + state.outstanding_count));
     if (!is_late) ++candidate_count;
     if (best_node && cost >= best_cost) continue;

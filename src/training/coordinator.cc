@@ -196,7 +196,9 @@ void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
 void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   attempt_.reset();
   // The next attempt at the same step leaves that batch out.
-  if (failure.cause == AttemptFailure::Cause::kRejectedBatch) return;
+  if (failure.cause == AttemptFailure::Cause::kRejectedBatch) {
+    return environment_.Log(runtime::Severity::kInfo, "repeating an attempt: " + failure.reason);
+  }
   // A replayed step has been computed before, so its batches are not at fault.
   const FailureClassifier::Diagnosis diagnosis =
       recovery_.is_active() ? FailureClassifier::Diagnosis{.are_suspects_faulty = true}

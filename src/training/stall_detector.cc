@@ -20,7 +20,9 @@ void StallDetector::HandleReport(NodeId reporter, const wire::StallReport& repor
   const TimePoint now = detector_.GetTime();
   if (report.kind() == wire::StallReport::IDLE) {
     const auto wait = waits_.find(reporter);
-    if (wait != waits_.end() && wait->second.is_queried) wait->second.idle_time = now;
+    if (wait != waits_.end() && wait->second.is_queried && !wait->second.idle_time) {
+      wait->second.idle_time = now;
+    }
     return;
   }
   const NodeId peer(report.peer());
@@ -150,7 +152,9 @@ std::optional<AttemptFailure> StallDetector::CheckOwnWaits(
   for (const NodeId server : awaited_servers) {
     Wait& wait = waits_.try_emplace(server, Wait{query_time}).first->second;
     // No server waits for a router, so only its late answers to pings show that it is slow.
-    if (detector_.IsSuspect(server)) {
+    if (suspect_count_ > kMaxIndependentSuspectCount) {
+      wait.silence = {};
+    } else if (detector_.IsSuspect(server)) {
       wait.silence = std::min(*detector_.GetSilence(server), tuning.link_timeout);
     } else {
       wait.past_silence += std::exchange(wait.silence, {});

@@ -1,0 +1,89 @@
+#include "dataflow/replica_selector.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/fake_environment.h"
+
+namespace neurocut::dataflow {
+namespace {
+
+class ReplicaSelectorTest : public testing::Test {
+ protected:
+  ReplicaSelectorTest() { selector_.set_view(runtime::ServerSet("\x0f")); }
+
+  std::optional<NodeId> ChooseNode(const runtime::ServerSet& excluded = {}) const {
+    return selector_.ChooseNode(route_, excluded, 10ms);
+  }
+  void RecordCall(NodeId node, Duration latency) {
+    selector_.RecordRequest(node);
+    selector_.RecordReply(node, latency);
+  }
+
+  const Route route_{
+      {NodeId(0), NodeId(1), NodeId(2), NodeId(3)}, /*preferred_count=*/3, /*active_count=*/2};
+  FakeEnvironment base_{{.groups = {1, 4}}, NodeId(5)};
+  FailureDetector detector_{base_};
+  ReplicaSelector selector_{detector_};
+};
+
+TEST_F(ReplicaSelectorTest, LoadsActiveNodesInInverseProportionToTheirLatency) {
+  RecordCall(NodeId(0), 3ms);
+  RecordCall(NodeId(1), 1ms);
+  std::array<int, 4> counts = {};
+  for (int index = 0; index < 40; ++index) {
+    const NodeId node = ChooseNode().value();
+    selector_.RecordRequest(node);
+    ++counts[node.value()];
+  }
+  EXPECT_EQ(counts, (std::array{10, 30, 0, 0}));
+}
+
+TEST_F(ReplicaSelectorTest, UsesAFallbackOnlyIfEveryPreferredNodeIsLate) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    detector_.Await(NodeId(index));
+    base_.AdvanceTime(11ms);
+    EXPECT_EQ(ChooseNode(), NodeId(index + 1));
+  }
+  detector_.ConsumeMessage(NodeId(1), {});
+  EXPECT_EQ(ChooseNode(), NodeId(1));
+}
+
+TEST_F(ReplicaSelectorTest, NeverChoosesAnExcludedNodeOrOneOutsideTheView) {
+  selector_.set_view(runtime::ServerSet("\x0a"));
+  detector_.HandleLinkFailure(NodeId(3));
+  EXPECT_EQ(ChooseNode(runtime::ServerSet("\x02")), NodeId(3));
+  EXPECT_EQ(ChooseNode(runtime::ServerSet("\x0a")), std::nullopt);
+}
+
+TEST_F(ReplicaSelectorTest, AvoidsANodeForAPauseTimeoutAfterItsRefusal) {
+  selector_.RecordRequest(NodeId(0));
+  selector_.RecordRefusal(NodeId(0));
+  EXPECT_EQ(ChooseNode(), NodeId(1));
+  base_.AdvanceTime(base_.tuning().pause_timeout);
+  EXPECT_EQ(ChooseNode(), NodeId(0));
+}
+
+TEST_F(ReplicaSelectorTest, MeasuresANodeAgainSoonAfterOneLongPause) {
+  RecordCall(NodeId(0), 1ms);
+  RecordCall(NodeId(0), 20s);
+  const TimePoint start_time = base_.GetTime();
+  ASSERT_EQ(ChooseNode(), NodeId(1));
+  for (; ChooseNode() == NodeId(1); base_.AdvanceTime(10ms)) {
+    RecordCall(NodeId(1), 1ms);
+    ASSERT_LT(base_.GetTime() - start_time, 5s);
+  }
+}
+
+TEST_F(ReplicaSelectorTest, ClosedLinkIsTheLastChoiceAtAnyLoad) {
+  selector_.set_view(runtime::ServerSet("\x03"));
+  detector_.HandleLinkFailure(NodeId(0));
+  detector_.Await(NodeId(1));
+  base_.AdvanceTime(1s);
+  for (int count = 0; count < 16; ++count) {
+    EXPECT_EQ(ChooseNode(), NodeId(1)) << count;
+    selector_.RecordRequest(NodeId(0));
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::dataflow

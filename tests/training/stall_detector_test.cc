@@ -1,0 +1,133 @@
+#include "training/stall_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/simulation/fake_environment.h"
+
+namespace neurocut::training {
+namespace {
+
+using Report = wire::StallReport;
+
+// 8 groups of 5 servers. The coordinator waits for server 0.
+class StallDetectorTest : public testing::Test {
+ protected:
+  struct RepeatedReport {
+    uint32_t reporter;
+    uint32_t peer;
+    Report::Kind kind;
+  };
+
+  // Returns the first failure within `duration`.
+  std::optional<AttemptFailure> RunFor(Duration duration) {
+    for (const TimePoint end_time = base_.GetTime() + duration; base_.GetTime() < end_time;
+         base_.AdvanceTime(1ms)) {
+      for (const auto& [receiver, message] : base_.TakeMessages()) {
+        if (silent_servers_.contains(receiver.value())) continue;
+        failures_.ConsumeMessage(receiver, {});
+        if (message.attempt_query().has_suspect()) second_observers_.insert(receiver.value());
+      }
+      for (const auto& [reporter, peer, kind] : reports_) {
+        Report report;
+        report.set_peer(peer);
+        report.set_kind(kind);
+        detector_.HandleReport(NodeId(reporter), report);
+      }
+      if (base_.GetTime() < detector_.check_time()) continue;
+      if (auto failure = detector_.Diagnose(std::array{NodeId(0)})) return failure;
+    }
+    return std::nullopt;
+  }
+
+  std::set<uint32_t> ListSuspectsWithin(Duration duration) {
+    const AttemptFailure failure = RunFor(duration).value();
+    std::set<uint32_t> suspects;
+    for (const NodeId server : failure.suspects) suspects.insert(server.value());
+    return suspects;
+  }
+
+  FakeEnvironment base_{{.groups = {8, 5}}, NodeId(40)};
+  const runtime::Tuning& tuning_ = base_.tuning();
+  dataflow::FailureDetector failures_{base_};
+  AttemptPlan plan_{.view = runtime::ServerSet(std::string(5, '\xff'))};
+  StallDetector detector_{failures_, plan_, plan_.view};
+  std::set<uint32_t> silent_servers_;
+  std::vector<RepeatedReport> reports_;
+  std::set<uint32_t> second_observers_;
+};
+
+TEST_F(StallDetectorTest, LongPassOnResponsiveServersIsNoStall) { EXPECT_FALSE(RunFor(5s)); }
+
+TEST_F(StallDetectorTest, OneObserverWaitsForTheLinkTimeoutAndAsksForOthers) {
+  silent_servers_ = {0};
+  EXPECT_FALSE(RunFor(tuning_.link_timeout));
+  EXPECT_EQ(second_observers_, (std::set{24U, 32U}));
+  EXPECT_EQ(ListSuspectsWithin(2 * tuning_.ping_delay), silent_servers_);
+}
+
+TEST_F(StallDetectorTest, TwoObserversWaitForThePauseTimeoutTimesItsScale) {
+  plan_.timeout_scale = 2;
+  silent_servers_ = {3};
+  reports_ = {{0, 3, Report::SILENT}};
+  EXPECT_FALSE(RunFor(2 * tuning_.pause_timeout));
+  EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout / 4), silent_servers_);
+}
+
+TEST_F(StallDetectorTest, SeveralSilentServersLeadToAllOthers) {
+  silent_servers_ = {1, 2, 3, 4, 5, 6, 39};
+  reports_ = {{0, 1, Report::SILENT}, {0, 2, Report::SILENT}};
+  const TimePoint deadline = base_.GetTime() + 2 * tuning_.pause_timeout;
+  for (std::set<uint32_t> remaining = silent_servers_; !remaining.empty();) {
+    for (const uint32_t server : ListSuspectsWithin(deadline - base_.GetTime())) {
+      ASSERT_EQ(remaining.erase(server), 1);
+      plan_.view.Erase(NodeId(server));
+    }
+  }
+}
+
+TEST_F(StallDetectorTest, NoServerIsSuspectedWhileLateAnswersKeepArriving) {
+  for (uint32_t server = 0; server < 40; ++server) {
+    silent_servers_.insert(server);
+    failures_.Await(NodeId(server), 0ms);
+  }
+  EXPECT_FALSE(RunFor(1s));
+  for (uint32_t server = 0; server < 34; ++server) {
+    silent_servers_.erase(server);
+    failures_.ConsumeMessage(NodeId(server), {});
+    EXPECT_FALSE(RunFor(tuning_.pause_timeout / 4));
+  }
+  EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout), silent_servers_);
+}
+
+TEST_F(StallDetectorTest, LastServerOfAGroupIsNeverSuspected) {
+  for (const uint32_t server : {8, 16, 24, 32}) plan_.view.Erase(NodeId(server));
+  silent_servers_ = {0};
+  EXPECT_FALSE(RunFor(5s));
+}
+
+TEST_F(StallDetectorTest, OverdueServerIsAStragglerOnlyOnceResultsStop) {
+  reports_ = {{0, 3, Report::OVERDUE}};
+  for (int count = 0; count < 10; ++count) {
+    detector_.ObserveProgress(NodeId(1));
+    EXPECT_FALSE(RunFor(tuning_.pause_timeout / 2));
+  }
+  EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout), std::set{3U});
+}
+
+TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksIsTheSuspect) {
+  reports_ = {{5, 1, Report::UNREACHABLE}, {5, 2, Report::UNREACHABLE}};
+  const AttemptFailure failure = RunFor(1ms).value();
+  EXPECT_EQ(failure.cause, AttemptFailure::Cause::kBrokenLink);
+  EXPECT_EQ(failure.suspects, std::vector{NodeId(5)});
+}
+
+TEST_F(StallDetectorTest, IdleRouterMeansALostMessageAndNoSuspect) {
+  reports_ = {{0, 0, Report::IDLE}};
+  EXPECT_FALSE(RunFor(tuning_.link_timeout));
+  EXPECT_TRUE(ListSuspectsWithin(tuning_.pause_timeout).empty());
+}
+
+}  // namespace
+}  // namespace neurocut::training
