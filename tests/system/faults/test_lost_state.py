@@ -43,9 +43,9 @@ def test_all_killed_during_a_checkpoint_and_twice_during_the_recovery(start_scen
     with proxy.watch_messages("prepare") as prepares:
 
         def starts_second_step(message):
-            return prepares and message.body.state == prepares[0].body.result
+            return prepares and message.body.base.state == prepares[0].body.result
 
-        with proxy.drop_messages("stage_request", starts_second_step) as passes:
+        with proxy.drop_messages("training_request", starts_second_step) as passes:
             cluster.start_nodes(*cluster.nodes)
             wait_until(lambda: passes, "one step has been replayed")
             cluster.wait_for_phase("replaying")

@@ -18,7 +18,7 @@ def kill_after_prepare(cluster, victims):
         with (
             proxy.watch_messages("prepare") as prepares,
             proxy.drop_messages("prepared", lambda m: is_watched(m, prepares)) as reports,
-            proxy.drop_messages("stage_request", lambda m: reports and m.body.HasField("attempt")),
+            proxy.drop_messages("training_request", lambda m: reports),
         ):
 
             def find_prepared_step():
@@ -60,6 +60,7 @@ def kill_after_half_have_applied(cluster, victims):
 
         with (
             proxy.drop_messages("stage_request", lambda m: names_step(m.body.state)),
+            proxy.drop_messages("training_request", lambda m: names_step(m.body.base.state)),
             proxy.drop_messages(
                 "desired_state", lambda m: m.receiver not in victims and names_step(m.body.state)
             ),

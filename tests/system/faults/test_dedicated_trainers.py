@@ -1,4 +1,4 @@
-"""Faults on a layout whose gateways carry the activations between the partitions."""
+"""Faults in a cluster that is large enough for separate scorers and trainers."""
 
 from harness.workload import LIGHT_MODEL
 
