@@ -18,33 +18,45 @@ from pathlib import Path
 MUTATIONS = [
     (
         "commit before every server is prepared",
-        "training/attempt_driver.cc",
-        "if (!unprepared_servers_.empty()) return;",
-        "if (unprepared_servers_.size() >= prepared_entries_.size()) return;",
+        "training/prepare_phase.h",
+        "return unprepared_count_ == 0;",
+        "return std::ranges::all_of(groups_, [](auto& g) { return g.entries.count(g.leader); });",
     ),
     (
         "write deltas before every delta has arrived",
         "training/attempt_participant.cc",
-        "return attempt_->deltas.size() == attempt_->owners.size();",
-        "return !attempt_->deltas.empty();",
+        "attempt.deltas.size() == attempt.owners().size()",
+        "!attempt.deltas.empty()",
     ),
     (
-        "prepare without checking the pass count",
+        "update a shard with only the owners' gradients",
         "training/attempt_participant.cc",
-        "attempt->work->completed_pass_count != pass_count",
-        "attempt->work->completed_pass_count > pass_count",
+        "attempt.incoming_gradients.size() == attempt.contributors().size()",
+        "attempt.incoming_gradients.size() >= attempt.owners().size()",
+    ),
+    (
+        "keep the gradients of a rejected split batch",
+        "training/pass_phase.cc",
+        "/*has_gradients=*/true",
+        "/*has_gradients=*/false",
+    ),
+    (
+        "prepare without checking the backward request count",
+        "training/attempt_participant.cc",
+        "backward_count != prepare.backward_counts(position)",
+        "backward_count > prepare.backward_counts(position)",
     ),
     (
         "promote a prepared step by version alone",
         "state/replica.cc",
-        "prepared_->id == id",
-        "prepared_->id.version() == id.version()",
+        "prepared_->id == id.value()",
+        "prepared_->id.version() == id.value().version()",
     ),
     (
         "commit before the segments are synced",
-        "training/coordinator.cc",
-        "step_->is_durable() && ",
-        "",
+        "training/segment_writer.cc",
+        "< topology.majority()",
+        "< 1",
     ),
     (
         "commit before the previous record is published",
@@ -99,8 +111,8 @@ MUTATIONS = [
     (
         "propose a step on an applied batch table that lags",
         "training/coordinator.cc",
-        "if (log_.applied_batch_table().version() != head_version) return kDistantFuture;",
-        "",
+        "log_.applied_batch_table().version() != Version(head_->version())",
+        "false",
     ),
     (
         "take a timed-out write for a successful one",
@@ -124,7 +136,7 @@ def run_command(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
 
 
 def list_failures(source_directory: Path, seed_count: int) -> list[str]:
-    """Builds the simulation, and returns the failing seeds, or else the failing scenarios."""
+    """Builds the simulation, and returns the first failing seed, or else the failing scenarios."""
     build_directory = source_directory / "build"
     core_count = str(len(os.sched_getaffinity(0)))
     for build in (
@@ -135,9 +147,14 @@ def list_failures(source_directory: Path, seed_count: int) -> list[str]:
     ):
         if build.returncode != 0:
             sys.exit(build.stdout)
-    seeds = run_command(build_directory / "bin/simulate", "--count", str(seed_count))
-    if failures := re.findall(r"^seed \d+ .*", seeds.stdout, re.MULTILINE):
-        return failures
+    command = [str(build_directory / "bin/simulate"), "--count", str(seed_count)]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as seeds:
+        for line in seeds.stdout or ():
+            if re.match(r"seed \d+ ", line):
+                seeds.kill()
+                return [line.rstrip()]
     scenarios = run_command(build_directory / "bin/simulation_test", "--gtest_filter=Recovery*")
     return re.findall(r"^\[  FAILED  \] (.*) \(\d+ ms\)", scenarios.stdout, re.MULTILINE)
 
@@ -161,9 +178,7 @@ def main() -> int:
             failures = list_failures(copy, seed_count)
             path.write_text(source)
             missed_count += not failures
-            print(f"{name}: {len(failures)} failures", flush=True)
-            if failures:
-                print(f"    {failures[0]}", flush=True)
+            print(f"{name}: {failures[0] if failures else 'not detected'}", flush=True)
     return 1 if missed_count else 0
 
 
