@@ -31,13 +31,14 @@ function(neurocut_add_library name)
 endfunction()
 
 # Builds the *_test.cc files of the current directory as the test program <name>_test.
-# The remaining arguments are the libraries that it depends on.
+# The remaining arguments are the libraries that it depends on. A directory with slow cases sets
+# NEUROCUT_SHARDS_TESTS.
 function(neurocut_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
-  if(NOT NEUROCUT_SANITIZER)
+  if(NOT NEUROCUT_SANITIZER AND NOT NEUROCUT_SHARDS_TESTS)
     add_test(NAME ${name} COMMAND ${name}_test)
     set(test_names ${name})
   else()

@@ -1,10 +1,11 @@
 // Single faults that clients must hardly notice. All bounds are in simulated time.
+#include "dataflow/role_assignment.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
 namespace {
 
-class AvailabilityTest : public testing::TestWithParam<uint32_t> {
+class AvailabilityTest : public testing::TestWithParam<ClusterOptions> {
  protected:
   ~AvailabilityTest() override {
     fmt::print("longest commit gap {:.0f} ms, slowest score {:.0f} ms\n",
@@ -13,10 +14,8 @@ class AvailabilityTest : public testing::TestWithParam<uint32_t> {
 
   // `inject` starts the fault. The bounds hold for the `duration` that follows.
   void ExpectAvailability(Duration duration, absl::FunctionRef<void(Simulation&)> inject) {
-    const ClusterOptions options{.partition_count = GetParam(),
-                                 .controller_count = GetParam() > 4 ? 5U : 3U};
     RunScenario(
-        options,
+        GetParam(),
         [&](Simulation& simulation) {
           Scheduler& scheduler = simulation.scheduler;
           inject(simulation);
@@ -41,6 +40,12 @@ class AvailabilityTest : public testing::TestWithParam<uint32_t> {
 NodeId DrawServer(Simulation& simulation) {
   return NodeId(
       simulation.scheduler.random().DrawBelow(simulation.cluster.topology().server_count()));
+}
+
+// It routes a pass of every step.
+NodeId GetFirstRouter(Simulation& simulation) {
+  const dataflow::RoleAssignment roles(simulation.cluster.topology(), simulation.cluster.tuning());
+  return roles.training_routers().front();
 }
 
 NodeId GetFollower(Simulation& simulation) {
@@ -156,6 +161,17 @@ TEST_P(AvailabilityTest, CutBetweenCoordinatorAndOneController) {
   });
 }
 
+TEST_P(AvailabilityTest, CutBetweenCoordinatorAndRouter) {
+  ExpectAvailability(7s, [](Simulation& run) {
+    Cut(run, {run.cluster.GetCoordinator()}, {GetFirstRouter(run)}, 5s);
+  });
+}
+
+TEST_P(AvailabilityTest, CutBetweenOtherControllerAndRouter) {
+  ExpectAvailability(
+      5s, [](Simulation& run) { Cut(run, {GetFollower(run)}, {GetFirstRouter(run)}, 3s); });
+}
+
 TEST_P(AvailabilityTest, OtherControllerPaused) {
   ExpectAvailability(5s, [](Simulation& run) { run.cluster.Pause(GetFollower(run), 2s); });
 }
@@ -170,6 +186,18 @@ TEST_P(AvailabilityTest, DiskOfCoordinatorIsFull) {
     SimulatedDisk& disk = run.cluster.GetMachine(run.cluster.GetCoordinator()).disk;
     disk.set_full(true);
     run.scheduler.Schedule(5s, [&disk] { disk.set_full(false); });
+  });
+}
+
+TEST_P(AvailabilityTest, DisksOfAMinorityOfControllersHang) {
+  ExpectAvailability(7s, [](Simulation& run) {
+    const dataflow::RoleAssignment roles(run.cluster.topology(), run.cluster.tuning());
+    const dataflow::Route route =
+        roles.GetLogRoute(GetFirstRouter(run), run.cluster.GetCoordinator());
+    for (const NodeId controller : std::span(route.nodes).first(route.nodes.size() / 2)) {
+      Machine& machine = run.cluster.GetMachine(controller);
+      machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 6s;
+    }
   });
 }
 
@@ -215,7 +243,13 @@ TEST_P(AvailabilityTest, FloodOfRowsOverTheWorkLimit) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(PartitionCounts, AvailabilityTest, testing::Values(3, 10));
+INSTANTIATE_TEST_SUITE_P(Placements, AvailabilityTest,
+                         testing::Values(ClusterOptions{.partition_count = 3},
+                                         ClusterOptions{.partition_count = 10,
+                                                        .controller_count = 5},
+                                         MakeLayerPlacement({{2, 3}, {2, 2}, {1, 5}}),
+                                         // This one has dedicated trainers.
+                                         MakeLayerPlacement({{2, 3}, {1, 6}, {1, 8}})));
 
 // Virtual machines on shared hosts stall for up to 100 ms, and among many one always does.
 TEST(NoisyMachinesTest, ShortStallsRemoveNoServer) {

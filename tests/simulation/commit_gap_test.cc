@@ -6,7 +6,8 @@
 namespace neurocut::simulation {
 namespace {
 
-class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t>> {
+// The parameters are the placement and the number of producers.
+class CommitGapTest : public testing::TestWithParam<std::pair<ClusterOptions, uint32_t>> {
  protected:
   ~CommitGapTest() override {
     if (gaps_.empty()) return;
@@ -16,17 +17,15 @@ class CommitGapTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t
   }
 
   static void RunWithLongSteps(absl::FunctionRef<void(Simulation&)> scenario) {
-    const auto [partition_count, replica_count] = GetParam();
-    const ClusterOptions options{.partition_count = partition_count,
-                                 .replica_count = replica_count,
-                                 .controller_count = 5,
-                                 .checkpoint_interval = 10s,
-                                 .slice_duration = 22ms,
-                                 .links = {.min_delay = 500us, .max_delay = 3ms}};
+    ClusterOptions options = GetParam().first;
+    options.controller_count = 5;
+    options.checkpoint_interval = 10s;
+    options.slice_duration = 22ms;
+    options.links = {.min_delay = 500us, .max_delay = 3ms};
     RunScenario(
         options,
         [&](Simulation& run) {
-          for (uint32_t index = 0; index < 20 * replica_count; ++index) {
+          for (uint32_t index = 0; index < GetParam().second; ++index) {
             run.clients.AddProducer({.interval = 3s,
                                      .max_row_count = 1000,
                                      .concurrent_resend_probability = 0,
@@ -152,9 +151,12 @@ TEST_P(CommitGapTest, LinkStallsRemoveNoServer) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Small, CommitGapTest, testing::Values(std::pair{4U, 6U}));
-// 400 servers take too long for CI. Run them with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Large, CommitGapTest, testing::Values(std::pair{40U, 10U}));
+INSTANTIATE_TEST_SUITE_P(
+    Small, CommitGapTest,
+    testing::Values(std::pair(ClusterOptions{.partition_count = 4, .replica_count = 6}, 120U)));
+INSTANTIATE_TEST_SUITE_P(Large, CommitGapTest,
+                         testing::Values(std::pair(MakeLayerPlacement({{22, 9}, {13, 10}, {5, 14}}),
+                                                   200U)));
 
 }  // namespace
 }  // namespace neurocut::simulation

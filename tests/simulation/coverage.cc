@@ -18,6 +18,11 @@ constexpr auto kBranchNames = std::to_array<std::string_view>({
     "straggler removed",
     "lost message found",
     "step split",
+    "pass over budget",
+    "missing rows",
+    "restart after a rejected split batch",
+    "empty step during a large batch",
+    "contributor without a shard",
     "rejoin by deltas",
     "rejoin by snapshot",
     "snapshot in several chunks",
@@ -41,7 +46,9 @@ constexpr auto kBranchNames = std::to_array<std::string_view>({
     "duplicate batch",
     "conflicting batch",
     "rejected batch",
+    "batch over budget",
     "refused batch",
+    "expired segment",
 });
 static_assert(kBranchNames.size() == kBranchCount);
 
@@ -51,6 +58,7 @@ constexpr auto kLogPatterns = std::to_array<std::pair<std::string_view, Branch>>
     {"much slower", Branch::kStragglerRemoved},
     {"a message was lost", Branch::kLostMessageFound},
     {"splitting a step", Branch::kStepSplit},
+    {"rejected after some of its passes", Branch::kRestartAfterRejection},
     {"recovered version", Branch::kReplay},
     {"cannot write a checkpoint", Branch::kFailedCheckpointWrite},
     {"cannot write the training log", Branch::kFailedLogWrite},
@@ -67,7 +75,18 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       return ObserveStageRequest(sender, receivers.front(), message.stage_request());
     case wire::Envelope::kStageReply:
       return Count(Branch::kDeclinedPass, message.stage_reply().is_declined());
+    case wire::Envelope::kTrainingRequest:
+      newest_attempt_ = std::max(newest_attempt_, message.training_request().attempt());
+      return;
+    case wire::Envelope::kPassReport:
+      Count(Branch::kPassOverBudget,
+            message.pass_report().outcome() == wire::PassReport::OVER_BUDGET);
+      return Count(Branch::kMissingRows,
+                   message.pass_report().outcome() == wire::PassReport::ROWS_MISSING);
     case wire::Envelope::kPrepare:
+      Count(Branch::kContributorWithoutShard,
+            std::cmp_greater(message.prepare().backward_counts_size(),
+                             message.prepare().owner_count()));
       return Count(Branch::kPrepareWithJoiner, message.prepare().joiner_count() != 0);
     case wire::Envelope::kPrepared:
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
@@ -102,6 +121,8 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
         Count(Branch::kConflictingBatch, outcome.kind() == wire::Outcome::CONFLICT);
         Count(Branch::kRefusedBatch, outcome.kind() == wire::Outcome::OVERLOADED);
         Count(Branch::kRejectedBatch, outcome.kind() == wire::Outcome::LIMIT_EXCEEDED);
+        Count(Branch::kBatchOverBudget, outcome.message().contains("over the work budget"));
+        Count(Branch::kExpiredSegment, outcome.kind() == wire::Outcome::SEGMENT_EXPIRED);
       }
       return;
     default:
@@ -124,6 +145,11 @@ void CoverageObserver::OnDecision(const wire::Decision& decision, bool is_late) 
   Count(Branch::kCoordinatorChange, is_claim && decision_.has_record());
   Count(Branch::kLateCommit, is_late && !is_claim);
   decision_ = decision;
+  if (is_claim) return;
+  Count(Branch::kEmptyStepDuringPasses,
+        !decision.record().segments().empty() &&
+            decision.record().state().attempt() == attempt_at_last_commit_);
+  attempt_at_last_commit_ = newest_attempt_;
 }
 
 void CoverageObserver::OnLog(NodeId node, std::string_view message) {

@@ -22,6 +22,11 @@ enum class Branch {
   kStragglerRemoved,
   kLostMessageFound,
   kStepSplit,
+  kPassOverBudget,
+  kMissingRows,
+  kRestartAfterRejection,
+  kEmptyStepDuringPasses,
+  kContributorWithoutShard,
   kDeltaRejoin,
   kSnapshotRejoin,
   kSnapshotInChunks,
@@ -45,7 +50,9 @@ enum class Branch {
   kDuplicateBatch,
   kConflictingBatch,
   kRejectedBatch,
+  kBatchOverBudget,
   kRefusedBatch,
+  kExpiredSegment,
   kCount,
 };
 
@@ -76,6 +83,8 @@ class CoverageObserver final : public Observer {
   const runtime::Topology& topology_;
   BranchCounts counts_ = {};
   wire::Decision decision_;
+  wire::AttemptId newest_attempt_;
+  wire::AttemptId attempt_at_last_commit_;
   // For each router and partition, the pass id, stage and receiver of the last request.
   std::map<std::pair<NodeId, PartitionId>, std::pair<std::pair<uint64_t, uint32_t>, NodeId>>
       last_requests_;

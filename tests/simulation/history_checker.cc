@@ -16,11 +16,12 @@ bool AreBitsEqual(const std::vector<float>& left, const std::vector<float>& righ
 }  // namespace
 
 HistoryChecker::HistoryChecker(Scheduler& scheduler, const model::Network& model,
-                               model::RowBatch score_rows)
+                               model::RowBatch score_rows, uint64_t max_batch_visit_count)
     : scheduler_(scheduler),
       settings_(model.settings()),
       reference_(model, threads_),
-      score_rows_(std::move(score_rows)) {}
+      score_rows_(std::move(score_rows)),
+      max_batch_visit_count_(max_batch_visit_count) {}
 
 Duration HistoryChecker::TakeMaxCommitGap() {
   return std::max(std::exchange(max_commit_gap_, {}), scheduler_.now() - last_commit_time());
@@ -61,6 +62,12 @@ void HistoryChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/
                       has_changed ? reference_.Score(score_rows_) : commits_.back().scores});
 }
 
+bool HistoryChecker::IsOverBudget(const std::vector<reference::ReferenceRowResult>& rows) const {
+  uint64_t visit_count = 0;
+  for (const reference::ReferenceRowResult& row : rows) visit_count += row.visit_count;
+  return visit_count > max_batch_visit_count_;
+}
+
 void HistoryChecker::ApplyRecord(const wire::Record& record) {
   std::vector<std::pair<wire::Batch, bool>> batches;  // With whether the record rejects each.
   std::vector<model::LabelledRows> rows;
@@ -82,7 +89,15 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
       const wire::Batch& batch = segment->second.batches(position);
       rows.push_back({.labels = {batch.labels().begin(), batch.labels().end()}});
       NEUROCUT_CHECK(rows.back().rows.AppendEncoded(batch.rows(), settings_.input_count()).ok());
-      batches.emplace_back(batch, std::ranges::count(reference.rejected_batches(), position) != 0);
+      const bool is_rejected = std::ranges::count(reference.rejected_batches(), position) != 0;
+      // The budget is no part of the model, so the reference would apply such a batch.
+      if (is_rejected && IsOverBudget(reference_.Score(rows.back().rows))) {
+        contents_[{{batch.producer_id(), batch.sequence()}, batch.rows(), batch.labels()}]
+            .was_rejected = true;
+        rows.pop_back();
+      } else {
+        batches.emplace_back(batch, is_rejected);
+      }
     }
   }
   std::erase_if(proposed_segments_,
@@ -97,7 +112,7 @@ void HistoryChecker::ApplyBatch(const wire::Batch& batch,
                                 const reference::ReferenceBatchResult& result, bool is_rejected) {
   const BatchId id(batch.producer_id(), batch.sequence());
   Content& content = contents_[{id, batch.rows(), batch.labels()}];
-  scheduler_.Expect(is_rejected == result.is_rejected,
+  scheduler_.Expect(is_rejected == (result.is_rejected || IsOverBudget(result.rows)),
                     "the reference disagrees on whether batch {}/{} is over the work limit",
                     id.first, id.second);
   if (is_rejected) {

@@ -21,7 +21,8 @@ namespace neurocut::simulation {
 class HistoryChecker final : public Observer {
  public:
   // The reference arguments must outlive this object. Clients score only rows of `score_rows`.
-  HistoryChecker(Scheduler& scheduler, const model::Network& model, model::RowBatch score_rows);
+  HistoryChecker(Scheduler& scheduler, const model::Network& model, model::RowBatch score_rows,
+                 uint64_t max_batch_visit_count);
 
   const model::RowBatch& score_rows() const { return score_rows_; }
   // The newest version in any reply so far. A request that is sent now must get it or a later one.
@@ -65,6 +66,7 @@ class HistoryChecker final : public Observer {
     std::vector<reference::ReferenceRowResult> scores;  // Of score_rows_.
   };
 
+  bool IsOverBudget(const std::vector<reference::ReferenceRowResult>& rows) const;
   void ApplyRecord(const wire::Record& record);
   void ApplyBatch(const wire::Batch& batch, const reference::ReferenceBatchResult& result,
                   bool is_rejected);
@@ -76,6 +78,7 @@ class HistoryChecker final : public Observer {
   ThreadPool threads_{1};
   reference::Reference reference_;
   const model::RowBatch score_rows_;
+  const uint64_t max_batch_visit_count_;
 
   std::map<runtime::SegmentKey, wire::Segment> proposed_segments_;
   std::map<ContentKey, Content> contents_;

@@ -124,6 +124,25 @@ TEST_P(LargeBatchTest, OtherBatchesOfStepAreApplied) {
 INSTANTIATE_TEST_SUITE_P(Shapes, LargeBatchTest,
                          testing::Values(std::pair(3U, 1U), std::pair(2U, 3U), std::pair(7U, 6U)));
 
+TEST(SlowBatchTest, StepThatIsMuchSlowerThanEstimatedIsSplit) {
+  RunScenario(
+      {.replica_count = 1, .gateway_count = 1},
+      [](Simulation& run) {
+        SendBatches(run, {MakeBatch(run, 0, model::kMaxRowsPerRequest)});  // Raises the step size.
+        std::vector<runtime::TrainRequest> requests;
+        for (uint64_t sequence = 1; sequence <= 40; ++sequence)
+          requests.push_back(MakeBatch(run, sequence, 250));
+        for (const NodeId server : {NodeId(0), NodeId(1)})
+          run.cluster.GetMachine(server).cpu_slowdown = 30;
+        const ClientCounters counters = SendBatches(run, requests);
+        EXPECT_EQ(counters.acknowledged_batch_count, requests.size());
+        EXPECT_EQ(run.coverage.GetCount(Branch::kStepSplit), 1);
+        EXPECT_LT(run.history.TakeMaxCommitGap(), 1500ms);
+        EXPECT_EQ(counters.refused_score_count, 0);
+      },
+      1, [](uint64_t) { return MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24); });
+}
+
 TEST(SlowBatchTest, EmptyStepsKeepScoresFreshDuringALargeBatch) {
   RunScenario(
       {.replica_count = 1, .gateway_count = 1, .slice_duration = 3ms},

@@ -10,7 +10,7 @@ TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
   // Any change to the protocol changes every run, so the rarest branch may need more seeds.
   constexpr uint64_t kMinSeedCount = 300;
   constexpr uint64_t kMaxSeedCount = 1500;
-  ThreadPool threads(std::min<size_t>(4, CountAvailableCores()));
+  ThreadPool threads(CountAvailableCores());
   std::vector<RunResult> results(100);
   BranchCounts counts = {};
   for (uint64_t first_seed = 1;

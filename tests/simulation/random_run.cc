@@ -26,7 +26,6 @@ class MessageTracer final : public Observer {
 ClusterOptions DrawClusterOptions(Scheduler& source) {
   Random& random = source.random();
   ClusterOptions options;
-  // More than 5 partitions use routing in groups.
   const uint32_t max_partition_count = random.DrawBool(0.88) ? 4 : random.DrawBool(0.8) ? 10 : 24;
   options.partition_count =
       max_partition_count - random.DrawBelow(std::max(4U, max_partition_count / 2));
@@ -71,6 +70,11 @@ void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
   tuning.trainer_mode = source.DrawElement(std::array{kAutomatic, kShared, kDedicated});
   tuning.max_router_count = source.DrawElement(std::array{64, 2});
   tuning.max_owner_count = source.DrawElement(std::array{10, 2, 1});
+  tuning.max_passes_per_router = source.DrawElement(std::array{4, 1});
+  tuning.pass_budget_factor = source.DrawElement(std::array{8, 2});
+  tuning.target_step_duration = source.DrawElement(std::array{400ms, 100ms});
+  tuning.max_batch_visit_count = source.DrawElement(std::array{1'000'000'000, 20'000, 1'000});
+  tuning.segment_lifetime_versions = source.DrawElement(std::array{128, 8});
 }
 
 // An idle cluster takes other paths: its versions share one state, and so do its checkpoints.

@@ -191,11 +191,11 @@ TEST(RecoveryTest, FallsBackToThePreviousCheckpoint) {
   });
 }
 
-// Routers ask the coordinator last.
-TEST(RecoveryTest, ReplaysASegmentThatIsIntactOnlyOnTheCoordinator) {
-  RunScenario({.checkpoint_interval = 20s}, [](Simulation& run) {
+// Corrupts the log of the coordinator, or else those of all other controllers.
+void ExpectReplayWithCorruptLogs(bool corrupts_coordinator) {
+  RunScenario({.checkpoint_interval = 20s}, [=](Simulation& run) {
     for (const NodeId controller : run.cluster.topology().ListControllers()) {
-      if (controller == run.cluster.GetCoordinator()) continue;
+      if ((controller == run.cluster.GetCoordinator()) != corrupts_coordinator) continue;
       SimulatedDisk& disk = run.cluster.GetMachine(controller).disk;
       for (const auto& [name, content] : disk.CopyImage()) {
         for (size_t offset = 20; offset < content.size(); offset += 40) disk.FlipBit(name, offset);
@@ -205,9 +205,18 @@ TEST(RecoveryTest, ReplaysASegmentThatIsIntactOnlyOnTheCoordinator) {
       run.cluster.Kill(server, Crash::kProcess, 100ms);
     }
     run.ExpectProgress();
-    ExpectBranch(run, Branch::kDamagedLog);
+    if (!corrupts_coordinator) ExpectBranch(run, Branch::kDamagedLog);
     ExpectBranch(run, Branch::kReplay);
   });
+}
+
+TEST(RecoveryTest, ReplaysASegmentThatIsCorruptOnTheCoordinator) {
+  ExpectReplayWithCorruptLogs(/*corrupts_coordinator=*/true);
+}
+
+// Routers ask the coordinator last.
+TEST(RecoveryTest, ReplaysASegmentThatIsIntactOnlyOnTheCoordinator) {
+  ExpectReplayWithCorruptLogs(/*corrupts_coordinator=*/false);
 }
 
 TEST(RecoveryTest, PowerFailsAgainAndAgainDuringRecovery) {

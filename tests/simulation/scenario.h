@@ -13,6 +13,23 @@ inline std::unique_ptr<model::Network> MakeScenarioModel(uint64_t seed) {
   return MakeModel(seed, true);
 }
 
+// A placement by layer. Each of `ranges` is a partition count, and the replica count of those.
+inline ClusterOptions MakeLayerPlacement(
+    std::initializer_list<std::pair<uint32_t, uint32_t>> ranges) {
+  ClusterOptions options;
+  for (const auto& [partition_count, replica_count] : ranges) {
+    options.layer_partition_counts.push_back(partition_count);
+    options.replica_counts.insert(options.replica_counts.end(), partition_count, replica_count);
+  }
+  options.partition_count = options.replica_counts.size();
+  return options;
+}
+
+inline void PrintTo(const ClusterOptions& options, std::ostream* stream) {
+  *stream << options.partition_count << " partitions"
+          << (options.layer_partition_counts.empty() ? "" : " by layer");
+}
+
 // Runs `scenario` on a healthy cluster under load, once for each of a few seeds, and then expects
 // progress. SCENARIO_SEED_COUNT sets the number of seeds, and SCENARIO_TRACE_SEED traces one.
 inline void RunScenario(

@@ -7,9 +7,29 @@
 namespace neurocut::simulation {
 namespace {
 
+model::LayerAssignment BuildAssignment(const model::Network& model, const ClusterOptions& options) {
+  if (options.assignment) return *options.assignment;
+  if (options.layer_partition_counts.empty()) {
+    return model::MakeUniformAssignment(model, options.partition_count);
+  }
+  const size_t layer_count = model.settings().layers.size();
+  const size_t period =
+      std::clamp<size_t>(layer_count - 1, 1, options.layer_partition_counts.size());
+  model::LayerAssignment assignment{0, std::vector<std::vector<PartitionId>>(layer_count)};
+  for (size_t range = 0; range < options.layer_partition_counts.size(); ++range) {
+    for (uint32_t count = 0; count < options.layer_partition_counts[range]; ++count) {
+      const PartitionId partition(assignment.partition_count++);
+      if (range == 0 || layer_count == 1) assignment.layer_partitions[0].push_back(partition);
+      for (size_t layer = 1 + range % period; layer < layer_count; layer += period) {
+        assignment.layer_partitions[layer].push_back(partition);
+      }
+    }
+  }
+  return assignment;
+}
+
 runtime::Topology BuildTopology(const model::Network& model, const ClusterOptions& options) {
-  const model::LayerAssignment assignment =
-      options.assignment.value_or(model::MakeUniformAssignment(model, options.partition_count));
+  const model::LayerAssignment assignment = BuildAssignment(model, options);
   std::vector<uint32_t> replica_counts = options.replica_counts;
   if (replica_counts.empty()) {
     replica_counts.assign(assignment.partition_count, options.replica_count);

@@ -32,6 +32,9 @@ struct ClusterOptions {
   std::optional<CostModel> costs;
   // Replaces partition_count. By default, every partition has a slice of every layer.
   std::optional<model::LayerAssignment> assignment;
+  // Unless it is empty, it replaces partition_count: consecutive ranges of this many partitions
+  // get the model's hidden layers in turn.
+  std::vector<uint32_t> layer_partition_counts;
   // By partition. Unless it is empty, it replaces replica_count.
   std::vector<uint32_t> replica_counts;
   runtime::Tuning tuning;
