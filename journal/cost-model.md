@@ -8,7 +8,7 @@ the same time, so it could not tell two designs apart.
 
 ## Values
 
-All were derived from earlier measurements and fixed before the first run. None was tuned afterwards. The comparison below
+All were derived from earlier measurements and fixed before the first run. None was tuned to its results. The comparison below
 is still not independent for CPU shares and p50, since the first five rows come from the same kind of cluster.
 
 | Cost | Value | Derived from |
@@ -18,7 +18,7 @@ is still not independent for CPU shares and p50, since the first five rows come 
 | A byte, at each end | 3 + 4 ns | 14 ns for both ends ([step-costs.md](step-costs.md)) |
 | A link's delay | 0.7 to 1.4 ms | Round trips of 2 to 2.5 ms |
 | Speeds and stalls | A factor of 2; 2 to 32 ms once a second | 0.8% of responses were over 4 ms late ([slow-machines.md](slow-machines.md)). |
-| A visit | 10 ns | 137 us for 13,500 visits on 40 partitions, a prototype's figure |
+| A visit | 10 ns | 137 us for 13,500 visits on 40 partitions, a prototype's figure. It became 5 ns with the router, whose kernel takes about 60 us ([pass-payloads.md](pass-payloads.md)). |
 | A gradient sum | 200 ns | 41 us a row for the backward pass, coding and update, and an estimate of 200 sums |
 | A change | 40 ns | 5 us to prepare a row's 125 changes |
 | A dial | 8 ms, and 1 ms of CPU at each end | A guess: three round trips and a TLS handshake |
@@ -46,7 +46,7 @@ one run; the simulated ones have seed 1 and measure 3 to 6 s. Latencies are p50 
 | 0.4x on 40 x 3, with 5 gateways | Latency; worst window | 24 / 52; 1.5% | 20 / 35; **0.13%** |
 
 So the model ranks the loads correctly and reproduces the faults, but is optimistic: by about 15% in p50, and by more near
-saturation. It passes two loads that failed. Its misses, and their likely causes, none of which was tested:
+saturation. It passes three loads that failed on machines, 2x for five minutes among them. Its misses, and their likely causes, none of which was tested:
 
 - No machine has a minute of 20% to 45% steal time, which caused every failed window at 1x and 1.5x.
 - The tunnel's keepalives, which caused the misses on 128 machines, are absent. So are its retransmission timeouts.
@@ -74,5 +74,31 @@ The row scale, at 2x:
 
 Scoring hardly depends on it, but training does. Fewer rows share fewer parameters, so gradients and changes are overstated
 by about a factor of two. And that routing cut a step into passes of 1,000 simulated rows, so a trainer had one large pass
-where it should have overlapped three. The training rows of the comparison, at scales of 5 to 10, thus agree partly because
+where it should have overlapped three. The training rows of the comparison, at scales of 5 to 10, may thus agree partly because
 two errors cancel.
+
+## The router on the layer placement
+
+Commit 0b3ef0b, which divides `Tuning`'s pass sizes by the row scale. There were 22 + 13 + 5 partitions of 9, 10 and 14
+replicas, 16 gateways and 5 controllers. Single runs of 2 s, not compared with machines. CPU is the median / the maximum.
+
+| Load | Row scale | Latency | Misses | Acknowledgement p99 | Longest step | Server CPU | Gateway's network core | CPU seconds |
+|---|---|---|---|---|---|---|---|---|
+| 1x | 4 | 17 / 36 | 0.07% | 0.3 s | 146 ms | 12% / 36% | 53% / 65% | 55 |
+| 4x | 8 | 20 / 48 | 0.8% | 0.7 s | 352 ms | 20% / 77% | 66% / 78% | 93 |
+| 4x | 16 | 22 / 52 | 1.4% | 1.1 s | 429 ms | 19% / 76% | 65% / 80% | 59 |
+| 8x | 16 | 55 / 1,384 | 58% | 143,000 of 320,000 rows a second | 444 ms | 24% / 78% | 99% / saturated | 109 |
+
+The first two items were measured a few commits earlier, before new models had `max_active`.
+
+- **Scoring is limited by the gateways' messages.** At 8x without training, passes reach `max_scoring_pass_size` and so start more
+  often. Raising it from 160 to 512 lowered a gateway's messages from 7,400 to 4,500 a second, and misses from 20% to 2.5%.
+- **Training is limited in the passes**, while the median server is mostly idle. Prepare to commit takes 80 to 130 ms of a
+  step's 400. With a quarter of the gradient and change costs and no scores, 211,000 rows a second were applied; with 188 routers
+  instead of 64, 226,000. The busiest servers were slow trainers of the last stage that also routed, so we expected more
+  replicas there to help. Groups of 8, 10 and 18 then gave 228,000, which leaves the cause open.
+- **Refused batches use the gateways' bytes.** At 8x, segments took 502 MB a second, five times the offered rows, since every
+  resent batch is written again. These clients resend after 100 ms, without a backoff.
+
+The small model is barely trained, and its last layer had about a third of the changes, against 4% in a prototype's count on
+the trained stand-in. So it overstates that stage's share of training.

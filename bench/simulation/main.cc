@@ -36,8 +36,8 @@ struct BenchmarkOptions {
   bool is_tracing = false;
   bool prints_servers = false;
   // One element each for a cut by community, or one for each hidden layer.
-  std::vector<uint32_t> partition_counts = {40};
-  std::vector<uint32_t> replica_counts = {10};
+  std::vector<uint32_t> partition_counts = {22, 13, 5};
+  std::vector<uint32_t> replica_counts = {9, 10, 14};
   ClusterOptions cluster{.controller_count = 5,
                          .gateway_count = 16,
                          .checkpoint_interval = cluster::kDefaultCheckpointIntervalMs * 1ms,
