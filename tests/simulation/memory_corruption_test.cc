@@ -169,8 +169,8 @@ TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SoleReplicaTest, testing::Range<uint64_t>(0, 12));
 
-TEST(MemoryCorruptionTest, FallbackCheckpointPredatesEveryCorruptOne) {
-  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10ms});
+// Returns false if a scan has found the corruption first.
+bool WriteTwoCorruptCheckpoints(UncheckedRun& run) {
   run.TrainBatches(60);
   const wire::Decision& decision = run.cluster.decision();
   // The fallback advances just after a scan, which leaves most of a second until the next one.
@@ -183,12 +183,23 @@ TEST(MemoryCorruptionTest, FallbackCheckpointPredatesEveryCorruptOne) {
     const uint64_t version = decision.record().version();
     while (decision.record().checkpoint().version() < version) run.TrainBatches(1);
   }
-  ASSERT_EQ(run.log.CountLines(kDetectionMessage), 0);
-  run.KillAllNodes();
-  run.TrainBatches(1);
-  EXPECT_NE(run.log.CountLines("is wrong: its digest"), 0);
-  EXPECT_TRUE(run.HasReferenceDigest());
-  EXPECT_EQ(run.scheduler.failure(), "");
+  return run.log.CountLines(kDetectionMessage) == 0;
+}
+
+TEST(MemoryCorruptionTest, FallbackCheckpointPredatesEveryCorruptOne) {
+  int checked_count = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    UncheckedRun run(seed, MakeSmallModel(seed), {.replica_count = 1, .checkpoint_interval = 10ms});
+    if (!WriteTwoCorruptCheckpoints(run)) continue;
+    ++checked_count;
+    run.KillAllNodes();
+    run.TrainBatches(1);
+    EXPECT_NE(run.log.CountLines("is wrong: its digest"), 0);
+    EXPECT_TRUE(run.HasReferenceDigest());
+    EXPECT_EQ(run.scheduler.failure(), "");
+  }
+  EXPECT_GE(checked_count, 3);
 }
 
 }  // namespace

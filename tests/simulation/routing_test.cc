@@ -87,7 +87,8 @@ TEST(RoutingTest, BusyServersGetFewRepeatedRequests) {
     simulation.scheduler.RunFor(2s);
     simulation.cluster.set_interceptor(nullptr);
     ASSERT_FALSE(calls.empty());
-    EXPECT_LT(request_count, calls.size() * 5 / 4);
+    // The hedge budget is 10%, and the gateways' saved credit about 5%.
+    EXPECT_LT(request_count, calls.size() * 115 / 100);
   };
   RunScenario({.partition_count = 17, .replica_count = 2}, run_scenario);
 }
@@ -122,7 +123,7 @@ TEST(RoutingTest, DeepNetworkHasShortHopsAndRepeatsFewRequests) {
           return !is_delayed || DelayMessage(simulation, 2ms, sender, receiver, message);
         });
     EXPECT_LT(latency, 200ms);
-    EXPECT_LT(request_count, calls.size() * 5 / 4);
+    EXPECT_LT(request_count, calls.size() * 105 / 100);
   };
   RunScenario({.partition_count = 6, .replica_count = 5}, run_scenario, 1, MakeDeepModel);
 }
