@@ -88,6 +88,7 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
     const ScoreParameters& parameters) const {
   RETURN_IF_ERROR(CheckHasRows());
   runtime::ScoreRequest request{rows_.Encode(), row_count(), Version(parameters.min_version)};
+  request.max_input_magnitude = rows_.GetMaxMagnitude();
   if (parameters.timeout_ms) {
     constexpr uint64_t kMaxTimeoutMs = runtime::kMaxScoreTimeout / 1ms;
     if (*parameters.timeout_ms == 0 || *parameters.timeout_ms > kMaxTimeoutMs) {

@@ -184,6 +184,7 @@ void RequestPipeline::SubmitScore(size_t request_index, Version min_version, Tim
   score.min_version = std::max(score.min_version, min_version);
   score.timeout -= now - request.received_at;
   score.cancellation = cancellation_.get_token();
+  score.connection_id = reinterpret_cast<uintptr_t>(&session_);
   thread_.submit_score(std::move(score), MakeHandler<runtime::ScoreReply>(request_index));
 }
 

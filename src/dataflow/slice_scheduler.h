@@ -29,29 +29,33 @@ class SliceScheduler {
 
   // `compute` runs one slice of a class, or returns false if that has no work. So does this method.
   bool ComputeSlice(bool is_step_overdue, absl::FunctionRef<bool(wire::PassClass)> compute) {
-    const std::array<uint64_t, 3> strides = {4, is_step_overdue ? 1U : 16U, 64};
+    const std::array<int64_t, 3> strides = {4, is_step_overdue ? 1 : 16, 64};
     std::array classes = {wire::LIVE_SCORING, wire::TRAINING, wire::BULK_SCORING};
     std::ranges::sort(classes, {}, [&](wire::PassClass pass_class) {
       return std::pair(virtual_times_[pass_class] + strides[pass_class], pass_class);
     });
     const auto* const chosen = std::ranges::find_if(classes, compute);
     if (chosen == classes.end()) return false;
-    // A class saves no slices while it has no work.
     virtual_times_[*chosen] += strides[*chosen];
     for (const auto* idle = classes.begin(); idle != chosen; ++idle) {
-      virtual_times_[*idle] = virtual_times_[*chosen] - strides[*idle];
+      const int64_t slice_count = *idle == wire::BULK_SCORING ? kMaxSavedBulkSliceCount : 1;
+      virtual_times_[*idle] =
+          std::max(virtual_times_[*idle], virtual_times_[*chosen] - slice_count * strides[*idle]);
     }
     return true;
   }
 
  private:
+  // Only bulk scoring saves slices while it has no work, so that its small share does not make an
+  // occasional request slow.
+  static constexpr int64_t kMaxSavedBulkSliceCount = 8;
   // Scoring keeps its share for this long after each commit, so that training cannot starve it.
   static constexpr Duration kMinOverdueAge = 400ms;
   // Above the duration that StepSizer aims for, and half of kMaxVersionAge.
   static constexpr Duration kMaxOverdueAge = 1s;
 
   TimePoint last_commit_time_;
-  std::array<uint64_t, 3> virtual_times_ = {};  // By class.
+  std::array<int64_t, 3> virtual_times_ = {};  // By class.
 };
 
 }  // namespace neurocut::dataflow

@@ -20,8 +20,11 @@ class WorkEstimator {
   // `tuning` must outlive this object.
   explicit WorkEstimator(const runtime::Tuning& tuning) : tuning_(tuning) {}
 
+  double EstimateUnroundedSize(uint64_t row_count, uint64_t byte_count) const {
+    return std::max<double>(row_count, byte_count * size_per_byte_);
+  }
   uint64_t EstimateSize(uint64_t row_count, uint64_t byte_count) const {
-    return std::max(row_count, static_cast<uint64_t>(byte_count * size_per_byte_));
+    return static_cast<uint64_t>(EstimateUnroundedSize(row_count, byte_count));
   }
 
   void ObserveWork(uint64_t byte_count, uint64_t work) {

@@ -229,16 +229,18 @@ std::string RowBatch::Encode() const {
   return bytes;
 }
 
-Status RowBatch::AppendEncoded(std::string_view bytes, uint32_t input_neuron_count) {
+Status RowBatch::AppendEncodedBlocks(std::string_view& bytes, uint32_t min_row_count,
+                                     uint32_t input_neuron_count) {
   // An input of a large model takes 1.6 to 2.6 bytes.
   if (inputs_.empty()) inputs_.reserve(bytes.size() * 2 / 3);
   ByteReader reader(bytes);
   BlockDecoder decoder(reader, offsets_, inputs_);
-  while (!reader.empty()) {
+  while (!reader.empty() && row_count() < min_row_count) {
     if (const uint32_t first_row = row_count(); !decoder.AppendBlock(input_neuron_count)) {
       return MakeMalformedBlockError(first_row);
     }
   }
+  bytes = reader.remaining();
   return OkStatus();
 }
 

@@ -8,6 +8,12 @@
 
 namespace neurocut::model {
 
+float RowBatch::GetMaxMagnitude() const {
+  float magnitude = 0;
+  for (const Input& input : inputs_) magnitude = std::max(magnitude, std::abs(input.value));
+  return magnitude;
+}
+
 RowBatch RowBatch::CopyRows(uint32_t row_begin, uint32_t row_count) const {
   NEUROCUT_CHECK(uint64_t{row_begin} + row_count < offsets_.size());
   const std::span offsets = std::span(offsets_).subspan(row_begin, row_count + 1);

@@ -33,6 +33,9 @@ class RowBatch {
                                       offsets_[row_index + 1] - offsets_[row_index]);
   }
 
+  // The largest magnitude of an input value, or 0.
+  float GetMaxMagnitude() const;
+
   // Requires that the batch has those rows.
   RowBatch CopyRows(uint32_t row_begin, uint32_t row_count) const;
 
@@ -53,7 +56,12 @@ class RowBatch {
 
   // Appends the rows of `bytes`. Fails with kDataLoss if they are malformed or break the invariant;
   // the batch must then be discarded.
-  Status AppendEncoded(std::string_view bytes, uint32_t input_neuron_count);
+  Status AppendEncoded(std::string_view bytes, uint32_t input_neuron_count) {
+    return AppendEncodedBlocks(bytes, UINT32_MAX, input_neuron_count);
+  }
+  // The same, but it stops once the batch has `min_row_count` rows, and leaves the rest in `bytes`.
+  Status AppendEncodedBlocks(std::string_view& bytes, uint32_t min_row_count,
+                             uint32_t input_neuron_count);
 
   bool operator==(const RowBatch&) const = default;
 

@@ -9,8 +9,8 @@
 #include "replication/version_reader.h"
 #include "runtime/environment.h"
 #include "runtime/gateway_service.h"
+#include "scoring/batcher.h"
 #include "scoring/partition_monitor.h"
-#include "scoring/score_batcher.h"
 #include "state/export_relay.h"
 #include "training/batch_forwarder.h"
 
@@ -59,7 +59,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   const plan::StageGraph graph_;
   const dataflow::RoleAssignment roles_;
   dataflow::Router router_;
-  scoring::ScoreBatcher scores_;
+  scoring::Batcher scores_;
   training::BatchForwarder batches_;
   replication::QueryRunner queries_;
   state::ExportRelay exports_;

@@ -41,6 +41,8 @@ struct ScoreRequest {
   // Shared by the requests of one connection or gRPC call, and stopped when that ends. The service
   // may then drop the request, and call its handler with kCancelled.
   std::stop_token cancellation;
+  uint64_t connection_id = 0;     // Open connections differ in it, and get equal shares.
+  float max_input_magnitude = 1;  // RowBatch::GetMaxMagnitude.
 };
 
 // When a request reached each stage. The version read and the pass both start at `cut_time`.

@@ -17,6 +17,9 @@ enum class TrainerMode {
 struct Tuning {
   // Admission keeps scores within this latency.
   Duration score_latency_target = 50ms;
+  // During an overload, the mean latency is held at this share of the target, or at a larger one
+  // while few scores are late.
+  double overload_latency_share = 0.6;
 
   // Failure detection.
 
@@ -33,6 +36,9 @@ struct Tuning {
 
   uint64_t standard_row_work = 20'000;
   uint32_t max_scoring_pass_size = 160;
+  uint32_t max_live_request_size = 64;  // A larger request with several rows is bulk scoring.
+  // Of one gateway's passes of one class. More work waits in the gateway, which can still drop it.
+  uint32_t max_running_scoring_size = 2560;
   uint32_t max_training_pass_size = 512;
   // A pass is abandoned and split once it has done this many times the work of a full one.
   uint32_t pass_budget_factor = 8;

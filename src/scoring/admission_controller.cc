@@ -1,205 +1,183 @@
 #include "scoring/admission_controller.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "base/status.h"
+#include "runtime/gateway_service.h"
 
 namespace neurocut::scoring {
 namespace {
 
-constexpr Duration kInterval = 100ms;
-constexpr Duration kClientMargin = 4ms;  // For the part of the latency that the gateway cannot see.
-constexpr Duration kMinLateThreshold = 50ms - kClientMargin;
-// Under 1%, because a late reply also delays those behind it on a pipelined connection.
-constexpr double kTargetLateShare = 0.003;
-constexpr double kSlowToLateRatio = 1.75;
-constexpr Duration kSaturatedLatency = 500ms;
-// New maxima of the backlog that show an overload. A stall causes only one.
-constexpr uint32_t kPeakCount = 4;
-// This pair means that over 1% of a 10-second window has already missed.
-constexpr double kDegradedMissShare = 0.1;
-constexpr uint32_t kDegradedIntervalCount = 30;
-// A queue that takes this long to drain starts the limit sooner, before its scores become stale.
-constexpr Duration kLongQueueDuration = 1s;
-// The ratio of the offered rate to the carried rate that counts as a rise of the load.
-constexpr double kMinLoadRiseRatio = 1.5;
-// The carried rate is a mean over this many intervals. As many degraded ones in a row disprove it.
-constexpr uint32_t kCarriedIntervalCount = 100;
-constexpr uint32_t kMinCarriedIntervalCount = 10;
-// The burst after a stall is averaged with the stall. A longer interval is an idle period.
-constexpr Duration kMaxStallDuration = 2s;
-constexpr uint32_t kMaxTrialBackoff = 256;
-constexpr Duration kTrialDuration = 10s;
-constexpr uint32_t kCalmIntervalCount = 10;
-constexpr double kMinThroughputShare = 0.4;
-constexpr double kMaxRowCount = 200'000;
-// Always admitted, so that a few clients with large requests are never refused.
-constexpr uint64_t kMinRequestCount = 32;
+// Less work in flight is not a queue, and more is refused in any case.
+constexpr double kMinQueueSize = 32;
+constexpr double kMaxQueueSize = 200'000;
+// So many requests may arrive together by chance, whatever their size.
+constexpr double kBurstRequestCount = 16;
+// The rest of the latency target is for the part of a request's path that the gateway cannot see.
+constexpr double kLateLatencyShare = 0.9;
+constexpr double kToleratedLateShare = 0.01;
+// A queue must add this much to the base latency to keep the cluster busy.
+constexpr double kMinLatencyToBaseRatio = 1.375;
+// The capacity is taken to be this multiple of the throughput, without and with saturation.
+constexpr double kHeadroomFactor = 1.3;
+constexpr double kSaturationFactor = 0.95;
+// Refusing a larger share of the work shows saturation, although the answers are then on time. It
+// is remembered for as long as it has lasted, so that brief spare capacity does not end an
+// overload.
+constexpr double kSaturatedRefusalShare = 0.03;
+constexpr Duration kMaxSaturationMemory = 5s;
+// The time constants of the moving averages.
+constexpr Duration kThroughputWindow = 200ms;
+constexpr Duration kCapacityWindow = 4s;
+
+double GetSampleWeight(Duration duration, Duration window) {
+  return ToSeconds(duration) / ToSeconds(duration + window);
+}
 
 }  // namespace
 
-bool AdmissionController::Admit(uint32_t row_count) {
-  interval_.offered_row_count += row_count;
-  ++interval_.offered_request_count;
-  if (request_count_ >= kMinRequestCount &&
-      static_cast<double>(row_count_ + row_count) > row_limit_.value_or(kMaxRowCount)) {
-    interval_.has_refused = true;
-    return false;
+double AdmissionController::GetAllowedLatency(double share, Duration timeout) const {
+  return std::max(share * ToSeconds(std::min(timeout, tuning_.score_latency_target)),
+                  kMinLatencyToBaseRatio * base_latency_);
+}
+
+bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
+  if (size_ < kMinQueueSize) return false;
+  double limit = request_count_ < kBurstRequestCount ? INFINITY : kMaxQueueSize;
+  if (is_overloaded_) {
+    limit = drain_rate_ * GetAllowedLatency(latency_share_, ticket.timeout);
+    limit += std::sqrt(limit);  // The work in flight varies this much by chance.
   }
-  row_count_ += row_count;
+  if (const double timeout = ToSeconds(ticket.timeout); is_serving_ && latency_ > timeout) {
+    limit = std::min(limit, drain_rate_ * timeout);
+  }
+  if (size_ < limit) return false;
+  const auto connection = connections_.find(ticket.connection_id);
+  const double own_size = connection == connections_.end() ? 0 : connection->second.size;
+  return (own_size + ticket.size) * static_cast<double>(connections_.size()) > limit;
+}
+
+std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint now,
+                                                                      uint64_t connection_id,
+                                                                      double size,
+                                                                      Duration timeout) {
+  Ticket ticket{connection_id, size, timeout, now, size_};
+  interval_.offered_size += size;
+  if (IsOverLimit(ticket)) {
+    interval_.refused_size += size;
+    return std::nullopt;
+  }
   ++request_count_;
-  return true;
+  size_ += size;
+  Connection& connection = connections_[connection_id];
+  ++connection.request_count;
+  connection.size += size;
+  connection.virtual_finish_time = std::max(connection.virtual_finish_time, virtual_time_) + size;
+  ticket.virtual_finish_time = connection.virtual_finish_time;
+  return ticket;
 }
 
-void AdmissionController::Release(uint32_t row_count) {
-  interval_.released_row_count += row_count;
-  row_count_ -= row_count;
-  --request_count_;
-  interval_.backlog_row_count = std::min(interval_.backlog_row_count, row_count_);
-}
+void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome outcome) {
+  const auto connection = connections_.find(ticket.connection_id);
+  NEUROCUT_CHECK(connection != connections_.end());
+  virtual_time_ += ticket.size / static_cast<double>(connections_.size());
+  connection->second.size -= ticket.size;
+  if (--connection->second.request_count == 0) connections_.erase(connection);
+  size_ -= ticket.size;
+  if (--request_count_ == 0) size_ = virtual_time_ = 0;  // Rounding errors must not accumulate.
+  if (outcome == Outcome::kDropped) return;
 
-// A cluster that is slow even when idle is judged against its own latency.
-Duration AdmissionController::GetLateThreshold() const {
-  return std::max(kMinLateThreshold, base_latency_ * 11 / 8);
-}
-
-void AdmissionController::ObserveLatency(TimePoint now, Duration latency) {
-  // The requests of one pass have the same `now`, and so stay in one interval.
-  if (now >= interval_.start_time + kInterval) {
-    if (interval_.answer_count != 0) EndInterval(now - interval_.start_time);
-    interval_ = {.start_time = now};
-  }
-  interval_.max_latency = std::max(interval_.max_latency, latency);
-  interval_.latency_sum += latency;
-  interval_.late_count += latency > GetLateThreshold() ? 1 : 0;
-  interval_.miss_count += latency > GetLateThreshold() + kClientMargin ? 1 : 0;
-  ++interval_.answer_count;
-}
-
-void AdmissionController::EndInterval(Duration duration) {
-  const Summary summary{interval_.latency_sum / interval_.answer_count,
-                        static_cast<double>(interval_.offered_row_count) / ToSeconds(duration),
-                        static_cast<double>(interval_.released_row_count) / ToSeconds(duration)};
-  recent_load_.row_count +=
-      (static_cast<double>(interval_.offered_row_count) - recent_load_.row_count) / 8;
-  recent_load_.request_count +=
-      (static_cast<double>(interval_.offered_request_count) - recent_load_.request_count) / 8;
-  recent_load_.duration += (std::min(duration, kMaxStallDuration) - recent_load_.duration) / 8;
-  base_latency_ = std::min(base_latency_, summary.mean_latency);
-  if (!row_limit_) {
-    WatchForOverload(summary);
-  } else if (HasOverloadEnded(summary)) {
-    row_limit_.reset();
-    limit_end_time_ = interval_.start_time;
+  double latency = ToSeconds(now - ticket.admission_time);
+  if (outcome == Outcome::kServed) {
+    interval_.served_size += ticket.size;
+  } else if (latency <= std::max(base_latency_, latency_ / 2)) {
+    return;  // Its timeout was too short to tell anything new.
   } else {
-    AdjustLimit(summary);
+    latency *= 2;  // Only a lower bound is known.
+  }
+  ++interval_.sample_count;
+  interval_.latency_sum += latency;
+  interval_.queue_size_sum += ticket.preceding_size + ticket.size;
+  if (ticket.preceding_size >= kMinQueueSize) {
+    if (latency > GetAllowedLatency(kLateLatencyShare, ticket.timeout)) ++interval_.late_count;
+  } else if (outcome == Outcome::kServed) {
+    ++interval_.unqueued_count;
+    interval_.unqueued_latency_sum += latency;
   }
 }
 
-void AdmissionController::WatchForOverload(const Summary& summary) {
-  base_latency_ += base_latency_ / 4096;
-  const double miss_share =
-      static_cast<double>(interval_.miss_count) / static_cast<double>(interval_.answer_count);
-  miss_share_ += (miss_share - miss_share_) / 4;
-  degraded_interval_count_ = miss_share_ > kDegradedMissShare ? degraded_interval_count_ + 1 : 0;
-  if (degraded_interval_count_ == 0) {
-    carried_interval_count_ = std::min(carried_interval_count_ + 1, kCarriedIntervalCount);
-    carried_rate_ += (summary.throughput - carried_rate_) / carried_interval_count_;
+// While nothing is answered, the cluster is stalled or idle, and the interval goes on.
+TimePoint AdmissionController::GetNextUpdateTime() const {
+  if (interval_.sample_count == 0) return kDistantFuture;
+  return interval_.start_time + std::min(tuning_.score_latency_target, kThroughputWindow) / 5;
+}
+
+bool AdmissionController::UpdateEstimates(TimePoint now) {
+  if (now < GetNextUpdateTime()) return false;
+  const bool is_late = interval_.late_count > interval_.sample_count / 4;
+  UpdateLatencies(now - interval_.start_time);
+  UpdateCapacity(now - interval_.start_time, is_late);
+  const double burst_size = std::max(kBurstRequestCount, 3 * std::sqrt(request_count_)) * size_ /
+                            std::max(1.0, request_count_);
+  const double recent_capacity = capacity_ * ToSeconds(kThroughputWindow);
+  unused_capacity_ = std::max(unused_capacity_, -2 * burst_size - recent_capacity);
+  const bool stays_late = std::exchange(was_late_, is_late) && is_late;
+  const bool starts_overload = !is_overloaded_ && stays_late && unused_capacity_ < -burst_size &&
+                               request_count_ > kBurstRequestCount &&
+                               interval_.offered_size > interval_.served_size;
+  if (starts_overload) {
+    latency_share_ = tuning_.overload_latency_share;
+    saturation_memory_ = std::max(saturation_memory_, kThroughputWindow);
+    // A higher value may be left from a stall. If it is right, the queue empties and confirms it.
+    base_latency_ = std::min(
+        base_latency_, tuning_.overload_latency_share * ToSeconds(tuning_.score_latency_target));
   }
-  UpdateSlowPeriod(summary);
-  const bool is_trial = interval_.start_time < limit_end_time_ + kTrialDuration;
-  const bool has_long_queue =
-      static_cast<double>(row_count_) > summary.throughput * ToSeconds(kLongQueueDuration);
-  const bool is_slow =
-      (is_trial || HasLoadRisen()) &&
-      slow_period_.peak_count >= (is_trial || has_long_queue ? kPeakCount / 2 : kPeakCount);
-  const bool is_load_suspected = is_trial || (IsCarriedRateKnown() && HasLoadRisen());
-  const bool is_degraded = degraded_interval_count_ >=
-                           (is_load_suspected ? kDegradedIntervalCount : kCarriedIntervalCount);
-  const bool is_saturated = slow_period_.saturated_peak_count >= kPeakCount;
-  if (!is_saturated && !((is_slow || is_degraded) && CanLimitRestoreLatency())) return;
-  trial_backoff_ = is_trial ? std::min(4 * trial_backoff_, kMaxTrialBackoff) : 1;
-  StartLimit(std::max(carried_rate_, summary.throughput));
+  is_overloaded_ = (is_overloaded_ || starts_overload) && unused_capacity_ < recent_capacity / 10;
+  is_serving_ = interval_.served_size != 0;
+  interval_ = {.start_time = now};
+  return starts_overload;
 }
 
-void AdmissionController::UpdateSlowPeriod(const Summary& summary) {
-  const bool has_saturated_latency = summary.mean_latency > kSaturatedLatency;
-  if (!has_saturated_latency && summary.mean_latency <= kSlowToLateRatio * GetLateThreshold()) {
-    slow_period_ = {};
-    return;
+void AdmissionController::UpdateLatencies(Duration duration) {
+  latency_ = std::max(interval_.latency_sum / interval_.sample_count, ToSeconds(1us));
+  const double weight = GetSampleWeight(duration, tuning_.score_latency_target);
+  drain_rate_ +=
+      weight * (interval_.queue_size_sum / interval_.sample_count / latency_ - drain_rate_);
+  if (interval_.unqueued_count != 0) {
+    base_latency_ = interval_.unqueued_latency_sum / interval_.unqueued_count;
   }
-  if (!has_saturated_latency) slow_period_.saturated_peak_count = 0;
-  if (interval_.backlog_row_count <= std::max(slow_period_.peak_row_count, kMinRequestCount)) {
-    if (slow_period_.peak_count != 0) --slow_period_.peak_count;
-    return;
+  base_latency_ = std::min(base_latency_, latency_);
+  // So the limit grows out of any load that the cluster can serve on time.
+  const double late_share = interval_.late_count / interval_.sample_count;
+  latency_share_ = std::clamp(latency_share_ + weight * (kToleratedLateShare - late_share),
+                              tuning_.overload_latency_share * (1 - late_share), kLateLatencyShare);
+}
+
+void AdmissionController::UpdateCapacity(Duration duration, bool is_late) {
+  // A stall says nothing about the rate at which the cluster works.
+  const Duration busy_duration = std::min(duration, tuning_.pause_timeout);
+  const double fast_weight = GetSampleWeight(busy_duration, kThroughputWindow);
+  const double slow_weight = GetSampleWeight(busy_duration, kCapacityWindow);
+  const double served_rate = interval_.served_size / ToSeconds(busy_duration);
+  throughput_ += fast_weight * (served_rate - throughput_);
+  refusal_rate_ += fast_weight * (interval_.refused_size / ToSeconds(duration) - refusal_rate_);
+  saturation_memory_ = std::clamp(
+      saturation_memory_ +
+          (refusal_rate_ > kSaturatedRefusalShare * throughput_ ? busy_duration : -duration),
+      Duration(), kMaxSaturationMemory);
+  if (is_late || saturation_memory_ != Duration()) {
+    capacity_ += slow_weight * ((is_late ? kSaturationFactor : 1) * served_rate - capacity_);
+  } else {
+    const double min_capacity = kHeadroomFactor * throughput_;
+    capacity_ = std::max(min_capacity, capacity_ + slow_weight * (min_capacity - capacity_));
   }
-  slow_period_.peak_row_count = interval_.backlog_row_count;
-  if (has_saturated_latency) ++slow_period_.saturated_peak_count;
-  ++slow_period_.peak_count;
-}
-
-bool AdmissionController::IsCarriedRateKnown() const {
-  return carried_interval_count_ >= kMinCarriedIntervalCount;
-}
-
-bool AdmissionController::HasLoadRisen() const {
-  return recent_load_.row_count >
-         kMinLoadRiseRatio * carried_rate_ * ToSeconds(recent_load_.duration);
-}
-
-// By Little's law, requests at a lower rate are late before kMinRequestCount are in flight.
-bool AdmissionController::CanLimitRestoreLatency() const {
-  return recent_load_.request_count * kMinLateThreshold > kMinRequestCount * recent_load_.duration;
-}
-
-void AdmissionController::StartLimit(double capacity) {
-  // By Little's law, this leaves no queue unless the base is far below the threshold. So the base
-  // is measured anew, and the limit rises from below.
-  row_limit_ = capacity * ToSeconds(kMinLateThreshold) / 2;
-  min_throughput_ = kMinThroughputShare * capacity;
-  is_draining_ = true;
-  peak_latency_ = {};
-  slow_period_ = {};
-  degraded_interval_count_ = moderate_interval_count_ = calm_interval_count_ = 0;
-  miss_share_ = 0;
-}
-
-bool AdmissionController::HasOverloadEnded(const Summary& summary) {
-  // After a slow start, carried_rate_ is unknown. So the first trial needs less evidence.
-  const bool is_slow_start =
-      trial_backoff_ == 1 && (!IsCarriedRateKnown() || carried_rate_ < summary.offered_rate / 5);
-  const bool is_moderate =
-      summary.offered_rate < (is_slow_start ? 2 * summary.throughput : 1.25 * carried_rate_);
-  moderate_interval_count_ = is_moderate ? moderate_interval_count_ + 1 : 0;
-  calm_interval_count_ = interval_.has_refused ? 0 : calm_interval_count_ + 1;
-  // Close to the capacity, a calm second does not show that the higher load is carried.
-  const bool is_load_suspected = IsCarriedRateKnown() && HasLoadRisen();
-  return calm_interval_count_ >= (is_load_suspected ? kCarriedIntervalCount : kCalmIntervalCount) ||
-         moderate_interval_count_ >= trial_backoff_ * kCalmIntervalCount;
-}
-
-void AdmissionController::AdjustLimit(const Summary& summary) {
-  if (is_draining_) {
-    is_draining_ =
-        static_cast<double>(row_count_) > *row_limit_ && request_count_ > kMinRequestCount;
-    return;
-  }
-  const Duration threshold = GetLateThreshold();
-  const bool is_mean_late = summary.mean_latency > threshold;
-  const double late_share =
-      static_cast<double>(interval_.late_count) / static_cast<double>(interval_.answer_count);
-  peak_latency_ =
-      std::clamp(interval_.max_latency, std::min(peak_latency_ * 31 / 32, threshold), threshold);
-  const double headroom = 0.75 - ToSeconds(peak_latency_) / ToSeconds(threshold);
-  double factor =
-      std::max(0.8, 1 + 2 * (kTargetLateShare - late_share)) + 0.2 * std::max(0.0, headroom);
-  const bool has_queue = summary.mean_latency > base_latency_ * 8 / 7;
-  if (!has_queue) factor = std::max(factor, 1.06);
-  if (!is_mean_late && summary.throughput < min_throughput_) factor = 1.1;
-  if (!interval_.has_refused) factor = std::min(factor, 1.0);
-  // With so few requests in flight, the latency is the cluster's own and not a queue's.
-  if (is_mean_late && *row_limit_ <= kMinRequestCount) {
-    base_latency_ = summary.mean_latency;
-  }
-  row_limit_ = std::clamp<double>(*row_limit_ * factor, kMinRequestCount, kMaxRowCount);
+  // What a stall of the gateway or its clients leaves unused pays for the burst after it. A longer
+  // interval was an idle period or an outage.
+  unused_capacity_ = duration > runtime::kMaxVersionAge
+                         ? 0
+                         : (1 - fast_weight) * unused_capacity_ + capacity_ * ToSeconds(duration) -
+                               interval_.offered_size;
 }
 
 }  // namespace neurocut::scoring

@@ -1,96 +1,105 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <optional>
 
-#include "base/time.h"
+#include "runtime/tuning.h"
 
 namespace neurocut::scoring {
 
-// Limits the scoring rows in flight, so that admitted requests keep their latency under overload.
+// Decides which requests of one class a gateway takes (journal/admission.md). Sizes are in standard
+// rows, and rates in standard rows a second.
 //
-// Latency alone does not start the limit, because stalls and failovers raise it too. It starts:
-// - after a rise of the load, if the mean is over 80 ms and the backlog grows for 0.4 s (0.2 s
-//   behind a queue of a second), or if a tenth miss 50 ms for 3 s;
-// - at any load, if a tenth miss 50 ms for 10 s;
-// - if the mean is over 500 ms and the backlog keeps growing although answers arrive.
-// Under 700 requests a second, only the last rule applies.
+// Each answer shows how fast the work ahead of it drained, which predicts a new request's latency
+// from the work in flight. During an overload, a request that would be late is refused, unless its
+// connection has less than an equal share of that work.
 //
-// The limit then settles where under 1% of the requests are late. Lateness may also have causes
-// that no limit removes, so the limit keeps a part of the known throughput, and is lifted on trial
-// while the offered load is one that the cluster might carry.
+// Stalls and failovers make answers late too, but their queue drains without refusals. So an
+// overload starts only when answers are late and the offered work has outrun the estimated
+// capacity, and it ends when the capacity has caught up.
 class AdmissionController {
  public:
-  // If it returns true, Release must follow.
-  bool Admit(uint32_t row_count);
-  void Release(uint32_t row_count);
-  // Call for each answered request whose latency depends on the load alone.
-  void ObserveLatency(TimePoint now, Duration latency);
+  struct Ticket {
+    uint64_t connection_id = 0;
+    double size = 0;
+    Duration timeout{};
+    TimePoint admission_time;
+    double preceding_size = 0;  // In flight at `admission_time`.
+    // Serving requests in this order gives all connections the same rate.
+    double virtual_finish_time = 0;
+  };
+  enum class Outcome {
+    kServed,
+    kExpired,  // While the cluster was able to compute it.
+    kDropped,  // For any other reason, so its latency says nothing about the load.
+  };
+
+  // `tuning` must outlive this object.
+  explicit AdmissionController(const runtime::Tuning& tuning) : tuning_(tuning) {}
+
+  // The latency of a request that finds no queue.
+  Duration GetBaseLatency() const { return std::chrono::round<Duration>(base_latency_ * 1s); }
+
+  // Each ticket must be passed to Release.
+  std::optional<Ticket> Admit(TimePoint now, uint64_t connection_id, double size, Duration timeout);
+  void Release(TimePoint now, const Ticket& ticket, Outcome outcome);
+  // Updates the estimates, if that is due. Returns true when an overload starts; the caller should
+  // then refuse the unstarted requests for which IsOverLimit holds.
+  bool UpdateEstimates(TimePoint now);
+  TimePoint GetNextUpdateTime() const;
+  bool IsOverLimit(const Ticket& ticket) const;
 
  private:
+  struct Connection {
+    uint32_t request_count = 0;
+    double size = 0;
+    double virtual_finish_time = 0;  // Of its newest request.
+  };
+  // What has happened since the last update. Latencies are in seconds.
   struct Interval {
     TimePoint start_time = kDistantPast;
-    Duration max_latency{};
-    Duration latency_sum{};
-    int64_t answer_count = 0;
-    int64_t late_count = 0;
-    int64_t miss_count = 0;  // Late by so much that the client certainly counts a miss.
-    uint64_t offered_row_count = 0;
-    uint64_t offered_request_count = 0;
-    uint64_t released_row_count = 0;
-    uint64_t backlog_row_count = UINT64_MAX;  // The minimum of the rows in flight.
-    bool has_refused = false;
-  };
-  // Of an interval that has ended. Rates are in rows a second.
-  struct Summary {
-    Duration mean_latency;
-    double offered_rate = 0;
-    double throughput = 0;
-  };
-  // Moving averages over the intervals.
-  struct OfferedLoad {
-    double row_count = 0;
-    double request_count = 0;
-    Duration duration{};
-  };
-  // Consecutive intervals with a very high mean latency.
-  struct SlowPeriod {
-    uint64_t peak_row_count = 0;        // The maximum of their backlogs.
-    uint32_t peak_count = 0;            // The intervals that have raised it, minus the others.
-    uint32_t saturated_peak_count = 0;  // Those since the mean has exceeded 500 ms.
+    double offered_size = 0;
+    double refused_size = 0;
+    double served_size = 0;
+    // Of the served and the expired requests.
+    double sample_count = 0;
+    double late_count = 0;
+    double latency_sum = 0;
+    double queue_size_sum = 0;
+    double unqueued_count = 0;
+    double unqueued_latency_sum = 0;
   };
 
-  Duration GetLateThreshold() const;
-  void EndInterval(Duration duration);
-  void WatchForOverload(const Summary& summary);
-  void UpdateSlowPeriod(const Summary& summary);
-  bool IsCarriedRateKnown() const;
-  bool HasLoadRisen() const;
-  bool CanLimitRestoreLatency() const;
-  void StartLimit(double capacity);
-  bool HasOverloadEnded(const Summary& summary);
-  void AdjustLimit(const Summary& summary);
+  // `share` of the latency target or of a shorter `timeout`, in seconds. It is more on a cluster
+  // that takes about as long without a queue.
+  double GetAllowedLatency(double share, Duration timeout) const;
+  void UpdateLatencies(Duration duration);
+  void UpdateCapacity(Duration duration, bool is_late);
 
-  uint64_t row_count_ = 0;
-  uint64_t request_count_ = 0;
-  std::optional<double> row_limit_;
-  bool is_draining_ = false;  // Latency still shows the queue from before the limit.
+  const runtime::Tuning& tuning_;
+  // The requests in flight.
+  double request_count_ = 0;
+  double size_ = 0;
+  absl::flat_hash_map<uint64_t, Connection> connections_;
+  double virtual_time_ = 0;
+
   Interval interval_;
-  OfferedLoad recent_load_;
-  SlowPeriod slow_period_;
-  uint32_t carried_interval_count_ = 0;  // The samples in carried_rate_.
-  // Consecutive intervals: with a high miss_share_; with a load that might be carried; and with no
-  // refusal.
-  uint32_t degraded_interval_count_ = 0;
-  uint32_t moderate_interval_count_ = 0;
-  uint32_t calm_interval_count_ = 0;
-  uint32_t trial_backoff_ = 1;  // Grows when a limit starts soon after the last one has ended.
-  TimePoint limit_end_time_ = kDistantPast;
-  double miss_share_ = 0;       // A moving average, while there is no limit.
-  double carried_rate_ = 0;     // The recent throughput with no limit and few misses.
-  double min_throughput_ = 0;   // A late tail alone does not take the throughput below this.
-  Duration peak_latency_{};     // A decaying maximum, while there is a limit.
-  Duration base_latency_ = 1s;  // A slowly rising minimum of the intervals' means.
+  double latency_ = 0;       // The mean of the last interval, in seconds.
+  double base_latency_ = 0;  // The same without a queue.
+  double drain_rate_ = 0;
+  double latency_share_ = 0;  // The part of the target that a predicted latency may take.
+
+  double throughput_ = 0;
+  double capacity_ = 0;
+  double unused_capacity_ = 0;  // A size: the recent capacity less the recently offered work.
+  double refusal_rate_ = 0;
+  Duration saturation_memory_{};
+  // These two describe the last interval.
+  bool was_late_ = false;
+  bool is_serving_ = false;
+  bool is_overloaded_ = false;
 };
 
 }  // namespace neurocut::scoring

@@ -2,75 +2,97 @@
 
 #include <algorithm>
 
-#include "runtime/gateway_service.h"
 #include "runtime/record_parameters.h"
 
 namespace neurocut::scoring {
-namespace {
 
-constexpr size_t kMaxRunningPassCount = 16;
-
-}  // namespace
-
-ScoringJob::ScoringJob(ScoringContext& context, wire::PassClass pass_class,
-                       std::shared_ptr<const wire::Record> record, std::string_view encoded_rows)
+ScoringJob::ScoringJob(ScoringContext& context, std::shared_ptr<const wire::Record> record,
+                       std::string encoded_rows, uint32_t row_count, TimePoint deadline)
     : context_(context),
-      pass_class_(pass_class),
       record_(std::move(record)),
-      deadline_(context.environment.GetTime() + runtime::kMaxVersionAge),
-      byte_count_(encoded_rows.size()),
-      status_(rows_.AppendEncoded(encoded_rows, context.router.graph().settings().input_count())) {
-  if (!status_.ok()) return;
-  results_.resize(rows_.row_count());
-  const uint32_t max_size = context.environment.tuning().max_scoring_pass_size;
-  const uint64_t size = context.estimator.EstimateSize(rows_.row_count(), byte_count_);
-  QueueRows({0, rows_.row_count()}, (size + max_size - 1) / max_size);
+      deadline_(deadline),
+      encoded_rows_(std::move(encoded_rows)),
+      waiting_{{0, row_count}},
+      results_(row_count) {
+  NEUROCUT_CHECK(row_count != 0);
 }
 
-void ScoringJob::QueueRows(RowRange rows, uint64_t pass_count) {
-  pass_count = std::min<uint64_t>(pass_count, rows.count);
-  for (uint64_t index = 0; index < pass_count; ++index) {
-    const auto begin = static_cast<uint32_t>(rows.count * index / pass_count);
-    const auto end = static_cast<uint32_t>(rows.count * (index + 1) / pass_count);
-    waiting_.push_back({rows.begin + begin, end - begin});
-  }
+uint64_t ScoringJob::EstimateByteCount(uint32_t row_count) const {
+  return encoded_rows_.size() * row_count / results_.size();
+}
+
+uint64_t ScoringJob::EstimateSize(uint32_t row_count) const {
+  return context_.estimator.EstimateSize(row_count, EstimateByteCount(row_count));
+}
+
+Status ScoringJob::DecodeRows(uint32_t row_end) {
+  RETURN_IF_ERROR(rows_.AppendEncodedBlocks(undecoded_rows_, row_end,
+                                            context_.router.graph().settings().input_count()));
+  if (rows_.row_count() >= row_end) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "the encoding has {} rows, but row_count is {}",
+                   rows_.row_count(), results_.size());
+}
+
+void ScoringJob::StartPass(uint64_t max_size) {
+  RowRange& range = waiting_.front();
+  const uint64_t pass_count = (EstimateSize(range.count) + max_size - 1) / max_size;
+  const RowRange rows{range.begin,
+                      static_cast<uint32_t>((range.count + pass_count - 1) / pass_count)};
+  range = {range.begin + rows.count, range.count - rows.count};
+  if (range.count == 0) waiting_.pop_front();
+  status_ = DecodeRows(rows.begin + rows.count);
+  if (!status_.ok()) return CancelPasses();
+
+  // A live pass is abandoned early, so that a costly row delays the others in it only briefly.
+  const runtime::Tuning& tuning = context_.environment.tuning();
+  const uint64_t size = EstimateSize(rows.count);
+  dataflow::PassInput input{
+      .rows = rows_.CopyRows(rows.begin, rows.count),
+      .parameters = runtime::GetGlobalParameters(*record_),
+      .work_budget = context_.pass_class == wire::LIVE_SCORING
+                         ? tuning.standard_row_work * (2 * size + tuning.max_live_request_size / 2)
+                         : dataflow::GetWorkBudget(tuning, tuning.max_scoring_pass_size)};
+  running_.push_back(
+      {rows, std::min(size, max_size),
+       std::make_unique<dataflow::RoutedPass>(
+           context_.router, dataflow::PassOptions{context_.pass_class, record_->state(), deadline_},
+           std::move(input))});
+  context_.running_size += running_.back().size;
 }
 
 void ScoringJob::FinishPass(const RunningPass& running) {
   const dataflow::PassResult& result = running.pass->result();
-  context_.estimator.ObserveWork(byte_count_ * running.rows.count / rows_.row_count(), result.work);
-  if (result.is_over_budget) {
-    NEUROCUT_CHECK(running.rows.count > 1);
-    return QueueRows(running.rows, context_.environment.tuning().pass_budget_factor);
+  const RowRange rows = running.rows;
+  context_.running_size -= running.size;
+  context_.estimator.ObserveWork(EstimateByteCount(rows.count), result.work);
+  if (!result.is_over_budget) {
+    std::ranges::copy(result.rows, results_.begin() + rows.begin);
+    context_.median_pass_duration.AddSample(context_.environment.GetTime() -
+                                            running.pass->start_time());
+    return;
   }
-  std::ranges::copy(result.rows, results_.begin() + running.rows.begin);
-  if (pass_class_ != wire::LIVE_SCORING) return;
-  context_.median_live_pass_duration.AddSample(context_.environment.GetTime() -
-                                               running.pass->start_time());
+  NEUROCUT_CHECK(rows.count > 1);
+  const uint32_t part_count =
+      std::min(rows.count, context_.environment.tuning().pass_budget_factor);
+  for (uint32_t index = 0; index < part_count; ++index) {
+    const uint32_t begin = rows.count * index / part_count;
+    waiting_.push_back({rows.begin + begin, rows.count * (index + 1) / part_count - begin});
+  }
 }
 
-void ScoringJob::Advance() {
+void ScoringJob::CollectPasses() {
   std::erase_if(running_, [this](const RunningPass& running) {
     if (running.pass->failure()) status_ = absl::UnavailableError(running.pass->failure()->error);
     if (running.pass->is_finished()) FinishPass(running);
     return running.pass->is_finished();
   });
-  if (!status_.ok()) {
-    waiting_.clear();
-    running_.clear();
-  }
-  const runtime::Tuning& tuning = context_.environment.tuning();
-  for (; !waiting_.empty() && running_.size() < kMaxRunningPassCount; waiting_.pop_front()) {
-    const RowRange rows = waiting_.front();
-    dataflow::PassInput input{
-        .rows = rows_.CopyRows(rows.begin, rows.count),
-        .parameters = runtime::GetGlobalParameters(*record_),
-        .work_budget = dataflow::GetWorkBudget(tuning, tuning.max_scoring_pass_size)};
-    running_.push_back(
-        {rows, std::make_unique<dataflow::RoutedPass>(
-                   context_.router, dataflow::PassOptions{pass_class_, record_->state(), deadline_},
-                   std::move(input))});
-  }
+  if (!status_.ok()) CancelPasses();
+}
+
+void ScoringJob::CancelPasses() {
+  for (const RunningPass& running : running_) context_.running_size -= running.size;
+  running_.clear();
+  waiting_.clear();
 }
 
 }  // namespace neurocut::scoring

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "runtime/gateway_service.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -42,9 +43,13 @@ class QueueModel {
               : random_.DrawBelow(static_cast<uint64_t>(conditions.offered_rate / 500) + 1);
       if (conditions.is_client_stalled) continue;
       const uint64_t offered_count = std::exchange(unsent_count_, 0);
-      uint32_t row_count = 0;
-      for (uint64_t index = 0; index < offered_count; ++index)
-        row_count += admission_.Admit(1) ? 1 : 0;
+      std::vector<AdmissionController::Ticket> tickets;
+      for (uint64_t index = 0; index < offered_count; ++index) {
+        const auto ticket =
+            admission_.Admit(now_, /*connection_id=*/0, /*size=*/1, runtime::kDefaultScoreTimeout);
+        if (ticket) tickets.push_back(*ticket);
+      }
+      const auto row_count = static_cast<uint32_t>(tickets.size());
       result.refused_count += offered_count - row_count;
       idle_time_ = std::max(idle_time_, cluster_time_) +
                    std::chrono::duration_cast<Duration>(1s * (row_count / conditions.capacity));
@@ -52,7 +57,7 @@ class QueueModel {
       const TimePoint answer_time = idle_time_ + conditions.delay +
                                     Duration(random_.DrawBelow(conditions.delay.count() * 3 / 10)) +
                                     stall;
-      passes_.emplace(answer_time, Pass{now_, row_count});
+      passes_.emplace(answer_time, std::move(tickets));
       admitted_count += row_count;
       if (answer_time - cluster_time_ >= 50ms) miss_count += row_count;
     }
@@ -62,29 +67,24 @@ class QueueModel {
   }
 
  private:
-  struct Pass {
-    TimePoint start_time;
-    uint32_t row_count = 0;
-  };
-
   void FinishPasses() {
     for (; !passes_.empty() && passes_.begin()->first <= cluster_time_;
          passes_.erase(passes_.begin())) {
-      const Pass& pass = passes_.begin()->second;
-      for (uint32_t index = 0; index < pass.row_count; ++index) {
-        admission_.ObserveLatency(now_, now_ - pass.start_time);
-        admission_.Release(1);
+      for (const AdmissionController::Ticket& ticket : passes_.begin()->second) {
+        admission_.Release(now_, ticket, AdmissionController::Outcome::kServed);
       }
     }
+    admission_.UpdateEstimates(now_);
   }
 
-  AdmissionController admission_;
+  const runtime::Tuning tuning_;
+  AdmissionController admission_{tuning_};
   Random random_{1};
   uint64_t unsent_count_ = 0;
   TimePoint now_{1000s};
   TimePoint cluster_time_;  // Stops during a stall. The following times are on this clock.
   TimePoint idle_time_;
-  std::multimap<TimePoint, Pass> passes_;  // By answer time.
+  std::multimap<TimePoint, std::vector<AdmissionController::Ticket>> passes_;  // By answer time.
 };
 
 // The parameter is the latency of an idle cluster.

@@ -1,0 +1,200 @@
+#include "scoring/batcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut::scoring {
+namespace {
+
+// Doubled input values can activate tens of times as many neurons.
+constexpr float kCostlyMagnitudeRatio = 2;
+constexpr float kMedianStepFactor = 1.01F;
+// The bulk window halves when a live micro-batch takes this share of the latency target. While it
+// is full, it grows by kBulkWindowGrowth of the size of each pass.
+constexpr double kBulkBackoffLatencyShare = 0.6;
+constexpr double kBulkWindowGrowth = 1.0 / 16;
+
+}  // namespace
+
+Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& versions,
+                 const PartitionMonitor& partitions, dataflow::Router& router)
+    : environment_(environment),
+      versions_(versions),
+      live_{{{environment, router, wire::LIVE_SCORING}, versions, partitions},
+            static_cast<double>(tuning_.max_scoring_pass_size)},
+      bulk_{{{environment, router, wire::BULK_SCORING}, versions, partitions},
+            static_cast<double>(tuning_.max_live_request_size)} {}
+
+void Batcher::Score(runtime::ScoreRequest request,
+                    runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
+  const TimePoint now = environment_.GetTime();
+  if (request.min_version > versions_.snapshot().current.version) {
+    deferred_.push_back({std::move(request), std::move(on_reply), now});
+  } else {
+    AdmitRequest({std::move(request), std::move(on_reply), now}, now);
+  }
+}
+
+Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request) {
+  float& median = median_input_magnitude_;
+  median = std::clamp(std::max(1.0F, request.max_input_magnitude), median / kMedianStepFactor,
+                      median * kMedianStepFactor);
+  const bool is_large = request.row_count > 1 &&
+                        live_.context.estimator.EstimateSize(
+                            request.row_count, request.rows.size()) > tuning_.max_live_request_size;
+  return is_large || request.max_input_magnitude >= kCostlyMagnitudeRatio * median ? bulk_ : live_;
+}
+
+void Batcher::AdmitRequest(PendingScore request, TimePoint now) {
+  const runtime::ScoreRequest& content = request.content;
+  ClassQueue& queue = ChooseQueue(content);
+  const std::optional<AdmissionController::Ticket> ticket = queue.context.admission.Admit(
+      now, content.connection_id,
+      queue.context.estimator.EstimateUnroundedSize(content.row_count, content.rows.size()),
+      request.GetDeadline() - now);
+  if (!ticket) return request.on_reply(MakeOverloadError());
+  request.ticket = *ticket;
+  queue.waiting_size += ticket->size;
+  queue.waiting.push_back(std::move(request));
+}
+
+TimePoint Batcher::AdvanceDeferredRequests(TimePoint now) {
+  if (deferred_.empty()) return kDistantFuture;
+  const bool has_read = poll_read_id_ && versions_.IsComplete(*poll_read_id_);
+  if (!has_read && now < next_poll_time_) return next_poll_time_;
+  const runtime::CurrentVersion& current = versions_.snapshot().current;
+  const Status freshness = has_read ? CheckFreshness(current, now) : OkStatus();
+  for (PendingScore& request : deferred_) {
+    const Version min_version = request.content.min_version;
+    Status status = freshness;
+    if (request.content.cancellation.stop_requested()) {
+      status = absl::CancelledError();
+    } else if (min_version <= current.version) {
+      AdmitRequest(std::exchange(request, {}), now);
+      continue;
+    } else if (now >= request.GetDeadline()) {
+      status = MakeError(StatusCode::kFailedPrecondition,
+                         "min_version is {}, but the newest known version is {}",
+                         min_version.value(), current.version.value());
+    }
+    if (!status.ok()) std::exchange(request.on_reply, nullptr)(status);
+  }
+  std::erase_if(deferred_, [](const PendingScore& request) { return !request.on_reply; });
+  if (has_read || deferred_.empty()) poll_read_id_.reset();
+  if (deferred_.empty()) return kDistantFuture;
+  if (now >= next_poll_time_) {
+    next_poll_time_ = now + tuning_.min_pass_interval;
+    if (!poll_read_id_) poll_read_id_ = versions_.StartRead();
+  }
+  return next_poll_time_;
+}
+
+TimePoint Batcher::Advance() {
+  const TimePoint now = environment_.GetTime();
+  TimePoint next_time = AdvanceDeferredRequests(now);
+  AdvanceQueue(live_, now);
+  StartLivePasses();
+  AdvanceQueue(bulk_, now);
+  // One pass in each iteration of the event loop, so that live requests come between them.
+  if (StartBulkPass(now)) next_time = now;
+  for (ClassQueue* queue : {&live_, &bulk_}) {
+    RemoveFinishedBatches(*queue, now);
+    next_time =
+        std::min({next_time, GetNextCutTime(*queue), queue->context.admission.GetNextUpdateTime()});
+    for (const MicroBatch& batch : queue->batches) {
+      next_time = std::min(next_time, batch.next_deadline());
+    }
+  }
+  return next_time;
+}
+
+void Batcher::AdvanceQueue(ClassQueue& queue, TimePoint now) {
+  for (MicroBatch& batch : queue.batches) batch.Advance(now);
+  RemoveFinishedBatches(queue, now);
+  if (now >= GetNextCutTime(queue)) CutMicroBatches(queue, now);
+  if (!queue.context.admission.UpdateEstimates(now)) return;
+  for (MicroBatch& batch : queue.batches) batch.ShedRequests();
+}
+
+void Batcher::RemoveFinishedBatches(ClassQueue& queue, TimePoint now) {
+  queue.batches.remove_if([&](const MicroBatch& batch) {
+    if (!batch.is_finished()) return false;
+    if (&queue == &live_ && now - batch.first_ticket().admission_time >
+                                kBulkBackoffLatencyShare * tuning_.score_latency_target) {
+      bulk_window_ = std::max<double>(bulk_window_ / 2, tuning_.max_live_request_size);
+    }
+    return true;
+  });
+}
+
+// A pass costs messages however few rows it has, so requests collect for a part of a pass's
+// duration. That takes little of the latency target, unless the cluster misses it even when idle.
+TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
+  if (queue.waiting.empty()) return kDistantFuture;
+  if (queue.waiting_size >= queue.full_batch_size) return kDistantPast;
+  const Duration target = tuning_.score_latency_target;
+  const Duration interval = std::min(
+      std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
+                                   tuning_.pass_interval_share),
+      std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
+  if (queue.batches.empty()) return queue.cut_time + interval;
+  // Passes that pile up would only make each other slower.
+  constexpr int64_t kUsualBatchCount = 2;
+  return queue.cut_time + std::max(interval, tuning_.min_pass_interval) *
+                              std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount);
+}
+
+void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
+  queue.cut_time = now;
+  const replication::ReadId read_id = versions_.StartRead();
+  const double mean_size =
+      queue.waiting_size / std::ceil(queue.waiting_size / queue.full_batch_size);
+  for (auto begin = queue.waiting.begin(), end = begin; begin != queue.waiting.end(); begin = end) {
+    double size = 0;
+    do {
+      size += end++->ticket.size;
+    } while (end != queue.waiting.end() && size < mean_size &&
+             size + end->ticket.size <= queue.full_batch_size);
+    auto position = queue.batches.end();
+    // Connections take turns in the bulk class, where one request can be seconds of work.
+    while (&queue == &bulk_ && position != queue.batches.begin() &&
+           std::prev(position)->first_ticket().virtual_finish_time >
+               begin->ticket.virtual_finish_time) {
+      --position;
+    }
+    queue.batches.emplace(
+        position, queue.context,
+        std::vector<PendingScore>(std::move_iterator(begin), std::move_iterator(end)), read_id);
+  }
+  queue.waiting.clear();
+  queue.waiting_size = 0;
+}
+
+void Batcher::StartLivePasses() {
+  for (MicroBatch& batch : live_.batches) {
+    do {
+      if (live_.context.running_size >= tuning_.max_running_scoring_size) return;
+    } while (batch.StartPass(tuning_.max_scoring_pass_size));
+  }
+}
+
+bool Batcher::StartBulkPass(TimePoint now) {
+  const uint64_t& running_size = bulk_.context.running_size;
+  const bool has_live_traffic = now < live_.cut_time + runtime::kMaxVersionAge;
+  const uint64_t window =
+      has_live_traffic ? static_cast<uint64_t>(bulk_window_) : tuning_.max_running_scoring_size;
+  if (running_size >= window) return false;
+  const uint64_t max_size = std::min<uint64_t>(window, tuning_.max_scoring_pass_size);
+  if (std::ranges::none_of(bulk_.batches,
+                           [=](MicroBatch& batch) { return batch.StartPass(max_size); })) {
+    return false;
+  }
+  if (has_live_traffic && running_size >= window) {
+    bulk_window_ =
+        std::min<double>(bulk_window_ + kBulkWindowGrowth * static_cast<double>(max_size),
+                         tuning_.max_running_scoring_size);
+  }
+  return true;
+}
+
+}  // namespace neurocut::scoring

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "scoring/micro_batch.h"
+
+namespace neurocut::scoring {
+
+// A gateway's scoring requests, from admission to reply (docs/protocol.md). It collects them into
+// micro-batches, and decides when the passes of those start. Sizes are in standard rows.
+//
+// Large requests, and those whose rows may be very costly, form the bulk class. It has its own
+// admission and passes, and gets only as much work in flight as leaves live requests on time.
+class Batcher {
+ public:
+  // The arguments must outlive this object.
+  Batcher(runtime::Environment& environment, replication::VersionReader& versions,
+          const PartitionMonitor& partitions, dataflow::Router& router);
+
+  void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
+  // VersionReader::Advance and Router::Advance must follow.
+  TimePoint Advance();
+
+ private:
+  struct ClassQueue {
+    BatchContext context;
+    const double full_batch_size;
+    std::vector<PendingScore> waiting;  // For the next cut.
+    double waiting_size = 0;
+    TimePoint cut_time = kDistantPast;
+    std::list<MicroBatch> batches;  // In the order in which their passes start.
+  };
+
+  ClassQueue& ChooseQueue(const runtime::ScoreRequest& request);
+  void AdmitRequest(PendingScore request, TimePoint now);
+  // Returns when to call it again.
+  TimePoint AdvanceDeferredRequests(TimePoint now);
+  void AdvanceQueue(ClassQueue& queue, TimePoint now);
+  // Returns whether it has started one.
+  bool StartBulkPass(TimePoint now);
+  void StartLivePasses();
+  TimePoint GetNextCutTime(const ClassQueue& queue) const;
+  void CutMicroBatches(ClassQueue& queue, TimePoint now);
+  void RemoveFinishedBatches(ClassQueue& queue, TimePoint now);
+
+  runtime::Environment& environment_;
+  const runtime::Tuning& tuning_ = environment_.tuning();
+  replication::VersionReader& versions_;
+  ClassQueue live_;
+  ClassQueue bulk_;
+  double bulk_window_ = tuning_.max_live_request_size;  // The size of its passes in flight.
+  float median_input_magnitude_ = 1;
+
+  // These wait for their min_version, and hold no admission ticket.
+  std::vector<PendingScore> deferred_;
+  std::optional<replication::ReadId> poll_read_id_;
+  TimePoint next_poll_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::scoring
