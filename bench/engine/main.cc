@@ -87,9 +87,9 @@ class Benchmark {
   }
 
   // Records some passes, and replays them for the router and then for one partition after another,
-  // so that each has the caches to itself.
+  // so that each has the caches to itself. They read one version behind, as most scoring does.
   void TimeNodes(uint32_t rows_per_pass, bool is_training) {
-    std::vector<Recording> passes = MakePasses(rows_per_pass, cluster_.parameters(), is_training);
+    std::vector<Recording> passes = MakePasses(rows_per_pass, previous_parameters_, is_training);
     std::vector<engine::GradientAccumulator> gradients;
     while (is_training && gradients.size() < cluster_.partition_count()) {
       gradients.emplace_back(cluster_.GetPartition(0, gradients.size()));
@@ -98,8 +98,7 @@ class Benchmark {
     uint64_t reply_bytes = 0;
     uint64_t work = 0;
     for (Recording& recording : passes) {
-      engine::LocalPass pass =
-          cluster_.StartPass(recording.input, cluster_.version(), 0, gradients);
+      engine::LocalPass pass = cluster_.StartPass(recording.input, previous_version_, 0, gradients);
       work += pass.Finish(cluster_.workspace()).work;
       recording.exchanges = pass.exchanges();
       for (const engine::LocalExchange& exchange : recording.exchanges) {
@@ -163,7 +162,7 @@ class Benchmark {
     for (engine::LocalExchange& exchange : recording.exchanges) {
       if (exchange.partition != partition.id()) continue;
       auto evaluator =
-          dataflow::StageEvaluator::Create(cluster_.graph(), partition, cluster_.version(),
+          dataflow::StageEvaluator::Create(cluster_.graph(), partition, previous_version_,
                                            std::move(exchange.request))
               .value();
       while (!evaluator.ComputeSlice(cluster_.workspace()).value()) {

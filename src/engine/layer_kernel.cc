@@ -21,7 +21,7 @@ constexpr int64_t kOldValueWork = 40;
 // are prefetched for the whole group before any is used.
 constexpr size_t kGroupSourceCount = 1024;
 // A group is summed in tiles of whole rows, which end once they have this many visits.
-constexpr size_t kTileVisitCount = 1000;
+constexpr size_t kTileVisitCount = 2000;
 
 // With many partitions a row has only a few items in each phase, so each loop covers a tile or a
 // group.
@@ -84,10 +84,10 @@ class GroupEvaluator {
 
   // Returns the prefetched line of each index in scratch_.buffer.
   const CellLine* const* FetchNeuronLines() {
-    reader_.FindLines(scratch_.buffer, scratch_.neuron_lines);
-    PrefetchLines(scratch_.neuron_lines.addresses);
+    reader_.FindLines(scratch_.buffer, scratch_.fetched_lines);
+    PrefetchLines(scratch_.fetched_lines.addresses);
     spent_time_ += std::ssize(scratch_.buffer) * old_line_work_;
-    return scratch_.neuron_lines.addresses.data();
+    return scratch_.fetched_lines.addresses.data();
   }
 
   // Appends the group's inputs that this partition owns to output_.
@@ -151,7 +151,7 @@ class GroupEvaluator {
   }
 
   // Makes a tile of the next rows from `row` on, possibly of none, and returns the row after them.
-  [[gnu::noinline]] uint32_t OpenTile(uint32_t row, LayerScratch::TileBuffer& buffer) {
+  [[gnu::noinline]] uint32_t OpenTile(uint32_t row, Tile& tile) {
     const CellRanges& ranges = scratch_.ranges;
     const uint32_t target_count = target_end_ - target_begin_;
     const uint32_t max_row_count = TileSummer::kMaxKeyCount / (target_count + 1);
@@ -172,22 +172,26 @@ class GroupEvaluator {
       // Leading empty rows would add only keys, and so make a dense tile seem sparse.
       if (size == 0) ++begin;
     }
-    LineList& lines = buffer.lines;
+    LineList& lines = scratch_.lines;
     ListLines(ranges, GetPosition(begin), GetPosition(row), lines, scratch_.buffer);
-    reader_.FindLines(lines.indices, buffer.fetched_lines);
-    buffer.tile = {.row_begin = begin,
-                   .row_end = row,
-                   .target_begin = target_begin_,
-                   .target_count = target_count,
-                   .sum_bound = sum_bound_,
-                   .visit_count = visit_count,
-                   .sources = GetSources(group_begin_, group_end_).data(),
-                   .key_offsets = scratch_.key_offsets.data(),
-                   .line_count = lines.size(),
-                   .lines = buffer.fetched_lines.addresses.data(),
-                   .line_indices = lines.indices.data(),
-                   .cell_masks = lines.cell_masks.data(),
-                   .source_positions = lines.source_positions.data()};
+    reader_.FindLines(lines.indices, scratch_.fetched_lines);
+    // A TLB miss stalls the instructions after it, so the lines that may have one are prefetched in
+    // a loop of their own. The loop that reads the tile prefetches the later ones.
+    PrefetchLines(std::span(scratch_.fetched_lines.addresses)
+                      .first(std::clamp(Tile::kPrefetchDistance, lines.outer_count, lines.size())));
+    tile = {.row_begin = begin,
+            .row_end = row,
+            .target_begin = target_begin_,
+            .target_count = target_count,
+            .sum_bound = sum_bound_,
+            .visit_count = visit_count,
+            .sources = GetSources(group_begin_, group_end_).data(),
+            .key_offsets = scratch_.key_offsets.data(),
+            .line_count = lines.size(),
+            .lines = scratch_.fetched_lines.addresses.data(),
+            .line_indices = lines.indices.data(),
+            .cell_masks = lines.cell_masks.data(),
+            .source_positions = lines.source_positions.data()};
     scratch_.visit_count += visit_count;
     output_.visit_count += visit_count;
     spent_time_ += static_cast<int64_t>(lines.size()) * (kLineWork + old_line_work_) +
@@ -199,29 +203,18 @@ class GroupEvaluator {
   // takes twice `time_budget`; doing so earlier would often waste the lookups of its sources.
   void SumTiles(int64_t time_budget) {
     scratch_.candidates.clear();
-    LayerScratch::TileBuffer* current = &scratch_.tiles[0];
-    LayerScratch::TileBuffer* next = &scratch_.tiles[1];
-    uint32_t row = OpenTile(group_begin_, *current);
-    PrefetchLines(current->fetched_lines.addresses);
-    for (; row < group_end_ && spent_time_ / 2 < time_budget; std::swap(current, next)) {
-      row = OpenTile(row, *next);
-      // A TLB miss stalls the instructions after it, so the prefetches that have one get a loop of
-      // their own. The others overlap with the sums.
-      const std::span<const CellLine* const> lines = next->fetched_lines.addresses;
-      const size_t outer_count = next->lines.outer_count;
-      PrefetchLines(lines.first(outer_count));
-      SumTile(current->tile, lines.subspan(outer_count));
-    }
-    SumTile(current->tile, {});
+    uint32_t row = group_begin_;
+    do {
+      Tile tile{};
+      row = OpenTile(row, tile);
+      const int64_t old_count = std::ssize(scratch_.candidates);
+      scratch_.summer.SumTile(tile, bias_activated_neurons_, scratch_.candidates);
+      spent_time_ += (std::ssize(scratch_.candidates) - old_count) * kCandidateWork;
+      if (is_training_) {
+        scratch_.summer.TraceTile(tile, input_.source_offsets[group_begin_], output_.connections);
+      }
+    } while (row < group_end_ && spent_time_ / 2 < time_budget);
     group_end_ = row;
-  }
-
-  void SumTile(const Tile& tile, std::span<const CellLine* const> next_lines) {
-    const int64_t old_count = std::ssize(scratch_.candidates);
-    scratch_.summer.SumTile(tile, bias_activated_neurons_, next_lines, scratch_.candidates);
-    spent_time_ += (std::ssize(scratch_.candidates) - old_count) * kCandidateWork;
-    if (!is_training_) return;
-    scratch_.summer.TraceTile(tile, input_.source_offsets[group_begin_], output_.connections);
   }
 
   // Sets scratch_.neurons, and adds the active ones to their row's element of `active_counts`.

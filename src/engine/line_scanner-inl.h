@@ -120,12 +120,10 @@ HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_
 }
 
 // Adds filter.positive_terms into filter.bounds, and returns their sum. A Bucket can hold every
-// bucket. This loop reads only cached memory, so it also prefetches `next_lines`.
+// bucket.
 template <typename Bucket>
-HWY_NOINLINE uint32_t AddTerms(std::span<const CellLine* const> next_lines, VisitFilter& filter) {
-  // A line has four positive terms on average.
+HWY_NOINLINE uint32_t AddTerms(VisitFilter& filter) {
   constexpr size_t kTermsPerIteration = 16;
-  constexpr size_t kLinesPerIteration = 4;
   const CellTag tag;
   const size_t term_count = filter.positive_terms.size();
   filter.positive_terms.resize(term_count + kTermsPerIteration);
@@ -137,11 +135,6 @@ HWY_NOINLINE uint32_t AddTerms(std::span<const CellLine* const> next_lines, Visi
   uint16_t* const bounds = filter.bounds.data();
   auto sums = hn::Zero(tag);
   for (const uint32_t* const end = terms + term_count; terms < end; terms += kTermsPerIteration) {
-    if (next_lines.size() >= kLinesPerIteration) {
-#pragma GCC unroll 8
-      for (const CellLine* line : next_lines.first<kLinesPerIteration>()) PrefetchLine(line);
-      next_lines = next_lines.subspan(kLinesPerIteration);
-    }
 #pragma GCC unroll 4
     for (size_t lane = 0; lane < kTermsPerIteration; lane += kLaneCount) {
       sums = hn::Add(sums, hn::ShiftRight<kMaxBucketBits>(hn::LoadU(tag, terms + lane)));
@@ -154,7 +147,6 @@ HWY_NOINLINE uint32_t AddTerms(std::span<const CellLine* const> next_lines, Visi
       bounds[bucket % (1U << kMaxBucketBits)] += bytes[kMaxBucketBits / 8];
     }
   }
-  for (const CellLine* line : next_lines) PrefetchLine(line);
   return hn::GetLane(hn::SumOfLanes(tag, sums));
 }
 

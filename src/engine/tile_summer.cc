@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "engine/dense_sums.h"
-#include "engine/line_reader.h"
 
 // Functions with inner loops take the tile by value, so that their stores cannot alias it.
 
@@ -34,15 +33,14 @@ template <typename Visitor>
 }  // namespace
 
 void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
-                         std::span<const CellLine* const> next_lines,
+
                          ScratchArray<Candidate>& candidates) {
   first_candidate_ = candidates.size();
   if (IsDense(tile)) {
-    PrefetchLines(next_lines);
     SumAllVisits(tile, dense_sums_);
     AppendDenseCandidates(tile, candidates);
   } else {
-    FilterVisits(tile, next_lines, filter_);
+    FilterVisits(tile, filter_);
     SumSelectedVisits(tile, bias_activated);
     AppendSparseCandidates(tile, candidates);
   }

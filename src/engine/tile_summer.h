@@ -26,10 +26,9 @@ class TileSummer {
   static constexpr uint32_t kMaxKeyCount = 1U << 31;
 
   // Appends to `candidates`, in any order, the targets whose sum exceeds tile.sum_bound and that
-  // have a visit or are in `bias_activated`. It may append other targets too. Meanwhile it
-  // prefetches `next_lines`.
+  // have a visit or are in `bias_activated`. It may append other targets too.
   void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
-               std::span<const CellLine* const> next_lines, ScratchArray<Candidate>& candidates);
+               ScratchArray<Candidate>& candidates);
   // Appends the visits to the candidates of the last call of SumTile, whose tile is `tile`. Their
   // target_position is that in `candidates`, and `first_source` is added to their source position.
   void TraceTile(const Tile& tile, uint32_t first_source,

@@ -189,10 +189,8 @@ HWY_NOINLINE void RemoveFalsePositives(uint16_t bound, VisitFilter& filter) {
   filter.selected_visits.resize(count);
 }
 
-void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
-                  VisitFilter& filter) {
+void FilterVisits(const Tile& tile, VisitFilter& filter) {
   if (tile.sum_bound < TermScale::kMinSumBound || tile.visit_count > UINT32_MAX / kMaxTerm) {
-    for (const CellLine* line : next_lines) PrefetchLine(line);
     return ListVisits(tile, tile.cell_masks, filter);
   }
   const TermScale scale(tile.sum_bound);
@@ -204,8 +202,8 @@ void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
   filter.bounds.resize(bucket_count + 1);  // BucketTable reads pairs.
   std::memset(filter.bounds.data(), 0, filter.bounds.size() * sizeof(uint16_t));
   const uint32_t term_sum = bucket_bits <= std::numeric_limits<uint16_t>::digits
-                                ? AddTerms<uint16_t>(next_lines, filter)
-                                : AddTerms<uint32_t>(next_lines, filter);
+                                ? AddTerms<uint16_t>(filter)
+                                : AddTerms<uint32_t>(filter);
   BucketSummary summary;
   if (!SummarizeBuckets({filter.bounds.data(), bucket_count}, scale.bound, term_sum, summary)) {
     return ListVisits(tile, tile.cell_masks, filter);
@@ -227,9 +225,8 @@ namespace neurocut::engine {
 
 HWY_EXPORT(FilterVisits);
 
-void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
-                  VisitFilter& filter) {
-  HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, next_lines, filter);
+void FilterVisits(const Tile& tile, VisitFilter& filter) {
+  HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, filter);
 }
 
 }  // namespace neurocut::engine

@@ -16,6 +16,8 @@ namespace neurocut::engine {
 // mask. A visit is numbered line * kCellsPerLine + offset. Its key numbers its row and target:
 // (row - row_begin) * target_count + (target - target_begin).
 struct Tile {
+  static constexpr size_t kPrefetchDistance = size_t{24} * kLinesPerBlock;
+
   size_t key_count() const { return size_t{row_end - row_begin} * target_count; }
   const Cell& GetCell(uint32_t visit) const {
     return (*lines[visit / kCellsPerLine])[visit % kCellsPerLine];
@@ -29,11 +31,10 @@ struct Tile {
   // Call it before reading each block of lines. The CPU drops prefetches that come faster than
   // memory delivers, so an earlier burst of them does not replace this.
   [[gnu::always_inline]] void PrefetchLaterBlock(size_t first_line) const {
-    constexpr size_t kDistance = size_t{24} * kLinesPerBlock;
-    if (first_line + kDistance >= line_count) return;
+    if (first_line + kPrefetchDistance >= line_count) return;
 #pragma GCC unroll 4
     for (size_t line = 0; line < kLinesPerBlock; ++line) {
-      PrefetchLine(lines[first_line + kDistance + line]);
+      PrefetchLine(lines[first_line + kPrefetchDistance + line]);
     }
   }
 
@@ -66,9 +67,7 @@ struct VisitFilter {
 };
 
 // Selects every visit to a target whose sum in that row exceeds tile.sum_bound, and all or none of
-// the visits to any other target. Meanwhile it prefetches `next_lines`, whose pages should be in
-// the TLB.
-void FilterVisits(const Tile& tile, std::span<const CellLine* const> next_lines,
-                  VisitFilter& filter);
+// the visits to any other target.
+void FilterVisits(const Tile& tile, VisitFilter& filter);
 
 }  // namespace neurocut::engine

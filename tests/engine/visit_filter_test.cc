@@ -97,7 +97,7 @@ void CheckFilter(const RandomTile& input, VisitFilter& filter) {
     size_t selected_count = 0;
   };
   const Tile tile = input.GetTile();
-  FilterVisits(tile, {tile.lines, tile.line_count}, filter);
+  FilterVisits(tile, filter);
   ASSERT_TRUE(std::ranges::is_sorted(filter.selected_visits));
 
   std::map<uint32_t, TargetTotals> targets;
