@@ -36,7 +36,7 @@ std::vector<std::string> EncodeDeltas(const Partition& partition, std::span<cons
   std::map<LocalIndex, std::vector<Change>> neuron_changes;
   for (const auto [index, value] : changes) {
     if (store.IsConnection(index)) {
-      records.push_back({index, SubtractBits(value, reader.ReadValue(index))});
+      records.push_back({index, {SubtractBits(value, reader.ReadValue(index))}});
     } else if (index < store.cell_count()) {
       neuron_changes[store.GetNeuron(index)].push_back({index, value});
     } else {

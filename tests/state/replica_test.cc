@@ -20,7 +20,7 @@ TEST(ReplicaTest, AppendsOnlyDeltasThatWereComputedFromItsOwnValues) {
       {});
   const model::Digest digest = replica.partition().ComputeDigest(threads);
 
-  const std::vector<engine::CellDifference> differences = {{0, 1}};
+  const std::vector<engine::CellDifference> differences = {{0, {1}}};
   std::string delta;
   engine::AppendRecords<engine::CellDifference>(delta, differences);
   uint64_t hash = 0;
