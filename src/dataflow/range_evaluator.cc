@@ -237,7 +237,6 @@ int64_t RangeEvaluator::ReturnList() {
       for (const size_t end = std::min(next_position_, neurons.offsets[row + 1]); position < end;
            ++position) {
         const ActiveNeuron& neuron = neurons.items[position];
-        if (word_count > 0) PrefetchLine(&get_destinations(neuron));
         appender.AppendIf(!is_stopped && std::islessgreater(neuron.activation, 0.0F), neuron.id,
                           std::bit_cast<uint32_t>(neuron.activation), row_begin_ + row, position);
       }
@@ -253,6 +252,9 @@ int64_t RangeEvaluator::ReturnList() {
   returned.list.VisitOccurrences([&, record = records.data()](uint32_t, size_t index) mutable {
     distinct_neurons[index] = &neurons.items[record++->tag];
   });
+  if (word_count > 0) {
+    for (const ActiveNeuron* neuron : distinct_neurons) PrefetchLine(&get_destinations(*neuron));
+  }
   for (uint32_t word = 0; word < word_count; ++word) {
     Appender masks(returned.destinations[word], distinct_neurons.size());
     for (const ActiveNeuron* neuron : distinct_neurons) {
