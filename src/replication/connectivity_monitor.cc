@@ -37,6 +37,9 @@ ViewCandidates ConnectivityMonitor::ListCandidates(const wire::Record& head,
     if (!reports_.IsReporting(node) || !links.AreConnected(environment_.self(), node)) continue;
     if (topology.GetRole(node) == runtime::Role::kServer) {
       candidates.servers.push_back(node);
+      if (reports_.GetSilenceDuration(node) > runtime::GetStatusInterval(topology) * 3 / 2) {
+        candidates.late_servers.Insert(node);
+      }
     } else if (topology.GetRole(node) == runtime::Role::kGateway &&
                links.CountConnected(node, controllers) >= topology.majority()) {
       candidates.gateways.push_back(node);

@@ -67,7 +67,7 @@ class CoreSearch {
 
 // Cheaper tiers come first, so a connected view stays as it is, and then better connected servers.
 void SortByPreference(const LinkGraph& links, ViewCandidates& candidates) {
-  std::vector<std::tuple<ptrdiff_t, size_t, NodeId>> keys;
+  std::vector<std::tuple<ptrdiff_t, size_t, bool, NodeId>> keys;
   for (const NodeId server : candidates.servers) {
     const auto tier = std::ranges::find_if(
         candidates.tiers,
@@ -75,7 +75,8 @@ void SortByPreference(const LinkGraph& links, ViewCandidates& candidates) {
     const size_t broken_link_count =
         candidates.servers.size() - links.CountConnected(server, candidates.servers) +
         candidates.gateways.size() - links.CountConnected(server, candidates.gateways);
-    keys.emplace_back(tier - candidates.tiers.begin(), broken_link_count, server);
+    keys.emplace_back(tier - candidates.tiers.begin(), broken_link_count,
+                      candidates.late_servers.Contains(server), server);
   }
   std::ranges::sort(keys);
   std::ranges::transform(keys, candidates.servers.begin(),

@@ -40,6 +40,8 @@ struct ViewCandidates {
   std::vector<NodeId> gateways;
   // Each tier has the servers that could obtain the committed state in one way, cheapest first.
   std::vector<runtime::ServerSet> tiers;
+  // The servers whose report is overdue. Of a broken link's two ends, that one is probably paused.
+  runtime::ServerSet late_servers;
 };
 
 struct ViewChoice {

@@ -76,5 +76,16 @@ TEST(ViewPolicyTest, ServesEveryGatewayOfAHiddenConnectedPartOf400Servers) {
   }
 }
 
+TEST(LateServerTest, IsTheEndOfABrokenLinkThatLeavesTheView) {
+  const runtime::Topology topology{.groups = {1, 2}};
+  LinkGraph links(topology.node_count());
+  links.SetUnreachableNodes(NodeId(1), runtime::ServerSet("\x01"));
+  const ViewCandidates candidates{.servers = {NodeId(0), NodeId(1)},
+                                  .tiers = {runtime::ServerSet("\x03")},
+                                  .late_servers = runtime::ServerSet("\x01")};
+  EXPECT_EQ(ChooseView(topology, links, candidates).value().servers.ListServers(),
+            std::vector{NodeId(1)});
+}
+
 }  // namespace
 }  // namespace neurocut::replication

@@ -85,7 +85,7 @@ void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late
        {attempt.owners, runtime::ServerSet(decision.record().view())}) {
     for (const NodeId server : servers.ListServers()) {
       scheduler_.Expect(attempt.prepared_servers.Contains(server),
-                        "version {} was committed before {} had staged it", state.version(),
+                        "version {} was committed before {} had prepared it", state.version(),
                         topology_.GetName(server));
     }
   }

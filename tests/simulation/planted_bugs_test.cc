@@ -29,7 +29,7 @@ void ExpectCaught(std::string_view symptom, std::function<void(Simulation&)> pla
 
 TEST(PlantedBugsTest, CommitBeforeEveryServerIsPrepared) {
   // The first report of a group to its leader also speaks for the members that come later.
-  ExpectCaught("had staged it", [](Simulation& run) {
+  ExpectCaught("had prepared it", [](Simulation& run) {
     run.cluster.set_interceptor([&run](NodeId sender, NodeId receiver, wire::Envelope& message) {
       const runtime::Topology& topology = run.cluster.topology();
       if (topology.GetReplicaCount(PartitionId(0)) != 3 ||

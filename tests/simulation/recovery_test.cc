@@ -305,7 +305,7 @@ TEST(RecoveryTest, HalfOfAThousandServersDieAfterPreparationAStep) {
         PreparationKiller killer(run);
         run.cluster.AddObserver(killer);
         run.scheduler.Expect(run.scheduler.RunUntil([&] { return killer.has_fired(); }, 10s),
-                             "no step was staged");
+                             "no step was prepared");
         run.cluster.RemoveObserver(killer);
       },
       1);
