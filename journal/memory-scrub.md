@@ -36,7 +36,7 @@ All on a 32-core machine at a load average of 35 to 50. `model_load` times a sca
 Loading uses the same code, and its digest fell from 0.37 to 0.21 s on the first partition.
 
 An idle server with a network of a million neurons used 2.69%, 2.65% and 2.42% of a core in three windows of 15 s. One without
-the scrub, beside it, used 0.24%. The cost of the overwritten cells' hashes in a step was not measured.
+the scrub, beside it, used 0.24%. [neuron-records.md](neuron-records.md) measures the hashes of overwritten cells.
 
 ## Wrong guesses
 
