@@ -107,6 +107,13 @@ std::vector<uint32_t> NumberDomains(std::span<const NodeConfig> servers,
   return domains;
 }
 
+StatusOr<runtime::TrainerMode> ParseTrainerMode(std::string_view name) {
+  if (name == kDefaultTrainerMode) return runtime::TrainerMode::kAutomatic;
+  if (name == "shared") return runtime::TrainerMode::kShared;
+  if (name == "dedicated") return runtime::TrainerMode::kDedicated;
+  return MakeError(kInvalid, "trainer_mode is '{}'; expected automatic, shared or dedicated", name);
+}
+
 }  // namespace
 
 std::vector<uint16_t> NodeConfig::ListPorts() const {
@@ -190,6 +197,12 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
   if (config.checkpoint_interval_ms == 0) {
     return MakeError(kInvalid, "checkpoint_interval_ms must be positive");
   }
+  if (config.score_latency_target_ms == 0 ||
+      config.score_latency_target_ms > kMaxScoreLatencyTargetMs) {
+    return MakeError(kInvalid, "score_latency_target_ms is {}; expected 1 to {}",
+                     config.score_latency_target_ms, kMaxScoreLatencyTargetMs);
+  }
+  RETURN_IF_ERROR(ParseTrainerMode(config.trainer_mode).status());
   RETURN_IF_ERROR(ValidateCounts(config));
   RETURN_IF_ERROR(ValidatePartitions(config));
   std::set<std::string> names;
@@ -209,6 +222,11 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
     }
   }
   return OkStatus();
+}
+
+runtime::Tuning BuildTuning(const ClusterConfig& config) {
+  return {.score_latency_target = config.score_latency_target_ms * 1ms,
+          .trainer_mode = ParseTrainerMode(config.trainer_mode).value()};
 }
 
 runtime::Topology BuildTopology(const ClusterConfig& config) {
@@ -294,6 +312,7 @@ std::string GetLayoutId(const ClusterConfig& config) {
   uint64_t hash = HashBytes(ViewBytes(topology.failure_domains),
                             CombineHashes(topology.partition_count, topology.controller_count));
   hash = CombineHashes(hash, HashPlacement(config).value_or(0));
+  hash = HashBytes(config.trainer_mode, hash);
   for (const std::string& name : topology.names) hash = HashBytes(name, hash);
   return fmt::format("{}/layout-{:016x}", config.cluster_id, hash);
 }

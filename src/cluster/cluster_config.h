@@ -11,6 +11,7 @@
 #include "model/settings.h"
 #include "plan/placement.h"
 #include "runtime/topology.h"
+#include "runtime/tuning.h"
 #include "transport/address.h"
 
 namespace neurocut::cluster {
@@ -20,6 +21,10 @@ inline constexpr uint32_t kMaxThreadCount = 1024;
 inline constexpr uint16_t kDefaultHttpPort = 8470;
 inline constexpr const char* kDefaultModelName = "fraud";
 inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
+inline constexpr uint32_t kDefaultScoreLatencyTargetMs =
+    runtime::Tuning().score_latency_target / 1ms;
+inline constexpr uint32_t kMaxScoreLatencyTargetMs = 1000;
+inline constexpr const char* kDefaultTrainerMode = "automatic";
 
 struct NodeConfig {
   std::string name;
@@ -53,6 +58,8 @@ struct ClusterConfig {
   std::string model_name = kDefaultModelName;  // In the Open Inference Protocol.
   std::vector<PartitionConfig> partitions;
   uint32_t checkpoint_interval_ms = kDefaultCheckpointIntervalMs;
+  uint32_t score_latency_target_ms = kDefaultScoreLatencyTargetMs;
+  std::string trainer_mode = kDefaultTrainerMode;
   // Whether `neurocut up` may move a gateway whose http_port is taken.
   bool has_automatic_http_ports = false;
   // Indexed by NodeId: the servers, then controllers and gateways.
@@ -84,6 +91,7 @@ Status ValidateClusterConfig(const ClusterConfig& config);
 
 // The remaining functions require a valid `config`.
 
+runtime::Tuning BuildTuning(const ClusterConfig& config);
 // The topology's assignment has no layers, since it depends on the model.
 runtime::Topology BuildTopology(const ClusterConfig& config);
 // Fails with kInvalidArgument unless the partitions hold exactly the layers of `settings`.
@@ -98,7 +106,8 @@ size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
                          size_t mean_thread_count);
 std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config);
 std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config);
-// The cluster id and a hash of the topology. Nodes can work together only if it is equal.
+// The cluster id and a hash of the topology and the trainer mode. Nodes can work together only if
+// it is equal.
 std::string GetLayoutId(const ClusterConfig& config);
 
 }  // namespace neurocut::cluster

@@ -133,6 +133,8 @@ StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
     }
   }
   ReadOptionalKey(reader, "checkpoint_interval_ms", config.checkpoint_interval_ms);
+  ReadOptionalKey(reader, "score_latency_target_ms", config.score_latency_target_ms);
+  ReadOptionalKey(reader, "trainer_mode", config.trainer_mode);
   ReadOptionalKey(reader, "automatic_http_ports", config.has_automatic_http_ports);
   reader.RequireKey("nodes");
   config.nodes.resize(reader.CountTables("nodes"));
@@ -162,6 +164,8 @@ StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {
                     {"model_name", config.model_name},
                     {"partitions", std::move(partitions)},
                     {"checkpoint_interval_ms", config.checkpoint_interval_ms},
+                    {"score_latency_target_ms", config.score_latency_target_ms},
+                    {"trainer_mode", config.trainer_mode},
                     {"nodes", std::move(nodes)}};
   if (config.is_secure()) table.insert("credentials", config.credentials_path);
   if (config.has_automatic_http_ports) table.insert("automatic_http_ports", true);

@@ -237,6 +237,7 @@ Status RunNode(const NodeOptions& options) {
       .cluster_id = cluster::GetLayoutId(config),
       .model_fingerprint = network->GetFingerprint(),
       .stop_on_signals = node.role != runtime::Role::kGateway};
+  loop_options.tuning = cluster::BuildTuning(config);
   loop_options.topology.assignment = *assignment;
   ASSIGN_OR_RETURN(const auto loop, transport::EventLoop::Create(std::move(loop_options)));
 

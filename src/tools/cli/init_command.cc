@@ -22,6 +22,8 @@ struct InitOptions {
   std::string host_memory;
   cluster::PlacementOptions placement;
   uint32_t checkpoint_interval_ms = cluster::kDefaultCheckpointIntervalMs;
+  uint32_t score_latency_target_ms = cluster::kDefaultScoreLatencyTargetMs;
+  std::string trainer_mode = cluster::kDefaultTrainerMode;
 };
 
 struct ReplaceOptions {
@@ -102,6 +104,9 @@ Status RunInit(InitOptions options) {
   ASSIGN_OR_RETURN(cluster::NodePlacement placement,
                    cluster::PlaceNodes(model, *entries, options.placement));
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
+  placement.config.score_latency_target_ms = options.score_latency_target_ms;
+  placement.config.trainer_mode = options.trainer_mode;
+  RETURN_IF_ERROR(cluster::ValidateClusterConfig(placement.config));
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
                                            options.output_directory));
   PrintPlacement(model, placement, options.output_directory);
@@ -139,6 +144,14 @@ void AddInitCommand(CLI::App& app) {
   command
       .add_option("--checkpoint-interval-ms", options->checkpoint_interval_ms,
                   "Time between checkpoints")
+      ->capture_default_str();
+  command
+      .add_option("--score-latency-target-ms", options->score_latency_target_ms,
+                  "In an overload, scores that would take longer are refused")
+      ->capture_default_str();
+  command
+      .add_option("--trainer-mode", options->trainer_mode,
+                  "Whether servers that train also score: shared, dedicated or automatic")
       ->capture_default_str();
   SetCommandAction(command, [options] { return RunInit(*options); });
 }

@@ -42,6 +42,12 @@ void AddUpCommand(CLI::App& app) {
       "Threads of each gateway (default: as for other nodes, but a tenth of the cores in all)");
   add_count("--checkpoint-interval-ms", cluster.checkpoint_interval_ms, UINT32_MAX,
             "Time between checkpoints (default: 10000)");
+  add_count("--score-latency-target-ms", cluster.score_latency_target_ms,
+            cluster::kMaxScoreLatencyTargetMs,
+            "In an overload, scores that would take longer are refused (default: 50)");
+  command.add_option(
+      "--trainer-mode", cluster.trainer_mode,
+      "Whether servers that train also score: shared, dedicated or automatic (default)");
   command
       .add_option("--start-timeout", options->start_timeout_seconds,
                   "Seconds after which a cluster that is not ready is stopped")

@@ -87,6 +87,9 @@ Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) 
   cluster::ClusterConfig& config = cluster.config;
   config.checkpoint_interval_ms =
       options.checkpoint_interval_ms.value_or(config.checkpoint_interval_ms);
+  config.score_latency_target_ms =
+      options.score_latency_target_ms.value_or(config.score_latency_target_ms);
+  config.trainer_mode = options.trainer_mode.value_or(config.trainer_mode);
   const bool sets_http_ports = options.http_port || cluster.is_new;
   uint32_t http_port = options.http_port.value_or(cluster::kDefaultHttpPort);
   if (sets_http_ports) config.has_automatic_http_ports = http_port == 0;
