@@ -32,11 +32,37 @@ StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
 
 }  // namespace
 
+Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
+  const auto found = usages_.find(producer_id);
+  const Usage usage = found == usages_.end() ? Usage() : found->second;
+  // A producer may hold only as much as it leaves for the others.
+  if (byte_count_ + usage.byte_count >= kMaxBytes ||
+      requests_.size() + usage.request_count >= kMaxRequestCount) {
+    return absl::ResourceExhaustedError("the gateway has too many batches in flight");
+  }
+  const auto limit = request_limits_.find(producer_id);
+  if (limit != request_limits_.end() && usage.request_count >= limit->second &&
+      environment_.GetTime() < limit_end_time_) {
+    return absl::ResourceExhaustedError("the training backlog is full");
+  }
+  return OkStatus();
+}
+
+void BatchForwarder::LimitProducer(const std::string& producer_id) {
+  if (const TimePoint now = environment_.GetTime(); now >= limit_end_time_) {
+    request_limits_.clear();
+    limit_end_time_ = now + environment_.tuning().target_step_duration;
+  }
+  request_limits_[producer_id] = usages_.at(producer_id).request_count - 1;
+}
+
 void BatchForwarder::Train(runtime::TrainRequest request,
                            runtime::ReplyHandler<runtime::TrainReply> on_reply) {
-  if (byte_count_ >= kMaxBytes || requests_.size() >= kMaxRequestCount) {
-    return on_reply(absl::ResourceExhaustedError("the gateway has too many batches in flight"));
+  if (Status status = CheckCapacity(request.producer_id); !status.ok()) {
+    return on_reply(std::move(status));
   }
+  Usage& usage = usages_[request.producer_id];
+  usage = {usage.request_count + 1, usage.byte_count + request.rows.size()};
   const uint64_t request_id = next_request_id_++;
   Request& entry = requests_[request_id];
   entry.on_reply = std::move(on_reply);
@@ -161,7 +187,9 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
   const auto found = requests_.find(outcome.request_id());
   if (found == requests_.end()) return;
   Request& request = found->second;
-  const bool is_only_submission = --request.open_submission_count == 0;
+  request.open_submission_count -= 1 + outcome.repeat_count();
+  const bool is_only_submission = request.open_submission_count == 0;
+  if (outcome.is_backlog_full()) LimitProducer(request.batch.producer_id());
   switch (outcome.kind()) {
     case wire::Outcome::DUPLICATE:
       // This request's own earlier submission may be what was applied, and its answer lost.
@@ -205,7 +233,11 @@ void BatchForwarder::Answer(RequestMap::iterator request, StatusOr<runtime::Trai
   if (node.mapped().phase == Phase::kWriting) {
     segments_.CancelWrite(node.mapped().submission.segment());
   }
-  byte_count_ -= node.mapped().batch.rows().size();
+  const wire::Batch& batch = node.mapped().batch;
+  byte_count_ -= batch.rows().size();
+  const auto usage = usages_.find(batch.producer_id());
+  usage->second.byte_count -= batch.rows().size();
+  if (--usage->second.request_count == 0) usages_.erase(usage);
   node.mapped().on_reply(std::move(reply));
 }
 

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
+#include <string>
 
 #include "replication/coordinator_locator.h"
 #include "replication/version_reader.h"
@@ -44,8 +47,16 @@ class BatchForwarder {
     // Submissions that have had no answer. Any of them may still be applied.
     uint32_t open_submission_count = 0;
   };
+  // Of one producer's requests.
+  struct Usage {
+    size_t request_count = 0;
+    uint64_t byte_count = 0;
+  };
   using RequestMap = std::map<uint64_t, Request>;
 
+  Status CheckCapacity(const std::string& producer_id) const;
+  // Call it before the refused request is answered.
+  void LimitProducer(const std::string& producer_id);
   Version GetKnownVersion() const;
   TimePoint WriteSegments();
   void SubmitBatches();
@@ -61,6 +72,11 @@ class BatchForwarder {
   uint64_t next_request_id_;
   RequestMap requests_;  // By id, and so by age.
   uint64_t byte_count_ = 0;
+  absl::flat_hash_map<std::string, Usage> usages_;  // Of the producers in requests_.
+  // A producer that has found the coordinator's backlog full may only replace its answered requests
+  // until `limit_end_time_`. Its other batches are refused before they are written to the log.
+  absl::flat_hash_map<std::string, size_t> request_limits_;
+  TimePoint limit_end_time_;
   TimePoint next_scan_time_ = kDistantFuture;
   std::vector<uint64_t> unwritten_request_ids_;
   TimePoint write_time_ = kDistantPast;  // Of the last segment.

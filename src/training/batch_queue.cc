@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/rows.h"
 #include "replication/applied_batch_table_admission.h"
@@ -26,22 +27,31 @@ wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
   wire::Outcome& outcome = *answers[waiter.gateway].mutable_outcomes()->add_outcomes();
   outcome.set_request_id(waiter.request_id);
   outcome.set_kind(kind);
+  outcome.set_repeat_count(waiter.repeat_count);
   return outcome;
 }
 
 void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size) {
   Answers refusals;
-  const auto refuse = [&refusals](const Waiter& waiter, std::string_view reason) {
-    AddOutcome(refusals, waiter, wire::Outcome::OVERLOADED).mutable_message()->assign(reason);
+  const auto refuse = [&refusals](const Waiter& waiter, std::string_view reason,
+                                  bool is_backlog_full = false) {
+    wire::Outcome& outcome = AddOutcome(refusals, waiter, wire::Outcome::OVERLOADED);
+    outcome.mutable_message()->assign(reason);
+    outcome.set_is_backlog_full(is_backlog_full);
   };
   for (wire::Submission& submission : *submissions.mutable_submissions()) {
     wire::Batch& batch = *submission.mutable_batch();
     const Waiter waiter{gateway, submission.request_id(), batch.content_hash(),
                         submission.returns_logits()};
     BatchKey key(batch.producer_id(), batch.sequence());
+    const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
     if (const auto found = waiters_.find(key); found != waiters_.end()) {
       std::vector<Waiter>& waiters = found->second;
-      if (std::ranges::count(waiters, waiter.request_id, &Waiter::request_id) != 0) continue;
+      if (const auto same = std::ranges::find(waiters, waiter.request_id, &Waiter::request_id);
+          same != waiters.end()) {
+        ++same->repeat_count;
+        continue;
+      }
       // The oldest requests have timed out at their gateways.
       if (waiters.size() >= kMaxWaitersPerBatch) waiters.erase(waiters.begin());
       waiters.push_back(waiter);
@@ -49,33 +59,41 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       refuse(waiter, "too many batches are waiting for an answer");
     } else if (AnswerFromAppliedBatchTable(batch, {&waiter, 1})) {
       continue;
-    } else if (const Status status = CheckCapacity(batch, max_waiting_size); !status.ok()) {
-      refuse(waiter, GetMessage(status));
+    } else if (const Status status = CheckCapacity(batch.producer_id(), size, max_waiting_size);
+               !status.ok()) {
+      refuse(waiter, GetMessage(status), /*is_backlog_full=*/true);
     } else if (batch.only_if_first() && !ReserveFirstBatch(batch)) {
       refuse(waiter, "another only_if_first batch of this producer_id is in progress");
     } else {
       waiters_[std::move(key)] = {waiter};
       if (waiting_.empty()) backlog_start_time_ = environment_.GetTime();
-      const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
-      waiting_.push_back({std::move(batch), runtime::GetSegmentKey(submission.segment()),
-                          submission.position(), Version(submission.last_version()), size});
-      CountWaiting(waiting_.back(), 1);
+      uint64_t& finish_time = backlogs_[batch.producer_id()].virtual_finish_time;
+      finish_time = std::max(finish_time, virtual_time_) + size;
+      const auto entry = waiting_.emplace(
+          finish_time,
+          LoggedBatch{std::move(batch), runtime::GetSegmentKey(submission.segment()),
+                      submission.position(), Version(submission.last_version()), size});
+      CountWaiting(entry->second, 1);
     }
   }
   for (const auto& [receiver, message] : refusals) environment_.Send(receiver, message);
 }
 
-Status BatchQueue::CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_size) const {
-  if (environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration) {
-    max_waiting_size = std::max(max_waiting_size, kMaxBurstRows);
-  }
-  if (waiting_size_ >= max_waiting_size) {
+Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t size,
+                                 uint64_t max_waiting_size) const {
+  const uint64_t burst_size = std::max(max_waiting_size, kMaxBurstRows);
+  const uint64_t limit = environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration
+                             ? burst_size
+                             : max_waiting_size;
+  const auto found = backlogs_.find(producer_id);
+  const Backlog backlog = found == backlogs_.end() ? Backlog() : found->second;
+  // The second condition bounds the queue when ever more producers appear.
+  if ((waiting_size_ >= limit && (backlog.size + size) * backlogs_.size() > limit) ||
+      waiting_size_ >= 2 * burst_size) {
     return MakeError(StatusCode::kResourceExhausted, "the training backlog is full, with {} rows",
                      waiting_row_count_);
   }
-  const auto count = waiting_counts_.find(batch.producer_id());
-  if (count != waiting_counts_.end() && count->second >= kMaxWaitingThrottledBatches &&
-      IsThrottled(batch.producer_id())) {
+  if (backlog.batch_count >= kMaxWaitingThrottledBatches && IsThrottled(producer_id)) {
     return absl::ResourceExhaustedError(
         "the producer is throttled, because it has lately sent a row over the work limit");
   }
@@ -96,9 +114,10 @@ bool BatchQueue::IsThrottled(const std::string& producer_id) const {
 void BatchQueue::CountWaiting(const LoggedBatch& batch, int64_t sign) {
   waiting_row_count_ += sign * batch.header.row_count();
   waiting_size_ += sign * batch.size;
-  int64_t& count = waiting_counts_[batch.header.producer_id()];
-  count += sign;
-  if (count == 0) waiting_counts_.erase(batch.header.producer_id());
+  Backlog& backlog = backlogs_[batch.header.producer_id()];
+  backlog.size += sign * batch.size;
+  backlog.batch_count += sign;
+  if (backlog.batch_count == 0) backlogs_.erase(batch.header.producer_id());
 }
 
 bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
@@ -143,10 +162,11 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
                                  environment_.tuning().segment_lifetime_versions / 4);
   uint64_t size = 0;
   const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
-  while (!waiting_.empty() && taken.size() < max_batch_count &&
-         (taken.empty() || size + waiting_.front().size <= max_size)) {
-    LoggedBatch entry = std::move(waiting_.front());
-    waiting_.pop_front();
+  while (!waiting_.empty() && taken.size() < max_batch_count) {
+    // So no later batch overtakes one that does not fit.
+    virtual_time_ = std::max(virtual_time_, waiting_.begin()->first);
+    if (!taken.empty() && size + waiting_.begin()->second.size > max_size) break;
+    LoggedBatch entry = std::move(waiting_.extract(waiting_.begin()).mapped());
     CountWaiting(entry, -1);
     const wire::Batch& batch = entry.header;
     const auto waiters = waiters_.find(BatchKey(batch.producer_id(), batch.sequence()));
@@ -177,26 +197,25 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
 }
 
 void BatchQueue::ReturnBatches(std::vector<LoggedBatch> batches) {
-  for (LoggedBatch& batch : batches) {
+  for (LoggedBatch& batch : batches | std::views::reverse) {
     batch.rejection.clear();  // Its next step may read another version.
     CountWaiting(batch, 1);
+    waiting_.emplace_hint(waiting_.begin(), 0, std::move(batch));
   }
-  waiting_.insert(waiting_.begin(), std::move_iterator(batches.begin()),
-                  std::move_iterator(batches.end()));
 }
 
 void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error) {
   suspect_count_ = batch_count > 1 ? batch_count : 0;
   if (batch_count > 1) return;
-  const wire::Batch& batch = waiting_.front().header;
+  const LoggedBatch failed = std::move(waiting_.extract(waiting_.begin()).mapped());
+  const wire::Batch& batch = failed.header;
   Quarantine& quarantine = quarantines_[batch.producer_id()];
   quarantine = {environment_.GetTime() + kQuarantineDuration,
                 fmt::format("this producer_id is refused for {} s, because the servers could not "
                             "compute its batch with sequence {}: {}",
                             kQuarantineDuration / 1s, batch.sequence(), error)};
   Reject(unassigned_answers_, batch, wire::Outcome::FAILED, quarantine.reason);
-  CountWaiting(waiting_.front(), -1);
-  waiting_.pop_front();
+  CountWaiting(failed, -1);
   has_unassigned_failure_ = true;
 }
 

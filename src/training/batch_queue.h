@@ -37,11 +37,12 @@ class BatchQueue {
   bool has_waiting_batches() const { return !waiting_.empty(); }
   bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
 
-  // Refuses batches while `max_waiting_size` or more standard rows are waiting. For 2 s after the
-  // queue was empty, that limit is at least 20,000.
+  // While `max_waiting_size` or more standard rows are waiting, it refuses the batches that would
+  // give their producer more than an equal share. For 2 s after the queue was empty, that limit is
+  // at least 20,000.
   void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size);
 
-  // Removes the oldest batches that fit in `max_size`, or one that does not. The applied batch
+  // Removes the next batches that fit in `max_size`, or one that does not. The applied batch
   // table must be at the newest version. Each must later be passed to ReturnBatches or AnswerBatch.
   // After a bisection has refused a batch, this returns nothing until AssignAnswers: the refusal
   // gets an empty step, so commits go on even if every batch fails.
@@ -64,17 +65,24 @@ class BatchQueue {
     uint64_t request_id = 0;
     uint64_t content_hash = 0;
     bool returns_logits = false;
+    uint32_t repeat_count = 0;
   };
   // All batches of the producer are refused, because each bisection costs several attempts.
   struct Quarantine {
     TimePoint end_time;
     std::string reason;
   };
+  struct Backlog {
+    int64_t batch_count = 0;
+    uint64_t size = 0;
+    uint64_t virtual_finish_time = 0;
+  };
   using Answers = std::map<NodeId, wire::Envelope>;
 
   static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
                                    wire::Outcome::Kind kind);
-  Status CheckCapacity(const wire::Batch& batch, uint64_t max_waiting_size) const;
+  Status CheckCapacity(const std::string& producer_id, uint64_t size,
+                       uint64_t max_waiting_size) const;
   // Returns false while another only_if_first batch of the producer is waiting or in a step.
   bool ReserveFirstBatch(const wire::Batch& batch);
   // Answers the batch if the applied batch table settles it, and returns whether it did.
@@ -87,11 +95,13 @@ class BatchQueue {
   runtime::Environment& environment_;
   const replication::AppliedBatchTable& applied_batch_table_;
   const dataflow::WorkEstimator& estimator_;
-  std::deque<LoggedBatch> waiting_;
+  // By virtual finish time, so that all producers get the same rate. Returned batches have 0.
+  std::multimap<uint64_t, LoggedBatch> waiting_;
+  uint64_t virtual_time_ = 0;  // Every batch that is submitted from now on finishes later.
   TimePoint backlog_start_time_ = kDistantPast;  // When a submission last found waiting_ empty.
   uint64_t waiting_row_count_ = 0;
   uint64_t waiting_size_ = 0;
-  absl::flat_hash_map<std::string, int64_t> waiting_counts_;  // By producer.
+  absl::flat_hash_map<std::string, Backlog> backlogs_;  // Of the producers with waiting batches.
   // For each batch that is waiting or in a step.
   absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;
   // By producer, the sequence of its only_if_first batch. Valid while waiters_ has that batch.
@@ -100,7 +110,7 @@ class BatchQueue {
   // sent one get a single batch in each step, until this time.
   std::map<std::string, TimePoint> throttle_end_times_;
   std::map<std::string, Quarantine> quarantines_;  // By producer.
-  size_t suspect_count_ = 0;  // One of this many oldest batches makes steps fail.
+  size_t suspect_count_ = 0;  // One of this many first batches makes steps fail.
   bool has_unassigned_failure_ = false;
 
   Answers unassigned_answers_;

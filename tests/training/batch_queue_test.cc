@@ -46,6 +46,24 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
   EXPECT_EQ(FillQueue(), 20'000);
 }
 
+TEST_F(BatchQueueTest, SecondProducerEntersAFullQueueNearItsFront) {
+  EXPECT_EQ(FillQueue(), 20'000);
+  environment_.AdvanceTime(3s);
+  wire::Submissions submissions;
+  for (uint64_t sequence = 0; sequence < 10; ++sequence) {
+    wire::Batch& batch = AddBatch(submissions);
+    batch.set_producer_id("second");
+    batch.set_sequence(sequence);
+    batch.set_row_count(100);
+  }
+  queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
+  EXPECT_EQ(FillQueue(), 20'000 + kMaxWaitingRows / 2);
+  EXPECT_EQ(std::ranges::count_if(
+                queue_.TakeBatches(1000),
+                [](const LoggedBatch& batch) { return batch.header.producer_id() == "second"; }),
+            5);
+}
+
 TEST_F(BatchQueueTest, StepStaysWithinTheRangeLimit) {
   wire::Submissions submissions;
   for (uint64_t index = 0; index < 6500; ++index) {

@@ -75,6 +75,7 @@ TEST_F(VerifyTest, PassesACorrectHistory) {
 TEST_F(VerifyTest, PassesResentRefusedAndUnsentBatches) {
   run.AddBatch();
   run.AddAttempt(run.AddBatch(), 429);
+  run.AddAttempt(run.AddBatch(), 413);  // Over the work budget, although no row is over its limit.
   history::TrainingBatch& batch = run.AddBatch();
   run.AddAttempt(batch, 504);
   run.Commit({&batch});
