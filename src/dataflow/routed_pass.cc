@@ -54,8 +54,9 @@ void RoutedPass::StartHop() {
     if (hop.is_backward) {
       SendRequest(index, stage_servers_[hop.stage_index][index]);
     } else {
-      call.forward.emplace(router_.selector_, router_.hedge_budget_,
-                           router_.routes_[hop.partitions[index].value()], hedge_delay);
+      call.forward.emplace(
+          options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
+          router_.hedge_budget_, router_.routes_[hop.partitions[index].value()], hedge_delay);
     }
   }
 }

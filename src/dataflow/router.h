@@ -22,6 +22,10 @@ class Router {
 
   const plan::StageGraph& graph() const { return graph_; }
   ReplicaSelector& selector() { return selector_; }
+  void SetView(const runtime::ServerSet& view) {
+    selector_.set_view(view);
+    bulk_selector_.set_view(view);
+  }
   HedgeBudget& hedge_budget() { return hedge_budget_; }
 
   void HandleReply(NodeId server, const wire::StageReply& reply);
@@ -35,6 +39,7 @@ class Router {
   const plan::StageGraph& graph_;
   std::vector<Route> routes_;  // By partition.
   ReplicaSelector selector_;
+  ReplicaSelector bulk_selector_;  // Bulk requests wait for others, and delay those little.
   HedgeBudget hedge_budget_;
   std::vector<std::array<HedgePolicy, wire::PassClass_ARRAYSIZE>> hedge_policies_;  // By stage.
   uint64_t next_pass_id_;

@@ -19,8 +19,7 @@ namespace neurocut::dataflow {
 // slow.
 class SliceScheduler {
  public:
-  // Call it when work of an attempt arrives.
-  void set_last_commit_time(TimePoint time) { last_commit_time_ = time; }
+  void ObserveCommit(TimePoint time) { last_commit_time_ = std::max(last_commit_time_, time); }
 
   // `scoring_delay` is the age of the oldest live scoring request.
   bool IsStepOverdue(TimePoint now, Duration scoring_delay) const {
@@ -42,10 +41,22 @@ class SliceScheduler {
       virtual_times_[*idle] =
           std::max(virtual_times_[*idle], virtual_times_[*chosen] - slice_count * strides[*idle]);
     }
+    last_class_ = *chosen;
+    last_stride_ = strides[*chosen];
     return true;
   }
 
+  // A slice covers at least one layer of one row. That of a very costly row counts as many slices.
+  void ObserveSliceDuration(Duration duration) {
+    if (last_class_ == wire::LIVE_SCORING) return;  // A stall of the machine must not delay scores.
+    virtual_times_[last_class_] +=
+        last_stride_ *
+        std::clamp<int64_t>(duration / kMaxUsualSliceDuration - 1, 0, kMaxChargedSliceCount);
+  }
+
  private:
+  static constexpr Duration kMaxUsualSliceDuration = 1ms;
+  static constexpr int64_t kMaxChargedSliceCount = 50;  // A longer slice included a pause.
   // Only bulk scoring saves slices while it has no work, so that its small share does not make an
   // occasional request slow.
   static constexpr int64_t kMaxSavedBulkSliceCount = 8;
@@ -54,8 +65,10 @@ class SliceScheduler {
   // Above the duration that StepSizer aims for, and half of kMaxVersionAge.
   static constexpr Duration kMaxOverdueAge = 1s;
 
-  TimePoint last_commit_time_;
+  TimePoint last_commit_time_ = kDistantPast;
   std::array<int64_t, 3> virtual_times_ = {};  // By class.
+  wire::PassClass last_class_ = wire::LIVE_SCORING;
+  int64_t last_stride_ = 0;
 };
 
 }  // namespace neurocut::dataflow

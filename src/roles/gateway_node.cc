@@ -71,7 +71,7 @@ TimePoint GatewayNode::Advance() {
     versions_.set_failures(environment_.MakeReport());
   }
   if (auto record = versions_.GetPassVersion().record; record != routed_record_) {
-    if (record) router_.selector().set_view(runtime::ServerSet(record->view()));
+    if (record) router_.SetView(runtime::ServerSet(record->view()));
     routed_record_ = std::move(record);
   }
   // In this order, what one part starts is sent by a later part in the same call.

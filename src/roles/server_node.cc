@@ -110,7 +110,7 @@ void ServerNode::HandleStageRequest(NodeId router, wire::StageRequest& request) 
     return stages_.HandleRequest(router, request, std::nullopt);
   }
   if (is_training) {
-    slice_scheduler_.set_last_commit_time(environment_.GetTime() - request.version_age_ms() * 1ms);
+    slice_scheduler_.ObserveCommit(environment_.GetTime() - request.version_age_ms() * 1ms);
   }
   stages_.HandleRequest(
       router, request,
@@ -121,7 +121,7 @@ void ServerNode::HandlePrepare(const wire::Envelope& message) {
   const wire::Prepare& prepare = message.prepare();
   const NodeId coordinator(prepare.coordinator());
   locator_.Observe(Epoch(prepare.attempt().epoch()), coordinator);
-  slice_scheduler_.set_last_commit_time(environment_.GetTime() - prepare.version_age_ms() * 1ms);
+  slice_scheduler_.ObserveCommit(environment_.GetTime() - prepare.version_age_ms() * 1ms);
   stalls_.ObserveAttempt(prepare.attempt(), coordinator, prepare.timeout_scale());
   router_.ObserveAttempt(prepare.attempt());
   attempts_.HandlePrepare(message);
@@ -131,6 +131,10 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   locator_.Observe(Epoch(desired_state.epoch()), sender);
   if (!seen_record_.has_hash() || desired_state.head().version() > seen_record_.version()) {
     seen_record_ = desired_state.head();
+    // The passes of a large batch do not know of the empty steps that commit during them.
+    if (seen_record_.version() > desired_state.state().version()) {
+      slice_scheduler_.ObserveCommit(environment_.GetTime());
+    }
   }
   const TimePoint status_time = clock_.GetTimestampTime(desired_state.timestamp());
   if (Epoch(desired_state.epoch()) < locator_.epoch() ||
@@ -182,12 +186,15 @@ TimePoint ServerNode::Advance() {
 }
 
 bool ServerNode::ComputeSlice() {
-  return slice_scheduler_.ComputeSlice(
-      slice_scheduler_.IsStepOverdue(environment_.GetTime(), stages_.GetScoringDelay()),
+  const TimePoint start_time = environment_.GetTime();
+  const bool has_computed = slice_scheduler_.ComputeSlice(
+      slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay()),
       [this](wire::PassClass pass_class) {
         return (pass_class == wire::TRAINING && attempts_.ComputeSlice()) ||
                stages_.ComputeSlice(pass_class);
       });
+  if (has_computed) slice_scheduler_.ObserveSliceDuration(environment_.GetTime() - start_time);
+  return has_computed;
 }
 
 void ServerNode::ReleaseReplica() {

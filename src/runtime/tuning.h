@@ -41,7 +41,7 @@ struct Tuning {
   uint32_t max_running_scoring_size = 2560;
   uint32_t max_training_pass_size = 512;
   // A pass is abandoned and split once it has done this many times the work of a full one.
-  uint32_t pass_budget_factor = 8;
+  uint32_t pass_budget_factor = 4;
   // A gateway starts a scoring pass after this share of a typical pass's duration.
   double pass_interval_share = 0.6;
   Duration min_pass_interval = 2ms;  // While another pass is in flight.

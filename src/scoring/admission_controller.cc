@@ -16,7 +16,7 @@ constexpr double kMaxQueueSize = 200'000;
 constexpr double kBurstRequestCount = 16;
 // The rest of the latency target is for the part of a request's path that the gateway cannot see.
 constexpr double kLateLatencyShare = 0.9;
-constexpr double kToleratedLateShare = 0.01;
+constexpr double kToleratedLateShare = 0.005;
 // A queue must add this much to the base latency to keep the cluster busy.
 constexpr double kMinLatencyToBaseRatio = 1.375;
 // The capacity is taken to be this multiple of the throughput, without and with saturation.
@@ -42,20 +42,34 @@ double AdmissionController::GetAllowedLatency(double share, Duration timeout) co
                   kMinLatencyToBaseRatio * base_latency_);
 }
 
+double AdmissionController::GetLimit(Duration timeout) const {
+  if (!is_overloaded_) return request_count_ < kBurstRequestCount ? INFINITY : kMaxQueueSize;
+  const double limit = drain_rate_ * GetAllowedLatency(latency_share_, timeout);
+  return limit + std::sqrt(limit);  // The work in flight varies this much by chance.
+}
+
 bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
   if (size_ < kMinQueueSize) return false;
-  double limit = request_count_ < kBurstRequestCount ? INFINITY : kMaxQueueSize;
-  if (is_overloaded_) {
-    limit = drain_rate_ * GetAllowedLatency(latency_share_, ticket.timeout);
-    limit += std::sqrt(limit);  // The work in flight varies this much by chance.
-  }
+  double limit = GetLimit(ticket.timeout);
   if (const double timeout = ToSeconds(ticket.timeout); is_serving_ && latency_ > timeout) {
     limit = std::min(limit, drain_rate_ * timeout);
   }
-  if (size_ < limit) return false;
+  // Connections with less work than the mean may exceed the limit. Those with more get as little as
+  // half of it, so that a queue which they alone cause leaves the others on time.
+  if (size_ < limit / 2) return false;
   const auto connection = connections_.find(ticket.connection_id);
   const double own_size = connection == connections_.end() ? 0 : connection->second.size;
-  return (own_size + ticket.size) * static_cast<double>(connections_.size()) > limit;
+  const double mean_size = GetMeanConnectionSize();
+  return size_ >= limit * (2 - (own_size + std::min(ticket.size, mean_size)) / mean_size);
+}
+
+bool AdmissionController::IsExcess(const Ticket& ticket) const {
+  return size_ - ticket.size >= std::max(kMinQueueSize, GetLimit(ticket.timeout)) &&
+         connections_.at(ticket.connection_id).size >= GetMeanConnectionSize() / 2;
+}
+
+double AdmissionController::GetTimelySize() const {
+  return drain_rate_ * GetAllowedLatency(kLateLatencyShare, Duration::max());
 }
 
 std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint now,
@@ -69,10 +83,10 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
     return std::nullopt;
   }
   ++request_count_;
-  size_ += size;
   Connection& connection = connections_[connection_id];
   ++connection.request_count;
   connection.size += size;
+  size_ += size;
   connection.virtual_finish_time = std::max(connection.virtual_finish_time, virtual_time_) + size;
   ticket.virtual_finish_time = connection.virtual_finish_time;
   return ticket;
@@ -83,9 +97,10 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   NEUROCUT_CHECK(connection != connections_.end());
   virtual_time_ += ticket.size / static_cast<double>(connections_.size());
   connection->second.size -= ticket.size;
-  if (--connection->second.request_count == 0) connections_.erase(connection);
   size_ -= ticket.size;
-  if (--request_count_ == 0) size_ = virtual_time_ = 0;  // Rounding errors must not accumulate.
+  if (--connection->second.request_count == 0) connections_.erase(connection);
+  // Rounding errors must not accumulate.
+  if (--request_count_ == 0) size_ = virtual_time_ = 0;
   if (outcome == Outcome::kDropped) return;
 
   double latency = ToSeconds(now - ticket.admission_time);

@@ -14,7 +14,7 @@ namespace neurocut::scoring {
 //
 // Each answer shows how fast the work ahead of it drained, which predicts a new request's latency
 // from the work in flight. During an overload, a request that would be late is refused, unless its
-// connection has less than an equal share of that work.
+// connection holds little of that work.
 //
 // Stalls and failovers make answers late too, but their queue drains without refusals. So an
 // overload starts only when answers are late and the offered work has outrun the estimated
@@ -46,10 +46,14 @@ class AdmissionController {
   std::optional<Ticket> Admit(TimePoint now, uint64_t connection_id, double size, Duration timeout);
   void Release(TimePoint now, const Ticket& ticket, Outcome outcome);
   // Updates the estimates, if that is due. Returns true when an overload starts; the caller should
-  // then refuse the unstarted requests for which IsOverLimit holds.
+  // then refuse the unstarted requests for which IsExcess holds.
   bool UpdateEstimates(TimePoint now);
   TimePoint GetNextUpdateTime() const;
-  bool IsOverLimit(const Ticket& ticket) const;
+  bool IsExcess(const Ticket& ticket) const;
+  // On the size in flight, for a request with `timeout`.
+  double GetLimit(Duration timeout = Duration::max()) const;
+  // The size that the cluster has lately been able to score within the latency target.
+  double GetTimelySize() const;
 
  private:
   struct Connection {
@@ -75,6 +79,8 @@ class AdmissionController {
   // `share` of the latency target or of a shorter `timeout`, in seconds. It is more on a cluster
   // that takes about as long without a queue.
   double GetAllowedLatency(double share, Duration timeout) const;
+  double GetMeanConnectionSize() const { return size_ / static_cast<double>(connections_.size()); }
+  bool IsOverLimit(const Ticket& ticket) const;
   void UpdateLatencies(Duration duration);
   void UpdateCapacity(Duration duration, bool is_late);
 

@@ -6,6 +6,7 @@
 namespace neurocut::scoring {
 namespace {
 
+constexpr int64_t kUsualBatchCount = 2;  // In flight.
 // Doubled input values can activate tens of times as many neurons.
 constexpr float kCostlyMagnitudeRatio = 2;
 constexpr float kMedianStepFactor = 1.01F;
@@ -15,6 +16,12 @@ constexpr double kBulkBackoffLatencyShare = 0.6;
 constexpr double kBulkWindowGrowth = 1.0 / 16;
 
 }  // namespace
+
+// In an overload, the allowed work forms several passes, which keep several servers busy.
+double Batcher::ClassQueue::GetFullBatchSize() const {
+  return std::clamp(context.admission.GetLimit() / (kUsualBatchCount + 1), max_batch_size / 8,
+                    max_batch_size);
+}
 
 Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& versions,
                  const PartitionMonitor& partitions, dataflow::Router& router)
@@ -119,8 +126,10 @@ void Batcher::AdvanceQueue(ClassQueue& queue, TimePoint now) {
 void Batcher::RemoveFinishedBatches(ClassQueue& queue, TimePoint now) {
   queue.batches.remove_if([&](const MicroBatch& batch) {
     if (!batch.is_finished()) return false;
-    if (&queue == &live_ && now - batch.first_ticket().admission_time >
-                                kBulkBackoffLatencyShare * tuning_.score_latency_target) {
+    const TimePoint start_time = batch.first_ticket().admission_time;
+    if (&queue == &live_ && start_time > backoff_time_ &&
+        now - start_time > kBulkBackoffLatencyShare * tuning_.score_latency_target) {
+      backoff_time_ = now;
       bulk_window_ = std::max<double>(bulk_window_ / 2, tuning_.max_live_request_size);
     }
     return true;
@@ -131,7 +140,7 @@ void Batcher::RemoveFinishedBatches(ClassQueue& queue, TimePoint now) {
 // duration. That takes little of the latency target, unless the cluster misses it even when idle.
 TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
   if (queue.waiting.empty()) return kDistantFuture;
-  if (queue.waiting_size >= queue.full_batch_size) return kDistantPast;
+  if (queue.waiting_size >= queue.GetFullBatchSize()) return kDistantPast;
   const Duration target = tuning_.score_latency_target;
   const Duration interval = std::min(
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
@@ -139,7 +148,6 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
   if (queue.batches.empty()) return queue.cut_time + interval;
   // Passes that pile up would only make each other slower.
-  constexpr int64_t kUsualBatchCount = 2;
   return queue.cut_time + std::max(interval, tuning_.min_pass_interval) *
                               std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount);
 }
@@ -147,14 +155,14 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
 void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
   queue.cut_time = now;
   const replication::ReadId read_id = versions_.StartRead();
-  const double mean_size =
-      queue.waiting_size / std::ceil(queue.waiting_size / queue.full_batch_size);
+  const double full_size = queue.GetFullBatchSize();
+  const double mean_size = queue.waiting_size / std::ceil(queue.waiting_size / full_size);
   for (auto begin = queue.waiting.begin(), end = begin; begin != queue.waiting.end(); begin = end) {
     double size = 0;
     do {
       size += end++->ticket.size;
     } while (end != queue.waiting.end() && size < mean_size &&
-             size + end->ticket.size <= queue.full_batch_size);
+             size + end->ticket.size <= full_size);
     auto position = queue.batches.end();
     // Connections take turns in the bulk class, where one request can be seconds of work.
     while (&queue == &bulk_ && position != queue.batches.begin() &&
@@ -170,10 +178,19 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
   queue.waiting_size = 0;
 }
 
+// At the start of an overload, the excess thus waits where it can still be refused.
+uint64_t Batcher::GetWindow(const ClassQueue& queue) const {
+  return static_cast<uint64_t>(
+      std::min<double>(std::max<double>(queue.context.admission.GetTimelySize(),
+                                        (kUsualBatchCount + 1.0) * tuning_.max_scoring_pass_size),
+                       tuning_.max_running_scoring_size));
+}
+
 void Batcher::StartLivePasses() {
+  const uint64_t window = GetWindow(live_);
   for (MicroBatch& batch : live_.batches) {
     do {
-      if (live_.context.running_size >= tuning_.max_running_scoring_size) return;
+      if (live_.context.running_size >= window) return;
     } while (batch.StartPass(tuning_.max_scoring_pass_size));
   }
 }
@@ -181,8 +198,7 @@ void Batcher::StartLivePasses() {
 bool Batcher::StartBulkPass(TimePoint now) {
   const uint64_t& running_size = bulk_.context.running_size;
   const bool has_live_traffic = now < live_.cut_time + runtime::kMaxVersionAge;
-  const uint64_t window =
-      has_live_traffic ? static_cast<uint64_t>(bulk_window_) : tuning_.max_running_scoring_size;
+  const uint64_t window = has_live_traffic ? static_cast<uint64_t>(bulk_window_) : GetWindow(bulk_);
   if (running_size >= window) return false;
   const uint64_t max_size = std::min<uint64_t>(window, tuning_.max_scoring_pass_size);
   if (std::ranges::none_of(bulk_.batches,
@@ -190,9 +206,8 @@ bool Batcher::StartBulkPass(TimePoint now) {
     return false;
   }
   if (has_live_traffic && running_size >= window) {
-    bulk_window_ =
-        std::min<double>(bulk_window_ + kBulkWindowGrowth * static_cast<double>(max_size),
-                         tuning_.max_running_scoring_size);
+    bulk_window_ = std::min(bulk_window_ + kBulkWindowGrowth * static_cast<double>(max_size),
+                            static_cast<double>(GetWindow(bulk_)));
   }
   return true;
 }

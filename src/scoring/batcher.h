@@ -26,8 +26,10 @@ class Batcher {
 
  private:
   struct ClassQueue {
+    double GetFullBatchSize() const;
+
     BatchContext context;
-    const double full_batch_size;
+    const double max_batch_size;
     std::vector<PendingScore> waiting;  // For the next cut.
     double waiting_size = 0;
     TimePoint cut_time = kDistantPast;
@@ -41,6 +43,8 @@ class Batcher {
   void AdvanceQueue(ClassQueue& queue, TimePoint now);
   // Returns whether it has started one.
   bool StartBulkPass(TimePoint now);
+  // The limit on the size of the passes in flight.
+  uint64_t GetWindow(const ClassQueue& queue) const;
   void StartLivePasses();
   TimePoint GetNextCutTime(const ClassQueue& queue) const;
   void CutMicroBatches(ClassQueue& queue, TimePoint now);
@@ -51,7 +55,8 @@ class Batcher {
   replication::VersionReader& versions_;
   ClassQueue live_;
   ClassQueue bulk_;
-  double bulk_window_ = tuning_.max_live_request_size;  // The size of its passes in flight.
+  double bulk_window_ = tuning_.max_live_request_size;  // While there is live traffic.
+  TimePoint backoff_time_ = kDistantPast;
   float median_input_magnitude_ = 1;
 
   // These wait for their min_version, and hold no admission ticket.

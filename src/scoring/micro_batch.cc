@@ -40,7 +40,7 @@ void MicroBatch::ShedRequests() {
   if (job_) return;
   const TimePoint now = context_.environment.GetTime();
   for (PendingScore& request : requests_) {
-    if (request.on_reply && context_.admission.IsOverLimit(request.ticket)) {
+    if (request.on_reply && context_.admission.IsExcess(request.ticket)) {
       Answer(request, now, Outcome::kDropped, MakeOverloadError());
     }
   }

@@ -9,10 +9,11 @@ namespace {
 
 // Returns one character for each slice: 's' for live scoring, 't' for training, 'b' for bulk.
 std::string RecordSlices(Duration version_age, Duration scoring_delay,
-                         std::string_view classes_with_work = "st", size_t slice_count = 10) {
+                         std::string_view classes_with_work = "st", size_t slice_count = 10,
+                         Duration slice_duration = 300us) {
   const TimePoint now{1000s};
   SliceScheduler scheduler;
-  scheduler.set_last_commit_time(now - version_age);
+  scheduler.ObserveCommit(now - version_age);
   std::string slices;
   const auto compute_slice = [&](wire::PassClass pass_class) {
     if (!classes_with_work.contains("stb"[pass_class])) return false;
@@ -21,6 +22,7 @@ std::string RecordSlices(Duration version_age, Duration scoring_delay,
   };
   while (slices.size() < slice_count) {
     EXPECT_TRUE(scheduler.ComputeSlice(scheduler.IsStepOverdue(now, scoring_delay), compute_slice));
+    scheduler.ObserveSliceDuration(slice_duration);
   }
   return slices;
 }
@@ -31,6 +33,10 @@ TEST(SliceSchedulerTest, TrainingHasPriorityOnlyWhileFreshnessIsAtRisk) {
   EXPECT_EQ(RecordSlices(500ms, 300ms), "tttsttttst");
   EXPECT_EQ(RecordSlices(300ms, 1s), "sssstsssst");
   EXPECT_EQ(RecordSlices(5s, 0s, "s"), "ssssssssss");
+}
+
+TEST(SliceSchedulerTest, LongTrainingSliceCountsAsSeveral) {
+  EXPECT_EQ(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 10ms), 't'), 10);
 }
 
 TEST(SliceSchedulerTest, BulkScoringGetsTheSmallestShare) {
