@@ -1,1 +1,2 @@
 neurocut_add_test(scoring neurocut_simulation)
+target_sources(scoring_test PRIVATE loaded_cluster.cc)

@@ -1,0 +1,187 @@
+// Overloads and demanding clients on a simulated cluster with a cost model.
+#include <gtest/gtest.h>
+
+#include <stop_token>
+
+#include "tests/scoring/loaded_cluster.h"
+
+namespace neurocut::scoring {
+namespace {
+
+constexpr double kPassingRate = 0.7 * LoadedCluster::kCapacity;
+constexpr double kModerateRate = kPassingRate / 2;
+constexpr double kMaxMissShare = 0.01;
+
+const Client& AddProducer(LoadedCluster& run) {
+  return run.AddClient({.rows_per_second = 200, .row_count = 20, .producer_id = "live"});
+}
+
+// The parameters are the row count and the timeout of the requests.
+class OverloadTest : public testing::TestWithParam<std::pair<uint32_t, Duration>> {};
+
+TEST_P(OverloadTest, SuddenTripleLoadIsServedOrRefusedInTime) {
+  const auto [row_count, timeout] = GetParam();
+  LoadedCluster run;
+  ClientOptions options{
+      .rows_per_second = kPassingRate, .row_count = row_count, .timeout = timeout};
+  const Client& steady = run.AddClient(options);
+  run.scheduler().RunFor(1s);
+  const TimePoint start_time = run.scheduler().now();
+  options.rows_per_second *= 2;
+  const Client& excess = run.AddClient(options);
+  run.FinishLoad(3s);
+
+  const auto is_on_time = [&](const Exchange& exchange) {
+    return exchange.send_time >= start_time && !exchange.IsMiss();
+  };
+  const int64_t on_time_count = std::ranges::count_if(steady.exchanges, is_on_time) +
+                                std::ranges::count_if(excess.exchanges, is_on_time);
+  EXPECT_GT(on_time_count * row_count / 3, 0.95 * kPassingRate);
+  const auto is_slow = [](const Exchange& exchange) { return exchange.latency >= 100ms; };
+  EXPECT_LT(excess.GetShare(is_slow, start_time + 1s), row_count == 1 ? 0.01 : 0.1);
+  EXPECT_EQ(excess.GetShare([&](const Exchange& exchange) {
+    return exchange.send_time > start_time + 300ms && is_slow(exchange);
+  }),
+            0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Requests, OverloadTest,
+                         testing::Values(std::pair(1U, runtime::kDefaultScoreTimeout),
+                                         std::pair(64U, runtime::kDefaultScoreTimeout),
+                                         std::pair(65U, runtime::kDefaultScoreTimeout),
+                                         std::pair(1U, Duration(50ms)),
+                                         std::pair(1U, Duration(100ms))));
+
+TEST(LatencyTargetTest, LargerTargetAllowsALongerQueue) {
+  LoadedCluster run({.score_latency_target = 200ms});
+  const Client& client = run.AddClient({.rows_per_second = 3 * kPassingRate});
+  const TimePoint settled_time = run.scheduler().now() + 1s;
+  run.FinishLoad(2s);
+  const auto get_share_over = [&](Duration latency) {
+    return client.GetShare([&](const Exchange& exchange) {
+      return exchange.send_time > settled_time && exchange.latency > latency;
+    });
+  };
+  EXPECT_GT(get_share_over(100ms), 0.1);
+  EXPECT_LT(get_share_over(200ms), kMaxMissShare / 2);
+}
+
+TEST(PassingLoadTest, PausedNodesCauseNoRefusal) {
+  LoadedCluster run;
+  const Client& client = run.AddClient({.rows_per_second = 0.6 * LoadedCluster::kCapacity});
+  for (const auto& [node, duration] :
+       {std::pair(run.gateway(), 100ms), std::pair(NodeId(1), 1000ms),
+        std::pair(run.cluster().GetCoordinator(), 1000ms)}) {
+    run.scheduler().RunFor(1s);
+    run.cluster().Pause(node, duration);
+  }
+  run.FinishLoad(1500ms);
+  EXPECT_EQ(client.CountAnswers(StatusCode::kOk), client.exchanges.size());
+}
+
+// Each test adds one demanding client beside live scores and a live producer.
+class IsolationTest : public testing::Test {
+ protected:
+  static constexpr Duration kDuration = 3s;
+
+  IsolationTest() { run_.scheduler().RunFor(500ms); }
+
+  const Client& RunWithClient(ClientOptions options, Duration duration = kDuration) {
+    const std::string view = run_.cluster().decision().record().view();
+    const Client& client = run_.AddClient(std::move(options));
+    EXPECT_FALSE(run_.scheduler().RunUntil(
+        [&] { return run_.cluster().decision().record().view() != view; }, duration));
+    run_.FinishLoad(0s);
+    EXPECT_LT(scorer_.GetMissShare(), kMaxMissShare);
+    EXPECT_EQ(producer_.CountAnswers(StatusCode::kOk), producer_.exchanges.size());
+    return client;
+  }
+
+  LoadedCluster run_{{.max_batch_visit_count = 80'000'000}};
+  const Client& scorer_ = run_.AddClient({.rows_per_second = kModerateRate});
+  const Client& producer_ = AddProducer(run_);
+};
+
+// The others miss for some 70 ms, until the overload is detected.
+TEST_F(IsolationTest, OneConnectionOffersTwiceTheCapacity) {
+  const Client& client =
+      RunWithClient({.rows_per_second = 2 * LoadedCluster::kCapacity, .connection_count = 1}, 10s);
+  EXPECT_GT(client.row_count, 0.25 * LoadedCluster::kCapacity * 10);
+}
+
+// As `neurocut score` sends them.
+TEST_F(IsolationTest, FileScoringUsesTheIdleCapacity) {
+  const Client& client = RunWithClient({.window = 8, .row_count = 250, .connection_count = 1});
+  EXPECT_EQ(client.CountAnswers(StatusCode::kOk), client.exchanges.size());
+  EXPECT_GT(client.row_count, 0.4 * LoadedCluster::kCapacity * ToSeconds(kDuration));
+}
+
+TEST_F(IsolationTest, ScoresWithLargeInputValues) {
+  EXPECT_GT(RunWithClient({.window = 8, .input_value = 1000}).row_count, 0);
+}
+
+TEST_F(IsolationTest, CostlyScoresThatAreNotPredicted) {
+  EXPECT_GT(RunWithClient({.window = 8, .input_value = 1.9F}).row_count, 0);
+}
+
+TEST_F(IsolationTest, BatchOverTheWorkBudget) {
+  const Client& client =
+      RunWithClient({.window = 1, .row_count = 600, .producer_id = "costly", .input_value = 1000});
+  EXPECT_EQ(client.exchanges.front().code, StatusCode::kOutOfRange);
+}
+
+TEST_F(IsolationTest, LargeBatches) {
+  const Client& client = RunWithClient({.window = 2, .row_count = 4000, .producer_id = "large"});
+  EXPECT_EQ(client.CountAnswers(StatusCode::kOk), client.exchanges.size());
+}
+
+TEST_F(IsolationTest, BackfillIsRefusedBeforeItReachesTheLog) {
+  size_t written_count = 0;
+  run_.cluster().set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    written_count +=
+        std::ranges::count_if(message.outcomes().outcomes(), &wire::Outcome::is_backlog_full);
+    return true;
+  });
+  const Client& client =
+      RunWithClient({.rows_per_second = 100'000, .row_count = 100, .producer_id = "backfill"});
+  EXPECT_LT(written_count, client.CountAnswers(StatusCode::kResourceExhausted) / 10);
+  EXPECT_EQ(producer_.GetShare([](const Exchange& exchange) { return exchange.latency > 2s; }), 0);
+}
+
+TEST(BulkScoringTest, LargeRequestsFillAnIdleClusterAndLetSmallOnesPass) {
+  LoadedCluster run;
+  const Client& large = run.AddClient({.window = 2, .row_count = 5000});
+  const Client& small = run.AddClient({.rows_per_second = 650, .row_count = 65});
+  run.FinishLoad(3s);
+  EXPECT_EQ(large.CountAnswers(StatusCode::kOk), large.exchanges.size());
+  EXPECT_GE(large.row_count, 20'000);
+  EXPECT_EQ(small.GetShare([](const Exchange& exchange) { return exchange.latency > 300ms; }), 0);
+}
+
+TEST(BulkScoringTest, CancelledAndExpiredRequestsStopTheirPasses) {
+  for (const StatusCode expected_code : {StatusCode::kCancelled, StatusCode::kUnavailable}) {
+    LoadedCluster run;
+    size_t reply_count = 0;
+    run.cluster().set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      reply_count += message.has_stage_reply() ? 1 : 0;
+      return true;
+    });
+    std::stop_source cancellation;
+    runtime::ScoreRequest request = run.MakeScoreRequest({.row_count = 10'000});
+    request.cancellation = cancellation.get_token();
+    if (expected_code == StatusCode::kUnavailable) request.timeout = 20ms;
+    StatusCode code = StatusCode::kUnknown;
+    run.cluster().CallGateway(run.gateway(), [&](runtime::GatewayService& service) {
+      service.Score(request, [&](const auto& reply) { code = reply.status().code(); });
+    });
+    run.scheduler().RunFor(30ms);
+    cancellation.request_stop();
+    run.FinishLoad(2s);
+    EXPECT_EQ(code, expected_code);
+    // The request has 63 passes, of which 3 run at a time.
+    EXPECT_LE(reply_count, expected_code == StatusCode::kCancelled ? 6 : 3);
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::scoring
