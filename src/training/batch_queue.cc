@@ -81,15 +81,13 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
 
 Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t size,
                                  uint64_t max_waiting_size) const {
-  const uint64_t burst_size = std::max(max_waiting_size, kMaxBurstRows);
-  const uint64_t limit = environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration
-                             ? burst_size
-                             : max_waiting_size;
+  if (environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration) {
+    max_waiting_size = std::max(max_waiting_size, kMaxBurstRows);
+  }
   const auto found = backlogs_.find(producer_id);
   const Backlog backlog = found == backlogs_.end() ? Backlog() : found->second;
-  // The second condition bounds the queue when ever more producers appear.
-  if ((waiting_size_ >= limit && (backlog.size + size) * backlogs_.size() > limit) ||
-      waiting_size_ >= 2 * burst_size) {
+  if (waiting_size_ >= max_waiting_size &&
+      (backlog.size + size) * backlogs_.size() > max_waiting_size) {
     return MakeError(StatusCode::kResourceExhausted, "the training backlog is full, with {} rows",
                      waiting_row_count_);
   }
