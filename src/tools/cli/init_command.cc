@@ -106,7 +106,6 @@ Status RunInit(InitOptions options) {
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
   placement.config.score_latency_target_ms = options.score_latency_target_ms;
   placement.config.trainer_mode = options.trainer_mode;
-  RETURN_IF_ERROR(cluster::ValidateClusterConfig(placement.config));
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
                                            options.output_directory));
   PrintPlacement(model, placement, options.output_directory);
