@@ -5,12 +5,13 @@
 namespace neurocut::dataflow {
 
 HedgedCall::HedgedCall(ReplicaSelector& selector, HedgeBudget& budget, const Route& route,
-                       Duration hedge_delay)
+                       Duration hedge_delay, std::optional<NodeId> first_node)
     : selector_(selector),
       budget_(budget),
       route_(route),
       hedge_delay_(hedge_delay),
       start_time_(selector.detector().GetTime()),
+      first_node_(first_node),
       resend_time_(start_time_ + 2 * (selector.detector().tuning().pause_timeout + hedge_delay)) {
   budget.AddRequest();
 }
@@ -26,7 +27,10 @@ bool HedgedCall::IsExhausted() const {
 }
 
 bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
-  const std::optional<NodeId> node = selector_.ChooseNode(route_, asked_nodes_, hedge_delay_);
+  std::optional<NodeId> node = std::exchange(first_node_, std::nullopt);
+  if (!node || selector_.IsLate(*node, hedge_delay_)) {
+    node = selector_.ChooseNode(route_, asked_nodes_, hedge_delay_);
+  }
   if (!node) return false;
   send_time_ = selector_.detector().GetTime();
   asked_nodes_.Insert(*node);

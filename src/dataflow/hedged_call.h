@@ -19,9 +19,10 @@ class HedgedCall {
     TimePoint send_time;
   };
 
-  // The reference arguments must outlive this object. The first Advance sends the request.
+  // The reference arguments must outlive this object. The first Advance sends the request, to
+  // `first_node` if that is set and responsive.
   HedgedCall(ReplicaSelector& selector, HedgeBudget& budget, const Route& route,
-             Duration hedge_delay);
+             Duration hedge_delay, std::optional<NodeId> first_node = std::nullopt);
   HedgedCall(const HedgedCall&) = delete;
   HedgedCall& operator=(const HedgedCall&) = delete;
   ~HedgedCall();
@@ -46,8 +47,9 @@ class HedgedCall {
   const Route& route_;
   const Duration hedge_delay_;
   const TimePoint start_time_;
-  std::vector<Request> pending_;    // At most one for each node.
-  runtime::ServerSet asked_nodes_;  // Emptied by a resend that finds no other node.
+  std::optional<NodeId> first_node_;  // Until the first request.
+  std::vector<Request> pending_;      // At most one for each node.
+  runtime::ServerSet asked_nodes_;    // Emptied by a resend that finds no other node.
   TimePoint send_time_ = kDistantPast;
   TimePoint resend_time_;
   bool has_reached_resend_time_ = false;

@@ -15,6 +15,11 @@ Duration ReplicaSelector::NodeState::EstimateLatency(TimePoint now) const {
       mean_latency / (1 + ToSeconds(now - request_time) / ToSeconds(kEstimateHalfLife)));
 }
 
+bool ReplicaSelector::IsLate(NodeId node, Duration max_wait) const {
+  return detector_.GetWaitDuration(node) > max_wait ||
+         detector_.GetTime() < nodes_[node.value()].refusal_time + detector_.tuning().pause_timeout;
+}
+
 std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
                                                   const runtime::ServerSet& excluded,
                                                   Duration max_wait) const {
@@ -29,8 +34,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     if (excluded.Contains(node) || (is_server && !view_.Contains(node))) continue;
     const NodeState& state = nodes_[node.value()];
     const Duration wait = detector_.GetWaitDuration(node);
-    const bool is_late =
-        wait > max_wait || now < state.refusal_time + detector_.tuning().pause_timeout;
+    const bool is_late = IsLate(node, max_wait);
     const std::pair cost(is_late, ToSeconds(std::max(state.EstimateLatency(now), wait) + 1us) *
                                       (1 + state.outstanding_count));
     if (!is_late) ++candidate_count;

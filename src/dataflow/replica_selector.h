@@ -21,8 +21,9 @@ class ReplicaSelector {
   // No server outside `view` is chosen.
   void set_view(runtime::ServerSet view) { view_ = std::move(view); }
 
-  // A node that has refused a request lately, or has sent nothing for `max_wait` after one, is
-  // chosen only if no other remains.
+  // Whether `node` has refused a request lately, or has sent nothing for `max_wait` after one.
+  bool IsLate(NodeId node, Duration max_wait) const;
+  // A late node is chosen only if no other remains.
   std::optional<NodeId> ChooseNode(const Route& route, const runtime::ServerSet& excluded,
                                    Duration max_wait) const;
 

@@ -98,7 +98,7 @@ std::vector<NodeId> RoleAssignment::ListPeers(NodeId node) const {
   const bool is_gateway = topology_.GetRole(node) == runtime::Role::kGateway;
   const bool is_training_router = !is_gateway && GetRouterIndex(node) < training_routers_.size();
   for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
-    if (is_gateway || (is_training_router && IsTrainer(server)) ||
+    if (is_gateway || is_training_router ||
         topology_.GetPartition(server) == topology_.GetPartition(node)) {
       peers.push_back(server);
     }

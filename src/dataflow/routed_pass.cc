@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dataflow/replica_weights.h"
+
 namespace neurocut::dataflow {
 
 RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
@@ -54,9 +56,12 @@ void RoutedPass::StartHop() {
     if (hop.is_backward) {
       SendRequest(index, stage_servers_[hop.stage_index][index]);
     } else {
+      const PartitionId partition = hop.partitions[index];
       call.forward.emplace(
           options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
-          router_.hedge_budget_, router_.routes_[hop.partitions[index].value()], hedge_delay);
+          router_.hedge_budget_, router_.routes_[partition.value()], hedge_delay,
+          AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
+                        options_.server_weights, options_.rank));
     }
   }
 }

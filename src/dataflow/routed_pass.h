@@ -19,6 +19,7 @@ struct PassOptions {
   wire::AttemptId attempt;
   uint32_t rank = 0;
   TimePoint last_commit_time;
+  std::string server_weights;  // See replica_weights.h.
 };
 
 struct PassFailure {

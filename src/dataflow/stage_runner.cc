@@ -50,6 +50,7 @@ void StageRunner::HandleRequest(NodeId router, wire::StageRequest& request,
 
 void StageRunner::Enqueue(wire::PassClass pass_class, Task task) {
   std::list<Task>& queue = queues_[pass_class];
+  if (queue.empty() && task.is_training) busy_start_time_ = environment_.GetTime();
   auto position = queue.end();
   // A backward request frees its trace, and no other server could take it over.
   const auto get_order = [](const Task& entry) {
@@ -65,6 +66,10 @@ bool StageRunner::ComputeSlice(wire::PassClass pass_class) {
   if (queue.empty()) return false;
   Task& task = queue.front();
   const StatusOr<bool> is_complete = ComputeTaskSlice(task);
+  if (task.is_training) {
+    const TimePoint now = environment_.GetTime();
+    task.context.gradients.lock()->busy_duration += now - std::exchange(busy_start_time_, now);
+  }
   if (!is_complete.ok()) {
     environment_.Log(runtime::Severity::kWarning, GetMessage(is_complete.status()));
     SendReply(task.key, task.is_backward, is_complete.status());

@@ -18,6 +18,7 @@ namespace neurocut::dataflow {
 struct AttemptGradients {
   engine::GradientAccumulator sums;
   uint32_t backward_count = 0;  // Of the requests that have been answered.
+  Duration busy_duration{};     // For which some request was queued or being computed.
 };
 
 // What a request is computed on.
@@ -79,6 +80,7 @@ class StageRunner {
   engine::Workspace workspace_;
   std::array<std::list<Task>, wire::PassClass_ARRAYSIZE> queues_;  // By class.
   std::map<TaskKey, Task> traces_;  // The answered forward requests of training passes.
+  TimePoint busy_start_time_;       // Of the interval that is not yet in a busy_duration.
   double scored_row_count_ = 0;
 };
 

@@ -8,7 +8,7 @@
 namespace neurocut::runtime {
 
 enum class TrainerMode {
-  kAutomatic,  // Dedicated in a large cluster, and otherwise shared.
+  kAutomatic,  // In a large cluster, dedicated except in large steps. Otherwise shared.
   kShared,     // Every server scores and trains.
   kDedicated,  // Half of each group of three or more trains, and the rest scores.
 };
@@ -39,7 +39,7 @@ struct Tuning {
   uint32_t max_live_request_size = 64;  // A larger request with several rows is bulk scoring.
   // Of one gateway's passes of one class. More work waits in the gateway, which can still drop it.
   uint32_t max_running_scoring_size = 2560;
-  uint32_t max_training_pass_size = 512;
+  uint32_t max_training_pass_size = 1024;
   // A pass is abandoned and split once it has done this many times the work of a full one.
   uint32_t pass_budget_factor = 4;
   // A gateway starts a scoring pass after this share of a typical pass's duration.
@@ -53,7 +53,7 @@ struct Tuning {
   // Steps.
 
   TrainerMode trainer_mode = TrainerMode::kAutomatic;
-  uint32_t max_router_count = 64;
+  uint32_t max_router_count = 192;
   uint32_t max_passes_per_router = 4;  // In flight.
   uint32_t max_owner_count = 10;       // In one group, whose owners all exchange gradients.
   // With the time to detect a paused server and to repeat a small step, this is under a second.

@@ -17,6 +17,7 @@ struct AttemptPlan {
   std::span<LoggedBatch> batches;  // They must outlive the attempt, which sets their results.
   runtime::ServerSet view;         // It covers every partition.
   std::vector<NodeId> routers;     // At least one, and all in `view`.
+  std::string server_weights;      // See dataflow/replica_weights.h.
   uint32_t timeout_scale = 1;      // Grows while attempts keep failing.
   TimePoint last_commit_time;
   bool is_replay = false;  // The batches have been committed, so no budget applies to them.

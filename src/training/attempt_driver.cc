@@ -5,10 +5,8 @@
 namespace neurocut::training {
 
 AttemptDriver::AttemptDriver(dataflow::FailureDetector& environment,
-                             const model::ModelSettings& settings,
-                             const dataflow::RoleAssignment& roles, AttemptPlan plan)
+                             const model::ModelSettings& settings, AttemptPlan plan)
     : environment_(environment),
-      roles_(roles),
       plan_(std::move(plan)),
       participants_(plan_.view),
       start_time_(environment.GetTime()),
@@ -34,8 +32,8 @@ bool AttemptDriver::IsNeeded(NodeId server) const {
   if (preparation_) return preparation_->IsContributor(server);
   // The coordinator learns which servers a pass has used only from its report.
   return passes_.backward_counts()[server.value()] != 0 ||
-         (phase_ == Phase::kRunningPasses &&
-          (roles_.IsTrainer(server) || std::ranges::count(plan_.routers, server) != 0));
+         (phase_ == Phase::kRunningPasses && (plan_.server_weights[server.value()] != 0 ||
+                                              std::ranges::count(plan_.routers, server) != 0));
 }
 
 void AttemptDriver::RetainServers(const runtime::ServerSet& next_view) {

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "dataflow/role_assignment.h"
 #include "training/pass_phase.h"
 #include "training/prepare_phase.h"
 #include "training/stall_detector.h"
@@ -17,11 +16,12 @@ class AttemptDriver {
 
   // The reference arguments must outlive this object.
   AttemptDriver(dataflow::FailureDetector& environment, const model::ModelSettings& settings,
-                const dataflow::RoleAssignment& roles, AttemptPlan plan);
+                AttemptPlan plan);
 
   Phase phase() const { return phase_; }
   const AttemptPlan& plan() const { return plan_; }
   const PassPhase& passes() const { return passes_; }
+  const PreparePhase& preparation() const { return preparation_.value(); }
   TimePoint start_time() const { return start_time_; }
   // When a pass, a group or a phase last completed.
   TimePoint progress_time() const { return progress_time_; }
@@ -58,7 +58,6 @@ class AttemptDriver {
   void Fail(AttemptFailure failure);
 
   runtime::Environment& environment_;
-  const dataflow::RoleAssignment& roles_;
   AttemptPlan plan_;
   runtime::ServerSet participants_;  // plan_.view, and from StartPreparing on also the joiners.
   const TimePoint start_time_;

@@ -82,6 +82,9 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
       attempt->gradients->backward_count != prepare.backward_counts(position)) {
     return Decline();
   }
+  if (const uint32_t pass_count = attempt->gradients->backward_count; pass_count != 0) {
+    attempt->pass_duration = attempt->gradients->busy_duration / pass_count;
+  }
   attempt->outgoing_gradients.resize(prepare.owner_count());
   EnterPhase(Phase::kSendingGradients);
 }
@@ -200,6 +203,7 @@ void AttemptParticipant::PrepareDeltas() {
   entry.set_server(environment_.self().value());
   entry.set_base_digest(attempt_->base->digest);
   entry.set_digest(attempt_->base->digest + attempt_->digest_change);
+  entry.set_pass_duration_ns(attempt_->pass_duration.count());
   const NodeId leader = attempt_->members.front();
   EnterPhase(leader == environment_.self() ? Phase::kCollectingReports : Phase::kDone);
   if (leader == environment_.self()) return HandlePrepared(leader, message.prepared());

@@ -70,6 +70,7 @@ class AttemptParticipant {
     std::shared_ptr<dataflow::AttemptGradients> gradients;  // Until they are sent.
     wire::Prepare prepare;
     std::vector<NodeId> members;
+    Duration pass_duration{};  // See wire::Prepared.
     TimePoint prepare_time;
     TimePoint phase_start_time;
 

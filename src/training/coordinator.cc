@@ -45,6 +45,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       start_time_(environment.GetTime()),
       membership_(environment, connectivity),
       roles_(environment.topology(), environment.tuning()),
+      weights_(environment.topology(), roles_),
       estimator_(environment.tuning()),
       queue_(environment, log.applied_batch_table(), estimator_),
       sizer_(environment),
@@ -235,10 +236,15 @@ void Coordinator::WithdrawStep() {
 void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches) {
   NEUROCUT_CHECK(!attempt_ && base.state() == membership_.state());
   membership_.AdmitServers();
+  // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
+  const bool uses_scorers =
+      environment_.tuning().trainer_mode == runtime::TrainerMode::kAutomatic &&
+      sizer_.IsLargeStep(SumSizes(batches));
   AttemptPlan plan{.base = base,
                    .batches = batches,
                    .view = membership_.view(),
                    .routers = roles_.training_routers(),
+                   .server_weights = weights_.EncodeWeights(membership_.view(), uses_scorers),
                    .timeout_scale = timeout_scale_,
                    .last_commit_time = last_commit_time_,
                    .is_replay = recovery_.is_active()};
@@ -248,7 +254,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
     return !plan.view.Contains(router) || environment_.IsSuspect(router);
   });
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
-  attempt_.emplace(environment_, settings_, roles_, std::move(plan));
+  attempt_.emplace(environment_, settings_, std::move(plan));
 }
 
 void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
@@ -383,6 +389,7 @@ void Coordinator::CommitStep() {
     byte_count += batch.header.row_byte_count();
   }
   estimator_.ObserveWork(byte_count, attempt_->passes().work());
+  weights_.ObserveStep(attempt_->preparation().CollectPassDurations());
   sizer_.ObserveAttempt(SumSizes(step_), attempt_->duration());
   failure_classifier_.ObservePreparedStep();
   failed_attempt_count_ = 0;

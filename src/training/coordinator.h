@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "dataflow/replica_weights.h"
 #include "replication/election.h"
 #include "training/attempt_driver.h"
 #include "training/batch_queue.h"
@@ -76,6 +77,7 @@ class Coordinator {
 
   Membership membership_;
   const dataflow::RoleAssignment roles_;
+  dataflow::ReplicaWeights weights_;
   dataflow::WorkEstimator estimator_;
   BatchQueue queue_;
   StepSizer sizer_;

@@ -1,13 +1,17 @@
 #include "training/pass_plan.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/status.h"
 
 namespace neurocut::training {
 namespace {
 
-constexpr uint64_t kMaxToMinPassSizeRatio = 4;
+constexpr uint64_t kMaxToMinPassSizeRatio = 8;
+// More passes overlap the stages better, but each costs messages. Beyond this count, passes grow in
+// size as fast as in number.
+constexpr uint64_t kMinSizePassCount = 16;
 
 uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -17,9 +21,12 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 
 size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count) {
   const uint64_t min_count = DivideRoundingUp(total_size, tuning.max_training_pass_size);
-  const uint64_t max_count = total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
-  return std::max<uint64_t>(
-      1, std::min(DivideRoundingUp(min_count, router_count) * router_count, max_count));
+  const uint64_t min_size_count =
+      total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
+  const auto balanced_count = static_cast<uint64_t>(std::sqrt(min_size_count * kMinSizePassCount));
+  return std::max({uint64_t{1}, min_count,
+                   std::min({DivideRoundingUp(min_count, router_count) * router_count,
+                             min_size_count, balanced_count})});
 }
 
 std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass_count) {

@@ -70,6 +70,16 @@ void PreparePhase::DropFollower(NodeId server) {
   group.entries.erase(server);
 }
 
+std::map<NodeId, Duration> PreparePhase::CollectPassDurations() const {
+  std::map<NodeId, Duration> durations;
+  for (const Group& group : groups_) {
+    for (const auto& [server, entry] : group.entries) {
+      if (entry.pass_duration_ns() != 0) durations[server] = Duration(entry.pass_duration_ns());
+    }
+  }
+  return durations;
+}
+
 Status PreparePhase::SumDigests(AttemptResult& result) const {
   NEUROCUT_CHECK(is_complete());
   for (const Group& group : groups_) {

@@ -31,6 +31,8 @@ class PreparePhase {
   void DropFollower(NodeId server);
   // Requires is_complete(). Fails if two members of a group disagree.
   Status SumDigests(AttemptResult& result) const;
+  // Of the servers that have reported one; see wire::Prepared.
+  std::map<NodeId, Duration> CollectPassDurations() const;
 
  private:
   struct Group {

@@ -22,6 +22,10 @@ constexpr Duration kIntervalPerRow = 30us;
 
 uint64_t StepSizer::GetMaxWaitingSize() const { return kMaxWaitingStepCount * capacity_; }
 
+bool StepSizer::IsLargeStep(uint64_t size) const {
+  return size > std::max<uint64_t>(size_limit_ / 2, environment_.tuning().max_training_pass_size);
+}
+
 Duration StepSizer::GetStepInterval() const {
   return std::clamp(std::max(environment_.topology().server_count() * kIntervalPerServer,
                              static_cast<int64_t>(last_size_) * kIntervalPerRow),

@@ -16,6 +16,8 @@ class StepSizer {
   uint64_t capacity() const { return capacity_; }
   uint64_t GetNextStepSize() const { return retry_size_ != 0 ? retry_size_ : size_limit_; }
   uint64_t GetMaxWaitingSize() const;
+  // Whether a step has several passes, and over half of the size that fits the target duration.
+  bool IsLargeStep(uint64_t size) const;
   // The least time from the start of one step to the start of the next.
   Duration GetStepInterval() const;
   // An attempt that takes longer endangers freshness, and is retried with fewer batches.

@@ -76,6 +76,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   const TimePoint now = environment_.GetTime();
   coordinator_ = coordinator;
   base_ = std::move(*request.mutable_base());
+  server_weights_ = request.server_weights();
   last_commit_time_ = now - request.version_age_ms() * 1ms;
   log_route_ = roles_.GetLogRoute(environment_.self(), coordinator);
   router_.selector().set_view(runtime::ServerSet(base_.view()));
@@ -141,7 +142,7 @@ Status TrainingRouter::StartPass(Job& job) {
   }
   job.pass.emplace(router_,
                    dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
-                                         job.plan.number(), last_commit_time_},
+                                         job.plan.number(), last_commit_time_, server_weights_},
                    std::move(input));
   return OkStatus();
 }

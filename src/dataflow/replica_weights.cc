@@ -1,0 +1,70 @@
+#include "dataflow/replica_weights.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut::dataflow {
+namespace {
+
+// Bounds the effect of one stall, and keeps a slow server in use, so that it is still measured.
+constexpr double kMaxCostRatio = 3;
+constexpr double kSmoothingFactor = 0.15;
+constexpr double kUnitWeight = 64;
+// Bounds the time of AssignReplica. Every count of equal replicas up to 7 divides it.
+constexpr uint32_t kRankPeriod = 420;
+
+}  // namespace
+
+void ReplicaWeights::ObserveStep(const std::map<NodeId, Duration>& pass_durations) {
+  struct GroupSums {
+    double seconds = 0;
+    double cost = 0;
+  };
+  std::vector<GroupSums> groups(topology_.partition_count);
+  for (const auto& [server, duration] : pass_durations) {
+    GroupSums& group = groups[topology_.GetPartition(server).value()];
+    group = {group.seconds + ToSeconds(duration), group.cost + costs_[server.value()]};
+  }
+  for (const auto& [server, duration] : pass_durations) {
+    const GroupSums& group = groups[topology_.GetPartition(server).value()];
+    if (group.seconds == 0) continue;
+    const double sample = ToSeconds(duration) / group.seconds * group.cost;
+    double& cost = costs_[server.value()];
+    cost += kSmoothingFactor * (std::clamp(sample, 1 / kMaxCostRatio, kMaxCostRatio) - cost);
+  }
+}
+
+std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& view, bool uses_scorers) const {
+  std::string weights(costs_.size(), '\0');
+  for (const NodeId server : view.ListServers()) {
+    if (!uses_scorers && !roles_.IsTrainer(server)) continue;
+    weights[server.value()] = static_cast<char>(std::lround(kUnitWeight / costs_[server.value()]));
+  }
+  return weights;
+}
+
+// Smooth weighted round robin.
+std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
+                                    uint32_t rank) {
+  struct Candidate {
+    NodeId server;
+    int weight;
+    int credit;
+  };
+  std::vector<Candidate> candidates;
+  int total_weight = 0;
+  for (const NodeId server : replicas) {
+    if (server.value() >= weights.size() || weights[server.value()] == 0) continue;
+    candidates.push_back({server, static_cast<uint8_t>(weights[server.value()]), 0});
+    total_weight += candidates.back().weight;
+  }
+  if (candidates.empty()) return std::nullopt;
+  for (uint32_t turn = 0;; ++turn) {
+    for (Candidate& candidate : candidates) candidate.credit += candidate.weight;
+    Candidate& chosen = *std::ranges::max_element(candidates, {}, &Candidate::credit);
+    if (turn == rank % kRankPeriod) return chosen.server;
+    chosen.credit -= total_weight;
+  }
+}
+
+}  // namespace neurocut::dataflow

@@ -1,0 +1,42 @@
+// How the passes of a step are divided among the replicas of a partition.
+//
+// A step lasts as long as its busiest server works, and all its passes start at once. Routers that
+// chose by latency would all move to the same servers (journal/many-machines.md). So the
+// coordinator gives each server a weight, and the weights and a pass's rank determine its replicas.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dataflow/role_assignment.h"
+#include "runtime/server_set.h"
+
+namespace neurocut::dataflow {
+
+// The coordinator's estimate of each server's speed, relative to its group.
+class ReplicaWeights {
+ public:
+  // The arguments must outlive this object.
+  ReplicaWeights(const runtime::Topology& topology, const RoleAssignment& roles)
+      : topology_(topology), roles_(roles), costs_(topology.server_count(), 1) {}
+
+  // `pass_durations` has each server's mean time for one pass of a step, if it had any.
+  void ObserveStep(const std::map<NodeId, Duration>& pass_durations);
+  // One byte for each server. It is 0 outside `view`, and for a scorer unless `uses_scorers`.
+  std::string EncodeWeights(const runtime::ServerSet& view, bool uses_scorers) const;
+
+ private:
+  const runtime::Topology& topology_;
+  const RoleAssignment& roles_;
+  std::vector<double> costs_;  // By server.
+};
+
+// The replica for the pass with `rank`. Consecutive ranks from 0 on give each of `replicas` a share
+// in proportion to its weight. Absent if no replica has a weight.
+std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
+                                    uint32_t rank);
+
+}  // namespace neurocut::dataflow
