@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/thread_pool.h"
+#include "dataflow/delegated_pass.h"
 #include "dataflow/failure_detector.h"
 #include "dataflow/slice_scheduler.h"
 #include "model/network.h"
@@ -73,6 +74,7 @@ class ServerNode final : public runtime::Node {
   training::AttemptParticipant attempts_;
   dataflow::StageRunner stages_;
   training::TrainingRouter router_;
+  dataflow::DelegatedPassRunner delegated_passes_;
   state::StateSource state_source_;
   state::ExportSource export_source_;
   state::Synchronizer synchronizer_;
