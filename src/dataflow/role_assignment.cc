@@ -20,13 +20,6 @@ RoleAssignment::RoleAssignment(const runtime::Topology& topology, const runtime:
       has_dedicated_trainers_(tuning.trainer_mode == runtime::TrainerMode::kAutomatic
                                   ? IsLargeCluster(topology)
                                   : tuning.trainer_mode == runtime::TrainerMode::kDedicated) {
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    if (IsTrainer(server)) continue;
-    scoring_routers_[0].push_back(server);
-    if (topology.GetReplicaIndex(server) <=
-        topology.GetReplicaCount(topology.GetPartition(server)) / 11)
-      scoring_routers_[1].push_back(server);
-  }
   std::vector<bool> is_router(topology.server_count());
   for (uint32_t turn = 0, failed_turn_count = 0;
        training_routers_.size() < tuning.max_router_count &&
@@ -66,11 +59,11 @@ uint32_t RoleAssignment::GetRouterIndex(NodeId router) const {
   return std::ranges::find(training_routers_, router) - training_routers_.begin();
 }
 
-Route RoleAssignment::GetRoute(NodeId router, PartitionId partition, bool is_scoring) const {
+Route RoleAssignment::GetRoute(NodeId router, PartitionId partition) const {
   Route route{topology_.ListGroupMembers(partition), CountTrainers(partition)};
   std::vector<NodeId>& nodes = route.nodes;
   size_t router_count = training_routers_.size();
-  if (!is_scoring && topology_.GetRole(router) == runtime::Role::kServer) {
+  if (topology_.GetRole(router) == runtime::Role::kServer) {
     std::ranges::rotate(nodes, nodes.end() - route.preferred_count);
   } else {
     router_count = topology_.gateway_count;
@@ -81,8 +74,7 @@ Route RoleAssignment::GetRoute(NodeId router, PartitionId partition, bool is_sco
   for (const std::span part : {std::span(nodes).first(route.preferred_count),
                                std::span(nodes).subspan(route.preferred_count)}) {
     if (part.empty()) continue;
-    std::ranges::rotate(
-        part, part.begin() + (is_scoring ? router.value() : GetRouterIndex(router)) % part.size());
+    std::ranges::rotate(part, part.begin() + GetRouterIndex(router) % part.size());
   }
   // Consecutive routers start at consecutive nodes, so the last one must reach the end.
   route.active_count = route.preferred_count + 2 - std::min(route.preferred_count, router_count);
@@ -106,7 +98,7 @@ std::vector<NodeId> RoleAssignment::ListPeers(NodeId node) const {
   const bool is_gateway = topology_.GetRole(node) == runtime::Role::kGateway;
   const bool is_training_router = !is_gateway && GetRouterIndex(node) < training_routers_.size();
   for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
-    if (is_gateway || is_training_router || !IsTrainer(server) ||
+    if (is_gateway || is_training_router ||
         topology_.GetPartition(server) == topology_.GetPartition(node)) {
       peers.push_back(server);
     }

@@ -27,11 +27,7 @@ class RoleAssignment {
   const std::vector<NodeId>& training_routers() const { return training_routers_; }
 
   // A gateway prefers scorers, and a server trainers.
-  Route GetRoute(NodeId router, PartitionId partition, bool is_scoring = false) const;
-  const std::vector<NodeId>& ListScoringRouters(bool is_dedicated) const {
-    return scoring_routers_[is_dedicated];
-  }
-  std::vector<NodeId> scoring_routers_[2];
+  Route GetRoute(NodeId router, PartitionId partition) const;
   // The controllers, from which `router` reads the rows of its training passes.
   Route GetLogRoute(NodeId router, NodeId coordinator) const;
   // The nodes that a server or gateway keeps links to. They include the replicas that it seldom

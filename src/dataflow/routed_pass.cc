@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "dataflow/replica_weights.h"
-#include "runtime/record_parameters.h"
 
 namespace neurocut::dataflow {
 
@@ -14,27 +12,9 @@ RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
       options_(std::move(options)),
       row_count_(input.rows.row_count()),
       start_time_(router.detector_.GetTime()),
-      delegated_request_([&] {
-        wire::Envelope message;
-        if (router.delegation_routes_[0].nodes.empty() || Knob("dlg", 0) == 0 ||
-            options_.pass_class != wire::LIVE_SCORING)
-          return message;
-        wire::ScoringRequest& request = *message.mutable_scoring_request();
-        request.set_pass_id(id_);
-        *request.mutable_record()->mutable_state() = options_.state;
-        runtime::SetGlobalParameters(*request.mutable_record(), input.parameters);
-        request.mutable_record()->set_view(router.view_bytes_);
-        request.set_rows(input.rows.Encode());
-        request.set_work_budget(input.work_budget);
-        request.set_timeout_ms(std::max<Duration>(options_.deadline - start_time_, 0ms) / 1ms + 1);
-        return message;
-      }()),
       pass_(router.graph_, std::move(input)) {
   NEUROCUT_CHECK(row_count_ != 0);
   router.passes_[id_] = this;
-  if (delegated_request_.has_scoring_request())
-    delegation_.emplace(router.selector_, router.hedge_budget_,
-                        router.delegation_routes_[Knob("dlg", 0) == 1], int(Knob("dh", 28)) * 1ms);
   wire::StageRequest& request = *request_.mutable_stage_request();
   request.set_pass_id(id_);
   request.set_pass_class(options_.pass_class);
@@ -154,9 +134,6 @@ void RoutedPass::VisitAwaitedServers(absl::FunctionRef<void(NodeId, TimePoint)> 
 
 TimePoint RoutedPass::Advance() {
   if (failure_ || is_finished()) return kDistantFuture;
-  if (delegation_)
-    return delegation_->Advance(
-        true, [this](NodeId server) { router_.detector_.Send(server, delegated_request_); });
   if (calls_.empty()) StartHop();
   if (router_.detector_.GetTime() < next_check_time_) return next_check_time_;
   next_check_time_ = kDistantFuture;

@@ -40,10 +40,8 @@ class RoutedPass {
   RoutedPass& operator=(const RoutedPass&) = delete;
   ~RoutedPass();
 
-  bool is_finished() const { return delegated_result_ || pass_.is_finished(); }
-  const PassResult& result() const {
-    return delegated_result_ ? *delegated_result_ : pass_.result();
-  }
+  bool is_finished() const { return pass_.is_finished(); }
+  const PassResult& result() const { return pass_.result(); }
   const std::optional<PassFailure>& failure() const { return failure_; }
   TimePoint start_time() const { return start_time_; }
   // For each stage so far, the server of each of its partitions.
@@ -76,9 +74,6 @@ class RoutedPass {
   const PassOptions options_;
   const uint32_t row_count_;
   const TimePoint start_time_;
-  wire::Envelope delegated_request_;
-  std::optional<HedgedCall> delegation_;
-  std::optional<PassResult> delegated_result_;
   Pass pass_;
   std::optional<PassFailure> failure_;
   std::vector<std::vector<NodeId>> stage_servers_;

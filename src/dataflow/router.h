@@ -17,11 +17,7 @@ class RoutedPass;
 class Router {
  public:
   // `detector` and `graph` must outlive this object, which must outlive its passes.
-  Router(FailureDetector& detector, const plan::StageGraph& graph, const RoleAssignment& roles,
-         bool is_scoring = false);
-  void HandleScoringReply(NodeId server, const wire::ScoringReply& reply);
-  Route delegation_routes_[2];
-  std::string view_bytes_;
+  Router(FailureDetector& detector, const plan::StageGraph& graph, const RoleAssignment& roles);
   ~Router() { NEUROCUT_CHECK(passes_.empty()); }
 
   const plan::StageGraph& graph() const { return graph_; }

@@ -22,8 +22,6 @@ GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSe
 void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (environment_.ConsumeMessage(sender, message)) return;
   switch (message.body_case()) {
-    case wire::Envelope::kScoringReply:
-      return router_.HandleScoringReply(sender, message.scoring_reply());
     case wire::Envelope::kStageReply:
       return router_.HandleReply(sender, message.stage_reply());
     case wire::Envelope::kSegmentStored:
@@ -73,7 +71,6 @@ TimePoint GatewayNode::Advance() {
     versions_.set_failures(environment_.MakeReport());
   }
   if (auto record = versions_.GetPassVersion().record; record != routed_record_) {
-    if (record) router_.view_bytes_ = record->view();
     if (record) router_.SetView(runtime::ServerSet(record->view()));
     routed_record_ = std::move(record);
   }

@@ -28,7 +28,6 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       attempts_(environment_, replica_, threads_, stalls_),
       stages_(environment_, graph_, threads_),
       router_(environment_, graph_, roles_, stalls_),
-      delegated_passes_(environment_, graph_, roles_),
       state_source_(environment_, replica_),
       export_source_(environment_, replica_),
       synchronizer_(
@@ -48,10 +47,7 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kStageRequest:
       return HandleStageRequest(sender, *message.mutable_stage_request());
-    case wire::Envelope::kScoringRequest:
-      return delegated_passes_.HandleRequest(sender, message.scoring_request());
     case wire::Envelope::kStageReply:
-      delegated_passes_.router().HandleReply(sender, message.stage_reply());
       return router_.HandleStageReply(sender, message.stage_reply());
     case wire::Envelope::kTrainingRequest:
       return router_.HandleRequest(sender, *message.mutable_training_request());
@@ -178,8 +174,8 @@ TimePoint ServerNode::Advance() {
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
   const TimePoint checkpoint_time = checkpoint_writer_.Advance();
-  const TimePoint training_time = std::min({router_.Advance(), delegated_passes_.Advance(),
-                                            attempts_.AwaitMembers(), stalls_.Advance()});
+  const TimePoint training_time =
+      std::min({router_.Advance(), attempts_.AwaitMembers(), stalls_.Advance()});
   if (export_source_.ComputeSlice(/*is_idle=*/false) || ComputeSlice() ||
       export_source_.ComputeSlice(/*is_idle=*/true)) {
     compute_time_ += environment_.GetTime() - now;

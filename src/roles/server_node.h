@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/thread_pool.h"
-#include "dataflow/delegated_pass.h"
 #include "dataflow/failure_detector.h"
 #include "dataflow/slice_scheduler.h"
 #include "model/network.h"
@@ -74,7 +73,6 @@ class ServerNode final : public runtime::Node {
   training::AttemptParticipant attempts_;
   dataflow::StageRunner stages_;
   training::TrainingRouter router_;
-  dataflow::DelegatedPassRunner delegated_passes_;
   state::StateSource state_source_;
   state::ExportSource export_source_;
   state::Synchronizer synchronizer_;

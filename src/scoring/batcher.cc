@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.h"
-
 namespace neurocut::scoring {
 namespace {
 
@@ -146,7 +144,7 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
   const Duration target = tuning_.score_latency_target;
   const Duration interval = std::min(
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
-                                   Knob("share", tuning_.pass_interval_share)),
+                                   tuning_.pass_interval_share),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
   if (queue.batches.empty()) return queue.cut_time + interval;
   // Passes that pile up would only make each other slower.
