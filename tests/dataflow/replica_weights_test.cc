@@ -1,0 +1,64 @@
+#include "dataflow/replica_weights.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+namespace neurocut::dataflow {
+namespace {
+
+TEST(ReplicaWeightsTest, EveryPrefixOfTheRanksIsDividedByWeight) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 20; ++trial) {
+    std::vector<NodeId> replicas;
+    std::string weights;
+    double total_weight = 0;
+    for (uint32_t server = 0, count = 1 + random() % 14; server < count; ++server) {
+      replicas.emplace_back(server);
+      const uint8_t weight = server % 4 == 3 ? 0 : 21 + random() % 172;
+      weights.push_back(static_cast<char>(weight));
+      total_weight += weight;
+    }
+    std::vector<int> pass_counts(replicas.size());
+    for (uint32_t rank = 0; rank < 200; ++rank) {
+      const std::optional<NodeId> replica = AssignReplica(replicas, weights, rank);
+      ASSERT_TRUE(replica);
+      ASSERT_NE(weights[replica->value()], 0);
+      ++pass_counts[replica->value()];
+      for (size_t server = 0; server < replicas.size(); ++server) {
+        ASSERT_NEAR(pass_counts[server],
+                    (rank + 1) * static_cast<uint8_t>(weights[server]) / total_weight, 2);
+      }
+    }
+  }
+}
+
+TEST(ReplicaWeightsTest, AssignsNoReplicaWithoutWeights) {
+  const std::vector<NodeId> replicas = {NodeId(0), NodeId(1)};
+  EXPECT_FALSE(AssignReplica(replicas, "", 0));
+  EXPECT_FALSE(AssignReplica(replicas, std::string(2, '\0'), 0));
+}
+
+TEST(ReplicaWeightsTest, FollowsSpeedButNotOneStall) {
+  const runtime::Topology topology{runtime::ReplicaGroups(1, 4)};
+  const RoleAssignment roles(topology, {.trainer_mode = runtime::TrainerMode::kDedicated});
+  runtime::ServerSet view;
+  for (uint32_t server = 1; server < 4; ++server) view.Insert(NodeId(server));
+  ReplicaWeights weights(topology, roles);
+  const auto get_weight = [&](uint32_t server, bool uses_scorers = false) -> double {
+    return static_cast<uint8_t>(weights.EncodeWeights(view, uses_scorers)[server]);
+  };
+
+  weights.ObserveStep({{NodeId(2), 1ms}, {NodeId(3), 2s}});
+  EXPECT_LT(get_weight(2) / get_weight(3), 1.5);
+  for (int step = 0; step < 40; ++step) weights.ObserveStep({{NodeId(2), 1ms}, {NodeId(3), 2ms}});
+  EXPECT_NEAR(get_weight(2) / get_weight(3), 2, 0.05);
+
+  EXPECT_EQ(get_weight(1), 0);
+  EXPECT_GT(get_weight(1, /*uses_scorers=*/true), 0);
+  EXPECT_EQ(get_weight(0, /*uses_scorers=*/true), 0);
+}
+
+}  // namespace
+}  // namespace neurocut::dataflow
