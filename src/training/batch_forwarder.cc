@@ -18,6 +18,7 @@ constexpr uint64_t kMaxBytes = 256 << 20;
 constexpr size_t kMaxRequestCount = 50'000;
 // A router's read of a few batches makes a controller read their whole segments.
 constexpr uint64_t kTargetSegmentBytes = 64 << 10;
+constexpr uint32_t kMaxLifetimeScale = 16;
 
 Status MakeUnknownOutcome(std::string_view cause) {
   return MakeError(StatusCode::kDeadlineExceeded,
@@ -98,8 +99,11 @@ TimePoint BatchForwarder::WriteSegments() {
     const auto found = requests_.find(request_id);
     if (found != requests_.end()) requests.push_back(&found->second);
   }
+  uint32_t lifetime_scale = 1;
+  for (const Request* request : requests)
+    lifetime_scale = std::max(lifetime_scale, request->lifetime_scale);
   const uint64_t last_version =
-      GetKnownVersion().value() + environment_.tuning().segment_lifetime_versions;
+      GetKnownVersion().value() + lifetime_scale * environment_.tuning().segment_lifetime_versions;
   for (size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
     wire::Segment segment;
     segment.set_last_version(last_version);
@@ -218,6 +222,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome(outcome.message()));
       return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));
     case wire::Outcome::SEGMENT_EXPIRED:
+      request.lifetime_scale = std::min(4 * request.lifetime_scale, kMaxLifetimeScale);
       if (request.phase == Phase::kDurable) Rewrite(request);
       return;
     default:

@@ -46,6 +46,9 @@ class BatchForwarder {
     TimePoint submit_time = kDistantFuture;  // Of the next submission, or rewrite.
     // Submissions that have had no answer. Any of them may still be applied.
     uint32_t open_submission_count = 0;
+    // Multiplies its segment's lifetime, since steps may commit faster than a large write
+    // completes.
+    uint32_t lifetime_scale = 1;
   };
   // Of one producer's requests.
   struct Usage {

@@ -124,6 +124,24 @@ TEST_P(LargeBatchTest, OtherBatchesOfStepAreApplied) {
 INSTANTIATE_TEST_SUITE_P(Shapes, LargeBatchTest,
                          testing::Values(std::pair(3U, 1U), std::pair(2U, 3U), std::pair(7U, 6U)));
 
+TEST(SlowBatchTest, BatchIsAppliedAlthoughItsWriteOutlastsASegmentLifetime) {
+  const auto run_scenario = [](Simulation& run) {
+    for (int index = 0; index < 8; ++index) run.clients.AddProducer({.interval = 1ms});
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      if (std::ranges::count(message.segment().batches(), "large", &wire::Batch::producer_id) == 0)
+        return true;
+      run.scheduler.Schedule(1500ms, [=, &run] { run.cluster.Deliver(sender, receiver, message); });
+      return false;
+    });
+    const auto is_answered = std::make_shared<bool>(false);
+    run.clients.SendBatch(MakeBatch(run, 0, 1), [=](bool is_final) { *is_answered = is_final; });
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return *is_answered; }, 5s));
+    EXPECT_GT(run.coverage.GetCount(Branch::kExpiredSegment), 0);
+    run.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({}, run_scenario, 1);
+}
+
 TEST(SlowBatchTest, StepThatIsMuchSlowerThanEstimatedIsSplit) {
   RunScenario(
       {.replica_count = 1, .gateway_count = 1},
