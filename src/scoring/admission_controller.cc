@@ -27,6 +27,8 @@ constexpr double kSaturationFactor = 0.95;
 // overload.
 constexpr double kSaturatedRefusalShare = 0.03;
 constexpr Duration kMaxSaturationMemory = 5s;
+// Answers that stay late for longer show the capacity, and not a brief loss of it.
+constexpr Duration kMaxFailoverDuration = 2500ms;
 // The time constants of the moving averages.
 constexpr Duration kThroughputWindow = 200ms;
 constexpr Duration kCapacityWindow = 4s;
@@ -131,13 +133,16 @@ TimePoint AdmissionController::GetNextUpdateTime() const {
 bool AdmissionController::UpdateEstimates(TimePoint now) {
   if (now < GetNextUpdateTime()) return false;
   const bool is_late = interval_.late_count > interval_.sample_count / 4;
+  const bool stays_late = is_late && late_duration_ != Duration();
+  late_duration_ =
+      is_late ? late_duration_ + std::min(now - interval_.start_time, tuning_.pause_timeout)
+              : Duration();
   UpdateLatencies(now - interval_.start_time);
   UpdateCapacity(now - interval_.start_time, is_late);
   const double burst_size = std::max(kBurstRequestCount, 3 * std::sqrt(request_count_)) * size_ /
                             std::max(1.0, request_count_);
   const double recent_capacity = capacity_ * ToSeconds(kThroughputWindow);
   unused_capacity_ = std::max(unused_capacity_, -2 * burst_size - recent_capacity);
-  const bool stays_late = std::exchange(was_late_, is_late) && is_late;
   const bool starts_overload = !is_overloaded_ && stays_late && unused_capacity_ < -burst_size &&
                                request_count_ > kBurstRequestCount &&
                                interval_.offered_size > interval_.served_size;
@@ -182,16 +187,19 @@ void AdmissionController::UpdateCapacity(Duration duration, bool is_late) {
           (refusal_rate_ > kSaturatedRefusalShare * throughput_ ? busy_duration : -duration),
       Duration(), kMaxSaturationMemory);
   if (is_late || saturation_memory_ != Duration()) {
-    capacity_ += slow_weight * ((is_late ? kSaturationFactor : 1) * served_rate - capacity_);
+    const double weight = late_duration_ > kMaxFailoverDuration ? fast_weight : slow_weight;
+    capacity_ += weight * ((is_late ? kSaturationFactor : 1) * served_rate - capacity_);
   } else {
     const double min_capacity = kHeadroomFactor * throughput_;
     capacity_ = std::max(min_capacity, capacity_ + slow_weight * (min_capacity - capacity_));
   }
+  // A small deficit must add up for as long as answers are late.
+  const double decay = is_late && unused_capacity_ < 0 ? 0 : fast_weight;
   // What a stall of the gateway or its clients leaves unused pays for the burst after it. A longer
   // interval was an idle period or an outage.
   unused_capacity_ = duration > runtime::kMaxVersionAge
                          ? 0
-                         : (1 - fast_weight) * unused_capacity_ + capacity_ * ToSeconds(duration) -
+                         : (1 - decay) * unused_capacity_ + capacity_ * ToSeconds(duration) -
                                interval_.offered_size;
 }
 

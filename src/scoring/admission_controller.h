@@ -102,9 +102,8 @@ class AdmissionController {
   double unused_capacity_ = 0;  // A size: the recent capacity less the recently offered work.
   double refusal_rate_ = 0;
   Duration saturation_memory_{};
-  // These two describe the last interval.
-  bool was_late_ = false;
-  bool is_serving_ = false;
+  Duration late_duration_{};  // Of the consecutive late intervals.
+  bool is_serving_ = false;   // In the last interval.
   bool is_overloaded_ = false;
 };
 

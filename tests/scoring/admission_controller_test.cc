@@ -131,6 +131,12 @@ TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
   EXPECT_GT(RunFor(300ms, {1.5 * kPassingRate}).refused_count, 0);
 }
 
+TEST_P(AdmissionControllerTest, SlightOverloadIsDetectedWithinSeconds) {
+  RunFor(5s, {kPassingRate});
+  EXPECT_GT(RunFor(4s, {21'000}).refused_count, 0);
+  EXPECT_LT(RunFor(10s, {21'000}).miss_share, 0.01);
+}
+
 TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
   RunFor(5s, {3 * kPassingRate});
   const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
