@@ -1,11 +1,71 @@
-# Admission of scores
+# Admission and scheduling
 
 ## Problem
+
+No client may make others' scores late, and an overload must be refused early, for any request size and timeout. Yet
+nothing may be refused at a passing load, even behind a stall of 1.5 s. The first controller (below) counted rows, saw only
+small requests, and took half a second to react. With 65 rows in each request, an overload served 0 to 8 rows a second.
+
+## Design
+
+Two questions are kept apart.
+
+- **Would this request be late?** Each answer pairs its latency with the work that was in flight when it arrived. Their
+  ratio is the capacity from the first queued answer on, with no lag. The limit is that rate times 0.6 to 0.9 of the target.
+- **Is this an overload?** Only if answers are late and the offered work has outrun the estimated capacity. The estimate
+  is 1.3 times the throughput, and falls to the throughput while answers are late or refused.
+
+Considered and not built: CoDel alone, which refuses behind every stall; and queue delays reported by servers, which miss a
+saturated gateway or network.
+
+## What each change gained
+
+Simulated: `tests/scoring/overload_test.cc`, 3 servers with a capacity of about 11,000 rows a second. Real:
+`bench/faults/overload.py`, on shared cores whose capacity varied from 18,000 to 35,000. All are single runs.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Passes shrink to a third of the limit, together with a smooth share for connections | Simulated 3x: p50 of the added load | 45 ms | 29 ms |
+| Only timely work leaves the gateway, and the rest is shed when an overload starts | The same: p99 | 211 ms | 66 ms |
+| A dominant connection gets half of the limit | Simulated: others' misses over 3.5 s | 5.9% | 1.9%, at half its throughput |
+| Servers learn of empty steps, so a large batch is not overdue | Simulated: misses beside batches of 4,000 rows | 10.9% | 0 |
+| A long slice counts as several. Those of costly rows took 8 to 40 ms, and 75% of a server | Real: misses beside a costly batch | 61% | 0.43% |
+| Bulk passes have their own replica selector | Real: rows a second in large requests | 2,500 and 3,750 | 6,500 |
+| The pass interval grows on a cluster that misses the target when idle | Commit gap scenarios | 450 ms, and bulk requests expired | No refusal in 30 seeds |
+
+## Failures and limits
+
+- **A fixed latency share latched.** With an idle latency of 31 ms, noise in the drain rate kept refusing 40% of a passing
+  load. The rate is now smoothed, and the share grows while under 0.5% are late.
+- **Saved slices for bulk scoring** did not stop its expiry on a slow cluster; too many live passes were the cause.
+- **An equal share for overdue training,** instead of four to one, showed no clear gain, and was not kept.
+- **A slight overload looks like a failover.** Losing a third of the capacity for 2 s must cause no refusal, so a load within
+  1.3 times the capacity may go undetected for 2.5 s. Before that bound existed, three real runs with 64 or 65 rows answered
+  only 44% to 61% within 100 ms. Four runs with a bound of 2 s gave 99.7% or more, but may have been detected sooner by chance.
+- **A saturated cluster with slow steps misses 99%.** At three times 18,000 scores a second, which does not pass with a paused
+  server, runs answered 92.6% to 99.96% within 100 ms. Overdue training is the likely cause.
+- **Batches of 10,000 rows** made 4% to 23% of 9,000 scores a second miss, and none of 6,000. Single training slices took
+  up to 141 ms, probably to rehash a gradient table, and no empty step commits during preparation.
+- **Costly rows are predicted** from their largest input value, relative to the median request's. Others are found when
+  their pass has done twice its estimated work, and its rows are then scored again in parts.
+
+## Producers
+
+The training queue is ordered by virtual finish time, and a full queue still takes a producer below an equal share. A
+batch that does not fit a step moves the virtual time, or small batches would overtake it for ever. A gateway remembers a
+refusal for one step's duration, so that under a tenth of a backfill's refused batches reach the log. Shares are by
+`producer_id`, so a backfill with hundreds of ids gets hundreds of shares.
+
+## The first controller
+
+Commit 336c44a has it.
+
+### Problem
 
 At three times a passing load, admitted scores must keep a p99 under 50 ms. Nothing may be refused at a
 passing load, even during a failover, and on real machines an idle pass already takes about 30 ms.
 
-## Options
+### Options
 
 `bench/faults/overload.py 4000 200` on a busy machine, with one core for everything but the servers. Each
 row adds to the one above. Rows with one figure are single runs.
@@ -20,7 +80,7 @@ row adds to the one above. Rows with one figure are single runs.
 
 With three cores for the other processes, the first gave 164 ms in one run, and the last 46, 48 and 48 ms.
 
-## Lessons
+### Lessons
 
 - **The fastest request is no signal.** Hedged passes overtake the queue, so some scores took 1 ms while the
   mean was 400 ms, and the limit started seconds late.
@@ -34,7 +94,7 @@ With three cores for the other processes, the first gave 164 ms in one run, and 
 
 The case of a 30 ms idle latency has been tested only in that model.
 
-## Stalls are not overload
+### Stalls are not overload
 
 On a busy host, fault tests at 200 scores a second got a few refusals. Four slow intervals had started the
 limit, which fell to its minimum of 32 requests, and the next stall of 0.3 s filled those. Five pauses of all
@@ -70,7 +130,7 @@ The costs: when capacity is lost at a constant load, scores reach 500 ms before 
 And the queue after a stall is served and not shed: at 12,000 scores a second, which the cluster carried, one run
 of three had a p99 of 262 ms.
 
-## The training queue
+### The training queue
 
 The queue held at least 20,000 rows, which is 10 s of work for a cluster that trains 1,900 rows a second. Offered
 5,000, with six servers on one core, it let 43 to 86 of the 70 to 86 admitted probe batches time out, in three
