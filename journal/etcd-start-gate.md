@@ -4,7 +4,7 @@
 
 In a prototype, etcd 3.4.23 silently lost 100 acknowledged records when one disk was rolled back, one
 member lagged and the leader was down. A node cannot detect its own rollback, so something outside
-etcd must decide when a member may vote. docs/consensus.md has the resulting protocol.
+etcd must decide when a member may vote. docs/protocol.md has the resulting protocol.
 
 ## Options for a cold start
 
@@ -40,7 +40,7 @@ URL from the leader's first request.
 ## Measurements
 
 A shared 32-core virtual machine with load averages of 30 to 100, loopback, one disk.
-docs/consensus.md has the benchmark: commits take about 5 ms, a paused or killed leader costs about
+docs/protocol.md has the benchmark: commits take about 5 ms, a paused or killed leader costs about
 250 ms (worst 369 ms), and a cold start takes 0.5 s with three controllers and 1 s with five.
 
 | Experiment | Result |

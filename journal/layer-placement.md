@@ -4,7 +4,7 @@
 stand-in's 40 partitions made 120 requests, and 400 machines barely held the load while their servers were three quarters
 idle. Activations go through a router anyway, so keeping a community's layers together saved no message.
 
-**Choice.** The placement is a table, and the planner cuts by layer first ([docs](../docs/placement.md)). The earlier layout
+**Choice.** The placement is a table, and the planner cuts by layer first ([docs](../docs/architecture.md#placement)). The earlier layout
 is one more table, so stored clusters and other tools' assignments need no code of their own.
 
 ## The cut

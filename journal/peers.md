@@ -3,7 +3,7 @@
 ## Problem
 
 A speed-up over a library means little if the library is used badly. The aim was 3 times the faster of
-GraphBLAS and MKL on one core, and 8 as a goal. [docs/peers.md](../docs/peers.md) has the results.
+GraphBLAS and MKL on one core, and 8 as a goal. [docs/benchmark.md](../docs/benchmark.md#other-libraries-and-hardware-limits) has the results.
 
 ## Forward pass
 

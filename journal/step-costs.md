@@ -14,7 +14,7 @@ counts are exact. "Small network" below is the stand-in at an eighth of its size
 ## Result
 
 Medians of three rounds on the stand-in, before (2133787) and after, run one after the other, for one
-row and one replica of every partition. [docs/engine.md](../docs/engine.md) has the commands.
+row and one replica of every partition. [docs/architecture.md](../docs/architecture.md#the-engine) has the commands.
 
 | Phase | us, 40 partitions | Bytes | us, 8 partitions | Bytes |
 |---|---|---|---|---|

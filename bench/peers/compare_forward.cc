@@ -1,5 +1,5 @@
 // Times the forward pass of the engine, GraphBLAS and MKL on the same rows, each in its fastest
-// configuration, and checks that their logits agree. docs/peers.md describes the method.
+// configuration, and checks that their logits agree. docs/benchmark.md describes the method.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

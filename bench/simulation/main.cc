@@ -1,4 +1,4 @@
-// Runs the benchmark's load on a simulated cluster with a cost model (docs/simulation.md).
+// Runs the benchmark's load on a simulated cluster with a cost model (docs/promises.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-# Alert rules for neurocut (docs/monitoring.md). Each cluster is one scrape job whose name starts
+# Alert rules for neurocut (docs/operations.md). Each cluster is one scrape job whose name starts
 # with "neurocut". Every gateway reports the whole cluster, so those series are aggregated by job.
 groups:
   - name: neurocut

@@ -1,4 +1,4 @@
-# Scrapes a secured neurocut cluster (docs/monitoring.md). Copy ca.crt and monitor.token from the
+# Scrapes a secured neurocut cluster (docs/operations.md). Copy ca.crt and monitor.token from the
 # cluster's client directory to this file's directory, and list every gateway under targets.
 global:
   scrape_interval: 10s

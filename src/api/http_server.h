@@ -1,4 +1,4 @@
-// A gateway's port for clients: HTTP/1.x and gRPC (docs/http-api.md, docs/inference-protocol.md).
+// A gateway's port for clients: HTTP/1.x and gRPC (docs/api.md).
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// Limits on what clients may send and hold. docs/http-api.md lists them.
+// Limits on what clients may send and hold. docs/api.md lists them.
 #pragma once
 
 #include <cstddef>

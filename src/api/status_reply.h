@@ -1,4 +1,4 @@
-// The body of GET /v1/status (docs/monitoring.md).
+// The body of GET /v1/status (docs/operations.md).
 #pragma once
 
 #include <span>

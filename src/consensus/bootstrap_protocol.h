@@ -1,4 +1,4 @@
-// Decides when, and as what, this controller's etcd member runs. docs/consensus.md has the safety
+// Decides when, and as what, this controller's etcd member runs. docs/protocol.md has the safety
 // argument. A state machine with no I/O and no clock; not thread-safe.
 #pragma once
 

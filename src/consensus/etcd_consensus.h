@@ -13,7 +13,7 @@
 namespace neurocut::consensus {
 
 // The consensus register of one controller, on etcd. It runs this controller's etcd member as a
-// child process, behind the bootstrap protocol of docs/consensus.md.
+// child process, behind the bootstrap protocol of docs/protocol.md.
 //
 // The owner passes it every Envelope with `bootstrap_protocol` set, and calls Advance as for any
 // Node. CompareAndSwap may be called at any time, and fails with kUnavailable while no member has

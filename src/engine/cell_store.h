@@ -1,4 +1,4 @@
-// The memory layout of one partition's parameters; docs/engine.md describes it.
+// The memory layout of one partition's parameters; docs/architecture.md describes it.
 #pragma once
 
 #include <algorithm>

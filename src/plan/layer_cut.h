@@ -1,4 +1,4 @@
-// Assigns layers to partitions so that a pass needs few requests (docs/placement.md).
+// Assigns layers to partitions so that a pass needs few requests (docs/architecture.md).
 #pragma once
 
 #include <cstdint>

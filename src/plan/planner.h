@@ -1,4 +1,4 @@
-// Chooses the partitions, their layers and their replicas (docs/placement.md).
+// Chooses the partitions, their layers and their replicas (docs/architecture.md).
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-"""The operations of docs/arithmetic.md. A Python float is a float64.
+"""The operations of docs/model.md. A Python float is a float64.
 
 Rounding a float64 sum, product, quotient or square root of float32 operands to float32 gives
 the result of the float32 operation, because 53 >= 2 * 24 + 2.

@@ -1,4 +1,4 @@
-"""The model of docs/model.md and docs/arithmetic.md, bit for bit, in plain Python."""
+"""The model of docs/model.md, bit for bit, in plain Python."""
 
 import array
 import json

@@ -1,4 +1,4 @@
-// Runs a range of seeds on several threads (docs/simulation.md).
+// Runs a range of seeds on several threads (docs/promises.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// The liveness check under partial faults (docs/simulation.md).
+// The liveness check under partial faults (docs/promises.md).
 #pragma once
 
 #include "tests/simulation/simulation.h"

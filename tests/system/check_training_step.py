@@ -24,10 +24,11 @@ TOLERANCE = 1e-5
 
 
 def export_model(binary: str, url: str) -> tuple[dict, dict]:
-    """Returns model.toml and the tensors, read by the example of docs/export.md."""
+    """Returns model.toml and the tensors, read by the example of docs/networks.md."""
     example = {}
-    text = (Path(__file__).parents[2] / "docs/export.md").read_text()
-    exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], example)
+    text = (Path(__file__).parents[2] / "docs/networks.md").read_text()
+    section = text.split("# Scoring an export with NumPy\n")[1]
+    exec(re.search(r"```python\n(.*?)```", section, re.DOTALL)[1], example)
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent, "export")
         subprocess.run([binary, "export", directory, "--url", url], check=True)

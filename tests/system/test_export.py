@@ -129,8 +129,9 @@ def test_numpy_example_matches_served_scores(start_cluster, tmp_path, settings):
         gateway.train_batch(batch)
     export_network(cluster, tmp_path / "export")
     example = {}
-    text = (SOURCE_DIRECTORY / "docs/export.md").read_text()
-    exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], example)
+    text = (SOURCE_DIRECTORY / "docs/networks.md").read_text()
+    section = text.split("# Scoring an export with NumPy\n")[1]
+    exec(re.search(r"```python\n(.*?)```", section, re.DOTALL)[1], example)
     network, tensors = example["load_network"](tmp_path / "export")
     scores = [example["score_row"](network, tensors, **row) for row in INPUT_ROWS]
     assert max(scores) - min(scores) > 0.1

@@ -80,7 +80,7 @@ def test_committed_resize_completes_after_a_crash(start_cluster, tmp_path, renam
 
 
 def test_stopped_cluster_of_hosts_restarts_with_another_layout(create_deployment, tmp_path):
-    """Follows the steps in docs/export.md."""
+    """Follows the steps in docs/networks.md."""
     old = create_deployment(host_count=4, replicas=2)
     old.start()
     replies = {number: old.get_gateway().train_batch(make_batch(number)) for number in (1, 3)}

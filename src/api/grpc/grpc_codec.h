@@ -1,4 +1,4 @@
-// The methods of the gRPC interface, and their messages (docs/inference-protocol.md).
+// The methods of the gRPC interface, and their messages (docs/api.md).
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// What the REST and gRPC forms of the Open Inference Protocol share (docs/inference-protocol.md).
+// What the REST and gRPC forms of the Open Inference Protocol share (docs/api.md).
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
-// The steps that give a stopped local cluster another layout (docs/export.md). The caller holds the
-// lock of the data directory, and no node is running.
+// The steps that give a stopped local cluster another layout (docs/networks.md). The caller holds
+// the lock of the data directory, and no node is running.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The result of verifying histories; docs/verification.md describes each check.
+// The result of verifying histories; docs/benchmark.md describes each check.
 #pragma once
 
 #include <cstdint>

@@ -16,7 +16,7 @@ class ThreadedCluster(FaultCluster):
         return super().get_node_options(name) | {"threads": 3}
 
 
-@pytest.mark.parametrize(("partitions", "replicas"), [(2, 2), (6, 5)], ids=["direct", "star"])
+@pytest.mark.parametrize(("partitions", "replicas"), [(2, 2), (6, 5)], ids=["shared", "dedicated"])
 def test_nodes_stop_cleanly_after_faults(create_scenario, tmp_path, partitions, replicas):
     scenario = create_scenario(
         ThreadedCluster,
