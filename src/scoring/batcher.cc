@@ -147,6 +147,12 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
                                    tuning_.pass_interval_share),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
   if (queue.batches.empty()) return queue.cut_time + interval;
+  if (!queue.context.median_pass_duration.value()) {
+    // Until the first pass has shown how long one takes, the interval doubles.
+    return queue.cut_time +
+           std::clamp(queue.cut_time - queue.batches.front().first_ticket().admission_time,
+                      tuning_.min_pass_interval, tuning_.pause_timeout);
+  }
   // Passes that pile up would only make each other slower.
   return queue.cut_time + std::max(interval, tuning_.min_pass_interval) *
                               std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount);
