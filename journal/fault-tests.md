@@ -118,6 +118,26 @@ coordinator now logs the phases of each gap over 1 s, which showed up to 8.3 s i
 
 With all three, the same cases passed. The changes were not measured separately.
 
+## Latency in the 30-minute run
+
+Two runs of the release verified but failed the latency check. In one (9b8233e), score p50 was 4.4, 1.9 and 4.4 ms by thirds,
+while other work ran on the machine. The question was whether the cluster ages.
+
+We ran the release twice more, each time alone on a six-core virtual machine, and sampled steal time and CPU time each minute. Both
+runs passed.
+
+| | Seed 1 | Seed 2 |
+|---|---|---|
+| Score p50 by thirds, ms | 1.9, 2.1, 2.0 | 1.5, 1.5, 1.5 |
+| Acknowledgement p99 by thirds, ms | 41, 43, 41 | 29, 27, 28 |
+| Range of the p50 of a minute, ms | 1.6 to 3.1 | 1.2 to 1.9 |
+| Its correlation with steal time | 0.97 | 0.67 |
+| With the servers' CPU time for a row | 0.61 | 0.79 |
+| With the cluster's age | 0.03 | 0.02 |
+
+So the latency follows the host's load, and not the age. A new cluster beside the old one in the last minute had a p50 of 2.1 and 1.4 ms
+against 2.7 and 1.9 ms. It had no TLS, namespaces or faults, so that comparison is weak. The check is unchanged.
+
 ## Open
 
 - `bench` closes a training connection that is silent for 5 s and resends all its batches, which adds
@@ -126,9 +146,3 @@ With all three, the same cases passed. The changes were not measured separately.
   `overloaded`, and the limit then sheds up to 90% without restoring the latency. The small socket buffers and the
   replaced zone get `stale_version`, as attempts take 1 to 1.7 s. The attempt timeout is three times the typical
   duration, so a split can come too late for freshness. All three pass alone on 2 cores.
-- The latest 30-minute run (9b8233e, 277 faults) verified, with flat memory, disk use and activity, but failed the
-  latency check: score p50 was 4.4, 1.9 and 4.4 ms by thirds. The slow minutes were those in which the test suite
-  ran on the same machine. In a 16-minute run on the idle machine,
-  score p50 was 2.0, 2.0, 2.1 ms by thirds, and acknowledgement p99 36, 37, 37 ms.
-  That run failed only the `learning` check of `verify`, as runs of that length can, and its server's disk use was
-  still rising (28, 41 and 56 MB). A full run on an idle machine remains to be made.

@@ -1,0 +1,42 @@
+# One router for scoring and training
+
+## Problem
+
+The release had direct, grid, relay and star routing, two scoring stacks and seven failure detectors. Each partition held a
+slice of every layer, so a pass made 120 requests at 40 partitions. Every training row also crossed the coordinator's
+thread. The last commit with all of that is 046d975; 336c44a replaces it. [layer-placement.md](layer-placement.md) and
+[pass-payloads.md](pass-payloads.md) cover the placement and the bytes, and [many-machines.md](many-machines.md) the results.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How rows reach the training routers | Gateways write segments to all controllers and submit only headers. Routers read their rows from controllers other than the coordinator. | The coordinator tells each gateway where to send its rows. That puts every gateway on the step's critical path, and replay would need a second way. |
+| When an unused segment may be deleted | Each names the last version that may use it. A gateway writes an expired one again. | A timeout, which needs clocks that agree. |
+| Who owns shards | Up to ten of the servers that answered backward requests, chosen after the passes. | Fixed owners. With hedging, who holds gradients is not known in advance. |
+| When a server counts as stalled | Two nodes have pinged it in vain. One node's report alone takes longer, and blames the link. | Indirect probes as in SWIM. The coordinator is already a second observer. |
+| A batch of seconds of work | Empty steps commit during its passes, and it gets its version at Prepare. | |
+| A pass over its work budget | It is dropped before any gradient is added, and split. | |
+
+A step aims for 400 ms, and a failed one is repeated at an eighth of its size, so that detection and repetition fit in a second.
+Deltas still go from each owner to every member; no tree was built. Training directly from stage to stage was not built either.
+
+## Faults found while integrating
+
+| Symptom | Cause |
+|---|---|
+| A replay stalled | A gateway's pass named the state being replayed, and promoted it under the running attempt |
+| A 1.9 s commit gap | A slow router answered every ping, so nothing reported it |
+| 43% more requests under load | Resends were outside the hedge budget |
+| Each step stalled for 5 s | Row reads were resent to the controller with the hung disk |
+| A controller's event loop stalled | Every pass of a split batch decoded the whole batch there |
+| An 828 ms gap after a cut, now 506 ms | A server's status counted as the reply to a ping |
+| A batch was never applied | A small cluster commits 150 versions a second, so a write of 1 s expired every time. Each rewrite now lives longer |
+
+The last four came from an independent review.
+
+## Open
+
+- A server that is 960 times slower than its peers can stay in the view, if no single wait for it is overdue.
+- `PausedScorerDelaysNoScore` failed in 1 of 30 further seeds: a bulk request took 108 ms against a limit of 40 ms.
+- The traces of a pass that ran over its budget stay until the attempt ends.
