@@ -20,8 +20,8 @@ struct BatchSlice {
 
 using PassPlan = std::vector<BatchSlice>;
 
-// The fewest passes that keep `router_count` routers equally busy, unless those would be so small
-// that their messages cost more than their rows.
+// The fewest passes of at most half the maximum size that keep `router_count` routers equally busy.
+// They are fewer and larger where their messages would cost more than their rows.
 size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count);
 
 // Returns about `pass_count` passes of about equal size. Only a slice that is much larger than such
