@@ -32,7 +32,7 @@ struct LayerSettings {
   float bias_rate = 0;
   float clip = 0;
   float output_rate = 0;
-  // False only if no connection starts in this layer. Its activations are then not exchanged.
+  // False only if no connection starts in this layer. Its activations are then not sent on.
   bool has_outgoing_connections = true;
   // Includes each layer in which an incoming connection starts, ascending. Absent if not known.
   // Like has_outgoing_connections, it follows from the connections and is no part of the

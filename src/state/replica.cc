@@ -64,7 +64,7 @@ void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
 
 StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
   // CommitThrough discards the prepared state if it cannot complete it.
-  if (!prepared_) return MakeError(StatusCode::kAborted, "the staged state has been discarded");
+  if (!prepared_) return MakeError(StatusCode::kAborted, "the prepared state has been discarded");
   const size_t previous_change_count = partition_->GetLastChangeCount();
   StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads);
   if (is_complete.ok()) change_count_ += partition_->GetLastChangeCount() - previous_change_count;

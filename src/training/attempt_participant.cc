@@ -228,7 +228,7 @@ void AttemptParticipant::ForwardReports() {
 }
 
 TimePoint AttemptParticipant::AwaitMembers() {
-  if (!attempt_) return kDistantFuture;
+  if (!attempt_ || !stalls_.IsCurrentAttempt(newest_id_)) return kDistantFuture;
   Attempt& attempt = *attempt_;
   // The others may take twice as long as this server has for the same work.
   const TimePoint due_time =

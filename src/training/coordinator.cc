@@ -361,10 +361,10 @@ TimePoint Coordinator::KeepVersionFresh() {
   const auto has_spare_version = [this](const LoggedBatch& batch) {
     return batch.last_version.value() > head_->version() + 1;
   };
-  if (attempt_->progress_time() > fresh_time && MayCommit() &&
-      std::ranges::all_of(step_, has_spare_version)) {
-    Commit(MakeNextRecord());
-  }
+  if (attempt_->progress_time() <= fresh_time || !MayCommit()) return kDistantFuture;
+  // The empty step expires such a segment. Its gateway then writes it with a longer lifetime.
+  if (!std::ranges::all_of(step_, has_spare_version)) WithdrawStep();
+  Commit(MakeNextRecord());
   return kDistantFuture;
 }
 

@@ -19,8 +19,9 @@ void Reporter::ObserveStep(StepSummary summary, Duration duration) {
 void Reporter::ObserveCommitStart(const AttemptDriver* attempt) {
   attempt_start_time_ = attempt_end_time_ = commit_start_time_ = environment_.GetTime();
   if (attempt == nullptr) return;
-  attempt_start_time_ = attempt->start_time();
-  attempt_end_time_ = attempt_start_time_ + attempt->duration();
+  // Empty steps may have committed during the attempt.
+  attempt_start_time_ = std::max(attempt->start_time(), commit_end_time_);
+  attempt_end_time_ = attempt->start_time() + attempt->duration();
 }
 
 void Reporter::ObserveCommitEnd(Version version) {

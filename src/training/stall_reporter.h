@@ -3,6 +3,7 @@
 #include <map>
 
 #include "dataflow/failure_detector.h"
+#include "runtime/identifiers.h"
 #include "runtime/server_set.h"
 
 namespace neurocut::training {
@@ -23,6 +24,8 @@ class StallReporter {
     return AwaitPeer(peer, due_time, detector_.tuning().link_timeout);
   }
 
+  // A wait that belongs to an older attempt must not be reported, or it would fail this one too.
+  bool IsCurrentAttempt(const wire::AttemptId& attempt) const { return attempt == attempt_; }
   bool IsReported(NodeId peer) const { return reported_peers_.Contains(peer); }
 
   // `owes_report` is whether the server will still send a result of the query's attempt.

@@ -190,6 +190,7 @@ TimePoint TrainingRouter::Advance() {
     }
     ++entry;
     if (job.pass) {
+      if (!stalls_.IsCurrentAttempt(attempt_)) continue;
       job.pass->VisitAwaitedServers([&](NodeId server, TimePoint due_time) {
         next_time = std::min(next_time, stalls_.AwaitPeer(server, due_time));
       });

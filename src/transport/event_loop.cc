@@ -64,7 +64,7 @@ class AsioEventLoop final : public EventLoop {
       HandleIoEvents(deadline);
       HandleLocalEvents();
       if (is_stopping_) break;
-      links_->FlushLinks();  // A relayed frame must not wait for the slice that Advance computes.
+      links_->FlushLinks();  // A reply must not wait for the slice that Advance computes.
       deadline = node.Advance();
       if (!is_halted_) links_->FlushLinks();
     }
