@@ -54,11 +54,13 @@ std::unique_ptr<model::Network> MakeLimitedModel(uint64_t /*seed*/) {
 class LargeBatchTest : public testing::TestWithParam<std::pair<uint32_t, uint32_t>> {
  protected:
   // No checkpoint is written, so the power loss after `scenario` replays all its steps.
-  static void RunAndReplay(absl::FunctionRef<void(Simulation&)> scenario) {
+  static void RunAndReplay(absl::FunctionRef<void(Simulation&)> scenario,
+                           runtime::Tuning tuning = {}) {
     RunScenario(
         {.partition_count = GetParam().first,
          .replica_count = GetParam().second,
-         .checkpoint_interval = 1h},
+         .checkpoint_interval = 1h,
+         .tuning = tuning},
         [&](Simulation& run) {
           const uint64_t first_version = run.cluster.decision().record().version();
           scenario(run);
@@ -72,7 +74,8 @@ class LargeBatchTest : public testing::TestWithParam<std::pair<uint32_t, uint32_
 };
 
 TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
-  RunAndReplay([](Simulation& run) {
+  const auto scenario = [](Simulation& run) {
+    const bool uses_scorers = run.cluster.tuning().trainer_mode == runtime::TrainerMode::kAutomatic;
     std::set<NodeId> trainers;
     uint32_t max_pass_row_count = 0;
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
@@ -90,11 +93,14 @@ TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
     const dataflow::RoleAssignment roles(run.cluster.topology(), run.cluster.tuning());
     for (NodeId server; server.value() < run.cluster.topology().server_count();
          server = server.GetNext()) {
-      EXPECT_EQ(trainers.contains(server), roles.IsTrainer(server)) << server.value();
+      EXPECT_EQ(trainers.contains(server), uses_scorers || roles.IsTrainer(server))
+          << server.value();
     }
     EXPECT_LE(max_pass_row_count, 512);
     EXPECT_GE(max_pass_row_count, 256);
-  });
+  };
+  RunAndReplay(scenario);
+  RunAndReplay(scenario, {.trainer_mode = runtime::TrainerMode::kDedicated});
 }
 
 TEST_P(LargeBatchTest, RowOverWorkLimitRejectsWholeBatch) {
