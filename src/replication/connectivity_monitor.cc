@@ -123,7 +123,10 @@ wire::Connectivity ConnectivityMonitor::GetConnectivity() const {
 bool ConnectivityMonitor::HasBetterConnectedPeer(NodeId coordinator) const {
   const auto own_key = GetSortKey(GetConnectivity());
   return std::ranges::any_of(environment_.topology().ListControllers(), [&](NodeId peer) {
-    return peer != environment_.self() && peer != coordinator && peers_.IsAlive(peer) &&
+    // One that has resigned counts, or a worse controller would take its role and hand it back.
+    const bool is_being_replaced =
+        peer == coordinator && peers_.GetHeartbeat(peer).is_coordinator();
+    return peer != environment_.self() && !is_being_replaced && peers_.IsAlive(peer) &&
            peers_.IsCaughtUp(peer) &&
            GetSortKey(peers_.GetHeartbeat(peer).connectivity()) > own_key;
   });

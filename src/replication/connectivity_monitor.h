@@ -26,7 +26,8 @@ class ConnectivityMonitor {
                     const runtime::ServerSet& view);
   wire::Connectivity GetConnectivity() const;
 
-  // Whether a controller other than `coordinator` reports a higher connectivity than this one has.
+  // Whether another controller reports a higher connectivity than this one has. `coordinator`
+  // counts only if it has resigned.
   bool HasBetterConnectedPeer(NodeId coordinator) const;
   // Returns whether this controller, the coordinator since `takeover_time`, has been worse
   // connected than another at every call for a second.
