@@ -51,7 +51,9 @@ std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_s
   std::vector<NodeId> suspects;
   for (const NodeId server : participants) {
     if (detector_.GetSilence(server)) detector_.Await(server);
-    if (detector_.IsSuspect(server)) suspects.push_back(server);
+    if (!detector_.IsSuspect(server)) continue;
+    suspects.push_back(server);
+    silences_[server].suspect_time = detector_.GetTime();
   }
   // Finding the servers of a failed zone one attempt after another would take too long.
   if (suspects.size() > 1 && !std::exchange(has_pinged_all_, true)) {
@@ -144,6 +146,30 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
   return std::nullopt;
 }
 
+// A very slow server can delay a step by a second although no single wait for it is overdue. Its
+// late answers to pings show it.
+std::optional<AttemptFailure> StallDetector::FindSlowServer() {
+  const Duration link_timeout = detector_.tuning().link_timeout;
+  std::erase_if(silences_, [&](const auto& entry) {
+    return suspect_count_ > kMaxIndependentSuspectCount || !participants_.Contains(entry.first) ||
+           detector_.GetTime() > entry.second.suspect_time + link_timeout;
+  });
+  for (auto& [server, silences] : silences_) {
+    detector_.Await(server);
+    if (detector_.IsSuspect(server)) {
+      silences.current = std::min(*detector_.GetSilence(server), link_timeout);
+    } else {
+      silences.past_sum += std::exchange(silences.current, {});
+    }
+    if (silences.past_sum != Duration() &&
+        silences.past_sum + silences.current >= plan_.timeout_scale * link_timeout &&
+        HasResponsiveStandby(server)) {
+      return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<AttemptFailure> StallDetector::CheckOwnWaits(
     std::span<const NodeId> awaited_servers) {
   const runtime::Tuning& tuning = detector_.tuning();
@@ -151,19 +177,6 @@ std::optional<AttemptFailure> StallDetector::CheckOwnWaits(
   const TimePoint query_time = now + plan_.timeout_scale * tuning.link_timeout;
   for (const NodeId server : awaited_servers) {
     Wait& wait = waits_.try_emplace(server, Wait{query_time}).first->second;
-    // No server waits for a router, so only its late answers to pings show that it is slow.
-    if (suspect_count_ > kMaxIndependentSuspectCount) {
-      wait.silence = {};
-    } else if (detector_.IsSuspect(server)) {
-      wait.silence = std::min(*detector_.GetSilence(server), tuning.link_timeout);
-    } else {
-      wait.past_silence += std::exchange(wait.silence, {});
-    }
-    if (wait.past_silence != Duration() &&
-        wait.past_silence + wait.silence >= plan_.timeout_scale * tuning.link_timeout &&
-        HasResponsiveStandby(server)) {
-      return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
-    }
     // The server's result may be just behind its answer.
     if (wait.idle_time && now >= *wait.idle_time + tuning.ping_delay) {
       return AttemptFailure{.reason = "a message was lost"};
@@ -186,6 +199,7 @@ std::optional<AttemptFailure> StallDetector::Diagnose(std::span<const NodeId> aw
                 [&](const auto& entry) { return now > entry.second.time + tuning.link_timeout; });
   if (auto failure = FindSilentServers(PingServers(awaited_servers))) return failure;
   if (auto failure = FindReportedServer()) return failure;
+  if (auto failure = FindSlowServer()) return failure;
   return CheckOwnWaits(awaited_servers);
 }
 

@@ -44,9 +44,12 @@ class StallDetector {
     TimePoint query_time;
     bool is_queried = false;
     std::optional<TimePoint> idle_time;  // When the server said that it owes nothing.
-    // The present silence if that makes it a suspect, and the sum of its earlier such silences.
-    Duration silence{};
-    Duration past_silence{};
+  };
+  // The times for which one server has been a suspect, in close succession.
+  struct Silences {
+    Duration current{};
+    Duration past_sum{};
+    TimePoint suspect_time;  // The last time at which it was one.
   };
 
   // Returns the participants that are suspects.
@@ -55,6 +58,7 @@ class StallDetector {
   bool HasResponsiveStandby(NodeId server) const;
   std::optional<AttemptFailure> FindSilentServers(std::vector<NodeId> suspects);
   std::optional<AttemptFailure> FindReportedServer();
+  std::optional<AttemptFailure> FindSlowServer();
   std::optional<AttemptFailure> CheckOwnWaits(std::span<const NodeId> awaited_servers);
 
   dataflow::FailureDetector& detector_;
@@ -64,6 +68,7 @@ class StallDetector {
 
   std::map<Link, Report> reports_;  // Those that their senders keep repeating.
   std::map<NodeId, Wait> waits_;
+  std::map<NodeId, Silences> silences_;
   TimePoint progress_time_ = kDistantPast;
   runtime::ServerSet queried_suspects_;
   bool has_pinged_all_ = false;
