@@ -111,7 +111,9 @@ StatusOr<runtime::TrainerMode> ParseTrainerMode(std::string_view name) {
   if (name == kDefaultTrainerMode) return runtime::TrainerMode::kAutomatic;
   if (name == "shared") return runtime::TrainerMode::kShared;
   if (name == "dedicated") return runtime::TrainerMode::kDedicated;
-  return MakeError(kInvalid, "trainer_mode is '{}'; expected automatic, shared or dedicated", name);
+  if (name == "overflow") return runtime::TrainerMode::kOverflow;
+  return MakeError(kInvalid,
+                   "trainer_mode is '{}'; expected automatic, shared, dedicated or overflow", name);
 }
 
 }  // namespace

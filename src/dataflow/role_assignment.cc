@@ -19,7 +19,7 @@ RoleAssignment::RoleAssignment(const runtime::Topology& topology, const runtime:
     : topology_(topology),
       has_dedicated_trainers_(tuning.trainer_mode == runtime::TrainerMode::kAutomatic
                                   ? IsLargeCluster(topology)
-                                  : tuning.trainer_mode == runtime::TrainerMode::kDedicated) {
+                                  : tuning.trainer_mode != runtime::TrainerMode::kShared) {
   std::vector<bool> is_router(topology.server_count());
   for (uint32_t turn = 0, failed_turn_count = 0;
        training_routers_.size() < tuning.max_router_count &&

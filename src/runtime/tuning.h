@@ -8,9 +8,14 @@
 namespace neurocut::runtime {
 
 enum class TrainerMode {
-  kAutomatic,  // In a large cluster, dedicated except in large steps. Otherwise shared.
+  kAutomatic,  // Dedicated in a large cluster, and otherwise shared.
   kShared,     // Every server scores and trains.
   kDedicated,  // Half of each group of three or more trains, and the rest scores.
+  // Like kDedicated, but scorers also compute the passes of large steps. That gave half as much
+  // training again on 400 servers. It is not the default, because a paused scorer then costs an
+  // attempt, and busy scorers stretched simulated commit gaps past 1 s. Choose it if training falls
+  // behind while scorers are mostly idle (journal/many-machines.md).
+  kOverflow,
 };
 
 // Every node of a cluster must have the same values.

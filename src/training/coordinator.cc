@@ -237,9 +237,8 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
   NEUROCUT_CHECK(!attempt_ && base.state() == membership_.state());
   membership_.AdmitServers();
   // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
-  const bool uses_scorers =
-      environment_.tuning().trainer_mode == runtime::TrainerMode::kAutomatic &&
-      sizer_.IsLargeStep(SumSizes(batches));
+  const bool uses_scorers = environment_.tuning().trainer_mode == runtime::TrainerMode::kOverflow &&
+                            sizer_.IsLargeStep(SumSizes(batches));
   AttemptPlan plan{.base = base,
                    .batches = batches,
                    .view = membership_.view(),

@@ -67,7 +67,7 @@ void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
   tuning.live_hedge_factor = source.DrawElement(std::array{1.25, 0.5});
   tuning.background_hedge_factor = source.DrawElement(std::array{2.5, 0.5});
   tuning.ping_delay = source.DrawDuration(5ms, 60ms);
-  tuning.trainer_mode = source.DrawElement(std::array{kAutomatic, kShared, kDedicated});
+  tuning.trainer_mode = source.DrawElement(std::array{kAutomatic, kShared, kDedicated, kOverflow});
   tuning.max_router_count = source.DrawElement(std::array{64, 2});
   tuning.max_owner_count = source.DrawElement(std::array{10, 2, 1});
   tuning.max_passes_per_router = source.DrawElement(std::array{4, 1});

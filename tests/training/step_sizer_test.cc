@@ -36,9 +36,9 @@ TEST_F(StepSizerTest, StepWithOneMoreBatchStaysWithinTheRowLimitOfTheArithmetic)
   EXPECT_EQ(sizer_.GetNextStepSize() + model::kMaxRowsPerRequest, model::kMaxRowsPerStep);
 }
 
-TEST_F(StepSizerTest, FixedCostShrinksNoStepBelowOnePass) {
+TEST_F(StepSizerTest, FixedCostShrinksNoStepBelowHalfAPass) {
   RunSteps(40, 2 * target_, 1us);
-  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().max_training_pass_size);
+  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().max_training_pass_size / 2);
   EXPECT_GT(sizer_.GetAttemptTimeout(), 4 * target_);
 }
 
