@@ -33,10 +33,18 @@ Deltas still go from each owner to every member; no tree was built. Training dir
 | An 828 ms gap after a cut, now 506 ms | A server's status counted as the reply to a ping |
 | A batch was never applied | A small cluster commits 150 versions a second, so a write of 1 s expired every time. Each rewrite now lives longer |
 
-The last four came from an independent review.
+The last four came from an independent review. A sweep of 5,000 seeds then failed in six, with three causes:
+
+| Symptom | Cause |
+|---|---|
+| A replay never finished, or a healthy producer was refused | A leader still waited for a removed member of an old attempt, and reported it under each new one |
+| Scores went stale during a large batch | No empty step could commit without expiring the batch's segment. Now it does, and the batch is written again |
+| The coordinator changed every second or two | It resigned for a better controller, but a worse one that could not hear the better one took over first |
 
 ## Open
 
-- A server that is 960 times slower than its peers can stay in the view, if no single wait for it is overdue.
+- A server that is 960 times slower than its peers can stay in the view, if no single wait for it is overdue. One run of
+  `ServerIsSlow` had a gap of 1.05 s. Summing a server's silences over the attempt did not help there, since its slices of 50 ms never made it
+  a suspect. That run passed after an unrelated change of timing, so the fault remains.
 - `PausedScorerDelaysNoScore` failed in 1 of 30 further seeds: a bulk request took 108 ms against a limit of 40 ms.
 - The traces of a pass that ran over its budget stay until the attempt ends.

@@ -32,7 +32,8 @@ In each step one or two servers answered last for most passes, and they changed 
 Routers that choose by latency all leave the same slow server for the same fast one, because a step's passes start together. Assignment
 by rank removes that, but gained nothing certain by itself. It is what allows the use of the scorers, which is the one clear gain.
 d823ca1 keeps both, and uses scorers only in steps of over half the size limit. Scorers never route, since routing is not sliced.
-`trainer_mode = "dedicated"` keeps them out entirely.
+That was the default at first, and the runs below had it. But in the simulation, where scorers are busy, it stretched commit gaps to 1.2 s
+without any fault, and a paused scorer cost an attempt. It is now `trainer_mode = "overflow"`. The default was not run again on 400 servers.
 
 With that change, 4x applied 146,000 rows a second through both pauses, and 200,000 offered gave 155,000. What remains:
 
@@ -41,6 +42,7 @@ With that change, 4x applied 146,000 rows a second through both pauses, and 200,
 - **Each stall also shrinks the next steps**, and a failed attempt is repeated at an eighth. The release has larger steps, and applied
   141,000 rows a second on the same machines, in a 10-second run without pauses.
 - The planner gives the first stage too few replicas for training.
+- These runs had a fault that could fail one attempt after another ([dataflow.md](dataflow.md)). Its share of the stalls is unknown.
 
 ## Scoring
 
