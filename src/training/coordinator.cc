@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
+#include "runtime/gateway_service.h"
 #include "runtime/timing.h"
 
 namespace neurocut::training {
@@ -13,6 +14,9 @@ constexpr Duration kIdleCommitInterval = 100ms;
 // Supervision reads every server's status, so a large cluster's slower reports also slow it.
 constexpr Duration kMinSupervisionInterval = 25ms;
 constexpr int kSupervisionsPerStatusInterval = 8;
+// The last versions of a segment's lifetime are spent no faster than freshness requires.
+constexpr uint64_t kScarceVersionCount = 32;
+constexpr Duration kScarceVersionInterval = Duration(runtime::kMaxVersionAge) * 2 / 5;
 // The first record waits this long for all servers, once it has one for each partition.
 constexpr Duration kStartupTimeout = 5s;
 constexpr uint32_t kMaxTimeoutScale = 16;
@@ -265,9 +269,11 @@ void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
                            membership_.GetNextView());
 }
 
-// Such a step cannot be split, or would be split without knowing which batch is the large one.
+// Such a step cannot be split, or would be split without knowing which batch is the large one. One
+// with a rejected batch may take several attempts.
 bool Coordinator::IsStepLarge() const {
-  return step_.size() == 1 || attempt_->passes().has_exceeded_budget();
+  return step_.size() == 1 || attempt_->passes().has_exceeded_budget() ||
+         !std::ranges::all_of(step_, &std::string::empty, &LoggedBatch::rejection);
 }
 
 // A coordinator that can only send finds every server outside its own zone silent. Its write would
@@ -352,17 +358,26 @@ TimePoint Coordinator::AdvanceStep() {
 }
 
 // Commits an empty step during the passes of a large batch, but only while those make progress.
+// Each uses up a version of the lifetime of the step's segments.
 TimePoint Coordinator::KeepVersionFresh() {
   if (!IsStepLarge()) return kDistantFuture;
+  const runtime::Tuning& tuning = environment_.tuning();
+  const TimePoint now = environment_.GetTime();
+  const uint64_t last_version =
+      std::ranges::min_element(step_, {}, &LoggedBatch::last_version)->last_version.value();
+  const TimePoint due_time =
+      last_commit_time_ + (last_version > head_->version() + kScarceVersionCount
+                               ? tuning.target_step_duration
+                               : kScarceVersionInterval);
+  if (now < due_time) return due_time;
   const TimePoint fresh_time = std::max(last_commit_time_, attempt_->start_time());
-  const TimePoint due_time = last_commit_time_ + environment_.tuning().target_step_duration;
-  if (environment_.GetTime() < due_time) return due_time;
-  const auto has_spare_version = [this](const LoggedBatch& batch) {
-    return batch.last_version.value() > head_->version() + 1;
-  };
   if (attempt_->progress_time() <= fresh_time || !MayCommit()) return kDistantFuture;
-  // The empty step expires such a segment. Its gateway then writes it with a longer lifetime.
-  if (!std::ranges::all_of(step_, has_spare_version)) WithdrawStep();
+  if (last_version <= head_->version() + 1) {
+    // A gateway writes an expired segment with a longer lifetime, but only until its request times
+    // out. After that, starting again would never end.
+    if (now - attempt_->start_time() > 2 * tuning.progress_timeout) return kDistantFuture;
+    WithdrawStep();
+  }
   Commit(MakeNextRecord());
   return kDistantFuture;
 }
