@@ -222,7 +222,11 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome(outcome.message()));
       return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));
     case wire::Outcome::SEGMENT_EXPIRED:
-      request.lifetime_scale = std::min(4 * request.lifetime_scale, kMaxLifetimeScale);
+      // A segment that was lost needs no longer lifetime, which would delay trimming the log.
+      if (GetKnownVersion().value() + environment_.tuning().segment_lifetime_versions / 2 >=
+          request.submission.last_version()) {
+        request.lifetime_scale = std::min(4 * request.lifetime_scale, kMaxLifetimeScale);
+      }
       if (request.phase == Phase::kDurable) Rewrite(request);
       return;
     default:
