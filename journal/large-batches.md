@@ -11,7 +11,7 @@ A batch of more than 1,024 rows becomes passes of 512 rows in one attempt. The c
 boundaries, so nothing is encoded again, and the log, the messages and the servers are unchanged. No other sizes were tried.
 
 `bench/timings.py batch`, two alternating runs on 6 cores at a load average of 10 to 20, with 2 million neurons.
-Each figure is the median of five batches; [performance.md](../docs/performance.md#large-batches) has those after the change.
+Each figure is the median of five batches; [release-results.md](release-results.md#large-batches) has those after the change.
 
 | Batch | Partitions x replicas | One pass, ms | Scores refused as stale | Speedup when split |
 |---|---|---|---|---|

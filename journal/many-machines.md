@@ -32,7 +32,7 @@ In each step one or two servers answered last for most passes, and they changed 
 Routers that choose by latency all leave the same slow server for the same fast one, because a step's passes start together. Assignment
 by rank removes that, but gained nothing certain by itself. It is what allows the use of the scorers, which is the one clear gain.
 d823ca1 keeps both, and uses scorers only in steps of over half the size limit. Scorers never route, since routing is not sliced.
-That was the default at first, and the runs below had it. But in the simulation, where scorers are busy, it stretched commit gaps to 1.2 s
+That was the default at first, and the remaining runs had it. But in the simulation, where scorers are busy, it stretched commit gaps to 1.2 s
 without any fault, and a paused scorer cost an attempt. It is now `trainer_mode = "overflow"`. The default was not run again on 400 servers.
 
 With that change, 4x applied 146,000 rows a second through both pauses, and 200,000 offered gave 155,000. What remains:

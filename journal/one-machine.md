@@ -79,7 +79,7 @@ Training improved by more than the older commit's range, and the score latencies
 the series, so the host's speed probably varied. The gain did not raise the highest load: at 1.25x, training saturated at
 40,000 rows a second.
 
-In [performance.md](../docs/performance.md#one-machine), the 5-minute runs are of `b856266`, and the runs with one kind of
+In [release-results.md](release-results.md#one-machine), the 5-minute runs are of `b856266`, and the runs with one kind of
 load are of `7d05e86`. They had another instance of A than this comparison.
 
 ## Layouts after parallel steps
