@@ -41,6 +41,20 @@ The last four came from an independent review. A sweep of 5,000 seeds then faile
 | Scores went stale during a large batch | No empty step could commit without expiring the batch's segment. Now it does, and the batch is written again |
 | The coordinator changed every second or two | It resigned for a better controller, but a worse one that could not hear the better one took over first |
 
+Later sweeps found three more, two of them caused by earlier fixes:
+
+| Symptom | Cause |
+|---|---|
+| Scores went stale | Attempts that each rejected one batch followed each other with no commit between them |
+| No batch was answered | A batch that took longer than any lifetime was started again for ever |
+| A log file stayed for over a minute | A lost segment got a longer lifetime, as if it had expired |
+
+## Against the release
+
+Scoring on one machine is as fast or faster, except that the stand-in's median latency at 1x rose by 44%. Training on wide rows and on the
+deep network's batches is slower ([performance.md](../docs/performance.md#other-operations)). We have not profiled either. The likely cause is
+that each stage has its own servers, so few passes leave most of them idle: 8 to 10 of 32 cores were idle while training fell behind.
+
 ## Open
 
 - A server that is 960 times slower than its peers can stay in the view, if no single wait for it is overdue. One run of
