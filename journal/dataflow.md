@@ -49,6 +49,18 @@ Later sweeps found three more, two of them caused by earlier fixes:
 | No batch was answered | A batch that took longer than any lifetime was started again for ever |
 | A log file stayed for over a minute | A lost segment got a longer lifetime, as if it had expired |
 
+## Rules that were added, not replaced
+
+| Rule | Why no existing mechanism did its job |
+|---|---|
+| Replica weights | The replica selector sees only one router's requests, and a step's passes all start before any reply |
+| A longer lifetime for an expired segment | Lifetimes count versions, and a small cluster commits them faster than a large write completes |
+| Slower empty steps near the end of a lifetime | The step target used up the lifetime before a large batch finished |
+| The sum of a server's silences in an attempt | Each other timeout covers one wait. It extends the sum that covered only awaited servers, and has shown no gain of its own |
+
+The second and third rule both follow from counting empty steps against a lifetime. Counting only steps with batches might remove both, but
+changes the log format and was not tried.
+
 ## Against the release
 
 Scoring on one machine is as fast or faster, except that the stand-in's median latency at 1x rose by 44%. Training on wide rows and on the

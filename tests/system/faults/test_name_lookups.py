@@ -53,7 +53,7 @@ def test_controller_rejoins_while_another_has_no_address(start_scenario, fault):
 
 
 @pytest.mark.parametrize("uses_names", [True, False], ids=["names", "addresses"])
-def test_cluster_runs_on_ipv6_only(start_scenario, uses_names):
+def test_cluster_serves_on_ipv6_only(start_scenario, uses_names):
     scenario = start_scenario(DnsCluster, network=IPV6_NETWORK, uses_names=uses_names)
     scenario.cluster.kill_nodes("controller-1")
     scenario.restart_nodes("controller-1")
