@@ -5,7 +5,7 @@
 //   kOutOfRange          limit_exceeded       kFailedPrecondition  stale_version
 //   kUnauthenticated     unauthenticated      kUnavailable         unavailable
 //   kPermissionDenied    permission_denied    kDeadlineExceeded    outcome_unknown
-//   kAlreadyExists       batch_conflict
+//   kAlreadyExists       batch_conflict       kTrainingPaused      training_paused
 #pragma once
 
 #include <absl/status/status.h>
@@ -22,6 +22,9 @@ using absl::OkStatus;
 using absl::Status;
 using absl::StatusCode;
 using absl::StatusOr;
+
+// Abseil's codes are a closed set, and no other refusal uses this one.
+inline constexpr StatusCode kTrainingPaused = StatusCode::kUnknown;
 
 template <typename... Arguments>
 Status MakeError(StatusCode code, fmt::format_string<Arguments...> format,

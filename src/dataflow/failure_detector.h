@@ -58,6 +58,7 @@ class FailureDetector final : public runtime::Environment {
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
   void FlushMessages() override { base_.FlushMessages(); }
   void KeepConnected(std::span<const NodeId> peers) override { base_.KeepConnected(peers); }
+  int64_t GetUnixTimeMs() const override { return base_.GetUnixTimeMs(); }
   uint64_t GetSentByteCount() const override { return base_.GetSentByteCount(); }
   void Log(runtime::Severity severity, std::string_view message) override {
     base_.Log(severity, message);

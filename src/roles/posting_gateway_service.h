@@ -38,6 +38,10 @@ class PostingGatewayService final : public runtime::GatewayService {
               runtime::ReplyHandler<wire::ExportReply> on_reply) override {
     PostCall(&runtime::GatewayService::Export, std::move(request), std::move(on_reply));
   }
+  void Administer(wire::AdminRequest request,
+                  runtime::ReplyHandler<wire::AdminReply> on_reply) override {
+    PostCall(&runtime::GatewayService::Administer, std::move(request), std::move(on_reply));
+  }
 
  private:
   template <typename... Arguments>

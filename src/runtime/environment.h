@@ -37,6 +37,8 @@ class Environment {
   virtual const Topology& topology() const = 0;
   virtual const Tuning& tuning() const = 0;
   virtual TimePoint GetTime() const = 0;
+  // The wall clock, which labels admin actions. No decision may depend on it.
+  virtual int64_t GetUnixTimeMs() const { return GetTime().time_since_epoch() / 1ms; }
   // Differs between processes and between restarts.
   virtual uint64_t DrawRandomBits() = 0;
 

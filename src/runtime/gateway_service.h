@@ -127,6 +127,11 @@ class GatewayService {
   virtual void Export(wire::ExportRequest /*request*/, ReplyHandler<wire::ExportReply> on_reply) {
     on_reply(absl::UnavailableError("this service has no parameters to export"));
   }
+  // A refused action is an error. After kDeadlineExceeded, resend the same `request`.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the request.
+  virtual void Administer(wire::AdminRequest /*request*/, ReplyHandler<wire::AdminReply> on_reply) {
+    on_reply(absl::UnavailableError("this service has no cluster to administer"));
+  }
 };
 
 }  // namespace neurocut::runtime

@@ -69,6 +69,8 @@ struct Tuning {
   uint64_t max_batch_visit_count = 1'000'000'000;
   // A step may use a segment for this many versions after it was written.
   uint64_t segment_lifetime_versions = 128;
+  // An export or a rollback may use a quarter of a partition's memory again, and at least this.
+  uint64_t min_spare_memory_bytes = uint64_t{1} << 30;
 };
 
 }  // namespace neurocut::runtime

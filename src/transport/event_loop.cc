@@ -98,6 +98,9 @@ class AsioEventLoop final : public EventLoop {
     return published_counters_;
   }
 
+  int64_t GetUnixTimeMs() const override {
+    return std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  }
   uint64_t GetSentByteCount() const override { return context_.counters.sent_bytes; }
 
   NodeId self() const override { return context_.options.self; }
