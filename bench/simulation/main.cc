@@ -174,6 +174,7 @@ void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
     app.add_option(name, value)->check(CLI::PositiveNumber)->group("Tuning");
   };
   add_setting("--max-scoring-pass-size", tuning.max_scoring_pass_size);
+  add_setting("--training-pass-size", tuning.training_pass_size);
   add_setting("--max-training-pass-size", tuning.max_training_pass_size);
   add_setting("--pass-interval-share", tuning.pass_interval_share);
   add_setting("--max-router-count", tuning.max_router_count);

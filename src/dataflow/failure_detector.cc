@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/server_set.h"
-#include "runtime/timing.h"
 
 namespace neurocut::dataflow {
 namespace {
@@ -17,7 +16,7 @@ constexpr uint32_t kScannedLinksPerTick = 16;
 
 FailureDetector::FailureDetector(runtime::Environment& base)
     : base_(base),
-      tick_interval_(runtime::GetStatusInterval(base.topology())),
+      tick_interval_(base.tuning().GetStatusInterval(base.topology())),
       peers_(base.topology().node_count()),
       link_scan_cursor_(base.self().value()) {}
 
@@ -109,13 +108,13 @@ void FailureDetector::WatchOneOf(std::span<const NodeId> peers) {
 
 bool FailureDetector::IsUnreachable(NodeId peer) const {
   const int64_t silent_tick_count = tick_ - peers_[peer.value()].request_tick.value_or(tick_);
-  return (silent_tick_count - kTicksBeforePing) * tick_interval_ >= runtime::kPingTimeout;
+  return (silent_tick_count - kTicksBeforePing) * tick_interval_ >= tuning().ping_timeout;
 }
 
 bool FailureDetector::IsDiskStalled(runtime::JobQueue queue) const {
   const auto [job_count, start_tick] = disk_queues_.at(std::to_underlying(queue));
   return job_count != 0 &&
-         (tick_ - start_tick) * tick_interval_ >= runtime::GetStatusTimeout(topology());
+         (tick_ - start_tick) * tick_interval_ >= tuning().GetStatusTimeout(topology());
 }
 
 wire::FailureReport FailureDetector::MakeReport() const {

@@ -4,13 +4,9 @@
 #include <tuple>
 
 #include "runtime/identifiers.h"
-#include "runtime/timing.h"
 
 namespace neurocut::replication {
 namespace {
-
-// Controllers notice a node's failure or return at slightly different times.
-constexpr Duration kPoorConnectivityTimeout = 1s;
 
 auto GetSortKey(const wire::Connectivity& connectivity) {
   return std::tuple(connectivity.has_log_majority(), connectivity.has_stable_log_majority(),
@@ -37,7 +33,8 @@ ViewCandidates ConnectivityMonitor::ListCandidates(const wire::Record& head,
     if (!reports_.IsReporting(node) || !links.AreConnected(environment_.self(), node)) continue;
     if (topology.GetRole(node) == runtime::Role::kServer) {
       candidates.servers.push_back(node);
-      if (reports_.GetSilenceDuration(node) > runtime::GetStatusInterval(topology) * 3 / 2) {
+      if (reports_.GetSilenceDuration(node) >
+          environment_.tuning().GetStatusInterval(topology) * 3 / 2) {
         candidates.late_servers.Insert(node);
       }
     } else if (topology.GetRole(node) == runtime::Role::kGateway &&
@@ -68,7 +65,7 @@ TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::Sta
                                        const runtime::ServerSet& view) {
   if (environment_.GetTime() < next_update_time_) return next_update_time_;
   const runtime::Topology& topology = environment_.topology();
-  next_update_time_ = environment_.GetTime() + runtime::GetStatusInterval(topology);
+  next_update_time_ = environment_.GetTime() + environment_.tuning().GetStatusInterval(topology);
   const ViewCandidates candidates = ListCandidates(head, state, view);
   const std::optional<ViewChoice> choice = ChooseView(topology, reports_.links(), candidates);
 
@@ -135,7 +132,8 @@ bool ConnectivityMonitor::HasBetterConnectedPeer(NodeId coordinator) const {
 bool ConnectivityMonitor::DecideResignation(TimePoint takeover_time) {
   const TimePoint now = environment_.GetTime();
   if (!HasBetterConnectedPeer(environment_.self())) last_well_connected_time_ = now;
-  return now - std::max(takeover_time, last_well_connected_time_) > kPoorConnectivityTimeout;
+  return now - std::max(takeover_time, last_well_connected_time_) >
+         environment_.tuning().GetPoorConnectivityTimeout();
 }
 
 }  // namespace neurocut::replication

@@ -6,20 +6,7 @@ namespace neurocut::replication {
 namespace {
 
 constexpr uint32_t kDecisionFormatVersion = 1;
-constexpr Duration kCoordinatorTimeout = 150ms;
-// Shorter by two heartbeat intervals, so that the votes arrive before the first candidate needs
-// them.
-constexpr Duration kPreVoteTimeout = 100ms;
-// Frequent epochs mean that the timeout is too short for these machines. From the third epoch
-// within the window on, each doubles it.
-constexpr Duration kChurnWindow = 10s;
 constexpr size_t kMaxCountedEpochs = 5;
-// Controllers become candidates in turn, starting after the last coordinator.
-constexpr Duration kCandidacyStagger = 50ms;
-// For a controller whose log lags, or that is worse connected than another.
-constexpr Duration kFallbackCandidateDelay = 300ms;
-constexpr Duration kResignationDelay = 1s;
-constexpr Duration kConnectivityCheckInterval = 100ms;
 constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
@@ -49,7 +36,7 @@ void Election::ObserveHeartbeat(const wire::Heartbeat& heartbeat) {
 void Election::FillHeartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_has_lost_coordinator(!is_coordinator_ &&
                                      environment_.GetTime() - last_coordinator_activity_time_ >=
-                                         kPreVoteTimeout);
+                                         environment_.tuning().GetPreVoteTimeout());
   *heartbeat.mutable_connectivity() = connectivity_.GetConnectivity();
 }
 
@@ -62,9 +49,11 @@ bool Election::ObserveEpoch(Epoch epoch, NodeId coordinator) {
 
 Duration Election::GetCoordinatorTimeout() const {
   const auto recent_count = std::ranges::count_if(epoch_start_times_, [this](TimePoint time) {
-    return environment_.GetTime() - time < kChurnWindow;
+    return environment_.GetTime() - time < environment_.tuning().stability_window;
   });
-  return kCoordinatorTimeout * (1 << std::max<int64_t>(0, recent_count - 2));
+  // Frequent epochs mean that the timeout is too short for these machines.
+  return environment_.tuning().GetMinCoordinatorTimeout() *
+         (1 << std::max<int64_t>(0, recent_count - 2));
 }
 
 void Election::Commit(const wire::Record& record) {
@@ -74,12 +63,13 @@ void Election::Commit(const wire::Record& record) {
 
 void Election::Resign() {
   is_coordinator_ = false;
-  earliest_candidacy_time_ = environment_.GetTime() + GetCoordinatorTimeout() + kResignationDelay;
+  earliest_candidacy_time_ = environment_.GetTime() + GetCoordinatorTimeout() +
+                             environment_.tuning().GetPoorConnectivityTimeout();
 }
 
 void Election::ResignIfPoorlyConnected() {
   if (environment_.GetTime() < next_connectivity_check_time_) return;
-  next_connectivity_check_time_ = environment_.GetTime() + kConnectivityCheckInterval;
+  next_connectivity_check_time_ = environment_.GetTime() + environment_.tuning().GetPollInterval();
   if (!connectivity_.DecideResignation(epoch_start_times_.back())) return;
   environment_.Log(runtime::Severity::kWarning,
                    "resigning: another controller has better links or a more responsive disk");
@@ -113,13 +103,14 @@ TimePoint Election::GetCandidacyTime() const {
   const bool is_fallback =
       is_lagging || connectivity_.HasBetterConnectedPeer(locator_.coordinator());
   // A fallback that has long been cut off from the coordinator must still let the others go first.
-  const TimePoint start_time = is_fallback
-                                   ? std::max(last_coordinator_activity_time_,
-                                              last_failed_pre_vote_time_ - kPreVoteTimeout) +
-                                         kFallbackCandidateDelay
-                                   : last_coordinator_activity_time_;
-  return std::max(earliest_candidacy_time_,
-                  start_time + GetCoordinatorTimeout() + rank * kCandidacyStagger);
+  const TimePoint start_time =
+      is_fallback
+          ? std::max(last_coordinator_activity_time_,
+                     last_failed_pre_vote_time_ - environment_.tuning().GetPreVoteTimeout()) +
+                environment_.tuning().GetFallbackCandidateDelay()
+          : last_coordinator_activity_time_;
+  return std::max(earliest_candidacy_time_, start_time + GetCoordinatorTimeout() +
+                                                rank * environment_.tuning().GetCandidacyStagger());
 }
 
 bool Election::HasPreVoteMajority() const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
-#include "runtime/timing.h"
 
 namespace neurocut::replication {
 namespace {
@@ -28,7 +27,7 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
 
 bool HistoryGuard::IsReporting(NodeId node) const {
   return environment_.GetTime() - check_times_[node.value()] <
-         runtime::GetStatusTimeout(environment_.topology());
+         environment_.tuning().GetStatusTimeout(environment_.topology());
 }
 
 bool HistoryGuard::CheckServer(NodeId server, const wire::ServerStatus& status) {
@@ -106,7 +105,8 @@ void HistoryGuard::Advance(bool has_recent_commit) {
 
   const runtime::Topology& topology = environment_.topology();
   const TimePoint now = environment_.GetTime();
-  if (!confirmation_deadline_) confirmation_deadline_ = now + runtime::GetStatusTimeout(topology);
+  if (!confirmation_deadline_)
+    confirmation_deadline_ = now + environment_.tuning().GetStatusTimeout(topology);
   if (now < *confirmation_deadline_) {
     for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
       if (topology.GetRole(node) != runtime::Role::kController && !IsReporting(node)) return;
@@ -119,7 +119,7 @@ void HistoryGuard::Advance(bool has_recent_commit) {
 // A heartbeat usually brings the record first, which saves the read.
 void HistoryGuard::ReadRegisterIfDue() {
   const TimePoint due_time =
-      environment_.GetTime() - runtime::GetStatusInterval(environment_.topology());
+      environment_.GetTime() - environment_.tuning().GetStatusInterval(environment_.topology());
   if (is_reading_ || last_read_time_ > due_time ||
       std::ranges::all_of(pending_claims_, [due_time](const auto& entry) {
         return entry.second.arrival_time > due_time;

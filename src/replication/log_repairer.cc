@@ -6,7 +6,6 @@ namespace neurocut::replication {
 namespace {
 
 constexpr Duration kCheckInterval = 15ms;
-constexpr Duration kReplyTimeout = 1s;
 // A reply exceeds this by one segment at most. The peer then requests the rest.
 constexpr size_t kTargetReplyBytes = 32 << 20;
 constexpr int kMaxReplyPageCount = 4;
@@ -77,7 +76,7 @@ TimePoint LogRepairer::Advance() {
     if (source == environment_.self() || !peers_.IsLogAvailable(source)) continue;
     environment_.Send(source, message);
     is_source_useful_ = false;
-    next_check_time_ = now + kReplyTimeout;
+    next_check_time_ = now + environment_.tuning().GetReplyTimeout();
     break;
   }
   return next_check_time_;

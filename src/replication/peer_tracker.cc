@@ -5,12 +5,6 @@
 #include "runtime/server_set.h"
 
 namespace neurocut::replication {
-namespace {
-
-constexpr Duration kPeerTimeout = 500ms;
-constexpr Duration kStabilityWindow = 10s;
-
-}  // namespace
 
 PeerTracker::PeerTracker(runtime::Environment& environment)
     : environment_(environment),
@@ -33,11 +27,12 @@ void PeerTracker::ObserveGateway(NodeId gateway) {
 }
 
 bool PeerTracker::IsAlive(NodeId node) const {
-  return environment_.GetTime() - peers_[GetIndex(node)].last_message_time < kPeerTimeout;
+  return environment_.GetTime() - peers_[GetIndex(node)].last_message_time <
+         environment_.tuning().ping_timeout;
 }
 
 bool PeerTracker::IsMajorityAlive() const {
-  return HasHeardMajorityAfter(environment_.GetTime() - kPeerTimeout);
+  return HasHeardMajorityAfter(environment_.GetTime() - environment_.tuning().ping_timeout);
 }
 
 bool PeerTracker::HasHeardMajorityAfter(TimePoint time) const {
@@ -63,7 +58,7 @@ bool PeerTracker::HasLogMajoritySince(TimePoint time) const {
 }
 
 bool PeerTracker::HasStableLogMajority() const {
-  return HasLogMajoritySince(environment_.GetTime() - kStabilityWindow);
+  return HasLogMajoritySince(environment_.GetTime() - environment_.tuning().stability_window);
 }
 
 std::optional<Version> PeerTracker::GetDurableVersion(NodeId controller) const {

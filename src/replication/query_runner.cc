@@ -5,9 +5,6 @@
 namespace neurocut::replication {
 namespace {
 
-constexpr Duration kStatusTimeout = 1s;
-constexpr Duration kProducerTimeout = 2s;
-constexpr Duration kResendInterval = 100ms;
 // Controllers answer on the thread that commits steps.
 constexpr ptrdiff_t kMaxProducerQueriesInFlight = 8;
 
@@ -18,7 +15,7 @@ void QueryRunner::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply
   Query& query = queries_[request_id];
   query.message.mutable_report_query()->set_request_id(request_id);
   query.read_id = versions_.StartRead();
-  query.deadline = environment_.GetTime() + kStatusTimeout;
+  query.deadline = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
   query.on_done = [on_reply = std::move(on_reply)](std::optional<VersionSnapshot> version,
                                                    std::optional<wire::QueryReply> answer) mutable {
     runtime::StatusReply reply;
@@ -37,7 +34,7 @@ void QueryRunner::GetProducer(std::string producer_id,
   Query& query = queued_producer_queries_.emplace_back();
   query.message.mutable_producer_query()->set_request_id(environment_.DrawRandomBits());
   query.message.mutable_producer_query()->set_producer_id(std::move(producer_id));
-  query.deadline = environment_.GetTime() + kProducerTimeout;
+  query.deadline = environment_.GetTime() + environment_.tuning().GetPropagationTimeout();
   query.on_done = [on_reply = std::move(on_reply)](const std::optional<VersionSnapshot>& version,
                                                    std::optional<wire::QueryReply> answer) mutable {
     if (!answer || !version) {
@@ -92,7 +89,7 @@ TimePoint QueryRunner::Advance() {
     ++entry;
     deadline = std::min(deadline, query.deadline);
     if (query.reply || (query.message.has_producer_query() && !query.version)) continue;
-    if (now >= query.send_time + kResendInterval) {
+    if (now >= query.send_time + environment_.tuning().GetPollInterval()) {
       if (query.message.has_producer_query()) {
         query.message.mutable_producer_query()->set_min_version(query.version->record->version());
       }
@@ -100,7 +97,7 @@ TimePoint QueryRunner::Advance() {
       environment_.Multicast(environment_.topology().ListControllers(), query.message);
       query.send_time = now;
     }
-    deadline = std::min(deadline, query.send_time + kResendInterval);
+    deadline = std::min(deadline, query.send_time + environment_.tuning().GetPollInterval());
   }
   return StartQueuedQueries() ? now : deadline;
 }

@@ -1,19 +1,13 @@
 #include "replication/report_table.h"
 
 #include "runtime/identifiers.h"
-#include "runtime/timing.h"
 
 namespace neurocut::replication {
-namespace {
-
-// Longer than three TCP retransmission timeouts, so that a lossy gateway seldom moves the role.
-constexpr Duration kGatewayReportTimeout = 2s;
-
-}  // namespace
 
 ReportTable::ReportTable(runtime::Environment& environment)
     : environment_(environment),
-      min_gap_(runtime::kPingTimeout + runtime::GetStatusInterval(environment.topology())),
+      min_gap_(environment.tuning().ping_timeout +
+               environment.tuning().GetStatusInterval(environment.topology())),
       entries_(environment.topology().node_count(),
                {.report_time = environment.GetTime(), .gap_end_time = environment.GetTime()}),
       links_(environment.topology().node_count()) {}
@@ -56,8 +50,8 @@ Duration ReportTable::GetSilenceDuration(NodeId node) const {
 bool ReportTable::IsReporting(NodeId node) const {
   const runtime::Topology& topology = environment_.topology();
   return GetSilenceDuration(node) < (topology.GetRole(node) == runtime::Role::kGateway
-                                         ? kGatewayReportTimeout
-                                         : runtime::GetStatusTimeout(topology));
+                                         ? environment_.tuning().GetPropagationTimeout()
+                                         : environment_.tuning().GetStatusTimeout(topology));
 }
 
 bool ReportTable::IsReportingSteadily(NodeId node) const {

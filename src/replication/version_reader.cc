@@ -7,8 +7,6 @@
 namespace neurocut::replication {
 namespace {
 
-constexpr Duration kIdleReadInterval = 100ms;
-constexpr Duration kResendInterval = 25ms;
 // After a read that went to a bare majority, which one slow controller delays.
 constexpr Duration kMajorityResendInterval = 8ms;
 
@@ -54,20 +52,21 @@ void VersionReader::ObserveRecord(const std::shared_ptr<const wire::Record>& rec
 
 TimePoint VersionReader::Advance() {
   const TimePoint now = environment_.GetTime();
-  const TimePoint due_time =
-      send_time_ +
-      (IsComplete(sent_read_id_) && !HasUnconfirmedCommit() ? kIdleReadInterval : resend_interval_);
+  const TimePoint due_time = send_time_ + (IsComplete(sent_read_id_) && !HasUnconfirmedCommit()
+                                               ? environment_.tuning().GetPollInterval()
+                                               : resend_interval_);
   if (!is_read_requested_ && now < due_time) return due_time;
   // Frequent reads go only to the majority that answered first, which spares a busy coordinator.
   const runtime::Topology& topology = environment_.topology();
   const bool asks_majority = IsComplete(sent_read_id_) &&
                              first_responders_.size() == topology.majority() &&
-                             now < full_read_time_ + kIdleReadInterval;
+                             now < full_read_time_ + environment_.tuning().GetPollInterval();
   is_read_requested_ = false;
   send_time_ = now;
   sent_read_id_ = sent_read_id_.GetNext();
   written_back_version_ = Version();
-  resend_interval_ = asks_majority ? kMajorityResendInterval : kResendInterval;
+  resend_interval_ =
+      asks_majority ? kMajorityResendInterval : environment_.tuning().heartbeat_interval;
   if (!asks_majority) {
     full_read_time_ = now;
     first_responders_.clear();

@@ -5,11 +5,6 @@
 #include "replication/lineage.h"
 
 namespace neurocut::roles {
-namespace {
-
-constexpr Duration kHeartbeatInterval = 25ms;
-
-}  // namespace
 
 ControllerNode::ControllerNode(
     runtime::Environment& environment, const model::ModelSettings& settings,
@@ -249,7 +244,7 @@ void ControllerNode::SendHeartbeatIfDue() {
        (!heartbeat.has_head() || heartbeat.head().version() != head->version())) ||
       (durable_version && durable_version->value() != heartbeat.durable_version());
   if (!has_news && environment_.GetTime() < next_heartbeat_time_) return;
-  next_heartbeat_time_ = environment_.GetTime() + kHeartbeatInterval;
+  next_heartbeat_time_ = environment_.GetTime() + environment_.tuning().heartbeat_interval;
 
   heartbeat.Clear();
   *heartbeat.mutable_timestamp() = clock_.TakeTimestamp();

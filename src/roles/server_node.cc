@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "runtime/timing.h"
-
 namespace neurocut::roles {
 namespace {
 
 constexpr Duration kMinStatusInterval = 20ms;
 constexpr Duration kCleanupInterval = 50ms;
 constexpr Duration kLoadSampleInterval = 1s;
-// A desired state that answers an older status may describe a cluster that has since moved on.
-constexpr Duration kMaxDesiredStateAge = 2s;
 
 }  // namespace
 
@@ -136,9 +132,10 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
       slice_scheduler_.ObserveCommit(environment_.GetTime());
     }
   }
+  // A desired state that answers an old status may describe a cluster that has since moved on.
   const TimePoint status_time = clock_.GetTimestampTime(desired_state.timestamp());
   if (Epoch(desired_state.epoch()) < locator_.epoch() ||
-      environment_.GetTime() - status_time > kMaxDesiredStateAge ||
+      environment_.GetTime() - status_time > environment_.tuning().GetPropagationTimeout() ||
       (desired_state_ && status_time < clock_.GetTimestampTime(desired_state_->timestamp()))) {
     return;
   }
@@ -223,7 +220,7 @@ void ServerNode::SendStatus() {
   const runtime::Topology& topology = environment_.topology();
   last_status_time_ = environment_.GetTime();
   // The jitter keeps the servers of a large cluster from reporting in bursts.
-  const Duration interval = runtime::GetStatusInterval(topology);
+  const Duration interval = environment_.tuning().GetStatusInterval(topology);
   next_status_time_ = last_status_time_ + interval -
                       Duration(ScaleToRange(environment_.DrawRandomBits(), interval.count() / 4));
   if (!checkpoint_store_.is_scanned()) return RequestStatus();

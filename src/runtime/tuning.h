@@ -1,9 +1,12 @@
-// The timeouts and limits of passes and steps. They affect how soon work is done, never a result.
+// The protocol's timeouts and limits. They affect how soon work is done, never a result. A constant
+// that only paces or bounds one node's own work stays beside its code.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
+#include "runtime/topology.h"
 
 namespace neurocut::runtime {
 
@@ -36,6 +39,59 @@ struct Tuning {
   // A link that carries nothing for this long is broken. A TCP retransmission timeout stalls a
   // working link for up to 300 ms.
   Duration link_timeout = 350ms;
+  // A peer that answers no ping for this long is unreachable.
+  Duration ping_timeout = 500ms;
+  // After this long, a request that takes little work is sent elsewhere or fails.
+  Duration GetReplyTimeout() const { return 2 * ping_timeout; }
+  // A report or a new state reaches every node within this time, even after three TCP
+  // retransmission timeouts.
+  Duration GetPropagationTimeout() const { return 4 * ping_timeout; }
+  // A silent node is awaited for this long where replacing it is costly, and states are kept for as
+  // long, so that it can catch up from deltas. It must exceed kMaxVersionAge.
+  Duration max_pause_duration = 3s;
+  // A failure counts against a node or a producer for this long.
+  Duration stability_window = 10s;
+  // The first record waits this long for all servers, once it has one for each partition.
+  Duration startup_timeout = 5s;
+  Duration disk_timeout = 20s;  // For one chunk of a checkpoint.
+
+  // Periodic messages.
+
+  // Between controllers. It exceeds a round trip, so it is also the delay before a resend to them.
+  Duration heartbeat_interval = 25ms;
+  // Of empty steps, of version reads on an idle gateway, and of other polls and retries.
+  Duration GetPollInterval() const { return 4 * heartbeat_interval; }
+  // How often each server reports. It grows with the cluster, which keeps a controller's share at
+  // about a thousand messages a second. Stalls are found by probes, not by missing reports.
+  Duration GetStatusInterval(const Topology& topology) const {
+    return std::max<Duration>(GetPollInterval(), topology.server_count() * 1ms);
+  }
+  // A server whose last report is older counts as down.
+  Duration GetStatusTimeout(const Topology& topology) const {
+    return GetReplyTimeout() + 2 * GetStatusInterval(topology);
+  }
+  // Before an excluded server may return to the view.
+  Duration GetMinReadmissionDelay() const { return 2 * GetPollInterval(); }
+
+  // Elections.
+
+  Duration GetMinCoordinatorTimeout() const { return 6 * heartbeat_interval; }
+  // Controllers become candidates in turn, starting after the last coordinator.
+  Duration GetCandidacyStagger() const { return 2 * heartbeat_interval; }
+  // The votes thus arrive before the first candidate needs them.
+  Duration GetPreVoteTimeout() const { return GetMinCoordinatorTimeout() - GetCandidacyStagger(); }
+  // For a controller whose log lags, or that is worse connected than another.
+  Duration GetFallbackCandidateDelay() const { return 2 * GetMinCoordinatorTimeout(); }
+  // A coordinator resigns after it has been worse connected than a peer for this long, and then is
+  // no candidate for as long. Controllers notice a failure or a return at slightly different times.
+  Duration GetPoorConnectivityTimeout() const { return 2 * ping_timeout; }
+
+  // Clients.
+
+  Duration request_timeout = 10s;  // Of a training batch or an export call.
+  Duration session_timeout = 60s;  // Of an idle export or checkpoint stream.
+  // Longer than a client takes to move from a silent gateway to the next.
+  Duration GetExportLeaseDuration() const { return 3 * request_timeout; }
 
   // Passes. Sizes are in standard rows; see WorkEstimator.
 
@@ -44,7 +100,8 @@ struct Tuning {
   uint32_t max_live_request_size = 64;  // A larger request with several rows is bulk scoring.
   // Of one gateway's passes of one class. More work waits in the gateway, which can still drop it.
   uint32_t max_running_scoring_size = 2560;
-  uint32_t max_training_pass_size = 1024;
+  uint32_t training_pass_size = 512;
+  uint32_t max_training_pass_size = 1024;  // In a step with many passes.
   // A pass is abandoned and split once it has done this many times the work of a full one.
   uint32_t pass_budget_factor = 4;
   // A gateway starts a scoring pass after this share of a typical pass's duration.

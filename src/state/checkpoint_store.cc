@@ -6,7 +6,6 @@
 namespace neurocut::state {
 namespace {
 
-constexpr Duration kStreamTimeout = 60s;
 constexpr Duration kScrubInterval = 1s;
 // A cursor is a file's index in the chain, followed by this many bits of file offset.
 constexpr int kOffsetBits = 48;
@@ -216,7 +215,8 @@ void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retaine
   const TimePoint now = environment_.GetTime();
   for (auto stream = streams_.begin(); stream != streams_.end();) {
     const auto& [stream_id, entry] = *stream++;
-    if (now - entry.last_write_time > kStreamTimeout) DiscardStream(stream_id);
+    if (now - entry.last_write_time > environment_.tuning().session_timeout)
+      DiscardStream(stream_id);
   }
   if (version == removal_version_ && retained_versions == retained_versions_) return;
   removal_version_ = version;

@@ -7,13 +7,7 @@ namespace {
 
 // Reading a chunk takes about 0.3 ms, so this leaves most of the time to passes.
 constexpr Duration kChunkInterval = 2ms;
-// Polls tell a slow disk, which gets kDiskTimeout, from a lost message or a silent checkpoint
-// replica.
-constexpr Duration kPollInterval = 250ms;
 constexpr uint32_t kMaxUnansweredPollCount = 4;
-constexpr Duration kDiskTimeout = 20s;
-// Long enough for a newly stored checkpoint to appear in a DesiredState.
-constexpr Duration kRewriteDelay = 2s;
 // These bound disk use and restore time, and how long undetected damage can stay in a chain.
 constexpr uint32_t kMaxIncrementCount = 30;
 constexpr uint64_t kMaxIncrementsToFullRatio = 3;
@@ -35,9 +29,10 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
       !desired_state.remote_replica_lacks_checkpoint() && !store_.has_disk_error()) {
     return;
   }
-  if (chain_ &&
-      (target.version() < chain_->state.version() ||
-       (target == chain_->state && environment_.GetTime() < chain_->end_time + kRewriteDelay))) {
+  if (chain_ && (target.version() < chain_->state.version() ||
+                 (target == chain_->state &&
+                  environment_.GetTime() <
+                      chain_->end_time + environment_.tuning().GetPropagationTimeout()))) {
     return;
   }
   replica_.CommitThrough(CommittedStateId(target));
@@ -127,7 +122,7 @@ void CheckpointWriter::SendChunk() {
   stream_->has_sent_last_chunk = chunk.is_last;
   for (const NodeId checkpoint_replica : stream_->request.checkpoint_replicas)
     stream_->awaited_checkpoint_replicas[checkpoint_replica] = 0;
-  stream_->next_poll_time = stream_->send_time + kPollInterval;
+  stream_->next_poll_time = stream_->send_time + environment_.tuning().ping_timeout / 2;
   write.set_chunk(std::move(chunk.bytes));
   write.set_is_last(chunk.is_last);
   environment_.Multicast(stream_->request.checkpoint_replicas, message);
@@ -135,14 +130,15 @@ void CheckpointWriter::SendChunk() {
 
 void CheckpointWriter::PollCheckpointReplicas() {
   const TimePoint now = environment_.GetTime();
-  stream_->next_poll_time = now + kPollInterval;
+  stream_->next_poll_time = now + environment_.tuning().ping_timeout / 2;
   wire::Envelope message;
   message.mutable_checkpoint_write()->set_stream_id(stream_->id);
   message.mutable_checkpoint_write()->set_is_poll(true);
   for (auto entry = stream_->awaited_checkpoint_replicas.begin();
        entry != stream_->awaited_checkpoint_replicas.end();) {
     auto& [checkpoint_replica, poll_count] = *entry++;
-    if (++poll_count > kMaxUnansweredPollCount || now - stream_->send_time > kDiskTimeout) {
+    if (++poll_count > kMaxUnansweredPollCount ||
+        now - stream_->send_time > environment_.tuning().disk_timeout) {
       DropCheckpointReplica(checkpoint_replica);
     } else {
       environment_.Send(checkpoint_replica, message);

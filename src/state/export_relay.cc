@@ -7,10 +7,6 @@
 namespace neurocut::state {
 namespace {
 
-constexpr Duration kRenewalInterval = 500ms;
-constexpr Duration kSessionTimeout = 60s;
-constexpr Duration kResendInterval = 500ms;
-constexpr Duration kCallTimeout = 10s;
 constexpr size_t kMaxSessionCount = 16;
 
 }  // namespace
@@ -52,13 +48,13 @@ void ExportRelay::Export(wire::ExportRequest request,
                                 [this](NodeId node) { return !failed_nodes_.contains(node); });
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);
-  call.deadline = environment_.GetTime() + kCallTimeout;
+  call.deadline = environment_.GetTime() + environment_.tuning().request_timeout;
 }
 
 ExportRelay::Session& ExportRelay::ExtendSession(uint64_t export_id) {
   Session& session = sessions_[export_id];
   session.lease.set_export_id(export_id);
-  session.expiry_time = environment_.GetTime() + kSessionTimeout;
+  session.expiry_time = environment_.GetTime() + environment_.tuning().session_timeout;
   return session;
 }
 
@@ -111,7 +107,7 @@ TimePoint ExportRelay::SendCallIfDue(Call& call) {
     *message.mutable_export_request() = call.request;
     environment_.Send(call.candidates.front(), message);
     std::ranges::rotate(call.candidates, call.candidates.begin() + 1);
-    call.send_time = now + kResendInterval;
+    call.send_time = now + environment_.tuning().ping_timeout;
   }
   return std::min(call.send_time, call.deadline);
 }
@@ -124,7 +120,7 @@ TimePoint ExportRelay::Advance() {
   for (auto& [export_id, session] : sessions_) {
     if (now >= session.renewal_time) {
       SendLease(session.lease);
-      session.renewal_time = now + kRenewalInterval;
+      session.renewal_time = now + environment_.tuning().ping_timeout;
     }
     next_time = std::min(next_time, session.renewal_time);
   }

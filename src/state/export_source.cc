@@ -8,8 +8,6 @@
 namespace neurocut::state {
 namespace {
 
-// Longer than a client takes to move from a silent gateway to the next.
-constexpr Duration kLeaseDuration = 30s;
 constexpr uint64_t kMinRetainedByteLimit = uint64_t{1} << 30;
 constexpr Duration kBusyReadInterval = 10ms;
 // A busy server waits this many times the duration of a merge slice before the next one. Merging a
@@ -21,7 +19,8 @@ constexpr size_t kMaxQueuedReadCount = 128;  // A gateway resends a read that is
 
 void ExportSource::HandleLease(const wire::ExportLease& lease) {
   if (!replica_.is_open()) return;
-  const TimePoint expiry_time = environment_.GetTime() + kLeaseDuration;
+  const TimePoint expiry_time =
+      environment_.GetTime() + environment_.tuning().GetExportLeaseDuration();
   if (lease.is_released()) {
     leases_.erase(lease.export_id());
   } else if (const auto found = leases_.find(lease.export_id()); found != leases_.end()) {

@@ -6,10 +6,6 @@
 namespace neurocut::state {
 namespace {
 
-// Covers every version that is fresh enough to score on, and lets a peer that was paused for 2
-// seconds catch up from deltas.
-constexpr Duration kHistoryRetention = 3s;
-
 void AddElements(const google::protobuf::RepeatedField<uint64_t>& terms,
                  google::protobuf::RepeatedField<uint64_t>& sums) {
   sums.Resize(std::max(sums.size(), terms.size()), 0);
@@ -100,7 +96,7 @@ Status Replica::PromotePreparedState() {
 }
 
 void Replica::TrimHistory() {
-  const TimePoint horizon = environment_.GetTime() - kHistoryRetention;
+  const TimePoint horizon = environment_.GetTime() - environment_.tuning().max_pause_duration;
   while (history_.size() > 1 && history_[1].creation_time < horizon &&
          history_.front().state.use_count() == 1) {
     history_.pop_front();

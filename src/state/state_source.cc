@@ -3,7 +3,6 @@
 namespace neurocut::state {
 namespace {
 
-constexpr Duration kLeaseDuration = 3s;
 // After a snapshot the reader is silent while it computes its digest.
 constexpr Duration kDigestTimePerConnection = 100ns;
 
@@ -12,7 +11,8 @@ constexpr Duration kDigestTimePerConnection = 100ns;
 void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
   replica_.CommitThrough(CommittedStateId(request.after()));
   if (StateHandle state = replica_.FindCommitted(request.after())) {
-    leases_[reader] = {std::move(state), environment_.GetTime() + kLeaseDuration, true};
+    leases_[reader] = {std::move(state),
+                       environment_.GetTime() + environment_.tuning().max_pause_duration, true};
   } else if (replica_.is_open() && replica_.newest()->id.version() > request.after().version()) {
     wire::Envelope message;
     *message.mutable_delta_reply()->mutable_after() = request.after();
@@ -41,7 +41,9 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
     reply.set_is_last(chunk.is_last);
     const Duration digest_time =
         static_cast<int64_t>(partition.connection_count()) * kDigestTimePerConnection;
-    leases_[reader] = {std::move(state), environment_.GetTime() + kLeaseDuration + digest_time};
+    leases_[reader] = {
+        std::move(state),
+        environment_.GetTime() + environment_.tuning().max_pause_duration + digest_time};
   }
   environment_.Send(reader, message);
 }

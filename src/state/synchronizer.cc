@@ -5,13 +5,6 @@
 #include "engine/range_digests.h"
 
 namespace neurocut::state {
-namespace {
-
-constexpr Duration kDeltaTimeout = 1s;
-constexpr Duration kChunkTimeout = 3s;
-constexpr Duration kRetryDelay = 100ms;
-
-}  // namespace
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
                            Replica& replica, size_t thread_count,
@@ -143,7 +136,7 @@ void Synchronizer::RequestDelta() {
   wire::Envelope message;
   *message.mutable_delta_request()->mutable_after() = replica_.newest()->id;
   environment_.Send(ChooseSource(desired_state_->sources()), message);
-  retry_time_ = environment_.GetTime() + kDeltaTimeout;
+  retry_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
 }
 
 void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
@@ -182,12 +175,12 @@ void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
 
 void Synchronizer::SendTransferRequest() {
   environment_.Send(transfer_->source, transfer_->request);
-  retry_time_ = environment_.GetTime() + kChunkTimeout;
+  retry_time_ = environment_.GetTime() + environment_.tuning().max_pause_duration;
 }
 
 void Synchronizer::FailTransfer() {
   transfer_.reset();
-  retry_time_ = environment_.GetTime() + kRetryDelay;
+  retry_time_ = environment_.GetTime() + environment_.tuning().GetPollInterval();
 }
 
 void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {

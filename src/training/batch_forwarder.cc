@@ -8,9 +8,6 @@
 namespace neurocut::training {
 namespace {
 
-constexpr Duration kRequestTimeout = 10s;
-constexpr Duration kResubmitDelay = 3s;
-constexpr Duration kRedirectDelay = 25ms;
 // Batches that arrive within an interval share a segment. It grows with the gateways, which keeps
 // each controller's log at 500 segments a second.
 constexpr Duration kWriteIntervalPerGateway = 2ms;
@@ -67,7 +64,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   const uint64_t request_id = next_request_id_++;
   Request& entry = requests_[request_id];
   entry.on_reply = std::move(on_reply);
-  entry.deadline = environment_.GetTime() + kRequestTimeout;
+  entry.deadline = environment_.GetTime() + environment_.tuning().request_timeout;
   entry.submission.set_request_id(request_id);
   entry.submission.set_returns_logits(request.return_logits);
   wire::Batch& batch = entry.batch;
@@ -119,7 +116,7 @@ TimePoint BatchForwarder::WriteSegments() {
       *request.submission.mutable_segment() = id;
       request.submission.set_position(index - begin);
       request.submission.set_last_version(last_version);
-      ScheduleSubmission(request, write_time_ + kResubmitDelay);
+      ScheduleSubmission(request, write_time_ + environment_.tuning().max_pause_duration);
     }
   }
   return kDistantFuture;
@@ -167,7 +164,7 @@ void BatchForwarder::SubmitBatches() {
       NEUROCUT_CHECK(request.phase == Phase::kDurable);
       *message.mutable_submissions()->add_submissions() = request.submission;
       ++request.open_submission_count;
-      request.submit_time = now + kResubmitDelay;
+      request.submit_time = now + environment_.tuning().max_pause_duration;
     }
     next_scan_time_ = std::min({next_scan_time_, request.submit_time, request.deadline});
   }
@@ -232,7 +229,8 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
     default:
       if (request.phase != Phase::kDurable) return;
       return ScheduleSubmission(
-          request, std::min(request.submit_time, environment_.GetTime() + kRedirectDelay));
+          request, std::min(request.submit_time,
+                            environment_.GetTime() + environment_.tuning().heartbeat_interval));
   }
 }
 

@@ -16,8 +16,6 @@ constexpr uint64_t kMaxBurstRows = 2 * model::kMaxRowsPerRequest;
 constexpr Duration kMaxBurstDuration = 2s;
 constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
-constexpr Duration kThrottleDuration = 10s;
-constexpr Duration kQuarantineDuration = 10s;
 constexpr int64_t kMaxWaitingThrottledBatches = 4;
 
 }  // namespace
@@ -208,10 +206,10 @@ void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error)
   const LoggedBatch failed = std::move(waiting_.extract(waiting_.begin()).mapped());
   const wire::Batch& batch = failed.header;
   Quarantine& quarantine = quarantines_[batch.producer_id()];
-  quarantine = {environment_.GetTime() + kQuarantineDuration,
+  quarantine = {environment_.GetTime() + environment_.tuning().stability_window,
                 fmt::format("this producer_id is refused for {} s, because the servers could not "
                             "compute its batch with sequence {}: {}",
-                            kQuarantineDuration / 1s, batch.sequence(), error)};
+                            environment_.tuning().stability_window / 1s, batch.sequence(), error)};
   Reject(unassigned_answers_, batch, wire::Outcome::FAILED, quarantine.reason);
   CountWaiting(failed, -1);
   has_unassigned_failure_ = true;
@@ -222,7 +220,8 @@ void BatchQueue::AnswerBatch(const LoggedBatch& logged_batch) {
   const std::vector<float>& logits = logged_batch.logits;
   auto& [version, answers] = assigned_answers_.back();
   if (!logged_batch.rejection.empty()) {
-    throttle_end_times_[batch.producer_id()] = environment_.GetTime() + kThrottleDuration;
+    throttle_end_times_[batch.producer_id()] =
+        environment_.GetTime() + environment_.tuning().stability_window;
     return Reject(answers, batch, wire::Outcome::LIMIT_EXCEEDED, logged_batch.rejection);
   }
   bool is_first = true;

@@ -4,13 +4,8 @@
 #include <ranges>
 #include <set>
 
-#include "runtime/timing.h"
-
 namespace neurocut::training {
 namespace {
-
-// How long a checkpoint with enough copies waits for the remaining ones.
-constexpr Duration kStragglerTimeout = 2s;
 
 // Writing delays scoring passes, so a larger group leaves it to some of its trainers.
 constexpr uint32_t kWriterCount = 3;
@@ -109,7 +104,8 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
 void CheckpointPlanner::Advance(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
   // Servers take this long to hear of a target and to report that they are writing it.
-  const bool has_settled = now - target_time_ > runtime::GetStatusTimeout(environment_.topology());
+  const bool has_settled =
+      now - target_time_ > environment_.tuning().GetStatusTimeout(environment_.topology());
   if (!target_) {
     // A new coordinator cannot know how old the last checkpoint is.
     if (has_settled || now - target_time_ >= interval_) StartCheckpoint(head);
@@ -134,8 +130,9 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
     return StartCheckpoint(head);
   }
   if (!sufficient_time_) sufficient_time_ = now;
-  is_target_complete_ =
-      now - *sufficient_time_ > kStragglerTimeout || !IsMissingOnHealthyServer(target_->state());
+  // A checkpoint with enough copies waits briefly for the remaining ones.
+  is_target_complete_ = now - *sufficient_time_ > environment_.tuning().GetPropagationTimeout() ||
+                        !IsMissingOnHealthyServer(target_->state());
 }
 
 void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {

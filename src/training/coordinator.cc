@@ -4,21 +4,14 @@
 
 #include "replication/lineage.h"
 #include "runtime/gateway_service.h"
-#include "runtime/timing.h"
 
 namespace neurocut::training {
 namespace {
 
-// An idle cluster commits empty steps, which prove that its version is still the newest.
-constexpr Duration kIdleCommitInterval = 100ms;
-// Supervision reads every server's status, so a large cluster's slower reports also slow it.
-constexpr Duration kMinSupervisionInterval = 25ms;
 constexpr int kSupervisionsPerStatusInterval = 8;
 // The last versions of a segment's lifetime are spent no faster than freshness requires.
 constexpr uint64_t kScarceVersionCount = 32;
 constexpr Duration kScarceVersionInterval = Duration(runtime::kMaxVersionAge) * 2 / 5;
-// The first record waits this long for all servers, once it has one for each partition.
-constexpr Duration kStartupTimeout = 5s;
 constexpr uint32_t kMaxTimeoutScale = 16;
 
 using Phase = AttemptDriver::Phase;
@@ -126,9 +119,10 @@ TimePoint Coordinator::Advance() {
 void Coordinator::Supervise() {
   const TimePoint now = environment_.GetTime();
   const runtime::Topology& topology = environment_.topology();
-  next_supervision_time_ =
-      now + std::max(kMinSupervisionInterval,
-                     runtime::GetStatusInterval(topology) / kSupervisionsPerStatusInterval);
+  // Supervision reads every server's status, so a large cluster's slower reports also slow it.
+  next_supervision_time_ = now + std::max(environment_.tuning().heartbeat_interval,
+                                          environment_.tuning().GetStatusInterval(topology) /
+                                              kSupervisionsPerStatusInterval);
   membership_.ExcludeUnreachableServers();
   if (!attempt_) membership_.AdmitServers();
   checkpoints_.UpdateWriters();
@@ -147,7 +141,7 @@ void Coordinator::CommitFirstRecordIfReady() {
     return;
   }
   if (membership_.view().ListServers().size() < topology.server_count() &&
-      now - last_uncovered_time_ < kStartupTimeout) {
+      now - last_uncovered_time_ < environment_.tuning().startup_timeout) {
     return;
   }
   model::Digest digest = 0;
@@ -333,8 +327,10 @@ TimePoint Coordinator::AdvanceStep() {
   if (step_.empty()) {
     if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
     const bool has_work = queue_.has_waiting_batches() || queue_.has_unassigned_answers();
-    const TimePoint start_time = has_work ? step_start_time_ + sizer_.GetStepInterval()
-                                          : last_commit_time_ + kIdleCommitInterval;
+    // An idle cluster commits empty steps, which prove that its version is still the newest.
+    const TimePoint start_time = has_work
+                                     ? step_start_time_ + sizer_.GetStepInterval()
+                                     : last_commit_time_ + environment_.tuning().GetPollInterval();
     if (now < start_time) return start_time;
     step_ = queue_.TakeBatches(sizer_.GetNextStepSize());
     if (step_.empty() && !MayCommit()) return kDistantFuture;

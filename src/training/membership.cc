@@ -3,15 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "runtime/timing.h"
-
 namespace neurocut::training {
 namespace {
-
-// A server that fails again soon after its return waits twice as long as the last time.
-constexpr Duration kMinAdmissionDelay = 200ms;
-constexpr Duration kMaxAdmissionDelay = 10s;
-constexpr Duration kFlappingWindow = 10s;
 
 size_t CountRequiredDomains(const runtime::Topology& topology) {
   const std::vector<uint32_t>& domains = topology.failure_domains;
@@ -40,7 +33,8 @@ std::vector<PartitionId> Membership::ListUncoveredPartitions() const {
 const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
   const Server& entry = servers_[server.value()];
   const Duration age = environment_.GetTime() - entry.status_time;
-  return age < runtime::GetStatusTimeout(environment_.topology()) ? &entry.status : nullptr;
+  return age < environment_.tuning().GetStatusTimeout(environment_.topology()) ? &entry.status
+                                                                               : nullptr;
 }
 
 std::vector<NodeId> Membership::ListSources(NodeId server) const {
@@ -137,9 +131,12 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     view_.Erase(server);
     joiners_.Erase(server);
     Server& entry = servers_[server.value()];
-    const bool is_flapping = now < entry.exclusion_time + entry.admission_delay + kFlappingWindow;
+    // A server that fails again soon after its return waits twice as long as the last time.
+    const bool is_flapping =
+        now < entry.exclusion_time + entry.admission_delay + environment_.tuning().stability_window;
     entry.admission_delay =
-        is_flapping ? std::min(2 * entry.admission_delay, kMaxAdmissionDelay) : kMinAdmissionDelay;
+        is_flapping ? std::min(2 * entry.admission_delay, environment_.tuning().stability_window)
+                    : environment_.tuning().GetMinReadmissionDelay();
     entry.exclusion_time = now;
     entry.is_excluded_since_commit = true;
     // Only a later report can show that it is back.

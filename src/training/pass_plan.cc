@@ -21,12 +21,12 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 
 size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count) {
   const uint64_t min_count = DivideRoundingUp(total_size, tuning.max_training_pass_size);
-  const uint64_t half_size_count = DivideRoundingUp(2 * total_size, tuning.max_training_pass_size);
+  const uint64_t usual_size_count = DivideRoundingUp(total_size, tuning.training_pass_size);
   const uint64_t min_size_count =
       total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
   const auto balanced_count = static_cast<uint64_t>(std::sqrt(min_size_count * kMinSizePassCount));
   return std::max({uint64_t{1}, min_count,
-                   std::min({DivideRoundingUp(half_size_count, router_count) * router_count,
+                   std::min({DivideRoundingUp(usual_size_count, router_count) * router_count,
                              min_size_count, balanced_count})});
 }
 

@@ -3,18 +3,8 @@
 #include <algorithm>
 
 #include "runtime/record_parameters.h"
-#include "runtime/timing.h"
 
 namespace neurocut::training {
-namespace {
-
-// A silent server may be only paused, and still hold the state. Waiting for it is cheaper than a
-// recovery, up to this long after the status timeout.
-constexpr Duration kSilentServerTimeout = 3s;
-// Replay is faster with every model replica, so it waits this long for the last servers to load.
-constexpr Duration kRestoreStragglerTimeout = 3s;
-
-}  // namespace
 
 bool Recovery::Supervise(const wire::Record& head) {
   const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
@@ -39,8 +29,10 @@ bool Recovery::MaySupplyState(NodeId server) const {
   const replication::ReportTable& reports = connectivity_.reports();
   const wire::ServerStatus* status = membership_.FindStatus(server);
   if (status == nullptr) {
+    // It may be only paused, and still hold the state. Waiting is cheaper than a recovery.
     return reports.GetSilenceDuration(server) <
-           runtime::GetStatusTimeout(environment_.topology()) + kSilentServerTimeout;
+           environment_.tuning().GetStatusTimeout(environment_.topology()) +
+               environment_.tuning().max_pause_duration;
   }
   if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
       (is_active() && status->state().version() > membership_.state().version())) {
@@ -120,7 +112,8 @@ bool Recovery::StartRestore(const wire::Record& head) {
 void Recovery::FinishRestoreIfReady(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
   if (!covered_time_) covered_time_ = now;
-  if (now - *covered_time_ < kRestoreStragglerTimeout) {
+  // Replay is faster with every replica, so it waits for the last servers to load.
+  if (now - *covered_time_ < environment_.tuning().max_pause_duration) {
     for (NodeId server; server.value() < environment_.topology().server_count();
          server = server.GetNext()) {
       if (!membership_.view().Contains(server) && membership_.FindStatus(server) != nullptr &&

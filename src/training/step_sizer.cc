@@ -49,9 +49,9 @@ void StepSizer::ObserveAttempt(uint64_t size, Duration duration) {
   const uint64_t fitting_size =
       size * ToSeconds(tuning.target_step_duration) / ToSeconds(std::max<Duration>(duration, 1ms));
   if (duration > tuning.target_step_duration) {
-    // A step of less than half a pass is mostly fixed cost, which no smaller size removes.
+    // A step of less than one pass is mostly fixed cost, which no smaller size removes.
     size_limit_ =
-        std::max<uint64_t>(std::min(size_limit_, fitting_size), tuning.max_training_pass_size / 2);
+        std::max<uint64_t>(std::min(size_limit_, fitting_size), tuning.training_pass_size);
   } else {
     // For the same reason, a short step understates the capacity.
     size_limit_ = std::clamp(fitting_size, size_limit_, 2 * std::max(size_limit_, size));

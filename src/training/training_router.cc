@@ -126,10 +126,10 @@ Status TrainingRouter::StartPass(Job& job) {
   const model::ModelSettings& settings = router_.graph().settings();
   const runtime::Tuning& tuning = environment_.tuning();
   // A router may also score, and merging the replies of a costly pass is not sliced. So the budget
-  // is that of a pass of half the maximum size.
+  // does not grow with max_training_pass_size.
   dataflow::PassInput input{
       .parameters = runtime::GetGlobalParameters(base_),
-      .work_budget = dataflow::GetWorkBudget(tuning, tuning.max_training_pass_size / 2)};
+      .work_budget = dataflow::GetWorkBudget(tuning, tuning.training_pass_size)};
   for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {
     RETURN_IF_ERROR(input.rows.AppendEncoded(slice.rows(), settings.input_count()));
     input.labels.insert(input.labels.end(), slice.labels().begin(), slice.labels().end());

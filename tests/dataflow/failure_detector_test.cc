@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "runtime/server_set.h"
-#include "runtime/timing.h"
 #include "tests/simulation/fake_environment.h"
 
 namespace neurocut::dataflow {
@@ -12,7 +11,7 @@ namespace {
 class FailureDetectorTest : public testing::Test {
  protected:
   void RunFor(Duration duration) {
-    const Duration interval = runtime::GetStatusInterval(base_.topology());
+    const Duration interval = runtime::Tuning().GetStatusInterval(base_.topology());
     for (; duration >= interval; duration -= interval) {
       base_.AdvanceTime(interval);
       detector_.Advance();

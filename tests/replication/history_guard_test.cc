@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "replication/lineage.h"
-#include "runtime/timing.h"
 #include "tests/simulation/fake_environment.h"
 #include "tests/simulation/simulated_disk.h"
 
@@ -50,7 +49,7 @@ class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister
   const runtime::Topology topology_{
       .controller_count = 2, .names = {"server-0", "controller-0", "controller-1", "gateway-0"}};
   const NodeId gateway_ = topology_.GetGateway(0);
-  const Duration timeout_ = runtime::GetStatusTimeout(topology_);
+  const Duration timeout_ = runtime::Tuning().GetStatusTimeout(topology_);
   FakeEnvironment environment_{topology_, topology_.GetController(0)};
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "runtime/timing.h"
-
 namespace neurocut::simulation {
 namespace {
 
@@ -222,7 +220,8 @@ void FaultInjector::DamageDisk() {
     roles_with_latent_damage_.push_back(role);
   const Duration downtime = scheduler_.DrawDuration(10ms, 2s);
   if (restarts) cluster_.Kill(node, Crash::kPower, downtime);
-  damage_visible_time_ = scheduler_.now() + downtime + runtime::GetStatusTimeout(topology_);
+  damage_visible_time_ =
+      scheduler_.now() + downtime + runtime::Tuning().GetStatusTimeout(topology_);
   if (is_corruption) return CorruptFile(node);
   const bool is_wipe = fraction < 0.7;
   scheduler_.Trace("fault: {} gets an {} disk", topology_.GetName(node), is_wipe ? "empty" : "old");

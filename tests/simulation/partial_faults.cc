@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/identifiers.h"
-#include "runtime/timing.h"
 #include "tests/simulation/liveness_checker.h"
 
 namespace neurocut::simulation {
@@ -170,7 +169,8 @@ class PartialFaults {
 Duration ExpectServiceUnderPartialFaults(Simulation& simulation) {
   CheckpointObserver checkpoints(simulation.cluster);
   simulation.cluster.AddObserver(checkpoints);
-  simulation.scheduler.RunFor(2 * runtime::GetStatusInterval(simulation.cluster.topology()));
+  simulation.scheduler.RunFor(2 *
+                              runtime::Tuning().GetStatusInterval(simulation.cluster.topology()));
   simulation.cluster.RemoveObserver(checkpoints);
   simulation.scheduler.Trace("phase: partial faults");
   return PartialFaults(simulation, checkpoints.servers()).RunAndCheck();

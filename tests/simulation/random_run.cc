@@ -64,6 +64,7 @@ void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
   tuning.standard_row_work = source.DrawElement(std::array{20'000, 20'000, 50});
   tuning.max_scoring_pass_size = source.DrawElement(std::array{160, 16, 2});
   tuning.max_training_pass_size = source.DrawElement(std::array{512, 128, 32});
+  tuning.training_pass_size = tuning.max_training_pass_size / 2;
   tuning.live_hedge_factor = source.DrawElement(std::array{1.25, 0.5});
   tuning.background_hedge_factor = source.DrawElement(std::array{2.5, 0.5});
   tuning.ping_delay = source.DrawDuration(5ms, 60ms);

@@ -1,6 +1,5 @@
 #include "tests/simulation/simulation.h"
 
-#include "runtime/timing.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut::simulation {
@@ -44,7 +43,7 @@ void Simulation::ExpectService() {
 
 void Simulation::ExpectHealth() {
   // An earlier report may describe a process that has since died.
-  const TimePoint time = scheduler.now() + runtime::GetStatusTimeout(cluster.topology());
+  const TimePoint time = scheduler.now() + runtime::Tuning().GetStatusTimeout(cluster.topology());
   const bool is_healthy =
       scheduler.RunUntil([&] { return clients.IsHealthySince(time); }, kProgressTimeout);
   scheduler.Expect(is_healthy, "no progress: a node is not healthy; {}", clients.DescribeStatus());

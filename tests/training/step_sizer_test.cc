@@ -38,7 +38,7 @@ TEST_F(StepSizerTest, StepWithOneMoreBatchStaysWithinTheRowLimitOfTheArithmetic)
 
 TEST_F(StepSizerTest, FixedCostShrinksNoStepBelowHalfAPass) {
   RunSteps(40, 2 * target_, 1us);
-  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().max_training_pass_size / 2);
+  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().training_pass_size);
   EXPECT_GT(sizer_.GetAttemptTimeout(), 4 * target_);
 }
 
