@@ -298,15 +298,21 @@ void RangeEvaluator::RemoveReturned(size_t layer, size_t occurrence) {
 void RangeEvaluator::ComputeBackwardSlice(int64_t time_budget, engine::GradientTable& table) {
   while (!is_complete()) {
     const size_t layer = layers_.size() - 1 - finished_layer_count_;
-    if (next_row_ == row_end_ && next_position_ == layers_[layer].output.connections.size()) {
+    if (gradients_.size() != 0) {
+      if (table.TryAddGradients(gradients_)) {
+        gradients_.clear();
+        continue;
+      }
+      time_budget -= engine::GradientTable::kGrowthSliceTime;
+      if (time_budget <= 0) return;
+    } else if (next_row_ == row_end_ &&
+               next_position_ == layers_[layer].output.connections.size()) {
       ++finished_layer_count_;
       next_row_ = row_begin_;
       next_position_ = 0;
     } else if (time_budget > 0) {
-      gradients_.clear();
       time_budget -=
           next_row_ < row_end_ ? BackpropagateNeurons(layer) : BackpropagateConnections(layer);
-      table.AddGradients(gradients_);
     } else {
       return;
     }

@@ -79,34 +79,54 @@ std::span<Gradient> SumByIndex(std::span<Gradient> gradients) {
   return gradients.first(last + 1);
 }
 
-void GradientTable::AddGradients(std::span<const Gradient> gradients) {
+bool GradientTable::TryAddGradients(std::span<const Gradient> gradients) {
   NEUROCUT_CHECK(pass_ == 0 && read_count_ == 0);
   if (const size_t max_size = gradient_count_ + gradients.size();
-      3 * max_size > 2 * buckets_.size() * GradientBucket::kSlotCount) {
-    Rehash(std::max(expected_count_ * 9 / 4, 4 * max_size));
+      !is_growing() && 3 * max_size > 2 * buckets_.size() * GradientBucket::kSlotCount) {
+    target_bucket_count_ =
+        std::max(expected_count_ * 9 / 4, 4 * max_size) / GradientBucket::kSlotCount + 1;
+    std::swap(buckets_, old_buckets_);
+    buckets_.reserve(target_bucket_count_);
   }
-  InsertAll(gradients);
+  if (is_growing()) {
+    ComputeGrowthSlice();
+    return false;
+  }
+  gradient_count_ += InsertAll(gradients);
+  return true;
 }
 
-void GradientTable::InsertAll(std::span<const Gradient> gradients) {
+size_t GradientTable::InsertAll(std::span<const Gradient> gradients) {
+  size_t new_count = 0;
   for (size_t first = 0; first < gradients.size(); first += kMaxGradientsPerInsertion) {
     const size_t count = std::min(kMaxGradientsPerInsertion, gradients.size() - first);
-    gradient_count_ += InsertGradients(gradients.subspan(first, count), buckets_);
+    new_count += InsertGradients(gradients.subspan(first, count), buckets_);
   }
+  return new_count;
 }
 
-void GradientTable::Rehash(size_t slot_count) {
+void GradientTable::ComputeGrowthSlice() {
+  constexpr size_t kBucketsPerSlice = 2048;
+  if (const size_t count =
+          std::min(kBucketsPerSlice, target_bucket_count_ - buckets_.size())) {
+    buckets_.resize(buckets_.size() + count);
+    std::ranges::fill(std::span(buckets_).last(count), GradientBucket());
+    if (buckets_.size() < target_bucket_count_) return;
+  }
+  const size_t count = std::min(kBucketsPerSlice, old_buckets_.size());
   ScratchArray<Gradient> gradients;
-  AppendUsedSlots(buckets_, gradients);
-  buckets_.clear();
-  buckets_.resize(slot_count / GradientBucket::kSlotCount + 1);
-  std::ranges::fill(buckets_, GradientBucket());
-  gradient_count_ = 0;
+  AppendUsedSlots(std::span(old_buckets_).last(count), gradients);
   // Buckets come from the high bits of the hash, so this writes nearly sequentially.
   InsertAll(gradients);
+  old_buckets_.resize(old_buckets_.size() - count);
+  if (old_buckets_.size() != 0) return;
+  old_buckets_ = {};
+  target_bucket_count_ = 0;
 }
 
 void GradientTable::ComputeSortingSlice() {
+  // The request that started the growth may have continued on another thread's table.
+  if (is_growing()) return ComputeGrowthSlice();
   if (is_sorted()) return;
   // A small table takes all its passes in one slice.
   do {

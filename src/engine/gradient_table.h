@@ -32,14 +32,18 @@ std::span<Gradient> SumByIndex(std::span<Gradient> gradients);
 // Sums gradients by parameter, and then sorts the sums by index. Not thread-safe.
 class alignas(kCacheLineBytes) GradientTable {
  public:
-  // Every index must be below `index_count`. The first call of AddGradients allocates for
-  // `expected_count` parameters.
+  // In nanoseconds, and with the page faults of new memory.
+  static constexpr int64_t kGrowthSliceTime = 50'000;
+
+  // Every index must be below `index_count`. The table first grows to fit `expected_count`
+  // parameters.
   GradientTable(size_t index_count, size_t expected_count)
       : expected_count_(expected_count),
         digit_bits_((std::bit_width(index_count) + kDigitCount - 1) / kDigitCount) {}
 
-  // Must not be called after ComputeSortingSlice.
-  void AddGradients(std::span<const Gradient> gradients);
+  // If the table is too small, this adds nothing, does about kGrowthSliceTime of its growth and
+  // returns false. Must not be called after ComputeSortingSlice.
+  [[nodiscard]] bool TryAddGradients(std::span<const Gradient> gradients);
   // Does about 0.2 ms of the sorting, if any remains.
   void ComputeSortingSlice();
 
@@ -51,9 +55,10 @@ class alignas(kCacheLineBytes) GradientTable {
  private:
   static constexpr uint32_t kDigitCount = 3;
 
-  void Rehash(size_t slot_count);
-  // Requires enough empty slots.
-  void InsertAll(std::span<const Gradient> gradients);
+  bool is_growing() const { return target_bucket_count_ != 0; }
+  void ComputeGrowthSlice();
+  // Requires enough empty slots, and returns the number that it has filled.
+  size_t InsertAll(std::span<const Gradient> gradients);
   void CollectGradients();
   void SortByDigit();
 
@@ -61,6 +66,9 @@ class alignas(kCacheLineBytes) GradientTable {
   // From the heap, which reuses the pages of earlier steps.
   AlignedScratchArray<GradientBucket> buckets_;
   size_t gradient_count_ = 0;
+  // Growth first extends buckets_ to the target, and then moves the sums out of old_buckets_.
+  size_t target_bucket_count_ = 0;
+  AlignedScratchArray<GradientBucket> old_buckets_;
 
   // Pass 0 copies the used slots to gradients_, and pass n sorts those by digit n - 1.
   uint32_t pass_ = 0;

@@ -10,6 +10,18 @@
 namespace neurocut::engine {
 namespace {
 
+TEST(SortedListTest, TableGrowsInSlicesAndCanBeSortedDuringItsGrowth) {
+  std::vector<Gradient> gradients;
+  for (ParameterIndex index = 0; index < 100'000; ++index) gradients.push_back({index, 0, 1});
+  GradientTable table(gradients.size(), 0);
+  int slice_count = 0;
+  while (!table.TryAddGradients(std::span(gradients).first(30'000))) ++slice_count;
+  EXPECT_GT(slice_count, 10);
+  EXPECT_FALSE(table.TryAddGradients(gradients));
+  while (!table.is_sorted()) table.ComputeSortingSlice();
+  EXPECT_EQ(table.sorted_gradients().size(), 30'000);
+}
+
 TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
   Random random(1);
   for (int trial = 0; trial < 30; ++trial) {
@@ -24,7 +36,10 @@ TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
         expected_sums[index] = model::AddFixed(expected_sums[index], gradient.sum);
       }
       GradientTable table(index_count, random.DrawBelow(1000));
-      table.AddGradients(gradients);
+      for (std::span<const Gradient> remainder = gradients; !remainder.empty();) {
+        const size_t count = std::min<size_t>(remainder.size(), random.DrawBelow(3000));
+        if (table.TryAddGradients(remainder.first(count))) remainder = remainder.subspan(count);
+      }
       while (!table.is_sorted()) table.ComputeSortingSlice();
       AppendRecords<Gradient>(list, table.sorted_gradients());
     }
