@@ -58,6 +58,9 @@ class Environment {
   // first, either may be destroyed without a call; a running job ends before the Node is destroyed.
   virtual void RunJob(JobQueue queue, Callback job, Callback on_done) = 0;
 
+  // Asks for a call of Node::Advance. Unlike the other methods, any thread of the node may call it.
+  virtual void RequestAdvance() {}
+
   // Bytes written to the links to other nodes, for monitoring only. 0 where they are not counted.
   virtual uint64_t GetSentByteCount() const { return 0; }
 
@@ -103,7 +106,7 @@ class Node {
   virtual TimePoint Advance() = 0;
 
   // Totals since construction, which never decrease. The simulator's cost model converts them to
-  // CPU time. As the only exception to the rule above, it also reads them within Environment calls.
+  // CPU time. As an exception to the rule above, it also reads them within Environment calls.
   virtual WorkCounters GetWorkCounters() const { return {}; }
 };
 

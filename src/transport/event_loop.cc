@@ -143,6 +143,8 @@ class AsioEventLoop final : public EventLoop {
     });
   }
 
+  void RequestAdvance() override { Post(nullptr); }
+
   void Log(runtime::Severity severity, std::string_view message) override {
     context_.logger.log(
         severity == runtime::Severity::kInfo ? spdlog::level::info : spdlog::level::warn, message);
