@@ -147,6 +147,7 @@ void StageEvaluator::State::ComputeForward(engine::Workspace& workspace) {
   workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t thread_index) {
     ranges[index].ComputeForwardSlice(time_budget, workspace.GetScratch(thread_index));
   });
+  workspace.CollectVisitCounts();
   time_budget = 0;
   if (!AreRangesComplete() && SumWork() <= stage.header.work_budget) return;
   EncodeForwardReply();
@@ -219,9 +220,9 @@ bool StageEvaluator::State::ReadLayerErrors(ByteReader& reader, size_t layer) {
 }
 
 void StageEvaluator::State::ComputeBackward(engine::Workspace& workspace) {
-  const std::span<engine::GradientTable> tables = gradients->AcquireTables(ranges.size());
-  workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t) {
-    ranges[index].ComputeBackwardSlice(time_budget, tables[index]);
+  workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t thread_index) {
+    ranges[index].ComputeBackwardSlice(
+        time_budget, gradients->AcquireTable(workspace.first_thread_index() + thread_index));
   });
   if (!AreRangesComplete()) {
     time_budget = 0;

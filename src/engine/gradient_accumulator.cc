@@ -1,28 +1,37 @@
 #include "engine/gradient_accumulator.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "engine/index_ranges.h"
 
 namespace neurocut::engine {
 
-std::span<GradientTable> GradientAccumulator::AcquireTables(size_t count) {
-  while (tables_.size() < count) tables_.emplace_back(store_->cell_count(), expected_table_size_);
-  return tables_;
+GradientTable& GradientAccumulator::AcquireTable(size_t thread_index) {
+  const std::lock_guard lock(*table_mutex_);
+  return tables_.try_emplace(thread_index, store_->cell_count(), expected_table_size_)
+      .first->second;
 }
 
 size_t GradientAccumulator::GetTableSize() const {
-  return tables_.empty() ? 0 : std::ranges::max_element(tables_, {}, &GradientTable::size)->size();
+  size_t size = 0;
+  for (const GradientTable& table : std::views::values(tables_))
+    size = std::max(size, table.size());
+  return size;
 }
 
 bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadPool& threads) {
   NEUROCUT_CHECK(!shards.empty());
   if (tables_.empty()) return true;
   if (ranges_.empty()) {
-    threads.RunTasks(tables_.size(),
-                     [&](size_t index, size_t) { tables_[index].ComputeSortingSlice(); });
-    if (!std::ranges::all_of(tables_, &GradientTable::is_sorted)) return false;
+    std::vector<GradientTable*> tables;
+    for (GradientTable& table : std::views::values(tables_)) {
+      if (!table.is_sorted()) tables.push_back(&table);
+    }
+    threads.RunTasks(tables.size(),
+                     [&](size_t index, size_t) { tables[index]->ComputeSortingSlice(); });
+    if (!std::ranges::all_of(tables, &GradientTable::is_sorted)) return false;
     CreateRanges(shards.size(), threads);
   }
   if (!ComputeRangeSlices(ranges_, threads).value()) return false;
@@ -36,7 +45,9 @@ bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadP
 void GradientAccumulator::CreateRanges(size_t shard_count, const ThreadPool& threads) {
   std::vector<std::span<Gradient>> remainders;
   remainders.reserve(tables_.size());
-  for (GradientTable& table : tables_) remainders.push_back(table.sorted_gradients());
+  for (GradientTable& table : std::views::values(tables_)) {
+    remainders.push_back(table.sorted_gradients());
+  }
   const std::span largest = std::ranges::max(remainders, {}, std::ranges::size);
   const size_t range_count = ChooseRangeCount(largest.size(), threads);
   for (size_t range = 1; range < range_count; ++range) {

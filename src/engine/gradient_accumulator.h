@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,16 +13,17 @@
 
 namespace neurocut::engine {
 
-// Sums the gradients of the training passes that one server runs in one attempt. Not thread-safe.
+// Sums the gradients of the training passes that one server runs in one attempt. Only AcquireTable
+// is thread-safe.
 class GradientAccumulator {
  public:
   // `partition` must outlive it. `expected_table_size` is GetTableSize() of a similar attempt.
   explicit GradientAccumulator(const Partition& partition, size_t expected_table_size = 0)
       : store_(&partition.store()), expected_table_size_(expected_table_size) {}
 
-  // Returns at least `count` tables, to each of which another thread may add gradients. They are
-  // valid until the next call. Must not be called after EncodeShards.
-  std::span<GradientTable> AcquireTables(size_t count);
+  // The table to which the thread `thread_index` adds gradients. Must not be called after
+  // EncodeShards.
+  GradientTable& AcquireTable(size_t thread_index);
   // The number of sums in the largest table.
   size_t GetTableSize() const;
 
@@ -56,8 +60,9 @@ class GradientAccumulator {
 
   const CellStore* store_;
   size_t expected_table_size_;
-  std::vector<GradientTable> tables_;
-  std::vector<Range> ranges_;  // Empty until the tables are sorted.
+  std::unique_ptr<std::mutex> table_mutex_ = std::make_unique<std::mutex>();
+  std::map<size_t, GradientTable> tables_;  // By thread index.
+  std::vector<Range> ranges_;               // Empty until the tables are sorted.
 };
 
 }  // namespace neurocut::engine

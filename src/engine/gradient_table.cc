@@ -107,8 +107,7 @@ size_t GradientTable::InsertAll(std::span<const Gradient> gradients) {
 
 void GradientTable::ComputeGrowthSlice() {
   constexpr size_t kBucketsPerSlice = 2048;
-  if (const size_t count =
-          std::min(kBucketsPerSlice, target_bucket_count_ - buckets_.size())) {
+  if (const size_t count = std::min(kBucketsPerSlice, target_bucket_count_ - buckets_.size())) {
     buckets_.resize(buckets_.size() + count);
     std::ranges::fill(std::span(buckets_).last(count), GradientBucket());
     if (buckets_.size() < target_bucket_count_) return;
