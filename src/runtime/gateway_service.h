@@ -68,6 +68,7 @@ struct TrainRequest {
   // Fail with kAlreadyExists if the producer has another applied batch.
   bool only_if_first = false;
   std::string producer_metadata;  // See wire::Batch.
+  uint32_t max_step_rows = 0;     // See wire::Submission.
 };
 
 struct TrainReply {
