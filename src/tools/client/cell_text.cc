@@ -28,30 +28,34 @@ bool IsAbsentCell(std::string_view text) {
          std::ranges::find(kAbsentMarkers, normalized) != kAbsentMarkers.end();
 }
 
-StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma) {
-  if (!has_decimal_comma) {
-    // Most cells need no normalization.
-    if (const std::optional<double> value = api::ParseFiniteNumber(text)) return *value + 0.0;
-  }
-  if (IsAbsentCell(text)) return std::nullopt;
-  std::string spelling = NormalizeText(text);
+std::optional<double> ParseCellNumber(std::string_view text, bool has_decimal_comma) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  text = {stripped.data(), stripped.size()};
+  std::string spelling;
   if (has_decimal_comma) {
-    if (spelling.contains('.')) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{} has a point, but --decimal-comma is set; remove thousands separators",
-                       api::QuoteExcerpt(text));
-    }
+    if (text.contains('.')) return std::nullopt;
+    spelling = text;
     std::ranges::replace(spelling, ',', '.');
+    text = spelling;
   }
-  const std::optional<double> value = api::ParseFiniteNumber(spelling);
-  if (!value) {
-    return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number{}",
-                     api::QuoteExcerpt(text),
-                     spelling.contains(',') ? "; use --decimal-comma if the comma separates "
-                                              "decimals, or remove thousands separators"
-                                            : "");
+  // Adding 0 maps -0 to +0.
+  return api::ParseFiniteNumber(text).transform([](double value) { return value + 0.0; });
+}
+
+StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma) {
+  const std::optional<double> value = ParseCellNumber(text, has_decimal_comma);
+  if (value || IsAbsentCell(text)) return value;
+  if (has_decimal_comma && text.contains('.')) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has a point, but --decimal-comma is set; remove thousands separators",
+                     api::QuoteExcerpt(text));
   }
-  return *value + 0.0;
+  return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number{}",
+                   api::QuoteExcerpt(text),
+                   !has_decimal_comma && text.contains(',')
+                       ? "; use --decimal-comma if the comma separates decimals, or remove "
+                         "thousands separators"
+                       : "");
 }
 
 }  // namespace neurocut::tools

@@ -15,7 +15,10 @@ std::string NormalizeText(std::string_view text);
 // True for an empty cell, and for a marker such as NA, NaN or None in any letter case.
 bool IsAbsentCell(std::string_view text);
 
-// Returns nullopt if IsAbsentCell(text).
+// Returns nullopt for any text that is not a finite number.
+std::optional<double> ParseCellNumber(std::string_view text, bool has_decimal_comma);
+
+// Like ParseCellNumber, but fails for other text unless IsAbsentCell(text).
 StatusOr<std::optional<double>> ParseNumericCell(std::string_view text, bool has_decimal_comma);
 
 }  // namespace neurocut::tools

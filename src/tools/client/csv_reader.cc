@@ -39,7 +39,7 @@ class CsvReader final : public TableReader {
   }
 
   StatusOr<bool> ReadRow(TableRow& row) override {
-    for (CsvRecord record;;) {
+    for (CsvRecord& record = record_;;) {
       ASSIGN_OR_RETURN(const bool has_record, ReadRecord(record));
       if (!has_record) return false;
       if (record.cells.empty()) {
@@ -155,6 +155,7 @@ class CsvReader final : public TableReader {
   ColumnMap columns_;
   CsvStart start_;
   CsvRecordParser parser_;
+  CsvRecord record_;  // Of the last row.
   const bool is_point_ambiguous_;
   std::vector<std::string> header_;  // Without trailing empty cells.
   uint64_t header_line_number_ = 0;

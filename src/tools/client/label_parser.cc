@@ -31,9 +31,14 @@ LabelParser::LabelParser(const std::optional<std::string>& positive_value,
 }
 
 StatusOr<bool> LabelParser::ParseLabel(std::string_view text, uint64_t line_number) {
-  const size_t index =
-      std::ranges::find(labels_, MakeLabelKey(text), &Label::key) - labels_.begin();
-  if (index == labels_.size()) RETURN_IF_ERROR(InferNegativeLabel(text, line_number));
+  size_t index = std::ranges::find_if(
+                     labels_, [text](const Label& label) { return label.last_spelling == text; }) -
+                 labels_.begin();
+  if (index == labels_.size()) {
+    index = std::ranges::find(labels_, MakeLabelKey(text), &Label::key) - labels_.begin();
+    if (index == labels_.size()) RETURN_IF_ERROR(InferNegativeLabel(text, line_number));
+    labels_[index].last_spelling = text;
+  }
   ++labels_[index].row_count;
   return index == 0;
 }

@@ -31,6 +31,7 @@ class LabelParser {
     std::string text;
     std::string key;  // Equal for all spellings of the label.
     uint64_t row_count = 0;
+    std::optional<std::string> last_spelling;  // Saves computing the key for most rows.
   };
 
   void AddLabel(std::string_view text);

@@ -53,7 +53,8 @@ struct TableRow {
   uint64_t line_number = 0;
   std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is neither a field nor the label.
-  std::vector<std::pair<std::string, std::string>> other_cells;
+  // Valid until the reader's next row.
+  std::vector<std::pair<std::string_view, std::string_view>> other_cells;
 };
 
 // Reads UTF-8 text. A file whose first character is '{' is JSON Lines, and any other is CSV with a

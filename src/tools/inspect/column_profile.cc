@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <map>
 #include <random>
 
+#include "base/thread_pool.h"
 #include "model/categories.h"
 #include "model/features.h"
 #include "model/settings_checks.h"
@@ -37,53 +37,71 @@ struct SampleRow {
   std::vector<CellKeys> cells;  // By column; may end early.
 };
 
+// One row of one column of the sample.
+struct SampleCell {
+  CellKeys keys;
+  uint8_t half_index = 0;  // Each half of the sample predicts the other.
+  bool label = false;
+};
+
 bool IsFormattedNumber(std::string_view text) {
   // Matching single bytes of the currency signs and the no-break space is enough for a warning.
   constexpr std::string_view kMarks = ",%$\u00a3\u20ac\u00a0";
-  return text.find_first_of(kMarks) != std::string_view::npos &&
-         std::ranges::all_of(text, [&](char byte) {
-           return kMarks.contains(byte) || std::string_view("0123456789.+- ").contains(byte);
-         });
+  return std::ranges::all_of(text,
+                             [&](char byte) {
+                               return kMarks.contains(byte) ||
+                                      std::string_view("0123456789.+- ").contains(byte);
+                             }) &&
+         text.find_first_of(kMarks) != std::string_view::npos;
 }
 
-KeyStatistics ComputeKeyStatistics(const std::vector<SampleRow>& sample, size_t column_index,
+std::vector<SampleCell> ExtractColumn(const std::vector<SampleRow>& sample, size_t column_index) {
+  std::vector<SampleCell> cells(sample.size());
+  std::ranges::transform(sample, cells.begin(), [column_index](const SampleRow& row) {
+    return SampleCell{column_index < row.cells.size() ? row.cells[column_index] : CellKeys(),
+                      static_cast<uint8_t>(row.priority % 2), row.label};
+  });
+  return cells;
+}
+
+KeyStatistics ComputeKeyStatistics(const std::vector<SampleCell>& cells,
                                    uint32_t CellKeys::* member) {
-  const auto get_key = [&](const SampleRow& row) {
-    return column_index < row.cells.size() ? row.cells[column_index].*member : kAbsentKey;
-  };
   // For each key, the rows by half of the sample and by label.
   absl::flat_hash_map<uint32_t, std::array<std::array<uint32_t, 2>, 2>> counts;
   KeyStatistics statistics;
   uint64_t positive_count = 0;
-  for (const SampleRow& row : sample) {
-    ++counts[get_key(row)][row.priority % 2][row.label];
-    statistics.present_count += get_key(row) != kAbsentKey;
-    positive_count += row.label;
+  for (const SampleCell& cell : cells) {
+    ++counts[cell.keys.*member][cell.half_index][cell.label];
+    statistics.present_count += cell.keys.*member != kAbsentKey;
+    positive_count += cell.label;
   }
   statistics.distinct_count = counts.size() - counts.count(kAbsentKey);
-  if (std::min(positive_count, sample.size() - positive_count) < kMinRowsOfEachLabel) {
+  if (statistics.present_count == 0 ||
+      std::min(positive_count, cells.size() - positive_count) < kMinRowsOfEachLabel) {
     return statistics;
   }
-  const float prior = static_cast<float>(positive_count) / sample.size();
+  const float prior = static_cast<float>(positive_count) / cells.size();
   std::vector<Prediction> predictions;
-  predictions.reserve(sample.size());
-  for (const SampleRow& row : sample) {
-    const auto [negatives, positives] = counts[get_key(row)][1 - row.priority % 2];
-    predictions.push_back({(positives + prior) / (negatives + positives + 1), row.label});
+  predictions.reserve(cells.size());
+  for (const SampleCell& cell : cells) {
+    const auto [negatives, positives] = counts[cell.keys.*member][1 - cell.half_index];
+    predictions.push_back({(positives + prior) / (negatives + positives + 1), cell.label});
   }
   statistics.auc = ComputeAuc(predictions);
   return statistics;
 }
 
-std::map<double, LabelCounts> CountLabelsByValue(const std::vector<SampleRow>& sample,
-                                                 size_t column_index) {
-  std::map<double, LabelCounts> counts_by_value;
-  for (const SampleRow& row : sample) {
-    if (column_index < row.cells.size() && row.cells[column_index].bucketed != kAbsentKey) {
-      LabelCounts& counts = counts_by_value[row.cells[column_index].number];
-      ++counts.row_count;
-      counts.positive_count += row.label;
+CountsByValue CountLabelsByValue(std::vector<SampleCell> cells) {
+  std::erase_if(cells, [](const SampleCell& cell) { return cell.keys.bucketed == kAbsentKey; });
+  std::ranges::sort(cells, {}, [](const SampleCell& cell) { return cell.keys.number; });
+  CountsByValue counts_by_value;
+  for (const SampleCell& cell : cells) {
+    if (counts_by_value.empty() || counts_by_value.back().first != cell.keys.number) {
+      counts_by_value.emplace_back(cell.keys.number, LabelCounts());
     }
+    LabelCounts& counts = counts_by_value.back().second;
+    ++counts.row_count;
+    counts.positive_count += cell.label;
   }
   return counts_by_value;
 }
@@ -96,21 +114,32 @@ class Profiler {
     ++profile_.row_count;
     profile_.positive_count += row.label;
     SampleRow sample_row{generator_(), row.label};
-    sample_row.cells.reserve(states_.size());
+    const bool is_sampled =
+        sample_.size() < GetSampleCapacity() || sample_row.priority < sample_.front().priority;
     for (size_t position = 0; position < row.other_cells.size(); ++position) {
       const auto& [name, text] = row.other_cells[position];
       size_t index = position;
       if (index >= states_.size() || profile_.columns[index].name != name) {
-        ASSIGN_OR_RETURN(index, FindColumnIndex(name));
+        ASSIGN_OR_RETURN(index, FindColumnIndex(std::string(name)));
       }
-      sample_row.cells.resize(std::max(sample_row.cells.size(), index + 1));
-      sample_row.cells[index] = AddCell(index, text, row.line_number);
+      ColumnProfile& column = profile_.columns[index];
+      column.has_ambiguous_name |=
+          std::exchange(states_[index].last_row_number, profile_.row_count) == profile_.row_count;
+      const std::optional<double> number = ParseCellNumber(text, has_decimal_comma_);
+      if (!number && IsAbsentCell(text)) continue;
+      if (column.has_only_dates && (is_sampled || column.number_count + column.text_count == 0)) {
+        column.has_only_dates = IsDateText(text);
+      }
+      CountCell(index, text, number, row.line_number);
+      if (!is_sampled) continue;
+      sample_row.cells.resize(states_.size());
+      sample_row.cells[index] = EncodeCell(text, number);
     }
-    if (sample_.size() < kMaxSampleRows || sample_row.priority < sample_.front().priority) {
+    if (is_sampled) {
       sample_.push_back(std::move(sample_row));
       std::ranges::push_heap(sample_, {}, &SampleRow::priority);
     }
-    while (sample_.size() > kMaxSampleRows || sample_.size() * states_.size() > kMaxSampleCells) {
+    while (sample_.size() > GetSampleCapacity()) {
       std::ranges::pop_heap(sample_, {}, &SampleRow::priority);
       sample_.pop_back();
     }
@@ -118,13 +147,16 @@ class Profiler {
   }
 
   TableProfile Finish() {
-    for (size_t index = 0; index < states_.size(); ++index) {
-      profile_.columns[index].exact = ComputeKeyStatistics(sample_, index, &CellKeys::exact);
-      profile_.columns[index].bucketed = ComputeKeyStatistics(sample_, index, &CellKeys::bucketed);
-      if (!profile_.columns[index].has_only_integers) continue;
-      profile_.columns[index].integers =
-          ComputeIntegerStatistics(CountLabelsByValue(sample_, index));
-    }
+    ThreadPool threads(std::clamp<size_t>(states_.size(), 1, CountAvailableCores()));
+    threads.RunTasks(states_.size(), [this](size_t index, size_t /*thread_index*/) {
+      ColumnProfile& column = profile_.columns[index];
+      std::vector<SampleCell> cells = ExtractColumn(sample_, index);
+      column.exact = ComputeKeyStatistics(cells, &CellKeys::exact);
+      column.bucketed = ComputeKeyStatistics(cells, &CellKeys::bucketed);
+      if (column.has_only_integers) {
+        column.integers = ComputeIntegerStatistics(CountLabelsByValue(std::move(cells)));
+      }
+    });
     return std::move(profile_);
   }
 
@@ -133,6 +165,10 @@ class Profiler {
     uint64_t last_row_number = 0;
     std::optional<double> last_number;
   };
+
+  size_t GetSampleCapacity() const {
+    return std::min(kMaxSampleRows, kMaxSampleCells / std::max<size_t>(1, states_.size()));
+  }
 
   StatusOr<size_t> FindColumnIndex(const std::string& name) {
     const auto [entry, is_new] = indices_.emplace(NormalizeText(name), states_.size());
@@ -145,25 +181,27 @@ class Profiler {
     return entry->second;
   }
 
-  CellKeys AddCell(size_t index, std::string_view text, uint64_t line_number) {
-    ColumnProfile& column = profile_.columns[index];
-    ColumnState& state = states_[index];
-    column.has_ambiguous_name |=
-        std::exchange(state.last_row_number, profile_.row_count) == profile_.row_count;
-    const StatusOr<std::optional<double>> number = ParseNumericCell(text, has_decimal_comma_);
-    if (number.ok() && !*number) return {};
-    column.has_only_dates = column.has_only_dates && IsDateText(text);
+  CellKeys EncodeCell(std::string_view text, std::optional<double> number) const {
     const model::Field& field = encoder_.fields().front();
     std::string buffer;
-    CellKeys keys{.exact = encoder_.EncodeCategorical(
-                      field, model::CanonicalizeCategory(text, buffer).value_or(text))};
-    if (!number.ok()) {
+    const std::string_view category = model::CanonicalizeCategory(text, buffer).value_or(text);
+    return {.exact = encoder_.EncodeCategorical(field, category),
+            .bucketed = number ? encoder_.EncodeNumeric(field, *number) : kAbsentKey,
+            .number = number.value_or(0)};
+  }
+
+  // Updates the statistics that cover every row. The cell is not absent.
+  void CountCell(size_t index, std::string_view text, std::optional<double> number,
+                 uint64_t line_number) {
+    ColumnProfile& column = profile_.columns[index];
+    ColumnState& state = states_[index];
+    if (!number) {
       if (column.text_count++ == 0) column.first_text_line_number = line_number;
-      column.decimal_comma_count += text.contains(',') && ParseNumericCell(text, true).ok();
+      column.decimal_comma_count += text.contains(',') && ParseCellNumber(text, true);
       column.formatted_number_count += IsFormattedNumber(text);
-      return keys;
+      return;
     }
-    const double value = **number;
+    const double value = *number;
     ++column.number_count;
     column.has_only_integers &= value == std::floor(value);
     column.has_only_multiples_of_60 = column.has_only_multiples_of_60 && std::fmod(value, 60) == 0;
@@ -173,9 +211,6 @@ class Profiler {
     state.last_number = value;
     column.min_number = std::min(column.min_number, value);
     column.max_number = std::max(column.max_number, value);
-    keys.number = value;
-    keys.bucketed = encoder_.EncodeNumeric(field, value);
-    return keys;
   }
 
   const bool has_decimal_comma_;

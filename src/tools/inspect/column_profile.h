@@ -31,7 +31,7 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  bool has_only_dates = true;
+  bool has_only_dates = true;  // Checked for the first value and those of the sample.
   bool has_only_multiples_of_60 = true;
   bool has_only_integers = true;  // In any spelling, such as 1002.0.
   bool has_leading_zero = false;  // Such as 01234.

@@ -7,8 +7,6 @@
 namespace neurocut::tools {
 namespace {
 
-using CountsByValue = std::map<double, LabelCounts>;
-
 constexpr double kMinSignificantZScore = 4;
 
 std::optional<double> ComputeLabelContinuity(const CountsByValue& counts_by_value) {

@@ -2,8 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
+#include <utility>
+#include <vector>
 
 namespace neurocut::tools {
 
@@ -11,6 +12,9 @@ struct LabelCounts {
   uint32_t row_count = 0;
   uint32_t positive_count = 0;
 };
+
+// Sorted by value, and without repeated values.
+using CountsByValue = std::vector<std::pair<double, LabelCounts>>;
 
 // Two values are adjacent if no other value of the column lies between them.
 struct IntegerStatistics {
@@ -26,6 +30,6 @@ struct IntegerStatistics {
   double interquartile_share = 0.5;
 };
 
-IntegerStatistics ComputeIntegerStatistics(const std::map<double, LabelCounts>& counts_by_value);
+IntegerStatistics ComputeIntegerStatistics(const CountsByValue& counts_by_value);
 
 }  // namespace neurocut::tools
