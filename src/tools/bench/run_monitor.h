@@ -9,7 +9,7 @@
 #include "tools/bench/gateway_pool.h"
 #include "tools/bench/load_thread.h"
 #include "tools/bench/node_pauser.h"
-#include "tools/bench/reply_parser.h"
+#include "tools/client/reply_parser.h"
 
 namespace neurocut::tools {
 

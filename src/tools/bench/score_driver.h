@@ -8,7 +8,7 @@
 
 #include "tools/bench/driver_context.h"
 #include "tools/bench/gateway_pool.h"
-#include "tools/bench/reply_parser.h"
+#include "tools/client/reply_parser.h"
 #include "tools/history/history.h"
 
 namespace neurocut::tools {

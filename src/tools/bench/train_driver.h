@@ -10,7 +10,7 @@
 
 #include "tools/bench/driver_context.h"
 #include "tools/bench/gateway_pool.h"
-#include "tools/bench/reply_parser.h"
+#include "tools/client/reply_parser.h"
 
 namespace neurocut::tools {
 

@@ -7,6 +7,7 @@
 
 #include "tools/client/http_connection.h"
 #include "tools/client/json_response.h"
+#include "tools/client/reply_parser.h"
 
 namespace neurocut::tools {
 namespace {
@@ -72,13 +73,12 @@ class BlockingClient::State {
     TimePoint age_measured_after;
   };
 
-  static Status CheckScoreAge(const Request& request) {
+  Status CheckScoreAge(const Request& request) {
     if (request.path != "/v1/score" || !request.outcome->ok()) return OkStatus();
-    const auto read_age = [](const nlohmann::json& json) {
-      return json.at("version_age_ms").get<uint32_t>();
-    };
-    ASSIGN_OR_RETURN(const uint32_t age_ms, ConvertResponse(*request.outcome, read_age));
-    const Duration age = age_ms * 1ms + (BootClock::now() - request.age_measured_after);
+    const ParsedReply* reply = reply_parser_.ParseScoreReply(**request.outcome);
+    if (reply == nullptr) return MakeResponseError("expected scores with a version and its age");
+    const Duration age = std::min<uint64_t>(reply->version_age_ms, UINT32_MAX) * 1ms +
+                         (BootClock::now() - request.age_measured_after);
     if (age < kStaleScoreAge) return OkStatus();
     return MakeError(StatusCode::kFailedPrecondition,
                      "the response was delayed, so its version is up to {} ms old", age / 1ms);
@@ -146,6 +146,7 @@ class BlockingClient::State {
   const RetryPolicy policy_;
   size_t endpoint_index_ = 0;
   std::deque<Request> requests_;
+  ReplyParser reply_parser_;
   boost::asio::io_context io_context_{1};
   std::unique_ptr<HttpConnection> connection_;
 };

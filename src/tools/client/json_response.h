@@ -2,11 +2,17 @@
 
 #include <nlohmann/json.hpp>
 #include <string>
+#include <string_view>
 #include <type_traits>
 
 #include "base/status.h"
 
 namespace neurocut::tools {
+
+inline Status MakeResponseError(std::string_view cause) {
+  return MakeError(StatusCode::kInternal, "the server's response is not a neurocut response: {}",
+                   cause);
+}
 
 // Returns `convert(json)` for the JSON in `body`. Malformed JSON, a missing key and a value of
 // another type are all errors.
@@ -17,8 +23,7 @@ StatusOr<std::invoke_result_t<Converter, const nlohmann::json&>> ConvertResponse
   try {
     return convert(nlohmann::json::parse(*body));
   } catch (const nlohmann::json::exception& error) {
-    return MakeError(StatusCode::kInternal, "the server's response is not a neurocut response: {}",
-                     error.what());
+    return MakeResponseError(error.what());
   }
 }
 

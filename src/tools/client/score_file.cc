@@ -1,9 +1,9 @@
 #include "tools/client/score_file.h"
 
 #include <deque>
-#include <vector>
 
 #include "tools/client/json_response.h"
+#include "tools/client/reply_parser.h"
 
 namespace neurocut::tools {
 namespace {
@@ -41,16 +41,17 @@ StatusOr<bool> EnqueueRequest(RequestRowReader& reader, BlockingClient& client,
   return has_row;
 }
 
-Status AwaitScores(BlockingClient& client, const RowRange& range, const ScoreFileOptions& options) {
-  const auto reply = ConvertResponse(client.AwaitResponse(), [&](const nlohmann::json& json) {
-    std::vector<float> scores(range.row_count);
-    const nlohmann::json& numbers = json.at("scores");
-    for (size_t index = 0; index < scores.size(); ++index) numbers.at(index).get_to(scores[index]);
-    return std::pair(std::move(scores), json.at("version").get<uint64_t>());
-  });
-  if (reply.ok()) return options.on_scores(reply->first, reply->second);
-  return AddContext(reply.status(), fmt::format("the request for lines {} to {}",
-                                                range.first_line_number, range.last_line_number));
+Status AwaitScores(BlockingClient& client, ReplyParser& parser, const RowRange& range,
+                   const ScoreFileOptions& options) {
+  const StatusOr<std::string> body = client.AwaitResponse();
+  const ParsedReply* reply = body.ok() ? parser.ParseScoreReply(*body) : nullptr;
+  if (reply != nullptr && reply->scores.size() == range.row_count) {
+    return options.on_scores(reply->scores, reply->version);
+  }
+  return AddContext(
+      body.ok() ? MakeResponseError("expected one score for each row") : body.status(),
+      fmt::format("the request for lines {} to {}", range.first_line_number,
+                  range.last_line_number));
 }
 
 }  // namespace
@@ -59,6 +60,7 @@ Status ScoreFile(BlockingClient& client, const ModelDescription& model,
                  const ScoreFileOptions& options) {
   ASSIGN_OR_RETURN(RequestRowReader reader,
                    RequestRowReader::Open(options.path, model, options.table));
+  ReplyParser parser;
   std::deque<RowRange> ranges;
   StatusOr<bool> has_more_rows = true;
   while (true) {
@@ -66,7 +68,7 @@ Status ScoreFile(BlockingClient& client, const ModelDescription& model,
       has_more_rows = EnqueueRequest(reader, client, options, ranges);
     }
     if (ranges.empty()) break;
-    RETURN_IF_ERROR(AwaitScores(client, ranges.front(), options));
+    RETURN_IF_ERROR(AwaitScores(client, parser, ranges.front(), options));
     ranges.pop_front();
   }
   RETURN_IF_ERROR(has_more_rows.status());

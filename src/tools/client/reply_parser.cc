@@ -1,4 +1,4 @@
-#include "tools/bench/reply_parser.h"
+#include "tools/client/reply_parser.h"
 
 #include <simdjson.h>
 
