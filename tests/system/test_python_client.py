@@ -39,6 +39,8 @@ def test_frames_and_numpy_values_encode_like_plain_dicts():
         encode_rows({"time": pd.Timestamp(0)})
     with pytest.raises(TypeError, match="all mappings or all SparseRow"):
         encode_rows([{}, SparseRow([], [])])
+    with pytest.raises(ValueError, match="repeated column names"):
+        encode_rows(frame.rename(columns={"c": "a"}))
 
 
 def test_unsafe_options_are_refused_before_any_connection():

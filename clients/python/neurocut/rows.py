@@ -3,13 +3,16 @@
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Any, Literal, Protocol, runtime_checkable
+from typing import Any, Protocol, runtime_checkable
 
 from neurocut.errors import NeurocutError
 
 # From these magnitudes on, several integers round to one float.
 FLOAT64_INTEGER_LIMIT = 2**53
 NARROW_FLOAT_INTEGER_LIMITS = {"float16": 2**11, "float32": 2**24}
+# Values of exactly these types need no conversion. Most values have one, and a call for each takes
+# longer than encoding the JSON.
+PLAIN_TYPES = frozenset({str, int, bool, type(None)})
 
 
 @dataclass(frozen=True)
@@ -24,26 +27,31 @@ class SparseRow:
 class DataFrame(Protocol):
     """The part of `pandas.DataFrame` that the client uses."""
 
-    @property
-    def dtypes(self) -> Any: ...
+    def items(self) -> Iterable[tuple[Any, Any]]: ...
 
-    def to_dict(self, orient: Literal["records"], /) -> Any: ...
+    @property
+    def columns(self) -> Any: ...
 
 
 Row = Mapping[str, Any] | SparseRow
 Rows = Row | Iterable[Row] | DataFrame
 
 
+def list_column_values(column: Any) -> list[Any]:
+    values: list[Any] = column.tolist()
+    dtype = column.dtype
+    scalar_type = (dtype.categories.dtype if hasattr(dtype, "categories") else dtype).type
+    if scalar_type.__name__ not in NARROW_FLOAT_INTEGER_LIMITS:
+        return values
+    # tolist widens every float to float64, which hides the precision of its column.
+    return [scalar_type(value) if isinstance(value, float) else value for value in values]
+
+
 def convert_frame(frame: DataFrame) -> list[Row]:
-    records = frame.to_dict("records")
-    # to_dict widens every float to float64, which hides the precision of its column.
-    for name, dtype in frame.dtypes.items():
-        scalar_type = (dtype.categories.dtype if hasattr(dtype, "categories") else dtype).type
-        if scalar_type.__name__ in NARROW_FLOAT_INTEGER_LIMITS:
-            for record in records:
-                if isinstance(record[name], float):
-                    record[name] = scalar_type(record[name])
-    return list(records)
+    columns = {name: list_column_values(column) for name, column in frame.items()}
+    if len(columns) != len(frame.columns):
+        raise ValueError(f"the frame has repeated column names: {list(frame.columns)}")
+    return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
 
 
 def iterate_rows(rows: Rows) -> Iterator[Row]:
@@ -98,7 +106,12 @@ def encode_row(row: Row, is_canonical_category: Callable[[str], bool]) -> dict[s
         }
     if not isinstance(row, Mapping):
         raise TypeError(f"a row has type {type(row).__name__}; expected a mapping or SparseRow")
-    return {name: convert_field(name, value, is_canonical_category) for name, value in row.items()}
+    return {
+        name: value
+        if type(value) in PLAIN_TYPES
+        else convert_field(name, value, is_canonical_category)
+        for name, value in row.items()
+    }
 
 
 def encode_rows(
