@@ -116,6 +116,20 @@ TEST_F(StallDetectorTest, OverdueServerIsAStragglerOnlyOnceResultsStop) {
   EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout), std::set{3U});
 }
 
+TEST_F(StallDetectorTest, LateAnswersAddUpToAStragglerOnlyForOneServer) {
+  // One such delay is within the timeout of a single observer.
+  const auto delay_answer = [this](uint32_t server) {
+    silent_servers_ = {server};
+    failures_.Await(NodeId(server), 0ms);
+    std::optional<AttemptFailure> failure = RunFor(tuning_.link_timeout * 2 / 3);
+    silent_servers_.clear();
+    failures_.ConsumeMessage(NodeId(server), {});
+    return failure ? failure : RunFor(tuning_.ping_delay);
+  };
+  for (const uint32_t server : {1, 2, 3}) EXPECT_FALSE(delay_answer(server));
+  EXPECT_EQ(delay_answer(3).value().suspects, std::vector{NodeId(3)});
+}
+
 TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksIsTheSuspect) {
   reports_ = {{5, 1, Report::UNREACHABLE}, {5, 2, Report::UNREACHABLE}};
   const AttemptFailure failure = RunFor(1ms).value();
