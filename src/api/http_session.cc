@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/admin_json.h"
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
 #include "api/inference/rest_codec.h"
@@ -159,6 +160,11 @@ Status HttpSession::StartRequest() {
       return absl::InvalidArgumentError("the body is not an ExportRequest message");
     }
     pipeline_.StartExport(std::move(request));
+  } else if (operation_ == Operation::kAdminAction) {
+    ASSIGN_OR_RETURN(wire::AdminRequest request, ParseAdminRequest(message.body));
+    pipeline_.StartAdminRequest(std::move(request));
+  } else if (operation_ == Operation::kAdminState) {
+    pipeline_.StartAdminRequest({});
   } else if (operation_ == Operation::kProducer) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
     pipeline_.StartProducerQuery(std::move(producer_id));
@@ -258,6 +264,8 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
     AppendTrainReply(*train, body);
   } else if (const auto* producer = std::get_if<runtime::ProducerReply>(&request.reply)) {
     AppendProducerReply(*producer, body);
+  } else if (const auto* admin = std::get_if<wire::AdminReply>(&request.reply)) {
+    AppendAdminReply(*admin, body);
   } else if (const auto* chunk = std::get_if<wire::ExportReply>(&request.reply)) {
     chunk->SerializeToString(&body);
   } else if (const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply)) {

@@ -91,7 +91,10 @@ void AppendModelReply(const model::ModelSettings& settings, std::string_view mod
 
 void AppendErrorReply(const Status& error, std::string& output) {
   const std::string_view name = FindHttpError(&HttpError::code, error.code()).name;
-  AppendJson({{"error", {{"code", name}, {"message", GetMessage(error)}}}}, output);
+  Json json = {{"code", name}, {"message", GetMessage(error)}};
+  // A client that does not know of pauses must still retry the batch.
+  if (error.code() == kTrainingPaused) json.update({{"code", "unavailable"}, {"reason", name}});
+  AppendJson({{"error", std::move(json)}}, output);
 }
 
 }  // namespace neurocut::api

@@ -29,7 +29,7 @@ struct SharedStatus {
 
 using ServiceReply =
     std::variant<Status, runtime::ScoreReply, runtime::TrainReply, std::shared_ptr<SharedStatus>,
-                 runtime::ProducerReply, wire::ExportReply, ParsedBody>;
+                 runtime::ProducerReply, wire::ExportReply, wire::AdminReply, ParsedBody>;
 
 // Thread-safe. Handlers share ownership of the inbox, so they may outlive the serving thread.
 class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {

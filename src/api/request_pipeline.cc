@@ -135,6 +135,11 @@ void RequestPipeline::StartExport(wire::ExportRequest request) {
   server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));
 }
 
+void RequestPipeline::StartAdminRequest(wire::AdminRequest request) {
+  server_.service.Administer(std::move(request),
+                             MakeHandler<wire::AdminReply>(requests_.size() - 1));
+}
+
 void RequestPipeline::KeepBody(std::string body) {
   SetSize(requests_.back(), 0, body.size());
   requests_.back().body = std::move(body);

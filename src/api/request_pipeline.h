@@ -66,6 +66,7 @@ class RequestPipeline {
   void StartStatusQuery();
   void StartProducerQuery(std::string producer_id);
   void StartExport(wire::ExportRequest request);
+  void StartAdminRequest(wire::AdminRequest request);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
 

@@ -21,6 +21,7 @@ inline constexpr uint32_t kMaxThreadCount = 1024;
 inline constexpr uint16_t kDefaultHttpPort = 8470;
 inline constexpr const char* kDefaultModelName = "fraud";
 inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
+inline constexpr uint32_t kDefaultSnapshotIntervalMs = 3'600'000;
 inline constexpr uint32_t kDefaultScoreLatencyTargetMs =
     runtime::Tuning().score_latency_target / 1ms;
 inline constexpr uint32_t kMaxScoreLatencyTargetMs = 1000;
@@ -58,6 +59,9 @@ struct ClusterConfig {
   std::string model_name = kDefaultModelName;  // In the Open Inference Protocol.
   std::vector<PartitionConfig> partitions;
   uint32_t checkpoint_interval_ms = kDefaultCheckpointIntervalMs;
+  // See training::SnapshotOptions for the meaning of 0.
+  uint32_t snapshot_interval_ms = kDefaultSnapshotIntervalMs;
+  uint32_t snapshot_budget_mb = 0;
   uint32_t score_latency_target_ms = kDefaultScoreLatencyTargetMs;
   std::string trainer_mode = kDefaultTrainerMode;
   // Whether `neurocut up` may move a gateway whose http_port is taken.

@@ -133,6 +133,8 @@ StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
     }
   }
   ReadOptionalKey(reader, "checkpoint_interval_ms", config.checkpoint_interval_ms);
+  ReadOptionalKey(reader, "snapshot_interval_ms", config.snapshot_interval_ms);
+  ReadOptionalKey(reader, "snapshot_budget_mb", config.snapshot_budget_mb);
   ReadOptionalKey(reader, "score_latency_target_ms", config.score_latency_target_ms);
   ReadOptionalKey(reader, "trainer_mode", config.trainer_mode);
   ReadOptionalKey(reader, "automatic_http_ports", config.has_automatic_http_ports);
@@ -164,6 +166,8 @@ StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {
                     {"model_name", config.model_name},
                     {"partitions", std::move(partitions)},
                     {"checkpoint_interval_ms", config.checkpoint_interval_ms},
+                    {"snapshot_interval_ms", config.snapshot_interval_ms},
+                    {"snapshot_budget_mb", config.snapshot_budget_mb},
                     {"score_latency_target_ms", config.score_latency_target_ms},
                     {"trainer_mode", config.trainer_mode},
                     {"nodes", std::move(nodes)}};

@@ -25,6 +25,7 @@ class ChangeSet {
 
   Version previous_version() const { return previous_version_; }
   Version version() const { return version_; }
+  void set_version(Version version) { version_ = version; }
   const std::vector<std::string>& deltas() const { return deltas_; }
   // By ascending index. AppendChanges does not move them.
   std::span<const Change> old_values() const { return old_values_; }

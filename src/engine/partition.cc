@@ -74,6 +74,7 @@ void Partition::PrepareDeltas(Version version, std::vector<std::string> deltas) 
   } else {
     std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
   }
+  ShrinkLines(old_lines_.back());
   old_lines_.back().Clear();
   overwritten_hashes_.assign(store_.range_count(), 0);
   step_writer_.emplace(settings_, *steps_.back(), store_, old_lines_.back(), dirty_cells_,
@@ -93,6 +94,17 @@ StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {
   return is_complete;
 }
 
+void Partition::ShrinkLines(OldLines& lines) const {
+  // Only a rollback changes this many.
+  constexpr size_t kMaxReusedLineCount = (128 << 20) / sizeof(CellLine);
+  if (lines.line_count() > kMaxReusedLineCount) lines = OldLines(store_.cells.size());
+}
+
+void Partition::RenamePreparedVersion(Version version) {
+  NEUROCUT_CHECK(HasPreparedVersion() && version > newest_version_);
+  steps_.back()->set_version(version);
+}
+
 Status Partition::PromotePreparedVersion() {
   NEUROCUT_CHECK(HasPreparedVersion());
   ThreadPool calling_thread(1);
@@ -108,6 +120,7 @@ void Partition::DiscardPreparedVersion() {
   steps_.back()->RestoreCells(store_);
   step_writer_.reset();
   steps_.pop_back();
+  ShrinkLines(old_lines_.back());
   discarded_lines_ = std::move(old_lines_.back());
   old_lines_.pop_back();
 }
@@ -122,6 +135,9 @@ const std::vector<std::string>& Partition::GetDeltas(Version version) const {
 void Partition::DropVersionsBefore(Version version) {
   if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
+  for (size_t index = 0; index + steps_.size() < old_lines_.size(); ++index) {
+    ShrinkLines(old_lines_[index]);
+  }
   if (!steps_.empty() || has_reserved_preparation_memory_) return;
   old_lines_.clear();
   discarded_lines_.reset();

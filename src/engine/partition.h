@@ -65,6 +65,8 @@ class Partition {
   // PrepareDeltas. They outlast a value that is out of range, and are empty after any other
   // failure.
   std::span<const uint64_t> overwritten_hashes() const { return overwritten_hashes_; }
+  // Requires a prepared version, and that `version` exceeds newest_version().
+  void RenamePreparedVersion(Version version);
   // Does any remaining slices, and makes the prepared version the newest.
   Status PromotePreparedVersion();
   // Does nothing if no version is prepared.
@@ -102,6 +104,7 @@ class Partition {
   // For the other classes of the engine.
   const CellStore& store() const { return store_; }
   const BiasBounds& bias_bounds() const { return bias_bounds_; }
+  const DirtyCells& dirty_cells() const { return dirty_cells_; }
   // `version` must be readable.
   ParameterReader OpenVersion(Version version) const;
   CellLineReader OpenLines(Version version) const;
@@ -118,6 +121,8 @@ class Partition {
     return !steps_.empty() && steps_.back()->version() > newest_version_;
   }
   void FinishCut();
+  // Frees `lines`, which no step uses, if they are too many to keep for a later step.
+  void ShrinkLines(OldLines& lines) const;
 
   const model::ModelSettings& settings_;
   PartitionId id_;

@@ -35,6 +35,7 @@ StatusOr<bool> ShardUpdater::ComputeSlice(ThreadPool& threads) {
     overwritten_hashes_.resize(store.range_count());
     for (size_t range = 0; range + 1 < bounds.size(); ++range) {
       ranges_.push_back({partition_,
+                         layers_,
                          {lists_, bounds[range], bounds[range + 1]},
                          overwritten_hashes_,
                          std::vector<model::Digest>(overwritten_hashes_.size())});
@@ -84,7 +85,7 @@ Status ShardUpdater::Range::ComputeSlice() {
   const CellStore& store = reader.store();
   const Cell* const cells = store.cells.data();
   const Cell* const neuron_cells = cells + store.GetNeuronCell(0);
-  const model::LayerSettings* const layers = partition->settings().layers.data();
+  const model::LayerSettings* const first_layer = layers;
   Appender appender(differences, gradients.size());
   // Positions before the first wrap around.
   for (size_t position = 0; position < gradients.size() + 2 * kStageDistance; ++position) {
@@ -97,7 +98,7 @@ Status ShardUpdater::Range::ComputeSlice() {
     if (position < 2 * kStageDistance) continue;
     const auto [index, source, sum] = gradients[position - 2 * kStageDistance];
     const auto [target, weight] = reader.ReadCell(index);
-    const model::LayerSettings& layer = layers[store.FindLayer(target)];
+    const model::LayerSettings& layer = first_layer[store.FindLayer(target)];
     const float new_weight = model::ApplyClippedSgd(weight, sum, layer.connection_rate, layer.clip);
     const model::NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
     digest_changes[index / kCellsPerRange] += model::HashConnection(source, target_id, new_weight) -
@@ -150,7 +151,9 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
     if (position < kStageDistance) continue;
     const auto& [neuron, sums] = neurons[position - kStageDistance];
     while (neuron >= store.layer_offsets[layer_index + 1]) ++layer_index;
-    const model::LayerSettings& layer = partition->settings().layers[layer_index];
+    const model::LayerSettings& layer = layers[layer_index];
+    // The encoding of a delta does not depend on later changes of the rates.
+    const float initial_rate = partition->settings().layers[layer_index].output_rate;
     const ParameterIndex index = store.GetNeuronCell(neuron);
     const Cell bias = reader.ReadCell(index + kBiasField);
     const Cell weight = reader.ReadCell(index + kOutputWeightField);
@@ -174,7 +177,7 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
                       SubtractBits(new_bias, bias.value),
                       SubtractBits(new_output.value, weight.value),
                       SubtractBits(new_output.square_sum,
-                                   PredictSquareSum(output, new_output.value, layer.output_rate)));
+                                   PredictSquareSum(output, new_output.value, initial_rate)));
   }
 }
 

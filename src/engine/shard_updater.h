@@ -17,7 +17,11 @@ namespace neurocut::engine {
 class ShardUpdater {
  public:
   // `partition` must outlive it, and must not change until the results are complete.
-  explicit ShardUpdater(const Partition& partition) : partition_(&partition) {}
+  explicit ShardUpdater(const Partition& partition)
+      : ShardUpdater(partition, partition.settings()) {}
+  // Takes the rates from `settings`, which must outlive it too.
+  ShardUpdater(const Partition& partition, const model::ModelSettings& settings)
+      : partition_(&partition), layers_(settings.layers.data()) {}
 
   // Takes one server's element of GradientAccumulator::EncodeShards.
   void AddGradients(std::string encoded_shard);
@@ -50,6 +54,7 @@ class ShardUpdater {
     void ApplyNeuronSums(ParameterReader reader, std::span<const NeuronSums> neurons);
 
     const Partition* partition;
+    const model::LayerSettings* layers;
     ListMerger<Gradient> merger;
     std::span<uint64_t> overwritten_hashes;
     std::vector<model::Digest> digest_changes;  // By index / kCellsPerRange.
@@ -59,6 +64,7 @@ class ShardUpdater {
   };
 
   const Partition* partition_;
+  const model::LayerSettings* layers_;
   std::vector<std::string> encoded_shards_;
   ParsedLists lists_;  // Refers to encoded_shards_.
   std::vector<uint64_t> overwritten_hashes_;

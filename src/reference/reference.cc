@@ -200,7 +200,7 @@ ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> ba
     for (const model::NeuronId neuron : update.raised_biases) AddToBiasSummary(neuron);
   }
   state_.global_parameters =
-      model::UpdateGlobalParameters(state_.settings, state_.global_parameters, totals);
+      model::UpdateGlobalParameters(step_settings_, state_.global_parameters, totals);
   state_.store.TrimCache();
   return result;
 }
@@ -271,7 +271,7 @@ void Reference::UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& 
   RunWithPrefetch(entries.size(), get_neuron, [&](size_t index) {
     const auto& [neuron, gradient] = entries[index];
     const size_t layer_index = FindLayerIndex(neuron);
-    const model::LayerSettings& layer = state_.settings.layers[layer_index];
+    const model::LayerSettings& layer = step_settings_.layers[layer_index];
     model::NeuronParameters& parameters = state_.store.GetMutableNeuron(neuron);
     update.digest_change -= HashNeuron(neuron, parameters);
     parameters.bias =
@@ -309,7 +309,7 @@ void Reference::UpdateConnections(size_t shard_index, Worker& scratch, ShardUpda
     const auto [key, gradient] = entries[index];
     const model::NeuronId source = key >> 32;
     auto& [target, weight] = *connections[index];
-    const model::LayerSettings& layer = state_.settings.layers[FindLayerIndex(target)];
+    const model::LayerSettings& layer = step_settings_.layers[FindLayerIndex(target)];
     update.digest_change -= model::HashConnection(source, target, weight);
     weight = model::ApplyClippedSgd(weight, gradient, layer.connection_rate, layer.clip);
     update.digest_change += model::HashConnection(source, target, weight);

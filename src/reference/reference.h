@@ -57,6 +57,8 @@ class Reference {
   // as having no active neuron.
   std::vector<float> MeasureNeuronActivity(std::span<const model::LabelledRows> batches);
 
+  // Later steps use the rates of `settings`, which must otherwise equal those of the network.
+  void SetRates(model::ModelSettings settings) { step_settings_ = std::move(settings); }
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
   ReferenceStepResult ApplyStep(std::span<const model::LabelledRows> batches);
 
@@ -97,6 +99,7 @@ class Reference {
   const model::Network& network_;
   ThreadPool& thread_pool_;
   ReferenceState state_;
+  model::ModelSettings step_settings_ = network_.settings();
   std::vector<Worker> workers_;  // One for each thread.
   size_t shard_count_ = 0;       // Of the current step.
   Version version_;

@@ -29,6 +29,7 @@ StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
     const wire::AppliedBatchTableSnapshot& snapshot, AppliedBatchTablePagesByHash known_pages) {
   AppliedBatchTable applied_batch_table{Version(snapshot.version())};
   applied_batch_table.has_user_batches_ = snapshot.has_user_batches();
+  applied_batch_table.admin_state_ = snapshot.admin_state();
   for (const std::string& bytes : snapshot.pages()) {
     ASSIGN_OR_RETURN(const auto page, AppliedBatchTablePage::FromBytes(bytes));
     known_pages.emplace(page->hash(), page);
@@ -76,6 +77,7 @@ wire::AppliedBatchTableSnapshot AppliedBatchTable::MakeSnapshot() const {
   wire::AppliedBatchTableSnapshot snapshot;
   snapshot.set_version(version_.value());
   snapshot.set_has_user_batches(has_user_batches_);
+  if (admin_state_.ByteSizeLong() != 0) *snapshot.mutable_admin_state() = admin_state_;
   for (const auto& page : pages_) snapshot.add_page_hashes(page->hash());
   for (const auto& [producer_id, producer] : residents_) {
     wire::ProducerState& state = *snapshot.add_producers();
@@ -177,6 +179,7 @@ AppliedBatchTable::BatchEffect AppliedBatchTable::PredictEffect(const wire::Batc
 void AppliedBatchTable::ApplyRecord(const wire::Record& record,
                                     std::span<const wire::Segment* const> segments) {
   version_ = Version(record.version());
+  if (record.has_admin_state()) admin_state_ = record.admin_state();
   const auto elapsed_seconds = static_cast<uint32_t>(record.elapsed_ms() / 1000);
   for (int segment_index = 0; segment_index < record.segments_size(); ++segment_index) {
     const auto& batches = segments[segment_index]->batches();

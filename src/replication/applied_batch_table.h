@@ -28,6 +28,8 @@ namespace neurocut::replication {
 // A producer is resident or archived. Page n takes those of the n-th kProducersPerPage producers
 // that have one range, once as many newer ones exist. Another batch makes an archived producer
 // resident for good, so no producer is in two pages. Snapshots hold only the hashes of the pages.
+//
+// It also keeps the newest admin state, which must outlast its record in the same way.
 class AppliedBatchTable {
  public:
   // Part of the disk format.
@@ -54,6 +56,7 @@ class AppliedBatchTable {
   Version version() const { return version_; }
   // Whether a producer other than those of `neurocut bench` has an applied batch.
   bool has_user_batches() const { return has_user_batches_; }
+  const wire::AdminState& admin_state() const { return admin_state_; }
   size_t producer_count() const { return producer_count_; }
   size_t resident_producer_count() const { return residents_.size(); }
   size_t resident_range_count() const { return resident_range_count_; }
@@ -96,6 +99,7 @@ class AppliedBatchTable {
   size_t resident_range_count_ = 0;
   std::vector<std::shared_ptr<const AppliedBatchTablePage>> pages_;
   bool has_user_batches_ = false;
+  wire::AdminState admin_state_;
   std::deque<IdempotencyRecord> idempotency_records_;  // Oldest first.
   uint64_t expired_idempotency_record_count_ = 0;
   // From (producer index, sequence) to expired_idempotency_record_count_ plus the index in

@@ -21,6 +21,7 @@ namespace neurocut::roles {
 struct ControllerOptions {
   // Replay after a power failure covers about this much training.
   Duration checkpoint_interval = 10s;
+  training::SnapshotOptions snapshots;
 };
 
 // The controller role: a copy of the log, a source of version reads, and at times the coordinator.

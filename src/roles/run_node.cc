@@ -144,7 +144,9 @@ Status RunController(const NodeContext& context) {
                    consensus::EtcdConsensus::Create(context.loop, std::move(etcd_options)));
   ControllerNode controller(
       context.loop, context.network.settings(), *log, *consensus,
-      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms)},
+      {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms),
+       .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
+                     context.config.snapshot_budget_mb * uint64_t{1'000'000}}},
       std::move(initial_applied_batch_table));
   ControllerProcess process(controller, *consensus);
   return RunLoop(context, process, consensus.get());

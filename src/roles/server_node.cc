@@ -31,6 +31,8 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
           [this] { RequestStatus(); }, std::move(on_loaded)),
       checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
+      snapshot_copier_(environment_, checkpoint_store_),
+      rollback_(environment_, network, replica_, threads_, [this] { RequestStatus(); }),
       scrubber_(environment_, replica_, checkpoint_store_,
                 [this] { synchronizer_.LoadInitialNetwork(); }),
       locator_(environment_.topology()),
@@ -75,7 +77,9 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
                  ? checkpoint_store_.HandleSnapshotRequest(sender, message.snapshot_request())
                  : state_source_.HandleSnapshotRequest(sender, message.snapshot_request());
     case wire::Envelope::kSnapshotReply:
-      return synchronizer_.HandleSnapshotReply(message.snapshot_reply());
+      synchronizer_.HandleSnapshotReply(message.snapshot_reply());
+      snapshot_copier_.HandleSnapshotReply(*message.mutable_snapshot_reply());
+      return rollback_.HandleSnapshotReply(*message.mutable_snapshot_reply());
     case wire::Envelope::kScrubRequest:
       return scrubber_.HandleRequest(message.scrub_request());
     case wire::Envelope::kExportLease:
@@ -85,6 +89,7 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kCheckpointWrite:
       return checkpoint_store_.HandleWrite(sender, *message.mutable_checkpoint_write());
     case wire::Envelope::kCheckpointAck:
+      snapshot_copier_.HandleAck(message.checkpoint_ack());
       return checkpoint_writer_.HandleAck(sender, message.checkpoint_ack());
     default:
       return;
@@ -150,11 +155,17 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   }
   desired_state_ = desired_state;
   synchronizer_.HandleDesiredState(desired_state);
+  std::vector<Version> retained_versions = {Version(desired_state.oldest_needed_version()),
+                                            Version(desired_state.fallback_candidate_version())};
+  for (const uint64_t version : desired_state.snapshot_versions()) {
+    retained_versions.emplace_back(version);
+  }
   checkpoint_store_.RemoveBefore(Version(desired_state.newest_complete_version()),
-                                 {Version(desired_state.oldest_needed_version()),
-                                  Version(desired_state.fallback_candidate_version())});
+                                 std::move(retained_versions));
   checkpoint_store_.ScrubNextChunkIfDue();
   checkpoint_writer_.HandleDesiredState(desired_state);
+  snapshot_copier_.HandleDesiredState(desired_state);
+  rollback_.HandleDesiredState(desired_state);
 }
 
 TimePoint ServerNode::Advance() {
@@ -187,7 +198,8 @@ bool ServerNode::ComputeSlice() {
   const bool has_computed = slice_scheduler_.ComputeSlice(
       slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay()),
       [this](wire::PassClass pass_class) {
-        return (pass_class == wire::TRAINING && attempts_.ComputeSlice()) ||
+        return (pass_class == wire::TRAINING &&
+                (attempts_.ComputeSlice() || rollback_.ComputeSlice())) ||
                stages_.ComputeSlice(pass_class);
       });
   if (has_computed) slice_scheduler_.ObserveSliceDuration(environment_.GetTime() - start_time);
@@ -200,6 +212,7 @@ void ServerNode::ReleaseReplica() {
   state_source_.DiscardLeases();
   export_source_.DiscardLeases();
   checkpoint_writer_.Reset();
+  rollback_.Reset();
   scrubber_.Reset();
 }
 
@@ -243,6 +256,7 @@ void ServerNode::SendStatus() {
     report.set_parameter_bytes(replica_.partition().GetMemoryBytes() +
                                export_source_.GetMemoryBytes());
   }
+  rollback_.FillStatus(status);
   status.set_is_following(synchronizer_.is_following());
   checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());
   status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());

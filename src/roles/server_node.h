@@ -15,7 +15,9 @@
 #include "state/checkpoint_writer.h"
 #include "state/export_source.h"
 #include "state/replica.h"
+#include "state/rollback_preparer.h"
 #include "state/scrubber.h"
+#include "state/snapshot_copier.h"
 #include "state/state_source.h"
 #include "state/synchronizer.h"
 #include "training/attempt_participant.h"
@@ -78,6 +80,8 @@ class ServerNode final : public runtime::Node {
   state::Synchronizer synchronizer_;
   state::CheckpointStore checkpoint_store_;
   state::CheckpointWriter checkpoint_writer_;
+  state::SnapshotCopier snapshot_copier_;
+  state::RollbackPreparer rollback_;
   state::Scrubber scrubber_;
   replication::CoordinatorLocator locator_;
 

@@ -23,8 +23,8 @@ CheckpointStore::CheckpointStore(runtime::Environment& environment, runtime::Dir
         for (const std::string& report : listing->damage_reports) {
           environment_.Log(runtime::Severity::kWarning, report);
         }
-        for (const wire::CheckpointHeader& header : listing->headers) {
-          files_[GetKey(header)] = header;
+        for (size_t index = 0; const wire::CheckpointHeader& header : listing->headers) {
+          files_[GetKey(header)] = {header, listing->byte_counts[index++]};
         }
         is_scanned_ = true;
       });
@@ -34,14 +34,14 @@ CheckpointStore::Key CheckpointStore::GetKey(const wire::CheckpointHeader& heade
   return {PartitionId(header.partition()), Version(header.state().version())};
 }
 
-std::vector<const wire::CheckpointHeader*> CheckpointStore::FindChain(
+std::vector<const CheckpointStore::File*> CheckpointStore::FindChain(
     PartitionId partition, const wire::StateId& state) const {
-  std::vector<const wire::CheckpointHeader*> chain;
-  for (const wire::StateId* next = &state;; next = &chain.back()->parent()) {
+  std::vector<const File*> chain;
+  for (const wire::StateId* next = &state;; next = &chain.back()->header.parent()) {
     const auto file = files_.find({partition, Version(next->version())});
-    if (file == files_.end() || file->second.state() != *next) return {};
+    if (file == files_.end() || file->second.header.state() != *next) return {};
     chain.push_back(&file->second);
-    if (!file->second.has_parent()) break;
+    if (!file->second.header.has_parent()) break;
   }
   std::ranges::reverse(chain);
   return chain;
@@ -53,7 +53,7 @@ bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) c
 
 Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
   Version version;
-  for (const auto& [key, header] : files_) {
+  for (const auto& [key, file] : files_) {
     if (key.first == partition) version = key.second;
   }
   return version;
@@ -65,11 +65,16 @@ bool CheckpointStore::IsNeeded(Version version) const {
 
 void CheckpointStore::ListCheckpoints(
     google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const {
-  for (const auto& [key, header] : files_) {
-    if (!IsNeeded(key.second) || !Holds(key.first, header.state())) continue;
+  for (const auto& [key, file] : files_) {
+    if (!IsNeeded(key.second)) continue;
+    const std::vector<const File*> chain = FindChain(key.first, file.header.state());
+    if (chain.empty()) continue;
     wire::HeldCheckpoint& checkpoint = *output.Add();
-    checkpoint.set_partition(header.partition());
-    *checkpoint.mutable_state() = header.state();
+    checkpoint.set_partition(file.header.partition());
+    *checkpoint.mutable_state() = file.header.state();
+    for (const File* link : chain) {
+      checkpoint.set_byte_count(checkpoint.byte_count() + link->byte_count);
+    }
   }
 }
 
@@ -116,7 +121,7 @@ void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_las
     DiscardStream(stream_id);
   } else if (is_last) {
     const wire::CheckpointHeader& header = stream->second.file->header();
-    files_[GetKey(header)] = header;
+    files_[GetKey(header)] = {header, stream->second.file->byte_count()};
     has_disk_error_ = false;
     streams_.erase(stream);
     report_change_();
@@ -135,19 +140,25 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
   const auto chain = FindChain(PartitionId(request.partition()), request.state());
   if (!request.damage_report().empty()) {
     if (chain.empty()) return;
-    return ReportDamage(GetKey(*chain.back()), absl::DataLossError(request.damage_report()));
+    return ReportDamage(GetKey(chain.back()->header), absl::DataLossError(request.damage_report()));
   }
   wire::Envelope message;
   message.mutable_snapshot_reply()->set_transfer_id(request.transfer_id());
   const uint64_t file_index = request.cursor() >> kOffsetBits;
   if (file_index >= chain.size()) return environment_.Send(reader, message);
-  const wire::CheckpointHeader& header = *chain[file_index];
+  const uint64_t first_file_version = chain.front()->header.state().version();
+  if (request.has_first_file_version() && request.first_file_version() != first_file_version) {
+    return environment_.Send(reader, message);
+  }
+  message.mutable_snapshot_reply()->set_first_file_version(first_file_version);
+  const wire::CheckpointHeader& header = chain[file_index]->header;
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
       [&directory = directory_, header, offset = request.cursor() - (file_index << kOffsetBits)] {
         return storage::ReadCheckpointChunk(directory, header, offset);
       },
-      [this, reader, message = std::move(message), key = GetKey(header), newest = *chain.back(),
+      [this, reader, message = std::move(message), key = GetKey(header),
+       newest = chain.back()->header,
        file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
         wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
         if (chunk.ok()) {
@@ -185,7 +196,8 @@ void CheckpointStore::WithdrawAfter(PartitionId partition, Version version) {
 
 bool CheckpointStore::IsListed(const wire::CheckpointHeader& header) const {
   const auto file = files_.find(GetKey(header));
-  return file != files_.end() && file->second.SerializeAsString() == header.SerializeAsString();
+  return file != files_.end() &&
+         file->second.header.SerializeAsString() == header.SerializeAsString();
 }
 
 void CheckpointStore::ScrubNextChunkIfDue() {
@@ -193,7 +205,7 @@ void CheckpointStore::ScrubNextChunkIfDue() {
   next_scrub_time_ = kDistantFuture;
   if (scrub_offset_ == 0 || !IsListed(scrubbed_header_)) {
     const auto next = files_.upper_bound(GetKey(scrubbed_header_));
-    scrubbed_header_ = (next == files_.end() ? files_.begin() : next)->second;
+    scrubbed_header_ = (next == files_.end() ? files_.begin() : next)->second.header;
     scrub_offset_ = 0;
   }
   runtime::RunJobWithResult(
@@ -224,10 +236,10 @@ void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retaine
 
   std::set<Key> needed;
   const auto mark_chain = [&](PartitionId partition, const wire::StateId& state) {
-    for (const auto* header : FindChain(partition, state)) needed.insert(GetKey(*header));
+    for (const File* file : FindChain(partition, state)) needed.insert(GetKey(file->header));
   };
-  for (const auto& [key, header] : files_) {
-    if (IsNeeded(key.second)) mark_chain(key.first, header.state());
+  for (const auto& [key, file] : files_) {
+    if (IsNeeded(key.second)) mark_chain(key.first, file.header.state());
   }
   for (const auto& [stream_id, stream] : streams_) {
     const wire::CheckpointHeader& header = stream.file->header();
@@ -245,10 +257,10 @@ void CheckpointStore::DiscardStream(uint64_t stream_id) {
 }
 
 void CheckpointStore::RemoveFile(Key key) {
-  RunRemoval(
-      [&directory = directory_, name = storage::GetCheckpointName(files_.extract(key).mapped())] {
-        return directory.RemoveFile(name);
-      });
+  RunRemoval([&directory = directory_,
+              name = storage::GetCheckpointName(files_.extract(key).mapped().header)] {
+    return directory.RemoveFile(name);
+  });
 }
 
 void CheckpointStore::RunRemoval(std::move_only_function<Status()> removal) {

@@ -43,6 +43,10 @@ class CheckpointStore {
 
  private:
   using Key = std::pair<PartitionId, Version>;
+  struct File {
+    wire::CheckpointHeader header;
+    uint64_t byte_count = 0;
+  };
   struct Stream {
     std::shared_ptr<storage::CheckpointFileWriter>
         file;  // Only disk jobs call its writing methods.
@@ -52,8 +56,7 @@ class CheckpointStore {
 
   static Key GetKey(const wire::CheckpointHeader& header);
   // The files that make up a checkpoint, oldest first, or nothing if one is missing.
-  std::vector<const wire::CheckpointHeader*> FindChain(PartitionId partition,
-                                                       const wire::StateId& state) const;
+  std::vector<const File*> FindChain(PartitionId partition, const wire::StateId& state) const;
   bool IsListed(const wire::CheckpointHeader& header) const;
   bool IsNeeded(Version version) const;
   void HandlePoll(NodeId writer, uint64_t stream_id);
@@ -72,7 +75,7 @@ class CheckpointStore {
   // The arguments of RemoveBefore.
   Version removal_version_;
   std::vector<Version> retained_versions_;
-  std::map<Key, wire::CheckpointHeader> files_;
+  std::map<Key, File> files_;
   std::map<uint64_t, Stream> streams_;  // By stream id.
 
   wire::CheckpointHeader scrubbed_header_;

@@ -8,7 +8,6 @@
 namespace neurocut::state {
 namespace {
 
-constexpr uint64_t kMinRetainedByteLimit = uint64_t{1} << 30;
 constexpr Duration kBusyReadInterval = 10ms;
 // A busy server waits this many times the duration of a merge slice before the next one. Merging a
 // step costs far less than preparing it, so no backlog grows.
@@ -68,10 +67,7 @@ bool ExportSource::MergeSlice(bool is_idle) {
 }
 
 void ExportSource::EnforceMemoryLimit() {
-  // `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
-  const uint64_t byte_limit =
-      std::max(replica_.partition().store().GetMemoryBytes() / 4, kMinRetainedByteLimit);
-  if (GetMemoryBytes() <= byte_limit) return;
+  if (GetMemoryBytes() <= replica_.GetSpareMemoryBytes()) return;
   leases_.erase(std::ranges::max_element(
       leases_, {}, [](const auto& entry) { return entry.second.undo_table.GetMemoryBytes(); }));
   environment_.Log(runtime::Severity::kWarning,

@@ -14,20 +14,35 @@ void AddElements(const google::protobuf::RepeatedField<uint64_t>& terms,
 
 }  // namespace
 
+wire::RangeChanges MakeRangeChanges(std::span<const model::Digest> digest_changes,
+                                    std::span<const uint64_t> overwritten_hashes) {
+  wire::RangeChanges changes;
+  changes.mutable_digest_changes()->Assign(digest_changes.begin(), digest_changes.end());
+  changes.mutable_overwritten_hashes()->Assign(overwritten_hashes.begin(),
+                                               overwritten_hashes.end());
+  return changes;
+}
+
 void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum) {
   AddElements(changes.digest_changes(), *sum.mutable_digest_changes());
   AddElements(changes.overwritten_hashes(), *sum.mutable_overwritten_hashes());
 }
 
+// `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
+uint64_t Replica::GetSpareMemoryBytes() const {
+  return std::max(partition_->store().GetMemoryBytes() / 4,
+                  environment_.tuning().min_spare_memory_bytes);
+}
+
 void Replica::Open(std::unique_ptr<engine::Partition> partition, ReplicaState state) {
   partition_ = std::move(partition);
+  if (runtime::IsInitialState(state.id)) initial_digest_ = state.digest;
   history_ = {{std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()}};
 }
 
 std::unique_ptr<engine::Partition> Replica::Close() {
   history_.clear();
-  prepared_.reset();
-  if (partition_) partition_->DiscardPreparedVersion();
+  if (partition_) DiscardPreparedState();
   return std::move(partition_);
 }
 
@@ -70,13 +85,23 @@ StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
       std::ranges::mismatch(hashes, prepared_->range_changes.overwritten_hashes());
   const bool has_mismatch = mismatch.in1 != hashes.end();
   if (is_complete.ok() && !has_mismatch) return true;
-  prepared_.reset();
-  partition_->DiscardPreparedVersion();
+  DiscardPreparedState();
   if (!has_mismatch) return is_complete;
   mismatched_range_ = mismatch.in1 - hashes.begin();
   return MakeError(StatusCode::kAborted,
                    "a delta for cell range {} was computed from other values than this replica has",
                    mismatched_range_);
+}
+
+void Replica::RenamePreparedState(const wire::StateId& id) {
+  NEUROCUT_CHECK(prepared_);
+  prepared_->id = id;
+  partition_->RenamePreparedVersion(prepared_->version());
+}
+
+void Replica::DiscardPreparedState() {
+  prepared_.reset();
+  partition_->DiscardPreparedVersion();
 }
 
 Status Replica::Append(ReplicaState state, std::vector<std::string> deltas) {

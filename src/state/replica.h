@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,10 +22,13 @@ struct ReplicaState {
   wire::RangeChanges range_changes;  // Of the deltas that made this state, if any did.
   // Their sum is `digest`. Stage and Append derive them from `range_changes`.
   std::vector<model::Digest> range_digests;
+  std::optional<wire::AttemptId> rollback_id;  // If this server prepared it for a RollbackTarget.
 
   Version version() const { return Version(id.version()); }
 };
 
+wire::RangeChanges MakeRangeChanges(std::span<const model::Digest> digest_changes,
+                                    std::span<const uint64_t> overwritten_hashes);
 // Adds one shard's `changes` to `sum`.
 void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum);
 
@@ -54,6 +58,11 @@ class Replica {
   // These require is_open().
   engine::Partition& partition() { return *partition_; }
   const StateHandle& newest() const { return history_.back().state; }
+  const std::optional<ReplicaState>& prepared() const { return prepared_; }
+  // The partition's share of the initial network's digest.
+  model::Digest initial_digest() const { return initial_digest_; }
+  // The limit for the old values of all exports, and again for those of a rollback.
+  uint64_t GetSpareMemoryBytes() const;
 
   void Open(std::unique_ptr<engine::Partition> partition, ReplicaState state);
   // No user of the partition or of a handle may remain.
@@ -76,6 +85,9 @@ class Replica {
   StatusOr<bool> ComputePreparationSlice(ThreadPool& threads);
   // The range of cells in which such values were last found.
   uint32_t mismatched_range() const { return mismatched_range_; }
+  // Requires a prepared state. `id` must be of a later attempt on the same base.
+  void RenamePreparedState(const wire::StateId& id);
+  void DiscardPreparedState();
   // Makes a committed successor of the newest state readable. Fails like ComputePreparationSlice.
   Status Append(ReplicaState state, std::vector<std::string> deltas);
 
@@ -95,6 +107,7 @@ class Replica {
   std::unique_ptr<engine::Partition> partition_;
   std::deque<HistoryEntry> history_;      // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> prepared_;  // Always based on the newest state.
+  model::Digest initial_digest_ = 0;
   uint32_t mismatched_range_ = 0;
   uint64_t change_count_ = 0;
 };

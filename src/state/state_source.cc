@@ -5,6 +5,8 @@ namespace {
 
 // After a snapshot the reader is silent while it computes its digest.
 constexpr Duration kDigestTimePerConnection = 100ns;
+// Sending a larger one would block the node, so the reader copies a snapshot instead.
+constexpr size_t kMaxRollbackDeltaBytes = 32 << 20;
 
 }  // namespace
 
@@ -59,12 +61,16 @@ void StateSource::Advance() {
     wire::Envelope message;
     wire::DeltaReply& reply = *message.mutable_delta_reply();
     *reply.mutable_after() = lease.state->id;
-    *reply.mutable_state() = next->id;
-    reply.set_digest(next->digest);
-    *reply.mutable_range_changes() = next->range_changes;
     const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next->version());
-    reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
-    reply.set_is_newest(next == replica_.newest());
+    size_t byte_count = 0;
+    for (const std::string& delta : deltas) byte_count += delta.size();
+    if (!next->rollback_id || byte_count <= kMaxRollbackDeltaBytes) {
+      *reply.mutable_state() = next->id;
+      reply.set_digest(next->digest);
+      *reply.mutable_range_changes() = next->range_changes;
+      reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
+      reply.set_is_newest(next == replica_.newest());
+    }
     environment_.Send(reader, message);
     lease.awaits_delta = false;
   }

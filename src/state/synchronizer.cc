@@ -199,7 +199,12 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
     newest_written_version_ = replica_.newest()->version();
     unfinished_partition_ = replica_.Close();
   }
-  if (newest_written_version_ > version) return LoadInitialNetwork();
+  // A source that has restored the snapshot of a rollback omits the cells that only the undone
+  // steps changed.
+  const bool may_hold_undone_steps =
+      desired_state_ && newest_written_version_ > network_.settings().initial_version &&
+      newest_written_version_ < std::min(version, Version(desired_state_->last_rollback_version()));
+  if (newest_written_version_ > version || may_hold_undone_steps) return LoadInitialNetwork();
   newest_written_version_ = version;
   if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());
       !status.ok()) {
@@ -210,6 +215,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
   *request.mutable_state() = reply.state();
   request.set_cursor(reply.next_cursor());
+  request.set_first_file_version(reply.first_file_version());
   SendTransferRequest();
 }
 

@@ -37,6 +37,7 @@ StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
     auto header = ReadHeader(directory, name);
     if (header.ok()) {
       listing.headers.push_back(std::move(header->first));
+      ASSIGN_OR_RETURN(listing.byte_counts.emplace_back(), directory.GetFileSize(name));
     } else if (absl::IsDataLoss(header.status())) {
       listing.damage_reports.emplace_back(GetMessage(header.status()));
       RETURN_IF_ERROR(directory.RemoveFile(name));

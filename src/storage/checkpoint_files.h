@@ -16,6 +16,7 @@ namespace neurocut::storage {
 
 struct CheckpointListing {
   std::vector<wire::CheckpointHeader> headers;
+  std::vector<uint64_t> byte_counts;  // One for each header.
   std::vector<std::string> damage_reports;
 };
 
@@ -44,6 +45,8 @@ class CheckpointFileWriter {
                        uint64_t stream_id);
 
   const wire::CheckpointHeader& header() const { return header_; }
+  // Requires a successful AppendChunk.
+  uint64_t byte_count() const { return writer_->size(); }
 
   Status AppendChunk(std::string_view chunk, bool is_last);
   Status Discard();

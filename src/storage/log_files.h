@@ -18,11 +18,12 @@
 
 namespace neurocut::storage {
 
-// A reader of format 1 would ignore the pages, and so forget applied batches.
-inline constexpr uint32_t kAppliedBatchTableFormatVersion = 2;
+// A reader of format 1 would ignore the pages, and so forget applied batches. One of format 2 would
+// forget the admin state.
+inline constexpr uint32_t kAppliedBatchTableFormatVersion = 3;
 
-// In format 1, a record uses every batch of its segments.
-inline constexpr uint32_t kLogFormatVersion = 2;
+// In format 1, a record uses every batch of its segments. Format 3 adds admin actions and rates.
+inline constexpr uint32_t kLogFormatVersion = 3;
 
 struct LogLocation {
   uint64_t file_number = 0;

@@ -1,6 +1,7 @@
 // What the coordinator's parts of one attempt share.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,7 @@ struct AttemptPlan {
   uint32_t timeout_scale = 1;      // Grows while attempts keep failing.
   TimePoint last_commit_time;
   bool is_replay = false;  // The batches have been committed, so no budget applies to them.
+  std::optional<wire::AttemptId> rollback_id;  // See wire::Prepare.
 };
 
 struct AttemptFailure {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/training_rates.h"
+
 namespace neurocut::training {
 
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
@@ -76,6 +78,7 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   attempt->prepare = prepare;
   attempt->members = std::move(members);
   attempt->prepare_time = environment_.GetTime();
+  if (prepare.has_rollback_id()) return AdoptRollback();
   if (position >= prepare.backward_counts_size()) return EnterPhase(Phase::kWaitingForBase);
   // The count exposes a server that restarted after it had answered a backward request.
   if (!AcquireBase(prepare.base()) ||
@@ -87,6 +90,17 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   }
   attempt->outgoing_gradients.resize(prepare.owner_count());
   EnterPhase(Phase::kSendingGradients);
+}
+
+void AttemptParticipant::AdoptRollback() {
+  const wire::Prepare& prepare = attempt_->prepare;
+  if (!AcquireBase(prepare.base()) || !replica_.prepared() ||
+      replica_.prepared()->rollback_id != prepare.rollback_id()) {
+    return Decline();
+  }
+  replica_.RenamePreparedState(prepare.result());
+  attempt_->digest_change = replica_.prepared()->digest - attempt_->base->digest;
+  EnterPhase(Phase::kPreparingDeltas);
 }
 
 void AttemptParticipant::HandleGradients(NodeId sender, wire::ShardGradients& gradients) {
@@ -120,7 +134,11 @@ void AttemptParticipant::LeaveWaitingPhases() {
   }
   if (attempt.phase == Phase::kCollectingGradients &&
       attempt.incoming_gradients.size() == attempt.contributors().size()) {
-    attempt.updater.emplace(replica_.partition());
+    const engine::Partition& partition = replica_.partition();
+    if (attempt.prepare.has_rates()) {
+      attempt.settings = runtime::ReplaceRates(partition.settings(), attempt.prepare.rates());
+    }
+    attempt.updater.emplace(partition, attempt.settings ? *attempt.settings : partition.settings());
     for (std::string& gradients : attempt.incoming_gradients) {
       attempt.updater->AddGradients(std::move(gradients));
     }
@@ -178,11 +196,8 @@ void AttemptParticipant::UpdateShard() {
   *delta.mutable_attempt() = newest_id_;
   delta.set_changes(attempt_->updater->TakeDelta());
   delta.set_digest_change(attempt_->updater->digest_change());
-  const std::vector<model::Digest> digest_changes = attempt_->updater->SumDigestChanges();
-  const std::vector<uint64_t>& hashes = attempt_->updater->overwritten_hashes();
-  wire::RangeChanges& changes = *delta.mutable_range_changes();
-  changes.mutable_digest_changes()->Assign(digest_changes.begin(), digest_changes.end());
-  changes.mutable_overwritten_hashes()->Assign(hashes.begin(), hashes.end());
+  *delta.mutable_range_changes() = state::MakeRangeChanges(attempt_->updater->SumDigestChanges(),
+                                                           attempt_->updater->overwritten_hashes());
   environment_.Multicast(attempt_->members, message);
   EnterPhase(Phase::kCollectingDeltas);
 }

@@ -77,6 +77,7 @@ class AttemptParticipant {
     std::vector<std::string> outgoing_gradients;
     std::vector<std::string> incoming_gradients;
     runtime::ServerSet gradient_senders;
+    std::optional<model::ModelSettings> settings;  // With the rates of `prepare`, if it has any.
     std::optional<engine::ShardUpdater> updater;
     std::vector<std::string> deltas;
     runtime::ServerSet delta_senders;
@@ -94,6 +95,7 @@ class AttemptParticipant {
   bool HasPromotedResult() const;
   bool IsMember(std::span<const NodeId> servers) const;
   void EnterPhase(Phase phase);
+  void AdoptRollback();
   void LeaveWaitingPhases();
   void SendGradients();
   void UpdateShard();

@@ -24,6 +24,7 @@ Status MakeUnknownOutcome(std::string_view cause) {
 
 StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
   if (kind == wire::Outcome::LIMIT_EXCEEDED) return StatusCode::kOutOfRange;
+  if (kind == wire::Outcome::PAUSED) return kTrainingPaused;
   return kind == wire::Outcome::OVERLOADED ? StatusCode::kResourceExhausted
                                            : StatusCode::kUnavailable;
 }
@@ -215,6 +216,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
     case wire::Outcome::LIMIT_EXCEEDED:
     case wire::Outcome::OVERLOADED:
     case wire::Outcome::FAILED:
+    case wire::Outcome::PAUSED:
       // "Nothing was applied" may be said only if no other submission can still be applied.
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome(outcome.message()));
       return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));

@@ -57,6 +57,9 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       refuse(waiter, "too many batches are waiting for an answer");
     } else if (AnswerFromAppliedBatchTable(batch, {&waiter, 1})) {
       continue;
+    } else if (const std::string_view reason = GetPauseReason(batch.producer_id());
+               !reason.empty()) {
+      AddOutcome(refusals, waiter, wire::Outcome::PAUSED).mutable_message()->assign(reason);
     } else if (const Status status = CheckCapacity(batch.producer_id(), size, max_waiting_size);
                !status.ok()) {
       refuse(waiter, GetMessage(status), /*is_backlog_full=*/true);
@@ -101,6 +104,13 @@ bool BatchQueue::ReserveFirstBatch(const wire::Batch& batch) {
   if (!is_new && waiters_.contains(BatchKey(*entry))) return false;
   entry->second = batch.sequence();
   return true;
+}
+
+std::string_view BatchQueue::GetPauseReason(const std::string& producer_id) const {
+  if (pauses_.producer_ids.empty() || !pauses_.producer_ids.contains(producer_id)) {
+    return pauses_.reason_for_all;
+  }
+  return "this producer_id is paused until an admin runs `neurocut training resume --producer ID`";
 }
 
 bool BatchQueue::IsThrottled(const std::string& producer_id) const {
@@ -168,6 +178,9 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
     const auto waiters = waiters_.find(BatchKey(batch.producer_id(), batch.sequence()));
     if (AnswerFromAppliedBatchTable(batch, waiters->second)) {
       waiters_.erase(waiters);
+    } else if (const std::string_view reason = GetPauseReason(batch.producer_id());
+               !reason.empty()) {
+      Reject(unassigned_answers_, batch, wire::Outcome::PAUSED, reason);
     } else if (entry.last_version < min_last_version) {
       Reject(unassigned_answers_, batch, wire::Outcome::SEGMENT_EXPIRED, "");
     } else if (const auto found = quarantines_.find(batch.producer_id());

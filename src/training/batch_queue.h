@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -25,6 +26,11 @@ namespace neurocut::training {
 // deposed coordinator therefore never answers with a version that clients have already passed.
 class BatchQueue {
  public:
+  struct Pauses {
+    std::string reason_for_all;  // Unless it is empty, every producer is paused.
+    absl::flat_hash_set<std::string> producer_ids;
+  };
+
   // The arguments must outlive this object.
   BatchQueue(runtime::Environment& environment,
              const replication::AppliedBatchTable& applied_batch_table,
@@ -36,6 +42,8 @@ class BatchQueue {
   uint64_t waiting_row_count() const { return waiting_row_count_; }
   bool has_waiting_batches() const { return !waiting_.empty(); }
   bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
+  // Refuses the batches of paused producers, unless they are applied or in a step.
+  void set_pauses(Pauses pauses) { pauses_ = std::move(pauses); }
 
   // While `max_waiting_size` or more standard rows are waiting, it refuses the batches that would
   // give their producer more than an equal share. For 2 s after the queue was empty, that limit is
@@ -89,6 +97,8 @@ class BatchQueue {
   bool AnswerFromAppliedBatchTable(const wire::Batch& batch, std::span<const Waiter> waiters);
   void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
               std::string_view reason);
+  // Empty unless the producer is paused.
+  std::string_view GetPauseReason(const std::string& producer_id) const;
   bool IsThrottled(const std::string& producer_id) const;
   void CountWaiting(const LoggedBatch& batch, int64_t sign);
 
@@ -110,6 +120,7 @@ class BatchQueue {
   // sent one get a single batch in each step, until this time.
   std::map<std::string, TimePoint> throttle_end_times_;
   std::map<std::string, Quarantine> quarantines_;  // By producer.
+  Pauses pauses_;
   size_t suspect_count_ = 0;  // One of this many first batches makes steps fail.
   bool has_unassigned_failure_ = false;
 

@@ -115,7 +115,7 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
       membership_.ListUnderReplicated(target_->state());
   if (is_target_committed_) {
     // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
-    if (now - target_time_ >= interval_ ||
+    if (now - target_time_ >= interval_ || Version(target_->version()) < requested_version_ ||
         (has_settled &&
          (!under_replicated.empty() || IsMissingOnHealthyServer(target_->state())))) {
       StartCheckpoint(head);
@@ -176,6 +176,14 @@ bool CheckpointPlanner::IsWriter(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   return topology.GetReplicaCount(topology.GetPartition(server)) <= kWriterCount ||
          std::ranges::binary_search(writers_[topology.GetPartition(server).value()], server);
+}
+
+std::vector<NodeId> CheckpointPlanner::ListCheckpointReplicas(PartitionId partition) const {
+  const std::vector<NodeId>& writers = writers_[partition.value()];
+  std::vector<NodeId> servers = ChooseRemoteReplicas(writers);
+  servers.insert(servers.end(), writers.begin(), writers.end());
+  std::erase_if(servers, [this](NodeId server) { return !HasWorkingDisk(server); });
+  return servers;
 }
 
 void CheckpointPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,12 @@ class CheckpointPlanner {
   void UpdateWriters();
   // `head` is the newest record, and the servers in the view hold its state.
   void Advance(const wire::Record& head);
+  // Starts the next checkpoint at once, unless one of `version` or later has been started.
+  void RequestCheckpoint(Version version) {
+    requested_version_ = std::max(requested_version_, version);
+  }
+  // The servers with a working disk that are to store the checkpoints of `partition`.
+  std::vector<NodeId> ListCheckpointReplicas(PartitionId partition) const;
   // Whether `server` is to keep a copy of each checkpoint.
   bool IsWriter(NodeId server) const;
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
@@ -57,6 +64,7 @@ class CheckpointPlanner {
   wire::Checkpoint fallback_candidate_;
   std::optional<wire::Checkpoint> target_;
   TimePoint target_time_;
+  Version requested_version_;
   std::optional<TimePoint> sufficient_time_;  // When the target first had enough copies.
   bool is_target_complete_ = false;
   bool is_target_committed_ = true;

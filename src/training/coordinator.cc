@@ -32,7 +32,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
                          const model::ModelSettings& settings, replication::LogReplica& log,
                          replication::Election& election, const replication::PeerTracker& peers,
                          const replication::ConnectivityMonitor& connectivity,
-                         Duration checkpoint_interval)
+                         Duration checkpoint_interval, SnapshotOptions snapshot_options)
     : environment_(environment),
       settings_(settings),
       log_(log),
@@ -49,7 +49,11 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       failure_classifier_(environment),
       checkpoints_(environment, membership_, checkpoint_interval),
       recovery_(environment, log, membership_, connectivity, estimator_),
-      desired_states_(environment.topology(), epoch_, membership_, roles_, checkpoints_, recovery_),
+      admin_({environment, settings, log, connectivity.reports(), membership_, checkpoints_,
+              recovery_, queue_},
+             snapshot_options),
+      desired_states_(environment.topology(), epoch_, membership_, roles_, checkpoints_, recovery_,
+                      admin_),
       reporter_(environment, membership_, checkpoints_, recovery_, peers),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       last_uncovered_time_(start_time_) {
@@ -70,6 +74,8 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
     queue_.Submit(sender, *message.mutable_submissions(), sizer_.GetMaxWaitingSize());
   } else if (message.has_report_query()) {
     SendReport(sender, message.report_query().request_id());
+  } else if (message.has_admin_query()) {
+    if (head_) admin_.requests().Submit(sender, message.admin_query(), Version(head_->version()));
   } else if (attempt_) {
     attempt_->HandleMessage(sender, message);
   }
@@ -98,14 +104,17 @@ void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
   report.set_resident_producer_count(log_.applied_batch_table().resident_producer_count());
   report.set_resident_range_count(log_.applied_batch_table().resident_range_count());
   report.set_backlog_rows(queue_.waiting_row_count());
+  admin_.FillReport(report);
   environment_.Send(gateway, message);
 }
 
 TimePoint Coordinator::Advance() {
   if (committing_ && !election_.is_committing()) FinishCommit();
-  queue_.ReleaseAnswers([this](Version version) {
+  const auto is_published = [this](Version version) {
     return head_ && version <= Version(head_->version()) && peers_.IsPublished(version);
-  });
+  };
+  queue_.ReleaseAnswers(is_published);
+  admin_.requests().ReleaseAnswers(is_published);
   if (committing_) return kDistantFuture;
   if (environment_.GetTime() >= next_supervision_time_) Supervise();
   TimePoint deadline = std::min(next_supervision_time_, AdvanceAttempt());
@@ -128,6 +137,7 @@ void Coordinator::Supervise() {
   checkpoints_.UpdateWriters();
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
+  admin_.Supervise(*head_);
   if (membership_.is_every_partition_covered() && !recovery_.is_active()) {
     checkpoints_.Advance(*head_);
   }
@@ -199,9 +209,10 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
     return environment_.Log(runtime::Severity::kInfo, "repeating an attempt: " + failure.reason);
   }
   // A replayed step has been computed before, so its batches are not at fault.
+  const bool has_new_batches = !recovery_.is_active() && !step_.empty();
   const FailureClassifier::Diagnosis diagnosis =
-      recovery_.is_active() ? FailureClassifier::Diagnosis{.are_suspects_faulty = true}
-                            : failure_classifier_.ClassifyFailure(failure, membership_.view());
+      !has_new_batches ? FailureClassifier::Diagnosis{.are_suspects_faulty = true}
+                       : failure_classifier_.ClassifyFailure(failure, membership_.view());
   if (diagnosis.are_suspects_faulty) {
     ExcludeSuspects(failure);
     if (failure.suspects.empty()) {
@@ -211,7 +222,7 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
     if (++failed_attempt_count_ > 1)
       timeout_scale_ = std::min(2 * timeout_scale_, kMaxTimeoutScale);
   }
-  if (recovery_.is_active()) return;
+  if (!has_new_batches) return;
   if (failure.cause == AttemptFailure::Cause::kMissingRows) {
     for (LoggedBatch& batch : step_) batch.last_version = Version();  // Gateways write them again.
   }
@@ -231,13 +242,21 @@ void Coordinator::WithdrawStep() {
   queue_.ReturnBatches(std::exchange(step_, {}));
 }
 
+wire::AttemptId Coordinator::AllocateAttemptId() {
+  wire::AttemptId id;
+  id.set_epoch(epoch_.value());
+  id.set_number(++attempt_count_);
+  return id;
+}
+
 void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches) {
   NEUROCUT_CHECK(!attempt_ && base.state() == membership_.state());
   membership_.AdmitServers();
   // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
   const bool uses_scorers = environment_.tuning().trainer_mode == runtime::TrainerMode::kOverflow &&
                             sizer_.IsLargeStep(SumSizes(batches));
-  AttemptPlan plan{.base = base,
+  AttemptPlan plan{.id = AllocateAttemptId(),
+                   .base = base,
                    .batches = batches,
                    .view = membership_.view(),
                    .routers = roles_.training_routers(),
@@ -245,8 +264,11 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
                    .timeout_scale = timeout_scale_,
                    .last_commit_time = last_commit_time_,
                    .is_replay = recovery_.is_active()};
-  plan.id.set_epoch(epoch_.value());
-  plan.id.set_number(++attempt_count_);
+  if (const RollbackDriver* rollback = admin_.FindReadyRollback();
+      rollback != nullptr && !plan.is_replay) {
+    NEUROCUT_CHECK(batches.empty());
+    plan.rollback_id = rollback->id();
+  }
   std::erase_if(plan.routers, [&](NodeId router) {
     return !plan.view.Contains(router) || environment_.IsSuspect(router);
   });
@@ -258,7 +280,7 @@ void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
   wire::StateId next_state;
   next_state.set_version(head_->version() + 1);
   *next_state.mutable_attempt() = attempt_->plan().id;
-  membership_.ChooseJoiners();
+  if (!attempt_->plan().rollback_id) membership_.ChooseJoiners();
   attempt_->StartPreparing(replayed_state != nullptr ? *replayed_state : next_state,
                            membership_.GetNextView());
 }
@@ -277,26 +299,48 @@ bool Coordinator::MayCommit() const {
          peers_.HasHeardMajorityAfter(last_exclusion_time_);
 }
 
-// An attempt without batches gives the replayed state the next version.
-TimePoint Coordinator::AdvanceCorrection() {
+// An attempt without batches gives the next version to parameters that no step from the head has
+// computed: those of a rollback, or of a replay that has not reached the head's state.
+TimePoint Coordinator::AdvanceReplacement() {
   if (!attempt_) {
-    StartAttempt(recovery_.position(), {});
+    StartAttempt(recovery_.is_active() ? recovery_.position() : *head_, {});
     StartPreparing(nullptr);
     return environment_.GetTime();
   }
   if (attempt_->phase() != Phase::kPrepared || !MayCommit()) return kDistantFuture;
-  // A waiting step's rejections refer to the state that the correction replaces.
+  // A waiting step's rejections refer to the state that is replaced.
   queue_.ReturnBatches(std::exchange(step_, {}));
   checkpoints_.Reset();
   wire::Record record = MakeNextRecord();
-  recovery_.FillCorrection(record);
   *record.mutable_state() = attempt_->result_state();
+  NEUROCUT_CHECK(record.state().version() == record.version());
+  if (admin_.FindReadyRollback() == nullptr) {
+    recovery_.FillCorrection(record);
+  } else if (Status status = admin_.FillRollbackRecord(attempt_->result().digest, record);
+             !status.ok()) {
+    environment_.Halt(std::move(status));
+    return kDistantFuture;
+  }
+  Commit(std::move(record));
+  return kDistantFuture;
+}
+
+std::optional<TimePoint> Coordinator::AdvanceAdminAction() {
+  if (admin_.FindReadyRollback() != nullptr) return AdvanceReplacement();
+  attempt_.reset();  // Its rollback is no longer ready.
+  if (recovery_.is_active()) return kDistantFuture;
+  const auto request = admin_.ChooseRequest(*head_, [this] { return AllocateAttemptId(); });
+  if (!request) return std::nullopt;
+  if (!MayCommit()) return kDistantFuture;
+  wire::Record record = MakeNextRecord();
+  admin_.FillRecord(*request, *head_, record);
   Commit(std::move(record));
   return kDistantFuture;
 }
 
 TimePoint Coordinator::AdvanceReplay() {
-  if (recovery_.NeedsCorrection(*head_)) return AdvanceCorrection();
+  if (recovery_.is_rolling_back()) return AdvanceAdminAction().value();
+  if (recovery_.NeedsCorrection(*head_)) return AdvanceReplacement();
   Recovery::ReplayStep* step = recovery_.GetNextStep();
   if (step == nullptr) return kDistantFuture;
   if (!attempt_) {
@@ -326,6 +370,7 @@ TimePoint Coordinator::AdvanceStep() {
   const TimePoint now = environment_.GetTime();
   if (step_.empty()) {
     if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
+    if (const std::optional<TimePoint> deadline = AdvanceAdminAction()) return *deadline;
     const bool has_work = queue_.has_waiting_batches() || queue_.has_unassigned_answers();
     // An idle cluster commits empty steps, which prove that its version is still the newest.
     const TimePoint start_time = has_work
@@ -383,6 +428,7 @@ wire::Record Coordinator::MakeNextRecord() {
   record.set_version(head_->version() + 1);
   record.set_previous_record_hash(replication::HashRecord(*head_));
   record.clear_segments();
+  record.clear_admin_state();
   checkpoints_.FillRecord(record);
   return record;
 }
@@ -420,6 +466,7 @@ void Coordinator::Commit(wire::Record record) {
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyTimestamps(record);
   queue_.AssignAnswers(Version(record.version()));
+  admin_.requests().ObserveCommitStart();
   reporter_.ObserveCommitStart(attempt_ && attempt_->phase() == Phase::kPrepared ? &*attempt_
                                                                                  : nullptr);
   election_.Commit(record);
@@ -431,16 +478,14 @@ void Coordinator::FinishCommit() {
   last_commit_time_ = environment_.GetTime();
   membership_.StartAdmissionDelays();
   reporter_.ObserveCommitEnd(Version(head_->version()));
-  if (recovery_.is_active()) {
-    recovery_.FinishCorrection(*head_);
-    membership_.FinishAttempt(head_->state());
-    attempt_.reset();
-  }
+  admin_.ObserveCommitEnd(*head_);
   if (attempt_) attempt_->set_last_commit_time(last_commit_time_);
-  if (head_->segments().empty()) return;
+  if (head_->state() == membership_.state()) return;
+  if (recovery_.is_active()) recovery_.FinishCorrection(*head_);
   NotifyGateways(environment_, *head_);
-  for (const LoggedBatch& batch : step_) queue_.AnswerBatch(batch);
   membership_.FinishAttempt(head_->state());
+  if (step_.empty()) return attempt_.reset();
+  for (const LoggedBatch& batch : step_) queue_.AnswerBatch(batch);
   reporter_.ObserveStep(attempt_->result().summary, last_commit_time_ - step_start_time_);
   attempt_.reset();
   step_.clear();

@@ -6,6 +6,7 @@
 
 #include "dataflow/replica_weights.h"
 #include "replication/election.h"
+#include "training/administrator.h"
 #include "training/attempt_driver.h"
 #include "training/batch_queue.h"
 #include "training/checkpoint_planner.h"
@@ -34,7 +35,8 @@ class Coordinator {
   Coordinator(dataflow::FailureDetector& environment, const model::ModelSettings& settings,
               replication::LogReplica& log, replication::Election& election,
               const replication::PeerTracker& peers,
-              const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval);
+              const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval,
+              SnapshotOptions snapshot_options);
 
   Epoch epoch() const { return epoch_; }
   const Membership& membership() const { return membership_; }
@@ -53,13 +55,16 @@ class Coordinator {
   void ExcludeSuspects(const AttemptFailure& failure);
   void HandleFailedAttempt(AttemptFailure failure);
   void WithdrawStep();
+  wire::AttemptId AllocateAttemptId();
   void StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches);
   // The result is `replayed_state` if there is one, and otherwise the state of the next version.
   void StartPreparing(const wire::StateId* replayed_state);
   bool IsStepLarge() const;
   bool MayCommit() const;
   TimePoint AdvanceReplay();
-  TimePoint AdvanceCorrection();
+  TimePoint AdvanceReplacement();
+  // Returns nothing if no admin action is ready.
+  std::optional<TimePoint> AdvanceAdminAction();
   TimePoint AdvanceStep();
   TimePoint KeepVersionFresh();
   void CommitStep();
@@ -84,6 +89,7 @@ class Coordinator {
   FailureClassifier failure_classifier_;
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
+  Administrator admin_;
   DesiredStateBuilder desired_states_;
   Reporter reporter_;
 
@@ -91,7 +97,7 @@ class Coordinator {
   std::optional<wire::Record> committing_;  // Its successor, while the outcome is unknown.
   const uint64_t initial_elapsed_ms_;
   std::vector<LoggedBatch> step_;         // The batches of the next step that is not empty.
-  std::optional<AttemptDriver> attempt_;  // For step_, or for a step that is being replayed.
+  std::optional<AttemptDriver> attempt_;  // For step_, a replayed step or a replacement.
   uint32_t timeout_scale_ = 1;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t attempt_count_ = 0;

@@ -18,6 +18,7 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
     *desired_state.mutable_head() = replication::MakeRecordId(*head);
     checkpoints_.FillRetention(*head, desired_state);
   }
+  admin_.FillDesiredState(server, desired_state);
   recovery_.FillDesiredState(server, desired_state);
   if (!recovery_.is_active()) checkpoints_.FillDesiredState(server, desired_state);
   return message;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "dataflow/role_assignment.h"
+#include "training/administrator.h"
 #include "training/checkpoint_planner.h"
 #include "training/membership.h"
 #include "training/recovery.h"
@@ -15,13 +16,14 @@ class DesiredStateBuilder {
   // The reference arguments must outlive this object.
   DesiredStateBuilder(const runtime::Topology& topology, Epoch epoch, const Membership& membership,
                       const dataflow::RoleAssignment& roles, const CheckpointPlanner& checkpoints,
-                      const Recovery& recovery)
+                      const Recovery& recovery, const Administrator& admin)
       : topology_(topology),
         epoch_(epoch),
         membership_(membership),
         roles_(roles),
         checkpoints_(checkpoints),
-        recovery_(recovery) {}
+        recovery_(recovery),
+        admin_(admin) {}
 
   // `timestamp` is that of the status. `head` is null before the first commit.
   wire::Envelope BuildDesiredState(NodeId server, const wire::Timestamp& timestamp,
@@ -37,6 +39,7 @@ class DesiredStateBuilder {
   const dataflow::RoleAssignment& roles_;
   const CheckpointPlanner& checkpoints_;
   const Recovery& recovery_;
+  const Administrator& admin_;
 };
 
 }  // namespace neurocut::training

@@ -16,6 +16,8 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
   *prepare.mutable_result() = result;
   prepare.set_version_age_ms((environment.GetTime() - plan.last_commit_time) / 1ms);
   prepare.set_timeout_scale(plan.timeout_scale);
+  if (plan.base.has_rates()) *prepare.mutable_rates() = plan.base.rates();
+  if (plan.rollback_id) *prepare.mutable_rollback_id() = *plan.rollback_id;
   const auto is_joiner = [&](NodeId server) { return !plan.view.Contains(server); };
   for (uint32_t partition = 0; partition < topology_.partition_count; ++partition) {
     std::vector<NodeId> members = next_view.ListGroupMembers(topology_, PartitionId(partition));

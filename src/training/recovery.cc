@@ -7,6 +7,7 @@
 namespace neurocut::training {
 
 bool Recovery::Supervise(const wire::Record& head) {
+  if (goal_ == Goal::kNone) return StartRestore(head);
   const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
@@ -73,10 +74,6 @@ bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
 
 bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
                            const std::vector<PartitionId>& partitions) {
-  if (log_.FindRecord(Version(checkpoint.version())) == nullptr) {
-    detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
-    return false;
-  }
   if (runtime::IsInitialState(checkpoint.state())) return true;
   const auto replicas = connectivity_.reports().ListCheckpointReplicas(checkpoint.state());
   for (const PartitionId partition : partitions) {
@@ -93,20 +90,48 @@ bool Recovery::StartRestore(const wire::Record& head) {
   for (uint32_t index = 0; index < partitions.size(); ++index)
     partitions[index] = PartitionId(index);
   for (const wire::Checkpoint& checkpoint : {head.checkpoint(), head.previous_checkpoint()}) {
+    const wire::Record* record = log_.FindRecord(Version(checkpoint.version()));
+    if (record == nullptr) {
+      detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
+      continue;
+    }
     if (!IsAvailable(checkpoint, partitions)) continue;
     environment_.Log(runtime::Severity::kWarning,
                      fmt::format("recovering version {} from the checkpoint at version {}",
                                  head.version(), checkpoint.version()));
-    position_ = *log_.FindRecord(Version(checkpoint.version()));
-    if (checkpoint.state() != checkpoint_.state()) diverged_version_.reset();
+    if (checkpoint.state() != checkpoint_.state() || diverged_version_ <= checkpoint.version()) {
+      diverged_version_.reset();
+    }
     checkpoint_ = checkpoint;
-    is_restoring_ = true;
-    next_step_.reset();
-    detail_.clear();
-    membership_.Reset(position_->state(), {});
+    wire::Record position = *record;
+    *position.mutable_state() = checkpoint.state();
+    RestorePosition(std::move(position), Goal::kHead);
     return true;
   }
   return false;
+}
+
+void Recovery::RestorePosition(wire::Record position, Goal goal) {
+  position_ = std::move(position);
+  goal_ = goal;
+  is_restoring_ = true;
+  next_step_.reset();
+  detail_.clear();
+  membership_.Reset(position_->state(), {});
+}
+
+void Recovery::StartRollback(const wire::Record& snapshot) {
+  NEUROCUT_CHECK(!is_active() && snapshot.state() != membership_.state());
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("restoring snapshot {} for a rollback", snapshot.version()));
+  diverged_version_.reset();
+  RestorePosition(snapshot, Goal::kSnapshot);
+}
+
+void Recovery::CancelRollback() {
+  if (!is_rolling_back()) return;
+  goal_ = Goal::kNone;
+  is_restoring_ = true;
 }
 
 void Recovery::FinishRestoreIfReady(const wire::Record& head) {
@@ -168,6 +193,8 @@ Recovery::ReplayStep* Recovery::GetNextStep() {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());
     return nullptr;
   }
+  // An empty step since the position may have changed the rates.
+  if (next_step_->record.has_rates()) *position_->mutable_rates() = next_step_->record.rates();
   if (diverged_version_ && next_step_->record.version() >= *diverged_version_ &&
       !std::exchange(next_step_->is_diverged, true)) {
     // The new id keeps the step's result apart from the committed state.
@@ -218,8 +245,10 @@ void Recovery::FillCorrection(wire::Record& record) const {
 
 void Recovery::FinishCorrection(const wire::Record& head) {
   position_.reset();
+  goal_ = Goal::kHead;
   environment_.Log(runtime::Severity::kWarning,
-                   fmt::format("committed the recomputed model as version {}", head.version()));
+                   fmt::format("committed the {} model as version {}",
+                               diverged_version_ ? "recomputed" : "restored", head.version()));
 }
 
 void Recovery::FinishStep(const wire::Record& head) {

@@ -18,7 +18,8 @@ namespace neurocut::training {
 //
 // A step that was committed with corrupt memory replays to another digest. The replay has then
 // diverged: it goes on with the logged batches under new state ids, and the coordinator commits the
-// result as a new version, the correction.
+// result as a new version, the correction. A replay that ends on the checkpoint of a rollback,
+// which has the snapshot's state id, needs one too.
 class Recovery {
  public:
   // The arguments must outlive this object.
@@ -34,6 +35,7 @@ class Recovery {
   // Whether the servers are at an older state than the log's head.
   bool is_active() const { return position_.has_value(); }
   bool is_restoring() const { return is_restoring_; }
+  bool is_rolling_back() const { return goal_ == Goal::kSnapshot; }
   // What the cluster is waiting for, if anything.
   const std::string& detail() const { return detail_; }
 
@@ -41,6 +43,11 @@ class Recovery {
   // have the checkpoint. Returns whether the servers' state has been reset.
   bool Supervise(const wire::Record& head);
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+
+  // Makes the servers restore `snapshot`, which becomes position(). If they lose it before it is
+  // committed, or after CancelRollback, they recover the head instead.
+  void StartRollback(const wire::Record& snapshot);
+  void CancelRollback();
 
   // A step to replay. GetNextStep returns nullptr until the log has its record and segments.
   struct ReplayStep {
@@ -65,6 +72,9 @@ class Recovery {
   void FinishCorrection(const wire::Record& head);
 
  private:
+  enum class Goal { kHead, kSnapshot, kNone };
+
+  void RestorePosition(wire::Record position, Goal goal);
   bool IsStateLost(const std::vector<PartitionId>& partitions);
   // Whether waiting may bring `server` into the view, or make it a source of the state.
   bool MaySupplyState(NodeId server) const;
@@ -85,6 +95,7 @@ class Recovery {
   wire::Checkpoint checkpoint_;  // Where position_ started.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
+  Goal goal_ = Goal::kHead;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
   std::optional<ReplayStep> next_step_;

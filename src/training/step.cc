@@ -4,6 +4,7 @@
 #include <map>
 
 #include "runtime/record_parameters.h"
+#include "runtime/training_rates.h"
 
 namespace neurocut::training {
 namespace {
@@ -63,8 +64,12 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
                      digest, base.version(), base.digest());
   }
   AddSegmentReferences(batches, record);
+  const auto update_parameters = [&](const model::ModelSettings& step_settings) {
+    return model::UpdateGlobalParameters(step_settings, base_parameters, result.summary.totals);
+  };
   const model::GlobalParameters parameters =
-      model::UpdateGlobalParameters(settings, base_parameters, result.summary.totals);
+      base.has_rates() ? update_parameters(runtime::ReplaceRates(settings, base.rates()))
+                       : update_parameters(settings);
   runtime::SetGlobalParameters(record, parameters);
   record.set_digest(result.digest + model::ComputeDigest(parameters));
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);

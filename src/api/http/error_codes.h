@@ -29,6 +29,7 @@ inline constexpr auto kHttpErrors = std::to_array<HttpError>({
     {StatusCode::kResourceExhausted, 429, "Too Many Requests", "overloaded"},
     {StatusCode::kUnavailable, 503, "Service Unavailable", "unavailable"},
     {StatusCode::kFailedPrecondition, 503, "Service Unavailable", "stale_version"},
+    {kTrainingPaused, 503, "Service Unavailable", "training_paused"},  // See AppendErrorReply.
     {StatusCode::kDeadlineExceeded, 504, "Gateway Timeout", "outcome_unknown"},
     {StatusCode::kInternal, 500, "Internal Server Error", "internal"},
 });

@@ -6,7 +6,10 @@
 namespace neurocut::tools {
 
 void SetCommandAction(CLI::App& command, std::function<Status()> action) {
-  command.callback([name = command.get_name(), action = std::move(action)] {
+  const CLI::App& parent = *command.get_parent();
+  std::string name =
+      (parent.get_parent() == nullptr ? "" : parent.get_name() + " ") + command.get_name();
+  command.callback([name = std::move(name), action = std::move(action)] {
     if (const Status status = action(); !status.ok()) {
       fmt::print(stderr, "neurocut {}: {}\n", name, GetMessage(status));
       throw CLI::RuntimeError(1);

@@ -22,6 +22,8 @@ struct InitOptions {
   std::string host_memory;
   cluster::PlacementOptions placement;
   uint32_t checkpoint_interval_ms = cluster::kDefaultCheckpointIntervalMs;
+  uint32_t snapshot_interval_ms = cluster::kDefaultSnapshotIntervalMs;
+  uint32_t snapshot_budget_mb = 0;
   uint32_t score_latency_target_ms = cluster::kDefaultScoreLatencyTargetMs;
   std::string trainer_mode = cluster::kDefaultTrainerMode;
 };
@@ -104,6 +106,8 @@ Status RunInit(InitOptions options) {
   ASSIGN_OR_RETURN(cluster::NodePlacement placement,
                    cluster::PlaceNodes(model, *entries, options.placement));
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
+  placement.config.snapshot_interval_ms = options.snapshot_interval_ms;
+  placement.config.snapshot_budget_mb = options.snapshot_budget_mb;
   placement.config.score_latency_target_ms = options.score_latency_target_ms;
   placement.config.trainer_mode = options.trainer_mode;
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
@@ -144,6 +148,14 @@ void AddInitCommand(CLI::App& app) {
       .add_option("--checkpoint-interval-ms", options->checkpoint_interval_ms,
                   "Time between checkpoints")
       ->capture_default_str();
+  command
+      .add_option("--snapshot-interval-ms", options->snapshot_interval_ms,
+                  "Time between automatic snapshots, or 0 for none")
+      ->capture_default_str();
+  command
+      .add_option("--snapshot-budget-mb", options->snapshot_budget_mb,
+                  "Disk space for snapshots on each server (default: from the partitions' size)")
+      ->check(CLI::Range(1U, UINT32_MAX));
   command
       .add_option("--score-latency-target-ms", options->score_latency_target_ms,
                   "In an overload, scores that would take longer are refused")

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "tools/cli/admin_commands.h"
 #include "tools/cli/bench_command.h"
 #include "tools/cli/calibrate_command.h"
 #include "tools/cli/command.h"
@@ -32,6 +33,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddTrainCommand(app);
   neurocut::tools::AddScoreCommand(app);
   neurocut::tools::AddStatusCommand(app);
+  neurocut::tools::AddAdminCommands(app);
   neurocut::tools::AddExportCommand(app);
   neurocut::tools::AddImportCommand(app);
   neurocut::tools::AddPartitionCommand(app);

@@ -42,6 +42,10 @@ void AddUpCommand(CLI::App& app) {
       "Threads of each gateway (default: as for other nodes, but a tenth of the cores in all)");
   add_count("--checkpoint-interval-ms", cluster.checkpoint_interval_ms, UINT32_MAX,
             "Time between checkpoints (default: 10000)");
+  command.add_option("--snapshot-interval-ms", cluster.snapshot_interval_ms,
+                     "Time between automatic snapshots, or 0 for none (default: 3600000)");
+  add_count("--snapshot-budget-mb", cluster.snapshot_budget_mb, UINT32_MAX,
+            "Disk space for snapshots on each server (default: from the partitions' size)");
   add_count("--score-latency-target-ms", cluster.score_latency_target_ms,
             cluster::kMaxScoreLatencyTargetMs,
             "In an overload, scores that would take longer are refused (default: 50)");

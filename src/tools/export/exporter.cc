@@ -12,6 +12,7 @@
 #include "model/directory/applied_batch_table_file.h"
 #include "model/directory/network_writer.h"
 #include "replication/applied_batch_table.h"
+#include "runtime/training_rates.h"
 #include "tools/client/blocking_client.h"
 #include "tools/export/backlog_throttle.h"
 #include "wire/export.pb.h"
@@ -97,6 +98,15 @@ StatusOr<model::ModelFile> WriteAppliedBatchTable(wire::ExportReply& start,
   ASSIGN_OR_RETURN(model::ModelFile model, model::ParseModelFile(start.model_text()));
   model::ModelSettings& settings = model.settings;
   const wire::Record& record = start.record();
+  settings = runtime::ReplaceRates(std::move(settings), record.rates());
+  // A new cluster inherits the pauses, but has neither the snapshots nor the history.
+  if (const std::unique_ptr<wire::AdminState> state(
+          start.mutable_applied_batch_table()->release_admin_state());
+      state && (state->is_paused() || !state->paused_producer_ids().empty())) {
+    wire::AdminState& pauses = *start.mutable_applied_batch_table()->mutable_admin_state();
+    pauses.set_is_paused(state->is_paused());
+    *pauses.mutable_paused_producer_ids() = state->paused_producer_ids();
+  }
   auto idempotency_records = CopyArray<replication::AppliedBatchTable::IdempotencyRecord>(
       start.applied_batch_table().idempotency_records());
   if (!idempotency_records || record.thresholds_size() != std::ssize(settings.layers)) {

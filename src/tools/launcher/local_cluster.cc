@@ -87,6 +87,8 @@ Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) 
   cluster::ClusterConfig& config = cluster.config;
   config.checkpoint_interval_ms =
       options.checkpoint_interval_ms.value_or(config.checkpoint_interval_ms);
+  config.snapshot_interval_ms = options.snapshot_interval_ms.value_or(config.snapshot_interval_ms);
+  config.snapshot_budget_mb = options.snapshot_budget_mb.value_or(config.snapshot_budget_mb);
   config.score_latency_target_ms =
       options.score_latency_target_ms.value_or(config.score_latency_target_ms);
   config.trainer_mode = options.trainer_mode.value_or(config.trainer_mode);

@@ -31,6 +31,8 @@ struct LocalClusterOptions {
   std::optional<uint32_t> thread_count;
   std::optional<uint32_t> gateway_thread_count;
   std::optional<uint32_t> checkpoint_interval_ms;
+  std::optional<uint32_t> snapshot_interval_ms;
+  std::optional<uint32_t> snapshot_budget_mb;
   std::optional<uint32_t> score_latency_target_ms;
   std::optional<std::string> trainer_mode;
 };

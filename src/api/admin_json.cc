@@ -1,0 +1,212 @@
+#include "api/admin_json.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/time.h>
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "api/http/json_reader.h"
+#include "api/request_builder.h"
+
+namespace neurocut::api {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Request = wire::AdminRequest;
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+constexpr size_t kMaxBodyBytes = 4096;
+constexpr size_t kMaxRequestIdBytes = 128;
+
+std::string GetActionName(Request::Kind kind) {
+  return absl::AsciiStrToLower(Request::Kind_Name(kind));
+}
+
+// Empty for an action without a version.
+std::string_view GetVersionKey(Request::Kind kind) {
+  if (kind == Request::ROLLBACK) return "to_version";
+  return kind == Request::DELETE_SNAPSHOT ? "snapshot_version" : "";
+}
+
+bool AcceptsKey(Request::Kind kind, std::string_view key) {
+  if (key == "action" || key == "request_id") return true;
+  if (key == "producer_id") return kind == Request::PAUSE || kind == Request::RESUME;
+  if (key == "to_version" || key == "allow_downtime") return kind == Request::ROLLBACK;
+  return kind == (key == "snapshot_version" ? Request::DELETE_SNAPSHOT : Request::SET_RATES);
+}
+
+Status ReadString(JsonValue& value, std::string_view name, std::string& text) {
+  std::string_view view;
+  if (value.get_string().get(view)) return MakeError(kInvalid, "{} must be a string", name);
+  text = view;
+  return OkStatus();
+}
+
+Status ReadKind(JsonValue& value, Request& request) {
+  std::string name;
+  RETURN_IF_ERROR(ReadString(value, "action", name));
+  for (int number = Request::PAUSE; number <= Request::Kind_MAX; ++number) {
+    request.set_kind(static_cast<Request::Kind>(number));
+    if (GetActionName(request.kind()) == name) return OkStatus();
+  }
+  return MakeError(kInvalid,
+                   "action is {}; it must be pause, resume, create_snapshot, delete_snapshot, "
+                   "rollback or set_rates",
+                   QuoteExcerpt(name));
+}
+
+Status ReadRateMember(std::string_view key, JsonValue& value, wire::RateChange& change) {
+  if (key == "layer") {
+    uint64_t layer = 0;
+    RETURN_IF_ERROR(ReadInteger(value, key, layer));
+    if (layer > UINT32_MAX) return MakeError(kInvalid, "no model has layer {}", layer);
+    change.set_layer(layer);
+    return OkStatus();
+  }
+  const auto* field = wire::RateChange::descriptor()->FindFieldByName(std::string(key));
+  if (field == nullptr) return MakeUnknownKeyError(key);
+  if (!IsJsonNumber(GetToken(value))) return MakeError(kInvalid, "{} must be a number", key);
+  const StatusOr<float> rate = ParseFloat32(GetToken(value));
+  if (!rate.ok()) return AddContext(rate.status(), key);
+  wire::RateChange::GetReflection()->SetFloat(&change, field, *rate);
+  return OkStatus();
+}
+
+Status ReadMember(std::string_view key, JsonValue& value, Request& request) {
+  if (key == "action") return ReadKind(value, request);
+  if (key == "request_id") return ReadString(value, key, *request.mutable_request_id());
+  if (key == "producer_id") {
+    RETURN_IF_ERROR(ReadString(value, key, *request.mutable_producer_id()));
+    return ValidateProducerId(request.producer_id());
+  }
+  if (key == "to_version" || key == "snapshot_version") {
+    uint64_t version = 0;
+    RETURN_IF_ERROR(ReadInteger(value, key, version));
+    request.set_version(version);
+    return OkStatus();
+  }
+  if (key != "allow_downtime") return ReadRateMember(key, value, *request.mutable_rates());
+  bool allows_downtime = false;
+  RETURN_IF_ERROR(ReadBoolean(value, key, allows_downtime));
+  request.set_allows_downtime(allows_downtime);
+  return OkStatus();
+}
+
+Json DescribeFloat(float value) {
+  std::string text;
+  AppendFloat(value, text);
+  return Json::parse(text);
+}
+
+std::string FormatTime(int64_t unix_time_ms) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(unix_time_ms),
+                          absl::UTCTimeZone());
+}
+
+Json DescribeRequest(const Request& request) {
+  Json json = {{"action", GetActionName(request.kind())}};
+  if (!request.request_id().empty()) json["request_id"] = request.request_id();
+  if (!request.producer_id().empty()) json["producer_id"] = request.producer_id();
+  if (const std::string key(GetVersionKey(request.kind())); !key.empty())
+    json[key] = request.version();
+  if (request.allows_downtime()) json["allow_downtime"] = true;
+  const auto& reflection = *wire::RateChange::GetReflection();
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  reflection.ListFields(request.rates(), &fields);
+  for (const auto* field : fields) {
+    json[field->name()] = field->name() == "layer"
+                              ? Json(request.rates().layer())
+                              : DescribeFloat(reflection.GetFloat(request.rates(), field));
+  }
+  return json;
+}
+
+Json DescribeAction(const wire::AdminAction& action) {
+  Json json = {{"version", action.version()},
+               {"time", FormatTime(action.unix_time_ms())},
+               {"request", DescribeRequest(action.request())}};
+  if (action.has_snapshot_version()) json["snapshot_version"] = action.snapshot_version();
+  if (action.error_code() != 0) json["error"] = action.error();
+  return json;
+}
+
+Json DescribeSnapshot(const wire::Snapshot& snapshot, const wire::SnapshotReport& report) {
+  const wire::Record& record = snapshot.record();
+  return {{"version", record.version()},
+          {"first_version", record.state().version()},
+          {"time", FormatTime(snapshot.unix_time_ms())},
+          {"automatic", snapshot.is_automatic()},
+          {"digest", fmt::format("{:016x}", record.digest())},
+          {"applied_rows", record.applied_rows()},
+          {"bytes", report.byte_count()},
+          {"health", absl::AsciiStrToLower(wire::SnapshotReport::Health_Name(report.health()))}};
+}
+
+Json DescribeRates(const wire::TrainingRates& rates) {
+  Json layers = Json::array();
+  for (const wire::TrainingRates::Layer& layer : rates.layers()) {
+    Json& json = layers.emplace_back(Json{{"output_rate", DescribeFloat(layer.output_rate())}});
+    if (layers.size() == 1) continue;
+    json["connection_rate"] = DescribeFloat(layer.connection_rate());
+    json["bias_rate"] = DescribeFloat(layer.bias_rate());
+    json["clip"] = DescribeFloat(layer.clip());
+  }
+  return {{"output_bias_rate", DescribeFloat(rates.output_bias_rate())},
+          {"layers", std::move(layers)}};
+}
+
+}  // namespace
+
+StatusOr<Request> ParseAdminRequest(std::string& body) {
+  if (body.size() > kMaxBodyBytes) {
+    return MakeError(StatusCode::kOutOfRange, "the body has {} bytes; the limit is {}", body.size(),
+                     kMaxBodyBytes);
+  }
+  Request request;
+  std::vector<std::string_view> keys;
+  simdjson::ondemand::parser parser;
+  RETURN_IF_ERROR(
+      ReadDocument(parser, body, RequireDistinctKeys([&](std::string_view key, JsonValue& value) {
+                     keys.push_back(key);
+                     return ReadMember(key, value, request);
+                   })));
+  if (request.kind() == Request::READ_STATE) return MakeError(kInvalid, "action is missing");
+  if (request.request_id().empty() || request.request_id().size() > kMaxRequestIdBytes) {
+    return MakeError(kInvalid, "request_id must have 1 to {} bytes, and be new for each action",
+                     kMaxRequestIdBytes);
+  }
+  for (const std::string_view key : keys) {
+    if (AcceptsKey(request.kind(), key)) continue;
+    return MakeError(kInvalid, "the action {} takes no {}", GetActionName(request.kind()), key);
+  }
+  if (const std::string_view key = GetVersionKey(request.kind());
+      !key.empty() && std::ranges::count(keys, key) == 0) {
+    return MakeError(kInvalid, "{} is missing", key);
+  }
+  return request;
+}
+
+void AppendAdminReply(const wire::AdminReply& reply, std::string& output) {
+  const wire::AdminState& state = reply.state();
+  Json json = {{"version", reply.version()}};
+  if (reply.has_action()) json["action"] = DescribeAction(reply.action());
+  json["paused"] = state.is_paused();
+  json["paused_producers"] =
+      std::vector(state.paused_producer_ids().begin(), state.paused_producer_ids().end());
+  json["rates"] = DescribeRates(reply.rates());
+  json["snapshot_budget_bytes"] = reply.snapshot_budget_bytes();
+  json["snapshots"] = Json::array();
+  for (int index = 0; index < state.snapshots_size(); ++index) {
+    json["snapshots"].push_back(DescribeSnapshot(state.snapshots(index), reply.snapshots(index)));
+  }
+  if (!reply.has_action()) {
+    json["actions"] = Json::array();
+    for (const wire::AdminAction& action : state.actions()) {
+      json["actions"].push_back(DescribeAction(action));
+    }
+  }
+  output += json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,165 @@
+#include "engine/rollback_delta.h"
+
+#include <algorithm>
+
+#include "engine/range_digests.h"
+
+namespace neurocut::engine {
+namespace {
+
+constexpr size_t kCellsPerWord = CellScanner::kCellsPerWord;
+static_assert(kCellsPerWord == DirtyCells::kCellsPerWord);
+constexpr size_t kCellsPerBlock = 1 << 14;
+// The peak is in the preparation: the encoded and the merged delta, the old values with their
+// directory, and the line copies.
+constexpr uint64_t kBytesPerChangedCell = 32;
+constexpr uint64_t kBytesPerChangedLine = sizeof(CellLine) + sizeof(LineIndex);
+// Reading this many unneeded connections costs about as much as another call of ReadConnections.
+constexpr ParameterIndex kMaxSkippedCellCount = 512;
+
+}  // namespace
+
+RollbackDelta::RollbackDelta(const Partition& partition, uint64_t max_bytes)
+    : partition_(partition),
+      max_bytes_(max_bytes),
+      is_set_(partition.dirty_cells().word_count()),
+      is_changed_(is_set_.size()),
+      new_values_(partition.store().cell_count() / kCellsPerBlock + 1),
+      omitted_cells_(partition.store()),
+      changed_cells_(partition.store()),
+      digest_changes_(partition.store().range_count()),
+      overwritten_hashes_(partition.store().range_count()) {}
+
+Status RollbackDelta::AddSnapshotChunk(std::string_view bytes) {
+  ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeSnapshotChunk(bytes));
+  return SetValues(changes);
+}
+
+Status RollbackDelta::SetValues(std::span<const Change> changes) {
+  RETURN_IF_ERROR(partition_.store().ValidateChanges(changes));
+  const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());
+  for (const Change& change : changes) PrefetchLine(&reader.store().cells[change.index]);
+  for (const auto [index, value] : changes) {
+    const uint64_t bit = uint64_t{1} << index % kCellsPerWord;
+    is_set_[index / kCellsPerWord] |= bit;
+    uint64_t& changed_bits = is_changed_[index / kCellsPerWord];
+    auto& values = new_values_[index / kCellsPerBlock];
+    const bool is_changed = SubtractBits(value, reader.ReadValue(index)) != 0;
+    if (is_changed) values[index] = value;
+    if (is_changed == ((changed_bits & bit) != 0)) continue;
+    if (!is_changed) values.erase(index);
+    changed_bits ^= bit;
+    const int64_t sign = is_changed ? 1 : -1;
+    const uint64_t line_mask = uint64_t{kFullLineMask}
+                               << (index % kCellsPerWord - index % kCellsPerLine);
+    changed_cell_count_ += sign;
+    if ((changed_bits & line_mask & ~bit) == 0) changed_line_count_ += sign;
+  }
+  if (changed_cell_count_ * kBytesPerChangedCell + changed_line_count_ * kBytesPerChangedLine <=
+      max_bytes_) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kOutOfRange,
+                   "at least {} parameters of partition {} differ from the snapshot, and holding "
+                   "both versions needs more than {} MB",
+                   changed_cell_count_, partition_.id().value(), max_bytes_ / 1'000'000);
+}
+
+std::vector<CellAddress> RollbackDelta::ListOmittedCells() {
+  return omitted_cells_.ScanSlice([this](size_t word_index) {
+    return partition_.dirty_cells().GetWord(SnapshotScope::kSinceLoad, word_index) &
+           ~is_set_[word_index];
+  });
+}
+
+float RollbackDelta::GetNewValue(ParameterIndex index, float old_value) const {
+  const auto& values = new_values_[index / kCellsPerBlock];
+  const auto found = values.find(index);
+  return found == values.end() ? old_value : found->second;
+}
+
+bool RollbackDelta::EncodeSlice() {
+  NEUROCUT_CHECK(has_all_values());
+  const CellStore& store = partition_.store();
+  const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());
+  std::vector<CellDifference> records;
+  for (const CellAddress& cell :
+       changed_cells_.ScanSlice([this](size_t word_index) { return is_changed_[word_index]; })) {
+    if (cell.index < encoded_cell_end_) continue;
+    records.push_back(store.IsConnection(cell.index)
+                          ? EncodeConnection(reader, cell)
+                          : EncodeNeuron(reader, store.GetNeuron(cell.index)));
+    encoded_cell_end_ = records.back().GetLastCell(store) + 1;
+  }
+  AddOverwrittenHashes(reader, records, overwritten_hashes_);
+  AppendRecords<CellDifference>(delta_, records);
+  for (; freed_block_count_ < encoded_cell_end_ / kCellsPerBlock; ++freed_block_count_) {
+    new_values_[freed_block_count_] = absl::flat_hash_map<ParameterIndex, float>();
+  }
+  return changed_cells_.is_complete();
+}
+
+CellDifference RollbackDelta::EncodeConnection(const ParameterReader& reader, CellAddress cell) {
+  const CellStore& store = reader.store();
+  const auto [target, weight] = reader.ReadCell(cell.index);
+  const float new_weight = GetNewValue(cell.index, weight);
+  const model::NeuronId target_id = store.GetCell(store.GetNeuronCell(target)).key;
+  digest_changes_[cell.index / kCellsPerRange] +=
+      model::HashConnection(cell.source, target_id, new_weight) -
+      model::HashConnection(cell.source, target_id, weight);
+  return {cell.index, {SubtractBits(new_weight, weight)}};
+}
+
+CellDifference RollbackDelta::EncodeNeuron(const ParameterReader& reader, LocalIndex neuron) {
+  const CellStore& store = reader.store();
+  std::array<float, kNeuronFieldCount> old_values;
+  std::array<float, kNeuronFieldCount> new_values;
+  for (const NeuronField field : {kBiasField, kOutputWeightField, kSquareSumField}) {
+    const ParameterIndex index = store.GetNeuronCell(neuron, field);
+    const Cell cell = reader.ReadCell(index);
+    old_values[field] = cell.value;
+    new_values[field] = GetNewValue(index, cell.value);
+    digest_changes_[index / kCellsPerRange] +=
+        HashNeuronCell(field, {cell.key, new_values[field]}) - HashNeuronCell(field, cell);
+  }
+  old_values[kSquareSumField] = PredictSquareSum(
+      {old_values[kOutputWeightField], old_values[kSquareSumField]}, new_values[kOutputWeightField],
+      partition_.settings().layers[store.FindLayer(neuron)].output_rate);
+  CellDifference record{.index = store.connection_count + neuron};
+  std::ranges::transform(new_values, old_values, record.differences.begin(), SubtractBits);
+  return record;
+}
+
+StatusOr<std::vector<Change>> ReadInitialValues(const model::NetworkSlice& slice,
+                                                uint32_t connection_count,
+                                                std::span<const CellAddress> cells) {
+  std::vector<Change> values;
+  model::SourceRows rows;
+  while (!cells.empty() && cells.front().index < connection_count) {
+    size_t count = 1;
+    while (count < cells.size() && cells[count].index < connection_count &&
+           cells[count].source_begin <= uint64_t{cells[count - 1].index} + kMaxSkippedCellCount) {
+      ++count;
+    }
+    RETURN_IF_ERROR(slice.ReadConnections(cells.front().source, cells[count - 1].source + 1, rows));
+    for (const CellAddress& cell : cells.first(count)) {
+      const size_t offset = cell.index - cells.front().source_begin;
+      if (offset >= rows.connections.size()) {
+        return MakeError(StatusCode::kDataLoss,
+                         "the initial network no longer has all connections of neuron {}",
+                         cell.source);
+      }
+      values.push_back({cell.index, rows.connections[offset].weight});
+    }
+    cells = cells.subspan(count);
+  }
+  for (const CellAddress& cell : cells) {
+    const ParameterIndex offset = cell.index - connection_count;
+    const auto [bias, output_weight] = slice.GetNeuron(offset / kNeuronFieldCount);
+    const std::array fields = {bias, output_weight.value, output_weight.square_sum};
+    values.push_back({cell.index, fields[offset % kNeuronFieldCount]});
+  }
+  return values;
+}
+
+}  // namespace neurocut::engine

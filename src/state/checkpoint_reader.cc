@@ -1,0 +1,45 @@
+#include "state/checkpoint_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/random.h"
+
+namespace neurocut::state {
+
+CheckpointReader::CheckpointReader(runtime::Environment& environment, PartitionId partition,
+                                   const wire::StateId& state, std::span<const uint32_t> sources)
+    : environment_(environment), source_(environment.self()) {
+  NEUROCUT_CHECK(!sources.empty());
+  if (std::ranges::count(sources, source_.value()) == 0) {
+    source_ = NodeId(sources[ScaleToRange(environment.DrawRandomBits(), sources.size())]);
+  }
+  wire::SnapshotRequest& request = *request_.mutable_snapshot_request();
+  request.set_transfer_id(environment.DrawRandomBits());
+  request.set_partition(partition.value());
+  *request.mutable_state() = state;
+  request.set_reads_checkpoint(true);
+  SendRequest();
+}
+
+void CheckpointReader::SendRequest() {
+  environment_.Send(source_, request_);
+  deadline_ = environment_.GetTime() + environment_.tuning().max_pause_duration;
+}
+
+void CheckpointReader::HandleReply(wire::SnapshotReply& reply) {
+  if (reply.transfer_id() != request_.snapshot_request().transfer_id()) return;
+  deadline_ = reply.has_state() ? kDistantFuture : kDistantPast;
+  if (reply.has_state()) chunk_ = std::move(reply);
+}
+
+std::optional<wire::SnapshotReply> CheckpointReader::TakeChunk() {
+  if (chunk_ && !chunk_->is_last()) {
+    request_.mutable_snapshot_request()->set_cursor(chunk_->next_cursor());
+    request_.mutable_snapshot_request()->set_first_file_version(chunk_->first_file_version());
+    SendRequest();
+  }
+  return std::exchange(chunk_, std::nullopt);
+}
+
+}  // namespace neurocut::state

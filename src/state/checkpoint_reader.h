@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "runtime/environment.h"
+
+namespace neurocut::state {
+
+// Reads one partition of a checkpoint from one server's disk, one chunk ahead of the caller.
+class CheckpointReader {
+ public:
+  // Reads from this node if it is among `sources`, and otherwise from a random one of them.
+  // `sources` must not be empty, and `environment` must outlive this object.
+  CheckpointReader(runtime::Environment& environment, PartitionId partition,
+                   const wire::StateId& state, std::span<const uint32_t> sources);
+
+  NodeId source() const { return source_; }
+  // Whether the source has refused a request, or has not answered it in time.
+  bool HasFailed() const { return environment_.GetTime() >= deadline_; }
+
+  // Ignores the replies to other readers.
+  void HandleReply(wire::SnapshotReply& reply);
+  // Returns the next chunk if it has arrived.
+  std::optional<wire::SnapshotReply> TakeChunk();
+
+ private:
+  void SendRequest();
+
+  runtime::Environment& environment_;
+  NodeId source_;
+  wire::Envelope request_;
+  TimePoint deadline_;  // kDistantFuture while no request is outstanding.
+  std::optional<wire::SnapshotReply> chunk_;
+};
+
+}  // namespace neurocut::state

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "engine/rollback_delta.h"
+#include "runtime/server_set.h"
+#include "state/checkpoint_reader.h"
+#include "state/replica.h"
+
+namespace neurocut::state {
+
+// Makes the snapshot that the coordinator names the replica's prepared state. That can take
+// minutes, so it is done in slices and before the attempt, while the newest state serves scores.
+// The attempt then only gives the prepared state its id.
+class RollbackPreparer {
+ public:
+  // The reference arguments must outlive this object. `report_result` asks for a status message.
+  RollbackPreparer(runtime::Environment& environment, const model::Network& network,
+                   Replica& replica, ThreadPool& threads, std::function<void()> report_result)
+      : environment_(environment),
+        network_(network),
+        replica_(replica),
+        threads_(threads),
+        report_result_(std::move(report_result)) {}
+
+  void HandleDesiredState(const wire::DesiredState& desired_state);
+  void HandleSnapshotReply(wire::SnapshotReply& reply);
+  void FillStatus(wire::ServerStatus& status) const;
+  // Returns false if there was nothing to do.
+  bool ComputeSlice();
+  // Call before the replica closes.
+  void Reset();
+
+ private:
+  enum class Phase {
+    kChoosingSource,
+    kReadingSnapshot,
+    kListingOmittedCells,
+    kReadingInitialValues,
+    kEncodingDelta,
+    kPreparingDelta,
+    kPrepared,
+    kFailed,
+  };
+  // Only jobs use it. The first one opens the slice.
+  using SharedSlice = std::shared_ptr<std::unique_ptr<model::NetworkSlice>>;
+
+  struct Rollback {
+    wire::AttemptId id;
+    StateHandle base;
+    TimePoint start_time;
+    SharedSlice slice;
+    Phase phase = Phase::kChoosingSource;
+    std::optional<CheckpointReader> reader;  // Absent for the initial network.
+    std::optional<engine::RollbackDelta> delta;
+    model::Digest expected_digest = 0;
+    runtime::ServerSet rejected_sources;
+    Status error;  // Of kFailed, or of the last rejected source.
+  };
+
+  bool IsPreparedStateOwned() const;
+  // Whether an attempt has replaced the base or the prepared state.
+  bool IsObsolete() const;
+  void StartReading(const wire::CheckpointLocation& snapshot);
+  bool AddNextChunk();
+  void ListOmittedCells();
+  void EncodeDelta();
+  void PrepareDelta();
+  // kDataLoss rejects the present source, if there is one. Any other error is final.
+  void HandleError(const Status& error);
+  void Finish(const Status& status);
+
+  runtime::Environment& environment_;
+  const model::Network& network_;
+  Replica& replica_;
+  ThreadPool& threads_;
+  std::function<void()> report_result_;
+  std::optional<Rollback> rollback_;
+};
+
+}  // namespace neurocut::state

@@ -1,0 +1,53 @@
+#include "state/snapshot_copier.h"
+
+#include <utility>
+
+namespace neurocut::state {
+
+void SnapshotCopier::HandleDesiredState(const wire::DesiredState& desired_state) {
+  if (reader_ && (reader_->HasFailed() || environment_.GetTime() >= ack_deadline_)) reader_.reset();
+  const wire::CheckpointLocation& snapshot = desired_state.missing_snapshot();
+  const PartitionId partition(snapshot.partition());
+  if (reader_ || snapshot.sources().empty() || store_.Holds(partition, snapshot.state())) return;
+  reader_.emplace(environment_, partition, snapshot.state(),
+                  std::span(snapshot.sources().data(), snapshot.sources_size()));
+  stream_id_ = environment_.DrawRandomBits();
+  header_.emplace().set_partition(snapshot.partition());
+  *header_->mutable_state() = snapshot.state();
+  ack_deadline_ = kDistantFuture;
+}
+
+void SnapshotCopier::HandleSnapshotReply(wire::SnapshotReply& reply) {
+  if (!reader_) return;
+  reader_->HandleReply(reply);
+  if (ack_deadline_ == kDistantFuture) WriteNextChunk();
+}
+
+void SnapshotCopier::HandleAck(const wire::CheckpointAck& ack) {
+  if (!reader_ || ack.stream_id() != stream_id_) return;
+  ack_deadline_ = kDistantFuture;
+  if (ack.is_failed()) return reader_.reset();
+  if (!has_written_last_chunk_) return WriteNextChunk();
+  environment_.Log(runtime::Severity::kInfo,
+                   fmt::format("replaced a lost copy of a snapshot from {}",
+                               environment_.topology().GetName(reader_->source())));
+  reader_.reset();
+}
+
+void SnapshotCopier::WriteNextChunk() {
+  std::optional<wire::SnapshotReply> chunk = reader_->TakeChunk();
+  if (!chunk) return;
+  wire::CheckpointWrite write;
+  write.set_stream_id(stream_id_);
+  if (header_) {
+    header_->set_digest(chunk->digest());
+    *write.mutable_header() = *std::exchange(header_, std::nullopt);
+  }
+  write.set_chunk(std::move(*chunk->mutable_chunk()));
+  write.set_is_last(chunk->is_last());
+  has_written_last_chunk_ = chunk->is_last();
+  ack_deadline_ = environment_.GetTime() + environment_.tuning().disk_timeout;
+  store_.HandleWrite(environment_.self(), write);
+}
+
+}  // namespace neurocut::state

@@ -1,0 +1,179 @@
+#include "tools/cli/admin_commands.h"
+
+#include <simdjson.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <random>
+
+#include "api/http/json_text.h"
+#include "tools/cli/client_options.h"
+#include "tools/cli/command.h"
+#include "tools/client/admin_summary.h"
+#include "tools/client/blocking_client.h"
+#include "tools/client/json_response.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr std::string_view kStatePath = "/v1/admin/state";
+
+struct AdminOptions {
+  ClientOptions client;
+  uint32_t retry_seconds = 900;
+  nlohmann::json request = nlohmann::json::object();  // Without an action, the state is only read.
+};
+
+using Formatter = std::string (*)(const nlohmann::json&);
+
+StatusOr<std::string> SendAction(std::vector<Endpoint> endpoints, AdminOptions& options) {
+  // A wrong URL fails here, and not after all retries.
+  RETURN_IF_ERROR(BlockingClient(endpoints).Get("/v2/health/live").status());
+  std::random_device device;
+  options.request.emplace("request_id",
+                          fmt::format("{:08x}{:08x}{:08x}", device(), device(), device()));
+  RetryPolicy policy{.retry_timeout = std::chrono::seconds(options.retry_seconds)};
+  policy.on_retry = [last_error = Status()](const Status& error) mutable {
+    if (std::exchange(last_error, error) == error) return;
+    fmt::print(stderr, "Retrying: {}\n", GetMessage(error));
+  };
+  StatusOr<std::string> body = BlockingClient(std::move(endpoints), std::move(policy))
+                                   .Post("/v1/admin/actions", options.request.dump());
+  if (!absl::IsDeadlineExceeded(body.status()) && !absl::IsUnavailable(body.status())) return body;
+  return MakeError(
+      StatusCode::kDeadlineExceeded,
+      "{}\nThe action may or may not take effect. To find out, repeat the command with "
+      "--request-id {}",
+      GetMessage(body.status()), options.request["request_id"].dump());
+}
+
+Status RunAdminCommand(AdminOptions& options, Formatter format_reply) {
+  ASSIGN_OR_RETURN(std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
+  ASSIGN_OR_RETURN(const std::string text,
+                   ConvertResponse(options.request.contains("action")
+                                       ? SendAction(std::move(endpoints), options)
+                                       : BlockingClient(std::move(endpoints)).Get(kStatePath),
+                                   format_reply));
+  return WriteOutput(text);
+}
+
+// One subcommand. Each of its options sets a member of the request.
+class AdminCommand {
+ public:
+  // With an empty `action`, the command reads the state.
+  AdminCommand(CLI::App& parent, const std::string& name, const std::string& description,
+               std::string_view action, Formatter format_reply)
+      : command_(*parent.add_subcommand(name, description)) {
+    AddClientOptions(command_, options_->client);
+    SetCommandAction(command_, [options = options_, format_reply] {
+      return RunAdminCommand(*options, format_reply);
+    });
+    if (action.empty()) return;
+    options_->request["action"] = action;
+    AddText("--request-id", "request_id",
+            "An action with this id takes effect only once (default: a random id)");
+    command_
+        .add_option("--retry-seconds", options_->retry_seconds,
+                    "How long to resend an action that is not confirmed")
+        ->capture_default_str();
+  }
+
+  CLI::Option* AddText(const std::string& flag, std::string key, const std::string& description) {
+    const auto parse = [](const std::string& text) -> StatusOr<nlohmann::json> {
+      if (simdjson::validate_utf8(text)) return nlohmann::json(text);
+      return absl::InvalidArgumentError("the text is not UTF-8");
+    };
+    return AddOption(flag, std::move(key), description, parse);
+  }
+
+  CLI::Option* AddInteger(const std::string& flag, std::string key,
+                          const std::string& description) {
+    const auto parse = [](const std::string& text) -> StatusOr<nlohmann::json> {
+      uint64_t integer = 0;
+      const char* const end = text.data() + text.size();
+      if (std::from_chars(text.data(), end, integer) == std::from_chars_result{end}) {
+        return nlohmann::json(integer);
+      }
+      return absl::InvalidArgumentError("expected a decimal integer from 0 to 2^64 - 1");
+    };
+    return AddOption(flag, std::move(key), description, parse)->type_name("UINT");
+  }
+
+  CLI::Option* AddRate(const std::string& flag, std::string key, const std::string& description) {
+    const auto parse = [](const std::string& text) -> StatusOr<nlohmann::json> {
+      ASSIGN_OR_RETURN(const float rate, api::ParseFloat32(text));
+      return nlohmann::json(rate);
+    };
+    return AddOption(flag, std::move(key), description, parse)->type_name("FLOAT");
+  }
+
+  void AddFlag(const std::string& flag, std::string key, const std::string& description) {
+    command_.add_flag_callback(
+        flag, [options = options_, key = std::move(key)] { options->request[key] = true; },
+        description);
+  }
+
+ private:
+  CLI::Option* AddOption(const std::string& flag, std::string key, const std::string& description,
+                         StatusOr<nlohmann::json> (*parse)(const std::string&)) {
+    const auto store = [options = options_, flag, key = std::move(key),
+                        parse](const std::string& text) {
+      StatusOr<nlohmann::json> value = parse(text);
+      if (!value.ok()) throw CLI::ValidationError(flag, std::string(GetMessage(value.status())));
+      options->request[key] = *std::move(value);
+    };
+    return command_.add_option_function<std::string>(flag, store, description);
+  }
+
+  CLI::App& command_;
+  const std::shared_ptr<AdminOptions> options_ = std::make_shared<AdminOptions>();
+};
+
+void AddTrainingCommands(CLI::App& app) {
+  CLI::App& group =
+      *app.add_subcommand("training", "Pause or resume training, or change its rates");
+  group.require_subcommand(1);
+  AdminCommand(group, "pause", "Refuse new batches, while scoring goes on", "pause",
+               FormatPauseReply)
+      .AddText("--producer", "producer_id", "Pause only this producer id");
+  AdminCommand(group, "resume", "End a pause", "resume", FormatPauseReply)
+      .AddText("--producer", "producer_id", "End the pause of this producer id");
+  AdminCommand rates(group, "set-rates", "Change learning rates for all later steps", "set_rates",
+                     FormatRatesReply);
+  rates.AddInteger("--layer", "layer", "The layer; 0 is the input (default: every hidden layer)");
+  rates.AddRate("--connection-rate", "connection_rate", "The rate of incoming connections");
+  rates.AddRate("--bias-rate", "bias_rate", "The rate of biases");
+  rates.AddRate("--clip", "clip", "The largest change of a connection or bias in one step");
+  rates.AddRate("--output-rate", "output_rate", "The rate of output weights");
+  rates.AddRate("--output-bias-rate", "output_bias_rate", "The rate of the model's output bias");
+  const AdminCommand show(group, "show", "Show the pauses, the rates and the latest admin actions",
+                          "", FormatTrainingState);
+}
+
+void AddSnapshotCommands(CLI::App& app) {
+  CLI::App& group =
+      *app.add_subcommand("snapshot", "Manage the versions that a rollback can restore");
+  group.require_subcommand(1);
+  const AdminCommand create(group, "create", "Keep the present version until it is deleted",
+                            "create_snapshot", FormatSnapshotAction);
+  const AdminCommand list(group, "list", "List the snapshots", "", FormatSnapshots);
+  AdminCommand(group, "delete", "Delete a snapshot", "delete_snapshot", FormatSnapshotAction)
+      .AddInteger("VERSION", "snapshot_version", "The snapshot's version")
+      ->required();
+}
+
+}  // namespace
+
+void AddAdminCommands(CLI::App& app) {
+  AddTrainingCommands(app);
+  AddSnapshotCommands(app);
+  AdminCommand rollback(app, "rollback", "Commit a snapshot's parameters as a new version",
+                        "rollback", FormatSnapshotAction);
+  rollback.AddInteger("--to-version", "to_version", "A snapshot's version, or the cluster's first")
+      ->required();
+  rollback.AddFlag(
+      "--allow-downtime", "allow_downtime",
+      "If the servers lack the memory for both versions, stop scoring while they reload");
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,313 @@
+#include "training/administrator.h"
+
+#include <algorithm>
+
+#include "runtime/record_parameters.h"
+#include "runtime/training_rates.h"
+#include "training/admin_state.h"
+
+namespace neurocut::training {
+namespace {
+
+using Request = wire::AdminRequest;
+
+constexpr const char* kTooFewCopiesReason =
+    "the running servers hold too few copies of the snapshot";
+
+wire::Record MakeSnapshotRecord(const wire::Record& record) {
+  wire::Record snapshot;
+  snapshot.set_version(record.version());
+  *snapshot.mutable_state() = record.state();
+  snapshot.set_digest(record.digest());
+  runtime::SetGlobalParameters(snapshot, runtime::GetGlobalParameters(record));
+  snapshot.set_applied_rows(record.applied_rows());
+  return snapshot;
+}
+
+}  // namespace
+
+Administrator::Administrator(Parts parts, SnapshotOptions options)
+    : parts_(parts),
+      snapshot_interval_(options.interval),
+      start_time_(parts.environment.GetTime()),
+      requests_(parts.environment),
+      snapshots_(parts.environment, parts.membership, parts.reports, parts.checkpoints,
+                 options.budget_bytes) {}
+
+// The snapshot becomes the only checkpoint, so it needs the copies of a complete one.
+const RollbackDriver* Administrator::FindReadyRollback() const {
+  return rollback_ && rollback_->phase() == RollbackDriver::Phase::kReady && is_rollback_replicated_
+             ? &*rollback_
+             : nullptr;
+}
+
+bool Administrator::LoadState(const wire::Record& head) {
+  const replication::AppliedBatchTable& table = parts_.log.applied_batch_table();
+  if (!state_ && table.version() == Version(head.version())) {
+    state_ = table.admin_state();
+    UpdatePauses();
+  }
+  return state_.has_value();
+}
+
+void Administrator::UpdatePauses() {
+  BatchQueue::Pauses pauses{
+      .producer_ids = {state_->paused_producer_ids().begin(), state_->paused_producer_ids().end()}};
+  if (rollback_) pauses.reason_for_all = "training is paused while a rollback is prepared";
+  if (state_->is_paused()) {
+    pauses.reason_for_all = "training is paused until an admin runs `neurocut training resume`";
+  }
+  parts_.batches.set_pauses(std::move(pauses));
+}
+
+void Administrator::Supervise(const wire::Record& head) {
+  requests_.ExpireRequests();
+  if (!LoadState(head)) return;
+  // Before that, the servers that have not reported yet would seem to have lost their copies.
+  if (parts_.environment.GetTime() >
+      start_time_ + parts_.environment.tuning().GetStatusTimeout(parts_.environment.topology())) {
+    snapshots_.CheckNextSnapshot(*state_);
+  }
+  if (!rollback_) return;
+  const auto entry = std::ranges::find_if(requests_.entries(), [&](const AdminQueue::Entry& other) {
+    return other.request.request_id() == rollback_->request().request_id();
+  });
+  Recovery& recovery = parts_.recovery;
+  if (entry == requests_.entries().end() || (recovery.is_active() && !recovery.is_rolling_back())) {
+    parts_.environment.Log(runtime::Severity::kWarning, "abandoned a rollback");
+    recovery.CancelRollback();
+    rollback_.reset();
+    return UpdatePauses();
+  }
+  rollback_->Supervise();
+  is_rollback_replicated_ =
+      parts_.membership.ListUnderReplicated(rollback_->snapshot().state()).empty();
+  entry->pending_reason =
+      is_rollback_replicated_ ? rollback_->pending_reason() : kTooFewCopiesReason;
+}
+
+void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  if (!state_) return desired_state.clear_newest_complete_version();
+  for (const wire::Snapshot& snapshot : state_->snapshots()) {
+    desired_state.add_snapshot_versions(snapshot.record().state().version());
+  }
+  desired_state.set_last_rollback_version(state_->last_rollback_version());
+  snapshots_.FillDesiredState(server, desired_state);
+  if (rollback_) rollback_->FillDesiredState(server, desired_state);
+}
+
+void Administrator::FillReport(wire::ClusterReport& report) const {
+  const wire::AdminState& state = state_ ? *state_ : parts_.log.applied_batch_table().admin_state();
+  report.set_is_training_paused(state.is_paused());
+  report.set_paused_producer_count(state.paused_producer_ids_size());
+  report.set_snapshot_count(state.snapshots_size());
+  if (!state.actions().empty()) report.set_last_admin_version(state.actions().rbegin()->version());
+  // An operator who waits for every server to be healthy may then replace the next disk.
+  for (wire::NodeReport& node : *report.mutable_nodes()) {
+    if (node.health() == wire::NodeReport::HEALTHY && snapshots_.LacksCopy(NodeId(node.node()))) {
+      node.set_health(wire::NodeReport::LAGGING);
+    }
+  }
+}
+
+// A rollback or a correction moves the checkpoint back to an older state.
+const wire::Record* Administrator::FindCheckpointRecord(const wire::Record& head) const {
+  const wire::Record* record = parts_.log.FindRecord(Version(head.checkpoint().version()));
+  if (record == nullptr || record->state() != head.checkpoint().state() ||
+      (!state_->snapshots().empty() &&
+       state_->snapshots().rbegin()->record().state().version() > record->state().version())) {
+    return nullptr;
+  }
+  // The snapshot stands for every version that has its state.
+  for (const wire::Record* next = record; next != nullptr && next->state() == record->state();
+       next = parts_.log.FindRecord(Version(record->version() + 1))) {
+    record = next;
+  }
+  return record;
+}
+
+bool Administrator::IsAutomaticSnapshotDue(const wire::Record& head) const {
+  const wire::StateId& checkpoint = head.checkpoint().state();
+  return snapshot_interval_ != Duration() &&
+         (head.elapsed_ms() - state_->automatic_snapshot_elapsed_ms()) * 1ms >=
+             snapshot_interval_ &&
+         !runtime::IsInitialState(checkpoint) &&
+         (state_->snapshots().empty() ||
+          state_->snapshots().rbegin()->record().state() != checkpoint) &&
+         FindCheckpointRecord(head) != nullptr;
+}
+
+StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) const {
+  const StatusOr<int> index = FindSnapshot(*state_, version);
+  if (index.ok()) return state_->snapshots(*index).record();
+  if (Version(version) != parts_.settings.initial_version) return index.status();
+  return MakeFirstRecord(parts_.settings, /*partition_digest_sum=*/0);
+}
+
+std::optional<Request> Administrator::ChooseRequest(
+    const wire::Record& head, absl::FunctionRef<wire::AttemptId()> allocate_attempt_id) {
+  LoadState(head);
+  NEUROCUT_CHECK(state_);
+  for (AdminQueue::Entry& entry : requests_.entries()) {
+    if (entry.request.kind() != Request::READ_STATE &&
+        FindAction(*state_, entry.request.request_id()) == nullptr &&
+        AdvanceRequest(entry, head, allocate_attempt_id)) {
+      return entry.request;
+    }
+  }
+  if (rollback_ || !IsAutomaticSnapshotDue(head)) return std::nullopt;
+  Request request;
+  request.set_kind(Request::CREATE_SNAPSHOT);
+  return request;
+}
+
+bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record& head,
+                                   absl::FunctionRef<wire::AttemptId()> allocate_attempt_id) {
+  const Request::Kind kind = entry.request.kind();
+  if (kind != Request::CREATE_SNAPSHOT && kind != Request::DELETE_SNAPSHOT &&
+      kind != Request::ROLLBACK) {
+    return true;
+  }
+  if (rollback_ && rollback_->request().request_id() == entry.request.request_id()) {
+    return rollback_->phase() == RollbackDriver::Phase::kFailed;
+  }
+  // The snapshots stay the same during a rollback.
+  if (rollback_) {
+    entry.pending_reason = "it waits for a rollback";
+    return false;
+  }
+  if (kind == Request::DELETE_SNAPSHOT) return true;
+  if (kind == Request::CREATE_SNAPSHOT) {
+    const wire::Record* record = FindCheckpointRecord(head);
+    if (record != nullptr && Version(record->version()) >= entry.arrival_version) return true;
+    entry.pending_reason = "it waits for a checkpoint to have enough copies";
+    parts_.checkpoints.RequestCheckpoint(entry.arrival_version);
+    return false;
+  }
+  StatusOr<wire::Record> snapshot = FindRollbackSnapshot(entry.request.version());
+  if (!snapshot.ok()) return true;
+  if (!parts_.membership.ListUnderReplicated(snapshot->state()).empty()) {
+    entry.pending_reason = kTooFewCopiesReason;
+  } else {
+    rollback_.emplace(parts_.environment.topology(), parts_.membership, parts_.reports,
+                      parts_.recovery, entry.request, *std::move(snapshot), allocate_attempt_id());
+    UpdatePauses();
+  }
+  return false;
+}
+
+wire::AdminAction Administrator::MakeAction(const Request& request,
+                                            const wire::Record& record) const {
+  wire::AdminAction action;
+  *action.mutable_request() = request;
+  action.set_version(record.version());
+  action.set_unix_time_ms(parts_.environment.GetUnixTimeMs());
+  return action;
+}
+
+void Administrator::FillRecord(const Request& request, const wire::Record& head,
+                               wire::Record& record) const {
+  *record.mutable_admin_state() = *state_;
+  wire::AdminAction action = MakeAction(request, record);
+  const Status status = ApplyRequest(head, action, record);
+  action.set_error_code(status.raw_code());
+  action.mutable_error()->assign(GetMessage(status));
+  AppendAction(std::move(action), *record.mutable_admin_state());
+}
+
+Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& action,
+                                   wire::Record& record) const {
+  const Request& request = action.request();
+  wire::AdminState& state = *record.mutable_admin_state();
+  switch (request.kind()) {
+    case Request::PAUSE:
+    case Request::RESUME:
+      return ChangePause(request, state);
+    case Request::CREATE_SNAPSHOT: {
+      wire::Snapshot snapshot;
+      *snapshot.mutable_record() = MakeSnapshotRecord(*FindCheckpointRecord(head));
+      snapshot.set_unix_time_ms(action.unix_time_ms());
+      snapshot.set_is_automatic(request.request_id().empty());
+      if (snapshot.is_automatic()) state.set_automatic_snapshot_elapsed_ms(head.elapsed_ms());
+      RETURN_IF_ERROR(snapshots_.AddSnapshot(std::move(snapshot), state));
+      action.set_snapshot_version(state.snapshots().rbegin()->record().version());
+      return OkStatus();
+    }
+    case Request::DELETE_SNAPSHOT: {
+      ASSIGN_OR_RETURN(const int index, FindSnapshot(state, request.version()));
+      action.set_snapshot_version(state.snapshots(index).record().version());
+      state.mutable_snapshots()->DeleteSubrange(index, 1);
+      return OkStatus();
+    }
+    case Request::ROLLBACK:
+      RETURN_IF_ERROR(FindRollbackSnapshot(request.version()).status());
+      NEUROCUT_CHECK(rollback_ && !rollback_->error().ok());
+      return rollback_->error();
+    case Request::SET_RATES: {
+      ASSIGN_OR_RETURN(
+          *record.mutable_rates(),
+          runtime::ChangeRates(runtime::GetRates(parts_.settings, head), request.rates()));
+      return OkStatus();
+    }
+    default:
+      return absl::InvalidArgumentError("the coordinator does not know this admin action");
+  }
+}
+
+Status Administrator::FillRollbackRecord(model::Digest partition_digest_sum,
+                                         wire::Record& record) const {
+  const wire::Record& snapshot = rollback_->snapshot();
+  const model::GlobalParameters parameters = runtime::GetGlobalParameters(snapshot);
+  runtime::SetGlobalParameters(record, parameters);
+  record.set_digest(partition_digest_sum + model::ComputeDigest(parameters));
+  // The log may no longer have the initial digest, but each server has checked its share.
+  if (!runtime::IsInitialState(snapshot.state()) && record.digest() != snapshot.digest()) {
+    return MakeError(StatusCode::kDataLoss,
+                     "the servers prepared digest {:016x}, but snapshot {} has {:016x}",
+                     record.digest(), snapshot.version(), snapshot.digest());
+  }
+  // No replay then crosses the rollback.
+  record.mutable_checkpoint()->set_version(record.version());
+  *record.mutable_checkpoint()->mutable_state() = snapshot.state();
+  *record.mutable_previous_checkpoint() = record.checkpoint();
+  wire::AdminState& state = *record.mutable_admin_state() = *state_;
+  state.set_last_rollback_version(record.version());
+  wire::AdminAction action = MakeAction(rollback_->request(), record);
+  action.set_snapshot_version(snapshot.version());
+  AppendAction(std::move(action), state);
+  return OkStatus();
+}
+
+void Administrator::ObserveCommitEnd(const wire::Record& head) {
+  if (head.has_admin_state()) {
+    state_ = head.admin_state();
+    const wire::AdminAction& action = *state_->actions().rbegin();
+    parts_.environment.Log(
+        action.error_code() == 0 ? runtime::Severity::kInfo : runtime::Severity::kWarning,
+        DescribeAction(action));
+    if (rollback_ && rollback_->request().request_id() == action.request().request_id()) {
+      rollback_.reset();
+    }
+    UpdatePauses();
+  }
+  requests_.ObserveCommitEnd([&](const Request& request) { return MakeReply(request, head); });
+}
+
+std::optional<wire::AdminReply> Administrator::MakeReply(const Request& request,
+                                                         const wire::Record& head) const {
+  if (!state_) return std::nullopt;
+  const wire::AdminAction* action = FindAction(*state_, request.request_id());
+  if (action == nullptr && request.kind() != Request::READ_STATE) return std::nullopt;
+  wire::AdminReply reply;
+  reply.set_version(head.version());
+  if (action != nullptr) *reply.mutable_action() = *action;
+  *reply.mutable_state() = *state_;
+  for (const wire::Snapshot& snapshot : state_->snapshots()) {
+    *reply.add_snapshots() = snapshots_.MakeReport(snapshot.record().state());
+  }
+  *reply.mutable_rates() = runtime::GetRates(parts_.settings, head);
+  reply.set_snapshot_budget_bytes(snapshots_.GetBudgetBytes());
+  return reply;
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "replication/log_replica.h"
+#include "training/admin_queue.h"
+#include "training/batch_queue.h"
+#include "training/rollback_driver.h"
+#include "training/snapshot_planner.h"
+
+namespace neurocut::training {
+
+// Decides the coordinator's admin actions. Each one, also a refused one, is committed between steps
+// as a record of its own, and nothing else changes the admin state. A resent request therefore gets
+// the outcome of its first commit.
+class Administrator {
+ public:
+  // The coordinator's parts, which must outlive this object.
+  struct Parts {
+    runtime::Environment& environment;
+    const model::ModelSettings& settings;
+    const replication::LogReplica& log;
+    const replication::ReportTable& reports;
+    Membership& membership;
+    CheckpointPlanner& checkpoints;
+    Recovery& recovery;
+    BatchQueue& batches;
+  };
+
+  Administrator(Parts parts, SnapshotOptions options);
+
+  AdminQueue& requests() { return requests_; }
+  const SnapshotPlanner& snapshots() const { return snapshots_; }
+  // The rollback whose attempt may run and commit now, or nullptr.
+  const RollbackDriver* FindReadyRollback() const;
+
+  void Supervise(const wire::Record& head);
+  // Until the admin state is known, it tells the server to keep every checkpoint.
+  void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+  void FillReport(wire::ClusterReport& report) const;
+
+  // Call it before each step, with the applied batch table at `head`. Returns the request to commit
+  // now, if there is one. It may start a rollback, and then calls `allocate_attempt_id`.
+  std::optional<wire::AdminRequest> ChooseRequest(
+      const wire::Record& head, absl::FunctionRef<wire::AttemptId()> allocate_attempt_id);
+  // Makes `record`, an empty step after `head`, that of the chosen `request`.
+  void FillRecord(const wire::AdminRequest& request, const wire::Record& head,
+                  wire::Record& record) const;
+  // The same for the ready rollback. Fails if the servers' digests differ from the snapshot's.
+  Status FillRollbackRecord(model::Digest partition_digest_sum, wire::Record& record) const;
+  void ObserveCommitEnd(const wire::Record& head);
+
+ private:
+  // Returns whether the admin state at `head` is known.
+  bool LoadState(const wire::Record& head);
+  // Returns whether the request can be committed now, and otherwise starts what it waits for.
+  bool AdvanceRequest(AdminQueue::Entry& entry, const wire::Record& head,
+                      absl::FunctionRef<wire::AttemptId()> allocate_attempt_id);
+  bool IsAutomaticSnapshotDue(const wire::Record& head) const;
+  // The record of the newest complete checkpoint, or nullptr if that cannot become a snapshot.
+  const wire::Record* FindCheckpointRecord(const wire::Record& head) const;
+  StatusOr<wire::Record> FindRollbackSnapshot(uint64_t version) const;
+  Status ApplyRequest(const wire::Record& head, wire::AdminAction& action,
+                      wire::Record& record) const;
+  wire::AdminAction MakeAction(const wire::AdminRequest& request, const wire::Record& record) const;
+  std::optional<wire::AdminReply> MakeReply(const wire::AdminRequest& request,
+                                            const wire::Record& head) const;
+  void UpdatePauses();
+
+  const Parts parts_;
+  const Duration snapshot_interval_;
+  const TimePoint start_time_;
+  AdminQueue requests_;
+  SnapshotPlanner snapshots_;
+  std::optional<wire::AdminState> state_;  // At the coordinator's head.
+  std::optional<RollbackDriver> rollback_;
+  bool is_rollback_replicated_ = false;
+};
+
+}  // namespace neurocut::training

@@ -1,0 +1,135 @@
+#include "training/snapshot_planner.h"
+
+#include <algorithm>
+
+#include "training/admin_state.h"
+
+namespace neurocut::training {
+namespace {
+
+// The longest chain of files takes about twice the memory of a partition whose every cell changed.
+constexpr uint64_t kDefaultBudgetToMemoryRatio = 3;
+constexpr uint64_t kMinDefaultBudgetBytes = 1'000'000'000;
+
+std::vector<uint64_t> ListStateVersions(const std::vector<wire::Snapshot>& snapshots) {
+  std::vector<uint64_t> versions;
+  versions.reserve(snapshots.size());
+  for (const wire::Snapshot& snapshot : snapshots) {
+    versions.push_back(snapshot.record().state().version());
+  }
+  return versions;
+}
+
+}  // namespace
+
+uint64_t SnapshotPlanner::GetBudgetBytes() const {
+  if (budget_bytes_ != 0) return budget_bytes_;
+  uint64_t budget = kMinDefaultBudgetBytes;
+  for (const NodeId server : membership_.view().ListServers()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status == nullptr) continue;
+    budget = std::max(budget, kDefaultBudgetToMemoryRatio * status->report().parameter_bytes());
+  }
+  return budget;
+}
+
+uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_versions) const {
+  uint64_t max_byte_count = 0;
+  for (NodeId server; server.value() < environment_.topology().server_count();
+       server = server.GetNext()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status == nullptr) continue;
+    uint64_t byte_count = 0;
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      if (!std::ranges::binary_search(state_versions, checkpoint.state().version())) continue;
+      byte_count += checkpoint.byte_count();
+    }
+    max_byte_count = std::max(max_byte_count, byte_count);
+  }
+  return max_byte_count;
+}
+
+wire::SnapshotReport SnapshotPlanner::MakeReport(const wire::StateId& snapshot) const {
+  wire::SnapshotReport report;
+  report.set_byte_count(GetMaxServerBytes({snapshot.version()}));
+  if (membership_.ListUnderReplicated(snapshot).empty()) {
+    report.set_health(wire::SnapshotReport::REPLICATED);
+  } else if (std::ranges::none_of(reports_.ListCheckpointReplicas(snapshot), std::ranges::empty)) {
+    report.set_health(wire::SnapshotReport::UNDER_REPLICATED);
+  }
+  return report;
+}
+
+Status SnapshotPlanner::AddSnapshot(wire::Snapshot snapshot, wire::AdminState& state) const {
+  std::vector<wire::Snapshot> snapshots(state.snapshots().begin(), state.snapshots().end());
+  if (!snapshots.empty() && snapshots.back().record().state() == snapshot.record().state()) {
+    snapshot.set_is_automatic(snapshot.is_automatic() && snapshots.back().is_automatic());
+    snapshot.mutable_record()->set_version(
+        std::max(snapshot.record().version(), snapshots.back().record().version()));
+    snapshots.pop_back();
+  }
+  snapshots.push_back(std::move(snapshot));
+  NEUROCUT_CHECK(std::ranges::is_sorted(ListStateVersions(snapshots)));
+  if (std::ranges::count(snapshots, false, &wire::Snapshot::is_automatic) >
+      kMaxManualSnapshotCount) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "there are {} manual snapshots, which is the limit; delete one first",
+                     kMaxManualSnapshotCount);
+  }
+  while (true) {
+    const uint64_t byte_count = GetMaxServerBytes(ListStateVersions(snapshots));
+    if (byte_count <= GetBudgetBytes() &&
+        std::ranges::count(snapshots, true, &wire::Snapshot::is_automatic) <=
+            kMaxAutomaticSnapshotCount) {
+      state.mutable_snapshots()->Assign(snapshots.begin(), snapshots.end());
+      return OkStatus();
+    }
+    const auto oldest = std::ranges::find(snapshots, true, &wire::Snapshot::is_automatic);
+    if (oldest >= snapshots.end() - 1) {
+      return MakeError(StatusCode::kOutOfRange,
+                       "this snapshot and the manual ones need {:.1f} MB on one server, but the "
+                       "budget is {:.1f} MB; delete a snapshot, or raise snapshot_budget_mb",
+                       byte_count / 1e6, GetBudgetBytes() / 1e6);
+    }
+    snapshots.erase(oldest);
+  }
+}
+
+void SnapshotPlanner::CheckNextSnapshot(const wire::AdminState& state) {
+  if (state.snapshots().empty()) return missing_copies_.clear();
+  const wire::StateId& snapshot =
+      state.snapshots(static_cast<int>(check_count_++ % state.snapshots_size())).record().state();
+  std::erase_if(missing_copies_, [&](const auto& copy) {
+    return copy.second.state() == snapshot ||
+           !FindSnapshot(state, copy.second.state().version()).ok();
+  });
+  const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(snapshot);
+  const auto replicas = reports_.ListCheckpointReplicas(snapshot);
+  for (PartitionId partition; partition.value() < replicas.size();
+       partition = partition.GetNext()) {
+    const std::vector<NodeId>& sources = replicas[partition.value()];
+    const std::vector<NodeId> servers = checkpoints_.ListCheckpointReplicas(partition);
+    // A copy stays where it is when other servers come to write the checkpoints.
+    if (sources.size() >= servers.size() &&
+        !std::ranges::binary_search(under_replicated, partition)) {
+      continue;
+    }
+    for (const NodeId server : servers) {
+      if (membership_.HoldsCheckpoint(server, partition, snapshot)) continue;
+      wire::CheckpointLocation location;
+      location.set_partition(partition.value());
+      *location.mutable_state() = snapshot;
+      for (const NodeId source : reports_.links().SelectConnected(server, sources)) {
+        location.add_sources(source.value());
+      }
+      if (!location.sources().empty()) missing_copies_.try_emplace(server, std::move(location));
+    }
+  }
+}
+
+void SnapshotPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  const auto found = missing_copies_.find(server);
+  if (found != missing_copies_.end()) *desired_state.mutable_missing_snapshot() = found->second;
+}
+
+}  // namespace neurocut::training
