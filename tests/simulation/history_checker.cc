@@ -1,8 +1,10 @@
 #include "tests/simulation/history_checker.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
+#include "runtime/training_rates.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -18,8 +20,9 @@ bool AreBitsEqual(const std::vector<float>& left, const std::vector<float>& righ
 HistoryChecker::HistoryChecker(Scheduler& scheduler, const model::Network& model,
                                model::RowBatch score_rows, uint64_t max_batch_visit_count)
     : scheduler_(scheduler),
+      network_(model),
       settings_(model.settings()),
-      reference_(model, threads_),
+      reference_(std::in_place, model, threads_),
       score_rows_(std::move(score_rows)),
       max_batch_visit_count_(max_batch_visit_count) {}
 
@@ -53,13 +56,15 @@ void HistoryChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/
     return;
   }
   if (!commits_.empty()) ApplyRecord(record);
+  if (record.has_admin_state()) ApplyAdminAction(*record.admin_state().actions().rbegin());
   scheduler_.Expect(
-      record.digest() == reference_.GetDigest() && record.applied_rows() == applied_row_count_,
+      record.digest() == reference_->GetDigest() && record.applied_rows() == applied_row_count_,
       "the digest or row count of version {} differs from the reference", record.version());
   max_commit_gap_ = std::max(max_commit_gap_, scheduler_.now() - last_commit_time());
   const bool has_changed = commits_.empty() || commits_.back().digest != record.digest();
   commits_.push_back({scheduler_.now(), record.digest(), applied_row_count_,
-                      has_changed ? reference_.Score(score_rows_) : commits_.back().scores});
+                      has_changed ? reference_->Score(score_rows_) : commits_.back().scores,
+                      step_index_});
 }
 
 bool HistoryChecker::IsOverBudget(const std::vector<reference::ReferenceRowResult>& rows) const {
@@ -91,7 +96,7 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
       NEUROCUT_CHECK(rows.back().rows.AppendEncoded(batch.rows(), settings_.input_count()).ok());
       const bool is_rejected = std::ranges::count(reference.rejected_batches(), position) != 0;
       // The budget is no part of the model, so the reference would apply such a batch.
-      if (is_rejected && IsOverBudget(reference_.Score(rows.back().rows))) {
+      if (is_rejected && IsOverBudget(reference_->Score(rows.back().rows))) {
         contents_[{{batch.producer_id(), batch.sequence()}, batch.rows(), batch.labels()}]
             .was_rejected = true;
         rows.pop_back();
@@ -102,9 +107,42 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
   }
   std::erase_if(proposed_segments_,
                 [&](const auto& entry) { return entry.second.last_version() <= record.version(); });
-  const reference::ReferenceStepResult result = reference_.ApplyStep(rows);
+  const reference::ReferenceStepResult result = reference_->ApplyStep(rows);
   for (size_t index = 0; index < batches.size(); ++index) {
     ApplyBatch(batches[index].first, result.batches[index], batches[index].second);
+  }
+  if (rows.empty()) return;
+  steps_.push_back({step_index_, std::move(rows), rates_});
+  step_index_ = steps_.size() - 1;
+}
+
+void HistoryChecker::ApplyAdminAction(const wire::AdminAction& action) {
+  const wire::AdminRequest& request = action.request();
+  if (action.error_code() != 0) return;
+  if (request.kind() == wire::AdminRequest::PAUSE) {
+    paused_producer_ids_.insert(request.producer_id());
+  } else if (request.kind() == wire::AdminRequest::RESUME) {
+    paused_producer_ids_.erase(request.producer_id());
+  } else if (request.kind() == wire::AdminRequest::ROLLBACK) {
+    RestoreCommit(commits_.at(request.version() - settings_.initial_version.value()));
+  } else if (request.kind() == wire::AdminRequest::SET_RATES) {
+    rates_ = runtime::ChangeRates(runtime::GetRates(runtime::ReplaceRates(settings_, rates_)),
+                                  request.rates())
+                 .value();
+  }
+  reference_->SetRates(runtime::ReplaceRates(settings_, rates_));
+}
+
+void HistoryChecker::RestoreCommit(const Commit& commit) {
+  step_index_ = commit.step_index;
+  std::vector<const Step*> steps;
+  for (std::optional<size_t> index = step_index_; index; index = steps_[*index].previous_index) {
+    steps.push_back(&steps_[*index]);
+  }
+  reference_.emplace(network_, threads_);
+  for (const Step* step : std::views::reverse(steps)) {
+    reference_->SetRates(runtime::ReplaceRates(settings_, step->rates));
+    reference_->ApplyStep(step->rows);
   }
 }
 
@@ -115,16 +153,19 @@ void HistoryChecker::ApplyBatch(const wire::Batch& batch,
   scheduler_.Expect(is_rejected == (result.is_rejected || IsOverBudget(result.rows)),
                     "the reference disagrees on whether batch {}/{} is over the work limit",
                     id.first, id.second);
+  scheduler_.Expect(!paused_producer_ids_.contains("") && !paused_producer_ids_.contains(id.first),
+                    "batch {}/{} is in a step although its producer is paused", id.first,
+                    id.second);
   if (is_rejected) {
     content.was_rejected = true;
     return;
   }
-  scheduler_.Expect(applied_.emplace(id, reference_.version()).second,
+  scheduler_.Expect(applied_.emplace(id, Version(decision_.record().version())).second,
                     "batch {}/{} was applied twice", id.first, id.second);
   scheduler_.Expect(content.unrefused_request_count != 0,
                     "batch {}/{} was applied although it was refused or never sent", id.first,
                     id.second);
-  content.applied_version = reference_.version();
+  content.applied_version = Version(decision_.record().version());
   for (const reference::ReferenceRowResult& row : result.rows) content.logits.push_back(row.logit);
   applied_row_count_ += result.rows.size();
 }
@@ -172,6 +213,8 @@ void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Versi
       break;
     case StatusCode::kOutOfRange:
       expect(content.was_rejected, "got limit_exceeded, but no record rejects it");
+      break;
+    case kTrainingPaused:
       break;
     default:
       expect(absl::IsResourceExhausted(reply.status()) || absl::IsUnavailable(reply.status()),

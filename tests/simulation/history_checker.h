@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -45,6 +46,7 @@ class HistoryChecker final : public Observer {
                        const StatusOr<runtime::TrainReply>& reply);
   void CheckScoreReply(const std::vector<uint32_t>& row_indices, Version floor,
                        Duration clock_offset, const StatusOr<runtime::ScoreReply>& reply);
+  void CheckReplyVersion(Version version, Version floor) { CheckVersion(version, floor); }
   void CheckStatusReply(Version floor, const runtime::StatusReply& reply);
   void CheckProducerReply(const std::string& producer_id, Version floor,
                           const runtime::ProducerReply& reply);
@@ -64,19 +66,29 @@ class HistoryChecker final : public Observer {
     model::Digest digest = 0;
     uint64_t applied_rows = 0;
     std::vector<reference::ReferenceRowResult> scores;  // Of score_rows_.
+    std::optional<size_t> step_index;  // The last of steps_ that its parameters result from.
+  };
+  struct Step {
+    std::optional<size_t> previous_index;
+    std::vector<model::LabelledRows> rows;
+    wire::TrainingRates rates;
   };
 
   bool IsOverBudget(const std::vector<reference::ReferenceRowResult>& rows) const;
   void ApplyRecord(const wire::Record& record);
+  void ApplyAdminAction(const wire::AdminAction& action);
+  // Trains a new reference on the steps that led to `commit`.
+  void RestoreCommit(const Commit& commit);
   void ApplyBatch(const wire::Batch& batch, const reference::ReferenceBatchResult& result,
                   bool is_rejected);
   // Returns nullptr, after recording a failure, if `version` was not committed.
   const Commit* CheckVersion(Version version, Version floor);
 
   Scheduler& scheduler_;
+  const model::Network& network_;
   const model::ModelSettings& settings_;
   ThreadPool threads_{1};
-  reference::Reference reference_;
+  std::optional<reference::Reference> reference_;  // Always set.
   const model::RowBatch score_rows_;
   const uint64_t max_batch_visit_count_;
 
@@ -85,6 +97,10 @@ class HistoryChecker final : public Observer {
   std::map<BatchId, Version> applied_;
   uint64_t applied_row_count_ = 0;
   std::vector<Commit> commits_;  // From the initial version on.
+  std::vector<Step> steps_;
+  std::optional<size_t> step_index_;           // Of reference_, as in Commit.
+  wire::TrainingRates rates_;                  // Empty for those of the model.
+  std::set<std::string> paused_producer_ids_;  // The empty id stands for all.
   wire::Decision decision_;
   Version seen_version_;
   Duration max_commit_gap_{};

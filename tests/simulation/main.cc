@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <map>
 #include <mutex>
 
 #include "base/thread_pool.h"
@@ -28,6 +29,7 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
   std::pair<Duration, uint64_t> slowest_recovery;      // With its seed.
   std::vector<std::pair<Duration, uint64_t>> outages;  // Under partial faults, with their seeds.
   BranchCounts seed_counts = {};
+  std::map<std::string_view, uint64_t> admin_seed_counts;
   ThreadPool threads(thread_count);
   threads.RunTasks(seed_count, [&](size_t index, size_t /*thread_index*/) {
     const uint64_t seed = first_seed + index;
@@ -41,6 +43,7 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
     }
     slowest_recovery = std::max(slowest_recovery, {result.recovery_time, seed});
     if (result.partial_fault_outage) outages.emplace_back(*result.partial_fault_outage, seed);
+    for (const std::string_view branch : result.admin_branches) ++admin_seed_counts[branch];
     total.run_hash += result.run_hash;
     total.event_count += result.event_count;
     total.simulated_time += result.simulated_time;
@@ -50,6 +53,9 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, size_t thread_count,
   });
   for (size_t branch = 0; branch < kBranchCount; ++branch) {
     fmt::print("{:8} seeds reached: {}\n", seed_counts[branch], GetBranchName(branch));
+  }
+  for (const auto& [branch, count] : admin_seed_counts) {
+    fmt::print("{:8} seeds logged: {}\n", count, branch);
   }
   fmt::print("the slowest return to health took {:.1f} s, in seed {}\n",
              ToSeconds(slowest_recovery.first), slowest_recovery.second);
@@ -84,6 +90,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--threads", thread_count, "Seeds to run at once")->check(CLI::Range(1, 1024));
   app.add_option("--shape", options.shape, "The numbers of partitions and replicas")
       ->check(CLI::Range(1, 1000));
+  app.add_flag("--admin", options.has_admin_actions, "Add random admin actions");
   CLI::Option* trace =
       app.add_flag("--trace", is_tracing, "Print faults, logs, commits and replies")
           ->excludes(count);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/thread_pool.h"
+#include "tests/simulation/admin_client.h"
 #include "tests/simulation/random_run.h"
 
 namespace neurocut::simulation {
@@ -28,6 +29,28 @@ TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
   for (size_t branch = 0; branch < kBranchCount; ++branch) {
     EXPECT_NE(counts[branch], 0) << GetBranchName(branch);
   }
+}
+
+TEST(RandomFaultsTest, AdminActionsKeepThePromisesAndReachEveryRareBranch) {
+  constexpr uint64_t kMaxSeedCount = 1000;
+  ThreadPool threads(CountAvailableCores());
+  std::vector<RunResult> results(100);
+  std::set<std::string_view> branches;
+  for (uint64_t first_seed = 1;
+       first_seed <= kMaxSeedCount && branches.size() < kAdminBranches.size();
+       first_seed += results.size()) {
+    threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
+      results[index] =
+          RunSeed(first_seed + index, {.has_partial_faults = false, .has_admin_actions = true});
+    });
+    for (size_t index = 0; index < results.size(); ++index) {
+      EXPECT_EQ(results[index].failure, "")
+          << "simulate --admin --trace --seed " << first_seed + index;
+      branches.merge(results[index].admin_branches);
+    }
+  }
+  for (const std::string_view branch : kAdminBranches)
+    EXPECT_TRUE(branches.contains(branch)) << branch;
 }
 
 TEST(RandomFaultsTest, ThousandServersKeepThePromises) {

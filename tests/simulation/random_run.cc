@@ -1,5 +1,6 @@
 #include "tests/simulation/random_run.h"
 
+#include "tests/simulation/admin_client.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/partial_faults.h"
 
@@ -76,6 +77,24 @@ void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
   tuning.target_step_duration = source.DrawElement(std::array{400ms, 100ms});
   tuning.max_batch_visit_count = source.DrawElement(std::array{1'000'000'000, 20'000, 1'000});
   tuning.segment_lifetime_versions = source.DrawElement(std::array{128, 8});
+}
+
+// Small limits make some snapshots expire, and some rollbacks need downtime.
+void DrawAdminLimits(Scheduler& source, ClusterOptions& options) {
+  options.snapshot_interval = source.DrawDuration(500ms, 20s);
+  options.snapshot_budget_bytes = source.DrawElement(std::array{0, 0, 20'000, 2'000});
+  options.tuning.min_spare_memory_bytes =
+      source.DrawElement(std::array{1 << 30, 1 << 30, 2'000, 0});
+}
+
+void ExpectRollbackToOldestSnapshot(AdminClient& admin) {
+  if (admin.state().snapshots().empty()) return;
+  wire::AdminRequest request =
+      MakeAdminRequest(wire::AdminRequest::ROLLBACK, admin.state().snapshots(0).record().version());
+  request.set_allows_downtime(true);
+  // An automatic snapshot may expire before the request arrives.
+  if (admin.state().snapshots(0).is_automatic()) return admin.Call(request).IgnoreError();
+  admin.Commit(request);
 }
 
 // An idle cluster takes other paths: its versions share one state, and so do its checkpoints.
@@ -170,6 +189,7 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
     DrawPlacement(model->settings().layers.size(), source.random(), cluster);
   }
   if (source.random().DrawBool(0.6)) DrawTuning(source, cluster.tuning);
+  if (options.has_admin_actions) DrawAdminLimits(source, cluster);
   Simulation simulation(seed, std::move(model), cluster, options.trace_file);
   Scheduler& scheduler = simulation.scheduler;
   const std::string description = fmt::format(
@@ -186,9 +206,17 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   if (scheduler.random().DrawBool(0.3)) {
     ToggleTraining(simulation, true, scheduler.now() + fault_duration);
   }
+  AdminClient admin(simulation);
+  if (options.has_admin_actions) {
+    admin.StartRandomRequests(scheduler.DrawDuration(1s, 8s), scheduler.now() + fault_duration);
+  }
   FaultInjector faults(simulation, fault_duration);
   scheduler.RunFor(fault_duration);
   scheduler.Trace("phase: no new faults");
+  if (options.has_admin_actions) {
+    admin.FinishRequests();
+    ExpectRollbackToOldestSnapshot(admin);
+  }
   simulation.ExpectProgress();
   const Duration recovery_time = scheduler.now().time_since_epoch() - fault_duration;
   if (!faults.has_latent_damage() && scheduler.random().DrawBool(0.5)) {
@@ -219,7 +247,8 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
           scheduler.now().time_since_epoch(),
           recovery_time,
           simulation.coverage.counts(),
-          partial_fault_outage};
+          partial_fault_outage,
+          admin.reached_branches()};
 }
 
 }  // namespace neurocut::simulation

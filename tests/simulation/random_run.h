@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "tests/simulation/simulation.h"
@@ -17,6 +18,8 @@ struct RunOptions {
   // Replaces the topology that the seed would draw, as (partition_count, replica_count).
   std::optional<std::pair<uint32_t, uint32_t>> shape;
   bool has_partial_faults = true;
+  // Adds random admin actions during the faults, and a rollback to the oldest snapshot after them.
+  bool has_admin_actions = false;
   // Called before the first event.
   std::function<void(Simulation&)> plant_bug;
 };
@@ -30,6 +33,7 @@ struct RunResult {
   Duration recovery_time{};  // From the start of the last fault at the latest, to full health.
   BranchCounts branch_counts = {};
   std::optional<Duration> partial_fault_outage;  // Absent if the run had no partial faults.
+  std::set<std::string_view> admin_branches;     // See AdminClient.
 };
 
 // Runs clients under random faults, and expects progress once the faults stop. Then it may keep

@@ -61,6 +61,8 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
     : scheduler_(scheduler),
       model_(model),
       checkpoint_interval_(options.checkpoint_interval),
+      snapshot_interval_(options.snapshot_interval),
+      snapshot_budget_bytes_(options.snapshot_budget_bytes),
       topology_(BuildTopology(model, options)),
       costs_(options.costs),
       links_(costs_ ? topology_.node_count() : 0),
@@ -114,7 +116,8 @@ void SimulatedCluster::Start(NodeId node) {
     case runtime::Role::kController:
       return process->Start(std::make_unique<roles::ControllerNode>(
           *process, model_.settings(), machine.disk, consensus_.Connect(process),
-          roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_}));
+          roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_,
+                                   .snapshots = {snapshot_interval_, snapshot_budget_bytes_}}));
     case runtime::Role::kGateway:
       return process->Start(std::make_unique<roles::GatewayNode>(*process, model_.settings()));
   }

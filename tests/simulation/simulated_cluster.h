@@ -23,6 +23,8 @@ struct ClusterOptions {
   uint32_t gateway_count = 2;
   uint32_t zone_count = 0;  // Servers are dealt to the zones in turn; 0 gives each its own.
   Duration checkpoint_interval = 2s;
+  Duration snapshot_interval = 1h;
+  uint64_t snapshot_budget_bytes = 0;
   Duration slice_duration = 100us;
   Duration max_disk_job_duration = 4ms;
   LinkConditions links;
@@ -112,6 +114,8 @@ class SimulatedCluster final : private ProcessHost {
   Scheduler& scheduler_;
   const model::Network& model_;
   const Duration checkpoint_interval_;
+  const Duration snapshot_interval_;
+  const uint64_t snapshot_budget_bytes_;
   const runtime::Topology topology_;
   const std::optional<CostModel> costs_;
   SimulatedLinks links_;  // Empty without costs_.

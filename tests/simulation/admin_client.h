@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "tests/simulation/simulation.h"
+
+namespace neurocut::simulation {
+
+wire::AdminRequest MakeAdminRequest(wire::AdminRequest::Kind kind, uint64_t version = 0);
+
+// Sends admin requests, and checks their replies against the committed records. HistoryChecker
+// checks what the actions do to the model.
+class AdminClient final : public Observer {
+ public:
+  // `run` must outlive this object, and must not run after its destruction unless is_idle().
+  explicit AdminClient(Simulation& run) : run_(run) { run.cluster.AddObserver(*this); }
+  ~AdminClient() override { run_.cluster.RemoveObserver(*this); }
+
+  const wire::AdminState& state() const { return states_.rbegin()->second; }
+  bool is_idle() const { return open_request_count_ == 0; }
+  // The patterns of kAdminBranches that nodes have logged.
+  const std::set<std::string_view>& reached_branches() const { return reached_branches_; }
+
+  // Resends `request` through random gateways until it has a final answer. It gets a new request_id
+  // unless it has one.
+  void Start(wire::AdminRequest request,
+             std::function<void(const StatusOr<wire::AdminReply>&)> on_done = {});
+  // Start, and then runs until the answer. Records a failure if that takes a minute.
+  StatusOr<wire::AdminReply> Call(wire::AdminRequest request);
+  // Call, and records a failure for a refusal.
+  wire::AdminAction Commit(wire::AdminRequest request);
+
+  // Starts random requests, also concurrent and invalid ones, until `end_time`.
+  void StartRandomRequests(Duration max_gap, TimePoint end_time);
+  // Waits for every answer, and ends all pauses.
+  void FinishRequests();
+
+  void OnDecision(const wire::Decision& decision, bool is_late) override;
+  void OnLog(NodeId node, std::string_view message) override;
+
+ private:
+  struct OpenRequest {
+    wire::AdminRequest request;
+    std::function<void(const StatusOr<wire::AdminReply>&)> on_done;
+    bool is_done = false;
+  };
+
+  void Send(const std::shared_ptr<OpenRequest>& open_request);
+  void CheckReply(const wire::AdminRequest& request, Version floor,
+                  const StatusOr<wire::AdminReply>& reply);
+  wire::AdminRequest DrawRequest();
+
+  Simulation& run_;
+  uint64_t request_count_ = 0;
+  size_t open_request_count_ = 0;
+  std::map<uint64_t, wire::AdminState> states_ = {{0, {}}};  // By the version of their record.
+  std::map<std::string, wire::AdminAction> actions_;         // By request id.
+  std::set<std::string_view> reached_branches_;
+};
+
+inline constexpr auto kAdminBranches = std::to_array<std::string_view>({
+    "admin action pause",
+    "admin action set_rates",
+    "admin action delete_snapshot",
+    "admin action rollback",
+    "refused: no snapshot has version",
+    "refused: this snapshot and the manual ones need",
+    "or allow downtime",
+    "it cannot prepare the rollback",
+    "for a rollback",
+    "abandoned a rollback",
+    "committed the restored model",
+    "replaced a lost copy",
+});
+
+}  // namespace neurocut::simulation
