@@ -99,10 +99,12 @@ void SnapshotPlanner::CheckNextSnapshot(const wire::AdminState& state) {
   if (state.snapshots().empty()) return missing_copies_.clear();
   const wire::StateId& snapshot =
       state.snapshots(static_cast<int>(check_count_++ % state.snapshots_size())).record().state();
-  std::erase_if(missing_copies_, [&](const auto& copy) {
-    return copy.second.state() == snapshot ||
-           !FindSnapshot(state, copy.second.state().version()).ok();
-  });
+  for (auto& [server, copies] : missing_copies_) {
+    std::erase_if(copies, [&](const wire::CheckpointLocation& copy) {
+      return copy.state() == snapshot || !FindSnapshot(state, copy.state().version()).ok();
+    });
+  }
+  std::erase_if(missing_copies_, [](const auto& entry) { return entry.second.empty(); });
   const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(snapshot);
   const auto replicas = reports_.ListCheckpointReplicas(snapshot);
   for (PartitionId partition; partition.value() < replicas.size();
@@ -122,14 +124,19 @@ void SnapshotPlanner::CheckNextSnapshot(const wire::AdminState& state) {
       for (const NodeId source : reports_.links().SelectConnected(server, sources)) {
         location.add_sources(source.value());
       }
-      if (!location.sources().empty()) missing_copies_.try_emplace(server, std::move(location));
+      if (!location.sources().empty()) missing_copies_[server].push_back(std::move(location));
     }
   }
 }
 
 void SnapshotPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
   const auto found = missing_copies_.find(server);
-  if (found != missing_copies_.end()) *desired_state.mutable_missing_snapshot() = found->second;
+  if (found == missing_copies_.end()) return;
+  for (const wire::CheckpointLocation& copy : found->second) {
+    if (membership_.HoldsCheckpoint(server, PartitionId(copy.partition()), copy.state())) continue;
+    *desired_state.mutable_missing_snapshot() = copy;
+    return;
+  }
 }
 
 }  // namespace neurocut::training

@@ -50,7 +50,7 @@ class SnapshotPlanner {
   const CheckpointPlanner& checkpoints_;
   const uint64_t budget_bytes_;
   uint64_t check_count_ = 0;
-  std::map<NodeId, wire::CheckpointLocation> missing_copies_;  // One at a time for each server.
+  std::map<NodeId, std::vector<wire::CheckpointLocation>> missing_copies_;  // No list is empty.
 };
 
 }  // namespace neurocut::training
