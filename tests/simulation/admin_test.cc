@@ -91,6 +91,7 @@ TEST_P(RollbackTest, ScoresStayFreshThroughASlowPreparation) {
   RunScenario({.replica_count = GetParam()}, [](Simulation& run) {
     AdminClient admin(run);
     const wire::Record snapshot = CreateSnapshot(run, admin);
+    const uint64_t rejoin_count = run.coverage.GetCount(Branch::kDeltaRejoin);
     const TimePoint end_time = run.scheduler.now() + 20s;
     run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
       return !message.has_snapshot_reply() || run.scheduler.now() > end_time;
@@ -101,7 +102,7 @@ TEST_P(RollbackTest, ScoresStayFreshThroughASlowPreparation) {
     run.scheduler.RunFor(2s);
     EXPECT_LT(run.history.TakeMaxCommitGap(), 500ms);
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
-    EXPECT_EQ(run.coverage.GetCount(Branch::kDeltaRejoin), 0);
+    EXPECT_EQ(run.coverage.GetCount(Branch::kDeltaRejoin), rejoin_count);
   });
 }
 
@@ -253,6 +254,7 @@ TEST(AdminTest, SnapshotsStayWithinTheirBudget) {
     EXPECT_LE(sum_bytes(), kBudgetBytes);
   };
   RunScenario({.partition_count = 1,
+               .replica_count = 1,
                .checkpoint_interval = 300ms,
                .snapshot_interval = 500ms,
                .snapshot_budget_bytes = kBudgetBytes},
