@@ -5,6 +5,7 @@
 
 #include "engine/index_ranges.h"
 #include "engine/range_digests.h"
+#include "model/update_rules.h"
 
 namespace neurocut::engine {
 namespace {
@@ -99,7 +100,7 @@ Status ShardUpdater::Range::ComputeSlice() {
     const auto [index, source, sum] = gradients[position - 2 * kStageDistance];
     const auto [target, weight] = reader.ReadCell(index);
     const model::LayerSettings& layer = first_layer[store.FindLayer(target)];
-    const float new_weight = model::ApplyClippedSgd(weight, sum, layer.connection_rate, layer.clip);
+    const float new_weight = model::UpdateConnectionWeight(weight, sum, layer);
     const model::NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
     digest_changes[index / kCellsPerRange] += model::HashConnection(source, target_id, new_weight) -
                                               model::HashConnection(source, target_id, weight);
@@ -163,7 +164,7 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
         model::ApplyClippedSgd(bias.value, sums[kBiasField], layer.bias_rate, layer.clip,
                                layer.is_regulated() ? 0 : model::kMaxParameter);
     const model::AdagradParameter new_output =
-        model::ApplyAdagrad(output, sums[kOutputWeightField], layer.output_rate);
+        model::UpdateOutputWeight(output, sums[kOutputWeightField], layer);
     uint32_t changed_bits = 0;
     const auto record_value = [&](NeuronField field, Cell cell, float value) {
       changed_bits |= SubtractBits(value, cell.value);

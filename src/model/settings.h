@@ -12,11 +12,29 @@
 
 namespace neurocut::model {
 
+struct FieldEncoding {
+  std::string field;
+  float weight = 1;              // Multiplies the values of the field's inputs.
+  std::vector<float> quantiles;  // Empty, or see model/quantile_scale.h.
+};
+
+struct FieldCross {
+  std::vector<std::string> fields;
+  float weight = 1;  // The value of its input.
+};
+
 struct FeatureSettings {
+  // The fields that clients send as text. The last timestamp_count of them are timestamps.
   std::vector<std::string> categorical;
   std::vector<std::string> numeric;
   // Whether a category is hashed in its canonical form (model/categories.h), or as it is spelled.
   bool has_canonical_categories = true;
+  uint32_t timestamp_count = 0;
+  // The last inputs, to which crosses and fine buckets hash. The generator gives them no
+  // connections.
+  uint32_t linear_input_count = 0;
+  std::vector<FieldEncoding> encodings;
+  std::vector<FieldCross> crosses;
 };
 
 // Rates and clips apply to the layer's own neurons and their incoming connections.
@@ -32,6 +50,11 @@ struct LayerSettings {
   float bias_rate = 0;
   float clip = 0;
   float output_rate = 0;
+  // Each Adagrad update first removes this share of the square sum. Equal in all layers.
+  float square_sum_decay = 0;
+  // Whether incoming connections use ApplyPackedAdagrad. Model files set it for the last layer
+  // only.
+  bool has_packed_adagrad = false;
   // False only if no connection starts in this layer. Its activations are then not sent on.
   bool has_outgoing_connections = true;
   // Includes each layer in which an incoming connection starts, ascending. Absent if not known.
@@ -61,10 +84,15 @@ struct ModelSettings {
   uint32_t inputs_per_row = 1;
   // Whether regulation weighs a row by its inputs (model/regulation.h), or counts each row as 1.
   bool has_weighted_regulation = true;
+  // Whether output_bias follows the share of positive labels (model/update_rules.h).
+  bool has_base_rate_bias = false;
   // Selected the defaults of the settings above, and is itself no part of the fingerprint.
   uint32_t defaults_version = kLatestDefaultsVersion;
 
   uint32_t input_count() const { return layers.front().end; }
+  uint32_t connected_input_count() const {
+    return input_count() - (features ? features->linear_input_count : 0);
+  }
   uint32_t neuron_count() const { return layers.back().end; }
 };
 

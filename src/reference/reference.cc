@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "model/update_rules.h"
 
 namespace neurocut::reference {
 namespace {
@@ -278,7 +279,7 @@ void Reference::UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& 
         model::ApplyClippedSgd(parameters.bias, gradient.bias, layer.bias_rate, layer.clip,
                                layer.is_regulated() ? 0 : model::kMaxParameter);
     parameters.output_weight =
-        model::ApplyAdagrad(parameters.output_weight, gradient.output_weight, layer.output_rate);
+        model::UpdateOutputWeight(parameters.output_weight, gradient.output_weight, layer);
     update.digest_change += HashNeuron(neuron, parameters);
     if (gradient.bias != 0 && (parameters.bias > state_.bias_summaries[layer_index].upper_bound ||
                                CanActivateAlone(layer, parameters.bias))) {
@@ -311,7 +312,7 @@ void Reference::UpdateConnections(size_t shard_index, Worker& scratch, ShardUpda
     auto& [target, weight] = *connections[index];
     const model::LayerSettings& layer = step_settings_.layers[FindLayerIndex(target)];
     update.digest_change -= model::HashConnection(source, target, weight);
-    weight = model::ApplyClippedSgd(weight, gradient, layer.connection_rate, layer.clip);
+    weight = model::UpdateConnectionWeight(weight, gradient, layer);
     update.digest_change += model::HashConnection(source, target, weight);
   });
 }
