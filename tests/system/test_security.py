@@ -31,6 +31,8 @@ HTTP_ROUTES = {
     "/v1/producers/ledger": (None, ("train", "admin")),
     "/v1/status": (None, ("monitor", "admin")),
     "/v1/export": ({}, ("admin",)),
+    "/v1/admin/actions": ({"action": "resume", "request_id": "1"}, ("admin",)),
+    "/v1/admin/state": (None, ("admin",)),
     "/metrics": (None, ("monitor", "admin")),
     "/v1/model": (None, ALL_RIGHTS),
     "/v2": (None, ALL_RIGHTS),

@@ -4,13 +4,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <random>
 
+#include "api/admin_json.h"
 #include "base/files.h"
 #include "runtime/gateway_service.h"
 #include "tools/bench/machine_id.h"
 #include "tools/bench/run_monitor.h"
 #include "tools/client/blocking_client.h"
+#include "tools/client/json_response.h"
 #include "tools/client/model_description.h"
 
 namespace neurocut::tools {
@@ -104,7 +107,28 @@ StatusOr<ParsedStatus> SampleStatus(BlockingClient& client, history::History& hi
   return *status;
 }
 
-// Training cannot be undone.
+Status RecordAdminActions(BlockingClient& client, history::History& history) {
+  ASSIGN_OR_RETURN(auto requests,
+                   ConvertResponse(client.Get("/v1/admin/state"), [](const nlohmann::json& json) {
+                     std::map<uint64_t, std::string> bodies;  // By version.
+                     for (const nlohmann::json& action : json.at("actions")) {
+                       // An automatic snapshot has no request_id, and does not affect a replay.
+                       if (action.contains("error") || !action.at("request").contains("request_id"))
+                         continue;
+                       bodies[action.at("version")] = action.at("request").dump();
+                     }
+                     return bodies;
+                   }));
+  for (auto& [version, body] : requests) {
+    wire::AdminAction action;
+    action.set_version(version);
+    ASSIGN_OR_RETURN(*action.mutable_request(), api::ParseAdminRequest(body));
+    history.add_admin_actions(action.SerializeAsString());
+  }
+  return OkStatus();
+}
+
+// Only a rollback undoes training, and it also discards what the user's rows have taught since.
 Status CheckMayTrain(const BenchmarkOptions& options, BlockingClient& client, ParsedStatus status) {
   // Each status request waits a second for the coordinator.
   constexpr int kMaxRetryCount = 10;
@@ -225,6 +249,8 @@ StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
                               {.attempt_timeout = 3s, .retry_timeout = 2s});
   if (const Status status = SampleStatus(final_client, history).status(); !status.ok()) {
     options.on_message(fmt::format("The history has no final digest: {}", GetMessage(status)));
+  } else if (const Status error = RecordAdminActions(final_client, history); !error.ok()) {
+    options.on_message(fmt::format("The history has no admin actions: {}", GetMessage(error)));
   }
   return history;
 }

@@ -16,7 +16,7 @@ namespace neurocut::tools {
 namespace {
 
 constexpr std::string_view kMagic = "NCUTHIST";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;  // Format 1 has no admin actions.
 constexpr int kCompressionLevel = 6;
 constexpr size_t kMaxMessageSize = (size_t{1} << 31) - 1;  // The limit of protobuf.
 
@@ -110,8 +110,8 @@ StatusOr<history::History> ParseHistory(std::string_view bytes) {
   if (reader.ReadBytes(kMagic.size()) != kMagic) {
     return MakeError(StatusCode::kDataLoss, "the file is not a neurocut history");
   }
-  if (const auto version = reader.ReadValue<uint32_t>(); version != kFormatVersion) {
-    return MakeError(StatusCode::kDataLoss, "the format version is {}; this program reads {}",
+  if (const auto version = reader.ReadValue<uint32_t>(); version == 0 || version > kFormatVersion) {
+    return MakeError(StatusCode::kDataLoss, "the format version is {}; this program reads 1 to {}",
                      version, kFormatVersion);
   }
   ASSIGN_OR_RETURN(const std::string content, DecompressFrame(reader.remaining()));

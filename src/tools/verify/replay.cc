@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include "model/load_network.h"
+#include "runtime/training_rates.h"
 
 namespace neurocut::tools {
 namespace {
@@ -45,7 +47,8 @@ double SumLogLoss(std::span<const uint8_t> labels, const reference::ReferenceBat
 Status CheckContinuation(const Timeline& timeline, const ReplayState& state) {
   if (!state.last_version) return OkStatus();
   const Version last_step =
-      state.step_losses.empty() ? Version() : state.step_losses.rbegin()->first;
+      std::max(state.last_rollback_version,
+               state.step_losses.empty() ? Version() : state.step_losses.rbegin()->first);
   for (const auto& [version, records] : timeline.versions) {
     if (records.batches.empty() ? version >= last_step : version > *state.last_version) continue;
     return MakeError(StatusCode::kInvalidArgument,
@@ -59,19 +62,30 @@ Status CheckContinuation(const Timeline& timeline, const ReplayState& state) {
 class Replayer {
  public:
   Replayer(const Timeline& timeline, ReplayState& state, VerificationReport& report)
-      : timeline_(timeline),
-        report_(report),
-        thread_pool_(state.thread_pool),
-        reference_(state.reference),
-        baseline_(state.baseline) {}
+      : timeline_(timeline), report_(report), thread_pool_(state.thread_pool), state_(state) {}
+
+  Status ApplyAdminActions(Version last_version) {
+    const auto& actions = timeline_.admin_actions;
+    for (auto action = actions.upper_bound(state_.last_admin_version);
+         action != actions.end() && action->first <= last_version; ++action) {
+      const auto& [version, request] = *action;
+      state_.last_admin_version = version;
+      if (request.kind() == wire::AdminRequest::SET_RATES) {
+        ASSIGN_OR_RETURN(state_.rates[version],
+                         runtime::ChangeRates(state_.rates.rbegin()->second, request.rates()));
+      } else if (request.kind() == wire::AdminRequest::ROLLBACK) {
+        state_.last_rollback_version = version;
+        RestoreVersion(Version(request.version()));
+      }
+      UseRatesAt(version);
+    }
+    return OkStatus();
+  }
 
   LossSums ApplyStep(std::span<const BatchRef> batches) {
-    std::vector<model::LabelledRows> rows(batches.size());
-    thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
-      rows[index] = GetBatchRows(timeline_, batches[index]);
-    });
-    const reference::ReferenceStepResult result = reference_.ApplyStep(rows);
-    const reference::ReferenceStepResult baseline_result = baseline_.ApplyStep(rows);
+    const std::vector<model::LabelledRows> rows = GenerateRows(batches);
+    const reference::ReferenceStepResult result = state_.reference->ApplyStep(rows);
+    const reference::ReferenceStepResult baseline_result = state_.baseline->ApplyStep(rows);
     std::vector<LossSums> batch_losses(batches.size());
     thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
       const std::vector<uint8_t>& labels = rows[index].labels;
@@ -110,7 +124,7 @@ class Replayer {
   }
 
   void CheckDigest(SampleRef sample) {
-    const model::Digest expected = reference_.GetDigest();
+    const model::Digest expected = state_.reference->GetDigest();
     report_.digests.Expect(sample->digest() == expected, [&] {
       return fmt::format("{} has digest {:016x}, but the reference has {:016x}",
                          DescribeRequest(sample), sample->digest(), expected);
@@ -128,6 +142,41 @@ class Replayer {
     bool is_over_work_limit = false;
   };
 
+  std::vector<model::LabelledRows> GenerateRows(std::span<const BatchRef> batches) {
+    std::vector<model::LabelledRows> rows(batches.size());
+    thread_pool_.RunTasks(batches.size(), [&](size_t index, size_t) {
+      rows[index] = GetBatchRows(timeline_, batches[index]);
+    });
+    return rows;
+  }
+
+  void UseRatesAt(Version version) {
+    state_.reference->SetRates(runtime::ReplaceRates(
+        state_.network.settings(), std::prev(state_.rates.upper_bound(version))->second));
+  }
+
+  // Trains new models on the steps that led to `version`, so no logic of a rollback is shared with
+  // the cluster.
+  void RestoreVersion(Version version) {
+    std::map<Version, std::vector<BatchRef>> steps = timeline_.removed_batches;
+    for (const auto& [step_version, records] : timeline_.versions) {
+      for (const BatchRef batch : records.batches) steps[step_version].push_back(batch);
+    }
+    steps.erase(steps.upper_bound(version), steps.end());
+    for (const auto& [action_version, request] : std::views::reverse(timeline_.admin_actions)) {
+      if (action_version > version || request.kind() != wire::AdminRequest::ROLLBACK) continue;
+      version = Version(request.version());
+      steps.erase(steps.upper_bound(version), steps.upper_bound(action_version));
+    }
+    state_.ResetModels();
+    for (const auto& [step_version, batches] : steps) {
+      const std::vector<model::LabelledRows> rows = GenerateRows(batches);
+      UseRatesAt(step_version);
+      state_.reference->ApplyStep(rows);
+      state_.baseline->ApplyStep(rows);
+    }
+  }
+
   void ScoreChunks(std::span<const ScoresRef> groups, std::span<const ScoredChunk> chunks,
                    std::vector<GroupResult>& results) {
     std::vector<model::RowBatch> rows(chunks.size());
@@ -136,7 +185,7 @@ class Replayer {
       timeline_.rows.at(group.source)
           .AppendRows(group->stream_index(), chunks[index].range, rows[index]);
     });
-    const std::vector<reference::ReferenceRowResult> scores = reference_.Score(rows);
+    const std::vector<reference::ReferenceRowResult> scores = state_.reference->Score(rows);
     report_.totals.scored_row_count += scores.size();
     std::vector<size_t> offsets = {0};
     for (const model::RowBatch& chunk_rows : rows)
@@ -178,17 +227,24 @@ class Replayer {
   const Timeline& timeline_;
   VerificationReport& report_;
   ThreadPool& thread_pool_;
-  reference::Reference& reference_;
-  reference::Reference& baseline_;
+  ReplayState& state_;
 };
 
 }  // namespace
 
-ReplayState::ReplayState(const model::Network& network, const ReplayOptions& options)
-    : thread_pool(options.thread_count),
-      reference(network, thread_pool, options.cache_limit_bytes),
+ReplayState::ReplayState(const model::Network& initial_network, const ReplayOptions& options)
+    : network(initial_network),
+      cache_limit_bytes(options.cache_limit_bytes),
+      thread_pool(options.thread_count),
       baseline_network(model::CreateBaselineNetwork(network.settings())),
-      baseline(*baseline_network, thread_pool, options.cache_limit_bytes) {}
+      rates{{Version(), runtime::GetRates(network.settings())}} {
+  ResetModels();
+}
+
+void ReplayState::ResetModels() {
+  reference.emplace(network, thread_pool, cache_limit_bytes);
+  baseline.emplace(*baseline_network, thread_pool, cache_limit_bytes);
+}
 
 Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, ReplayState& state,
                       VerificationReport& report) {
@@ -212,6 +268,7 @@ Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, Re
   report_progress();
   // Empty steps change nothing, so they are skipped.
   for (const auto& [version, records] : timeline.versions) {
+    RETURN_IF_ERROR(replayer.ApplyAdminActions(version));
     if (!records.batches.empty()) state.step_losses[version] = replayer.ApplyStep(records.batches);
     if (options.score_sample.Includes(version)) replayer.CheckScores(records.scores);
     for (const SampleRef sample : records.samples) replayer.CheckDigest(sample);

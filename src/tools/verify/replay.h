@@ -35,20 +35,29 @@ struct ReplayOptions {
   std::function<void(uint64_t replayed_row_count, uint64_t total_row_count)> report_progress;
 };
 
-// The models that a replay trains. `network` must outlive it.
+// The models that a replay trains. `initial_network` must outlive it.
 struct ReplayState {
-  ReplayState(const model::Network& network, const ReplayOptions& options);
+  ReplayState(const model::Network& initial_network, const ReplayOptions& options);
 
+  // Returns both models to their initial parameters and rates.
+  void ResetModels();
+
+  const model::Network& network;
+  const uint64_t cache_limit_bytes;
   ThreadPool thread_pool;
-  reference::Reference reference;
+  std::optional<reference::Reference> reference;  // Always set, like `baseline`.
   std::unique_ptr<model::Network> baseline_network;
-  reference::Reference baseline;        // Logistic regression.
+  std::optional<reference::Reference> baseline;  // Logistic regression.
+  std::map<Version, wire::TrainingRates> rates;  // For the steps after each version.
+  Version last_admin_version;                    // Of the last admin action that was applied.
+  Version last_rollback_version;
   StepLosses step_losses;               // Of all steps that were applied.
   std::optional<Version> last_version;  // The newest that was checked.
 };
 
 // Adds to the checks scores, training_scores and digests, and to the totals. Fails, changing
-// nothing, if `timeline` has a step or a version that `state` has already passed.
+// nothing, if `timeline` has a step or a version that `state` has already passed. Also fails on
+// a change of rates that the model does not allow.
 Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, ReplayState& state,
                       VerificationReport& report);
 

@@ -46,9 +46,9 @@ std::string FormatRunLoss(const RunLoss& run) {
 }
 
 std::vector<const Check*> VerificationReport::GetChecks() const {
-  return {&initial_state,   &resolved_batches, &exactly_once, &applied_rows,
-          &version_order,   &connection_order, &freshness,    &scores,
-          &training_scores, &digests,          &final_digest, &learning};
+  return {&initial_state, &resolved_batches, &exactly_once, &pauses, &applied_rows,
+          &version_order, &connection_order, &freshness,    &scores, &training_scores,
+          &digests,       &final_digest,     &learning};
 }
 
 bool VerificationReport::HasPassed() const {

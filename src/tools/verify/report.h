@@ -63,6 +63,7 @@ struct VerificationReport {
   Check initial_state{"initial state", "samples"};
   Check resolved_batches{"resolved batches", "batches"};
   Check exactly_once{"exactly once", "batches"};
+  Check pauses{"pauses", "batches"};
   Check applied_rows{"applied rows", "samples"};
   Check version_order{"version order", "requests"};
   Check connection_order{"connection order", "histories"};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <utility>
 
@@ -176,6 +177,36 @@ void CheckAppliedRows(const Timeline& timeline, uint64_t initial_row_count,
   });
 }
 
+Status AddAdminActions(const NamedHistory& source, Timeline& timeline) {
+  for (const std::string& bytes : source.content.admin_actions()) {
+    wire::AdminAction action;
+    if (!action.ParseFromString(bytes) || action.request().version() >= action.version()) {
+      return MakeError(StatusCode::kDataLoss, "{} has a malformed admin action", source.name);
+    }
+    timeline.admin_actions[Version(action.version())] = action.request();
+  }
+  return OkStatus();
+}
+
+void CheckPauses(const Timeline& timeline, VerificationReport& report) {
+  if (timeline.admin_actions.empty()) return;
+  std::set<std::string> paused_ids;  // The empty id stands for all.
+  auto action = timeline.admin_actions.begin();
+  for (const auto& [version, records] : timeline.versions) {
+    for (; action != timeline.admin_actions.end() && action->first <= version; ++action) {
+      const wire::AdminRequest& request = action->second;
+      if (request.kind() == wire::AdminRequest::PAUSE) paused_ids.insert(request.producer_id());
+      if (request.kind() == wire::AdminRequest::RESUME) paused_ids.erase(request.producer_id());
+    }
+    for (const BatchRef batch : records.batches) {
+      const std::string& id = batch.source->content.producer_ids(batch->producer_index());
+      report.pauses.Expect(!paused_ids.contains("") && !paused_ids.contains(id), [&] {
+        return DescribeRequest(batch) + " was applied while its producer was paused";
+      });
+    }
+  }
+}
+
 }  // namespace
 
 model::LabelledRows GetBatchRows(const Timeline& timeline, BatchRef batch) {
@@ -186,11 +217,13 @@ model::LabelledRows GetBatchRows(const Timeline& timeline, BatchRef batch) {
 }
 
 void RemoveRecords(std::span<const NamedHistory> histories, Timeline& timeline) {
-  for (const NamedHistory& source : histories) timeline.rows.erase(&source);
-  const auto is_removed = [&](const auto& record) {
-    return !timeline.rows.contains(record.source);
-  };
+  std::set<const NamedHistory*> sources;
+  for (const NamedHistory& source : histories) sources.insert(&source);
+  const auto is_removed = [&](const auto& record) { return sources.contains(record.source); };
   for (auto& [version, records] : timeline.versions) {
+    for (const BatchRef batch : records.batches) {
+      if (is_removed(batch)) timeline.removed_batches[version].push_back(batch);
+    }
     std::erase_if(records.batches, is_removed);
     std::erase_if(records.scores, is_removed);
     std::erase_if(records.samples, is_removed);
@@ -216,6 +249,7 @@ StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
     if (!rows.ok()) return AddContext(rows.status(), source.name);
     timeline.rows.emplace(&source, *std::move(rows));
     RETURN_IF_ERROR(CheckBatchSizes(source));
+    RETURN_IF_ERROR(AddAdminActions(source, timeline));
     RETURN_IF_ERROR(AddScoresAndSamples(source, timeline));
   }
   if (!timeline.versions.empty() && timeline.versions.begin()->first < settings.initial_version) {
@@ -233,6 +267,7 @@ StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
     return MakeError(StatusCode::kOutOfRange, "step {} has {} acknowledged rows; the limit is {}",
                      version.value(), records.batch_row_count, model::kMaxRowsPerStep);
   }
+  CheckPauses(timeline, report);
   CheckAppliedRows(timeline, settings.initial_applied_rows, report);
   return timeline;
 }

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "tools/verify/report.h"
 #include "tools/verify/requests.h"
+#include "wire/log.pb.h"
 
 namespace neurocut::tools {
 
@@ -28,10 +29,13 @@ struct Timeline {
   // Every other version is the result of an empty step.
   std::map<Version, VersionRecords> versions;
   absl::flat_hash_map<const NamedHistory*, HistoryRows> rows;
+  std::map<Version, wire::AdminRequest> admin_actions;
+  // The batches that RemoveRecords has taken from `versions`. A rollback replays them again.
+  std::map<Version, std::vector<BatchRef>> removed_batches;
 };
 
-// Fills in the checks resolved_batches, exactly_once, initial_state, applied_rows and final_digest.
-// A version below settings.initial_version fails version_order.
+// Fills in the checks resolved_batches, exactly_once, pauses, initial_state, applied_rows and
+// final_digest. A version below settings.initial_version fails version_order.
 // Fails if the rows of a history cannot be reproduced, or a row count exceeds its limit.
 StatusOr<Timeline> BuildTimeline(std::span<const NamedHistory> histories,
                                  const model::ModelSettings& settings, VerificationReport& report);

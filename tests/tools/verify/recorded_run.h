@@ -9,6 +9,7 @@
 #include "model/load_network.h"
 #include "reference/reference.h"
 #include "tools/verify/requests.h"
+#include "wire/log.pb.h"
 
 namespace neurocut::tools {
 
@@ -57,7 +58,7 @@ class RecordedRun {
 
   history::History& GetHistory() { return histories_.back().content; }
   std::vector<NamedHistory> GetHistories() const { return {histories_.begin(), histories_.end()}; }
-  uint64_t GetVersion() const { return reference_.version().value(); }
+  uint64_t GetVersion() const { return version_; }
   void AdvanceClock(int64_t duration_us) { time_us_ += duration_us; }
 
   // Records a batch that has no attempt yet.
@@ -86,8 +87,20 @@ class RecordedRun {
       rows_->AppendLabelledRows(0, {batches[index]->first_row(), kBatchRowCount}, rows[index]);
       applied_row_count_ += kBatchRowCount;
     }
-    return reference_.ApplyStep(rows);
+    ++version_;
+    return reference_->ApplyStep(rows);
   }
+
+  // Commits and records `request`, but does not carry it out.
+  void AddAdminAction(const wire::AdminRequest& request) {
+    wire::AdminAction action;
+    *action.mutable_request() = request;
+    action.set_version(++version_);
+    GetHistory().add_admin_actions(action.SerializeAsString());
+  }
+  reference::Reference& GetReference() { return *reference_; }
+  // The cluster goes on with the parameters of `other`, which must outlive this object.
+  void TakeParameters(RecordedRun& other) { reference_ = std::move(other.reference_); }
 
   history::TrainingAttempt& Acknowledge(history::TrainingBatch& batch, uint64_t applied_version) {
     history::TrainingAttempt& attempt = AddAttempt(batch, 200);
@@ -121,7 +134,7 @@ class RecordedRun {
     EncodeRowRanges(ranges, scored);
     model::RowBatch rows;
     rows_->AppendRows(0, ranges.back(), rows);
-    for (const reference::ReferenceRowResult& row : reference_.Score(rows)) {
+    for (const reference::ReferenceRowResult& row : reference_->Score(rows)) {
       scored.set_checksum(scored.checksum() +
                           HashScore(next_row_++, row.logit, model::ComputeScore(row.logit)));
     }
@@ -142,7 +155,7 @@ class RecordedRun {
     sample.set_send_time_us(time_us_);
     sample.set_reply_time_us(time_us_ += 1000);
     sample.set_version(GetVersion());
-    sample.set_digest(reference_.GetDigest());
+    sample.set_digest(reference_->GetDigest());
     sample.set_applied_rows(applied_row_count_);
     return sample;
   }
@@ -150,7 +163,9 @@ class RecordedRun {
  private:
   std::unique_ptr<model::Network> network_;
   ThreadPool thread_pool_{1};
-  reference::Reference reference_{*network_, thread_pool_};
+  std::unique_ptr<reference::Reference> reference_ =
+      std::make_unique<reference::Reference>(*network_, thread_pool_);
+  uint64_t version_ = network_->settings().initial_version.value();
   std::deque<NamedHistory> histories_;
   std::unique_ptr<HistoryRows> rows_;
   int64_t time_us_ = 1'000'000;
