@@ -12,24 +12,28 @@ namespace {
 // Less work in flight is not a queue, and more is refused in any case.
 constexpr double kMinQueueSize = 32;
 constexpr double kMaxQueueSize = 200'000;
+// Nor is work a queue if the capacity drains it within this share of the latency target.
+constexpr double kMinQueueLatencyShare = 0.4;
 // So many requests may arrive together by chance, whatever their size.
 constexpr double kBurstRequestCount = 16;
 // The rest of the latency target is for the part of a request's path that the gateway cannot see.
 constexpr double kLateLatencyShare = 0.9;
-constexpr double kToleratedLateShare = 0.005;
 // A queue must add this much to the base latency to keep the cluster busy.
 constexpr double kMinLatencyToBaseRatio = 1.375;
-// The capacity is taken to be this multiple of the throughput, without and with saturation.
+// An answer that takes less shows the network's jitter, and no queue.
+constexpr double kLateLatencyToBaseRatio = 2;
+// Without recent saturation, the capacity is taken to be this multiple of the throughput.
 constexpr double kHeadroomFactor = 1.3;
-constexpr double kSaturationFactor = 0.95;
-// Refusing a larger share of the work shows saturation, although the answers are then on time. It
-// is remembered for as long as it has lasted, so that brief spare capacity does not end an
-// overload.
-constexpr double kSaturatedRefusalShare = 0.03;
+// An overload ends when this share of the capacity is unused.
+constexpr double kMinSpareShare = 0.2;
+// Offered work that exceeds the capacity by this share shows saturation. That is remembered for as
+// long as it has lasted, so that brief spare capacity does not end an overload.
+constexpr double kMinExcessShare = 0.02;
 constexpr Duration kMaxSaturationMemory = 5s;
 // Answers that stay late for longer show the capacity, and not a brief loss of it.
 constexpr Duration kMaxFailoverDuration = 2500ms;
 // The time constants of the moving averages.
+constexpr Duration kBaseLatencyWindow = 100ms;
 constexpr Duration kThroughputWindow = 200ms;
 constexpr Duration kCapacityWindow = 4s;
 
@@ -46,8 +50,16 @@ double AdmissionController::GetAllowedLatency(double share, Duration timeout) co
 
 double AdmissionController::GetLimit(Duration timeout) const {
   if (!is_overloaded_) return request_count_ < kBurstRequestCount ? INFINITY : kMaxQueueSize;
-  const double limit = drain_rate_ * GetAllowedLatency(latency_share_, timeout);
-  return limit + std::sqrt(limit);  // The work in flight varies this much by chance.
+  const double limit = drain_rate_ * GetAllowedLatency(tuning_.overload_latency_share, timeout);
+  // The work in flight varies by its square root.
+  return std::max(limit + std::sqrt(limit), GetMinQueueSize());
+}
+
+// A limit that follows the latency would shrink without end if no queue causes that latency. This
+// bound stops it, and the answers below it correct the base latency.
+double AdmissionController::GetMinQueueSize() const {
+  return std::max(kMinQueueSize,
+                  capacity_ * kMinQueueLatencyShare * ToSeconds(tuning_.score_latency_target));
 }
 
 bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
@@ -56,17 +68,17 @@ bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
   if (const double timeout = ToSeconds(ticket.timeout); is_serving_ && latency_ > timeout) {
     limit = std::min(limit, drain_rate_ * timeout);
   }
-  // Connections with less work than the mean may exceed the limit. Those with more get as little as
-  // half of it, so that a queue which they alone cause leaves the others on time.
+  // Connections have equal shares of the limit. One that is over its share gets as little as half
+  // of the limit, so that a queue which it alone causes leaves the others on time.
   if (size_ < limit / 2) return false;
   const auto connection = connections_.find(ticket.connection_id);
   const double own_size = connection == connections_.end() ? 0 : connection->second.size;
-  const double mean_size = GetMeanConnectionSize();
-  return size_ >= limit * (2 - (own_size + std::min(ticket.size, mean_size)) / mean_size);
+  return own_size + std::min(ticket.size, GetMeanConnectionSize()) >=
+         limit / static_cast<double>(connections_.size());
 }
 
 bool AdmissionController::IsExcess(const Ticket& ticket) const {
-  return size_ - ticket.size >= std::max(kMinQueueSize, GetLimit(ticket.timeout)) &&
+  return size_ - ticket.size >= GetLimit(ticket.timeout) &&
          connections_.at(ticket.connection_id).size >= GetMeanConnectionSize() / 2;
 }
 
@@ -78,7 +90,7 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
                                                                       uint64_t connection_id,
                                                                       double size,
                                                                       Duration timeout) {
-  Ticket ticket{connection_id, size, timeout, now, size_};
+  Ticket ticket{connection_id, size, timeout, now, size_, served_size_};
   interval_.offered_size += size;
   if (IsOverLimit(ticket)) {
     interval_.refused_size += size;
@@ -108,6 +120,7 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   double latency = ToSeconds(now - ticket.admission_time);
   if (outcome == Outcome::kServed) {
     interval_.served_size += ticket.size;
+    served_size_ += ticket.size;
   } else if (latency <= std::max(base_latency_, latency_ / 2)) {
     return;  // Its timeout was too short to tell anything new.
   } else {
@@ -115,9 +128,12 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   }
   ++interval_.sample_count;
   interval_.latency_sum += latency;
-  interval_.queue_size_sum += ticket.preceding_size + ticket.size;
-  if (ticket.preceding_size >= kMinQueueSize) {
-    if (latency > GetAllowedLatency(kLateLatencyShare, ticket.timeout)) ++interval_.late_count;
+  interval_.drained_size_sum += served_size_ - ticket.served_size;
+  if (ticket.preceding_size >= GetMinQueueSize()) {
+    if (latency > std::max(GetAllowedLatency(kLateLatencyShare, ticket.timeout),
+                           kLateLatencyToBaseRatio * base_latency_)) {
+      ++interval_.late_count;
+    }
   } else if (outcome == Outcome::kServed) {
     ++interval_.unqueued_count;
     interval_.unqueued_latency_sum += latency;
@@ -147,13 +163,13 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
                                request_count_ > kBurstRequestCount &&
                                interval_.offered_size > interval_.served_size;
   if (starts_overload) {
-    latency_share_ = tuning_.overload_latency_share;
     saturation_memory_ = std::max(saturation_memory_, kThroughputWindow);
-    // A higher value may be left from a stall. If it is right, the queue empties and confirms it.
+    // A higher value may be left from a stall. If it is right, the limit shrinks and confirms it.
     base_latency_ = std::min(
         base_latency_, tuning_.overload_latency_share * ToSeconds(tuning_.score_latency_target));
   }
-  is_overloaded_ = (is_overloaded_ || starts_overload) && unused_capacity_ < recent_capacity / 10;
+  is_overloaded_ =
+      (is_overloaded_ || starts_overload) && unused_capacity_ < kMinSpareShare * recent_capacity;
   is_serving_ = interval_.served_size != 0;
   interval_ = {.start_time = now};
   return starts_overload;
@@ -162,37 +178,35 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
 void AdmissionController::UpdateLatencies(Duration duration) {
   latency_ = std::max(interval_.latency_sum / interval_.sample_count, ToSeconds(1us));
   const double weight = GetSampleWeight(duration, tuning_.score_latency_target);
-  drain_rate_ +=
-      weight * (interval_.queue_size_sum / interval_.sample_count / latency_ - drain_rate_);
-  if (interval_.unqueued_count != 0) {
-    base_latency_ = interval_.unqueued_latency_sum / interval_.unqueued_count;
-  }
-  base_latency_ = std::min(base_latency_, latency_);
-  // So the limit grows out of any load that the cluster can serve on time.
-  const double late_share = interval_.late_count / interval_.sample_count;
-  latency_share_ = std::clamp(latency_share_ + weight * (kToleratedLateShare - late_share),
-                              tuning_.overload_latency_share * (1 - late_share), kLateLatencyShare);
+  recent_drained_size_ = (1 - weight) * recent_drained_size_ + interval_.drained_size_sum;
+  recent_latency_sum_ = (1 - weight) * recent_latency_sum_ + latency_ * interval_.sample_count;
+  drain_rate_ = recent_drained_size_ / recent_latency_sum_;
+  recent_sample_count_ =
+      (1 - GetSampleWeight(duration, kBaseLatencyWindow)) * recent_sample_count_ +
+      interval_.sample_count;
+  base_latency_ += (interval_.unqueued_latency_sum - interval_.unqueued_count * base_latency_) /
+                   recent_sample_count_;
+  // Answers from behind a queue can only show that it is too high.
+  base_latency_ -=
+      GetSampleWeight(duration, kCapacityWindow) * std::max(0.0, base_latency_ - latency_);
 }
 
 void AdmissionController::UpdateCapacity(Duration duration, bool is_late) {
   // A stall says nothing about the rate at which the cluster works.
   const Duration busy_duration = std::min(duration, tuning_.pause_timeout);
   const double fast_weight = GetSampleWeight(busy_duration, kThroughputWindow);
-  const double slow_weight = GetSampleWeight(busy_duration, kCapacityWindow);
-  const double served_rate = interval_.served_size / ToSeconds(busy_duration);
-  throughput_ += fast_weight * (served_rate - throughput_);
-  refusal_rate_ += fast_weight * (interval_.refused_size / ToSeconds(duration) - refusal_rate_);
-  saturation_memory_ = std::clamp(
-      saturation_memory_ +
-          (refusal_rate_ > kSaturatedRefusalShare * throughput_ ? busy_duration : -duration),
-      Duration(), kMaxSaturationMemory);
-  if (is_late || saturation_memory_ != Duration()) {
-    const double weight = late_duration_ > kMaxFailoverDuration ? fast_weight : slow_weight;
-    capacity_ += weight * ((is_late ? kSaturationFactor : 1) * served_rate - capacity_);
-  } else {
-    const double min_capacity = kHeadroomFactor * throughput_;
-    capacity_ = std::max(min_capacity, capacity_ + slow_weight * (min_capacity - capacity_));
-  }
+  throughput_ += fast_weight * (interval_.served_size / ToSeconds(busy_duration) - throughput_);
+  const bool is_saturated = is_overloaded_ && unused_capacity_ < -kMinExcessShare * capacity_ *
+                                                                     ToSeconds(kThroughputWindow);
+  saturation_memory_ = std::clamp(saturation_memory_ + (is_saturated ? busy_duration : -duration),
+                                  Duration(), kMaxSaturationMemory);
+  // The drain rate follows a rising load sooner than the throughput does.
+  const double headroom_factor = is_late || saturation_memory_ != Duration() ? 1 : kHeadroomFactor;
+  const double min_capacity = std::max(headroom_factor * throughput_, drain_rate_);
+  const double weight = late_duration_ > kMaxFailoverDuration
+                            ? fast_weight
+                            : GetSampleWeight(busy_duration, kCapacityWindow);
+  capacity_ = std::max(min_capacity, capacity_ + weight * (min_capacity - capacity_));
   // A small deficit must add up for as long as answers are late.
   const double decay = is_late && unused_capacity_ < 0 ? 0 : fast_weight;
   // What a stall of the gateway or its clients leaves unused pays for the burst after it. A longer

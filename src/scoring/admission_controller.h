@@ -12,7 +12,7 @@ namespace neurocut::scoring {
 // Decides which requests of one class a gateway takes (journal/admission.md). Sizes are in standard
 // rows, and rates in standard rows a second.
 //
-// Each answer shows how fast the work ahead of it drained, which predicts a new request's latency
+// Each answer shows how fast work drained while it waited, which predicts a new request's latency
 // from the work in flight. During an overload, a request that would be late is refused, unless its
 // connection holds little of that work.
 //
@@ -27,6 +27,7 @@ class AdmissionController {
     Duration timeout{};
     TimePoint admission_time;
     double preceding_size = 0;  // In flight at `admission_time`.
+    double served_size = 0;     // In all, until then.
     // Serving requests in this order gives all connections the same rate.
     double virtual_finish_time = 0;
   };
@@ -71,7 +72,7 @@ class AdmissionController {
     double sample_count = 0;
     double late_count = 0;
     double latency_sum = 0;
-    double queue_size_sum = 0;
+    double drained_size_sum = 0;  // Each adds the size that was served during its latency.
     double unqueued_count = 0;
     double unqueued_latency_sum = 0;
   };
@@ -80,6 +81,7 @@ class AdmissionController {
   // that takes about as long without a queue.
   double GetAllowedLatency(double share, Duration timeout) const;
   double GetMeanConnectionSize() const { return size_ / static_cast<double>(connections_.size()); }
+  double GetMinQueueSize() const;
   bool IsOverLimit(const Ticket& ticket) const;
   void UpdateLatencies(Duration duration);
   void UpdateCapacity(Duration duration, bool is_late);
@@ -94,13 +96,15 @@ class AdmissionController {
   Interval interval_;
   double latency_ = 0;       // The mean of the last interval, in seconds.
   double base_latency_ = 0;  // The same without a queue.
+  double served_size_ = 0;
+  double recent_drained_size_ = 0;
+  double recent_latency_sum_ = 0;
   double drain_rate_ = 0;
-  double latency_share_ = 0;  // The part of the target that a predicted latency may take.
+  double recent_sample_count_ = 0;
 
   double throughput_ = 0;
-  double capacity_ = 0;
+  double capacity_ = 0;         // A decaying maximum.
   double unused_capacity_ = 0;  // A size: the recent capacity less the recently offered work.
-  double refusal_rate_ = 0;
   Duration saturation_memory_{};
   Duration late_duration_{};  // Of the consecutive late intervals.
   bool is_serving_ = false;   // In the last interval.

@@ -220,9 +220,11 @@ TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
   EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
 }
 
-TEST_P(AdmissionControllerTest, LastingLateTailStartsTheLimit) {
+TEST_P(AdmissionControllerTest, LateTailWithoutAQueueIsNoLastingOverload) {
   RunFor(5s, {kPassingRate / 3});
-  EXPECT_GT(RunFor(5s, {.offered_rate = kPassingRate, .stall_probability = 0.3}).refused_count, 0);
+  const QueueModel::Conditions late{.offered_rate = kPassingRate, .stall_probability = 0.3};
+  RunFor(2s, late);
+  EXPECT_EQ(RunFor(10s, late).refused_count, 0);
 }
 
 TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
@@ -242,6 +244,86 @@ TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest, testing::Values(3ms, 27ms));
+
+// The parameter is the least delay of a pass. The means are 20, 30 and 40 ms.
+class NoisyNetworkTest : public testing::TestWithParam<Duration> {
+ protected:
+  static constexpr double kCapacity = 10'000;
+  static constexpr double kPassingRate = 7'000;
+  static constexpr int kSeedCount = 20;
+
+  // The delay drifts by a third. The cluster, or the gateway with it, also stalls for 2 to 64 ms
+  // about four times a second. Returns the refused share of the requests.
+  static double RunWithNoise(QueueModel& model, Random& random, Duration duration,
+                             double offered_rate) {
+    uint64_t refused_count = 0;
+    Duration elapsed{};
+    while (elapsed < duration) {
+      const bool is_stalled = random.DrawBool(0.2);
+      const Duration period = is_stalled ? 2ms * (1 << random.DrawBelow(6)) : 50ms;
+      const QueueModel::Conditions conditions{
+          .offered_rate = offered_rate,
+          .capacity = kCapacity,
+          .delay = GetParam() * static_cast<int>(58 + random.DrawBelow(58)) / 100,
+          .stall_probability = 0.03,
+          .is_cluster_stalled = is_stalled,
+          .is_client_stalled = is_stalled && random.DrawBool(0.5)};
+      refused_count += model.RunFor(period, conditions).refused_count;
+      elapsed += period;
+    }
+    return static_cast<double>(refused_count) / offered_rate / ToSeconds(elapsed);
+  }
+
+  // Every 2 s, the cluster stalls or is slow for 200 to 300 ms. Returns the count of refusals.
+  static uint64_t RunWithStalls(QueueModel& model, Random& random, int stall_count) {
+    uint64_t refused_count = 0;
+    for (int index = 0; index < stall_count; ++index) {
+      const QueueModel::Conditions stall{.offered_rate = kPassingRate,
+                                         .capacity = kCapacity,
+                                         .delay = 40ms + 1ms * random.DrawBelow(60),
+                                         .is_cluster_stalled = random.DrawBool(0.5)};
+      refused_count += model.RunFor(200ms + 1ms * random.DrawBelow(100), stall).refused_count;
+      refused_count += model.RunFor(1750ms, {kPassingRate, kCapacity, GetParam()}).refused_count;
+    }
+    return refused_count;
+  }
+};
+
+TEST_P(NoisyNetworkTest, OnlyTheExcessOverTheCapacityIsRefused) {
+  double passing_share_sum = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    QueueModel model;
+    Random random(seed);
+    RunWithNoise(model, random, 2s, kPassingRate);
+    passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
+    EXPECT_LT(RunWithNoise(model, random, 10s, 3 * kPassingRate), 0.7) << seed;
+    RunWithNoise(model, random, 1s, kPassingRate);
+    passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
+  }
+  EXPECT_LT(passing_share_sum / (2 * kSeedCount), 0.003);
+}
+
+TEST_P(NoisyNetworkTest, RecurringStallsCauseNoRefusal) {
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    QueueModel model;
+    Random random(seed);
+    model.RunFor(1s, {kPassingRate, kCapacity, GetParam()});
+    EXPECT_EQ(RunWithStalls(model, random, 10), 0) << seed;
+  }
+}
+
+TEST_P(NoisyNetworkTest, RecurringStallsDoNotLatchTheLimit) {
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    QueueModel model;
+    Random random(seed);
+    // The load starts in a stall, or follows an overload.
+    if (seed % 2 == 1) model.RunFor(6s, {3 * kPassingRate, kCapacity, GetParam()});
+    RunWithStalls(model, random, 6);
+    EXPECT_EQ(RunWithStalls(model, random, 10), 0) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, NoisyNetworkTest, testing::Values(17ms, 26ms, 35ms));
 
 }  // namespace
 }  // namespace neurocut::scoring
