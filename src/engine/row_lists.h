@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <span>
-#include <vector>
 
 #include "engine/scratch_array.h"
 
@@ -26,7 +25,7 @@ struct RowLists {
   }
 
   ScratchArray<T> items;
-  std::vector<size_t> offsets = {0};
+  ScratchVector<size_t> offsets = {0};
 };
 
 }  // namespace neurocut::engine

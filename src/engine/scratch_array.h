@@ -3,11 +3,11 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <cstdlib>
-#include <memory>
+#include <span>
 #include <type_traits>
 #include <utility>
 
+#include "base/block_cache.h"
 #include "base/status.h"
 
 namespace neurocut::engine {
@@ -33,11 +33,12 @@ class ScratchArray {
     std::swap(capacity_, other.capacity_);
     return *this;
   }
+  ~ScratchArray() { FreeItems(); }
 
   size_t size() const { return size_; }
   size_t capacity() const { return capacity_; }
-  T* data() { return items_.get(); }
-  const T* data() const { return items_.get(); }
+  T* data() { return items_; }
+  const T* data() const { return items_; }
   T* begin() { return data(); }
   T* end() { return data() + size_; }
   const T* begin() const { return data(); }
@@ -54,32 +55,39 @@ class ScratchArray {
       Reallocate(std::max({size, 2 * capacity_, kMinCapacity}));
     size_ = size;
   }
+  // `items` must not be in this array.
+  void append_range(std::span<const T> items) {
+    resize(size_ + items.size());
+    std::copy_n(items.data(), items.size(), end() - items.size());
+  }
 
  private:
   static constexpr size_t kMinCapacity = 32;
 
-  struct Deleter {
-    void operator()(T* items) const { std::free(static_cast<void*>(items)); }
-  };
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer.
+  static constexpr size_t kItemBytes = sizeof(T);
+  static_assert(kAlignment <= kBlockAlignment);
 
-  [[gnu::noinline]] void Reallocate(size_t capacity) {
-    // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer.
-    const size_t byte_count = capacity * sizeof(T);
-    if (size_ == 0) items_.reset();  // Otherwise realloc would copy the old capacity.
-    if constexpr (kAlignment <= alignof(std::max_align_t)) {
-      items_.reset(static_cast<T*>(std::realloc(static_cast<void*>(items_.release()), byte_count)));
-    } else {
-      auto* const items =
-          static_cast<T*>(std::aligned_alloc(kAlignment, byte_count + -byte_count % kAlignment));
-      if (items != nullptr) std::copy_n(data(), size_, items);
-      items_.reset(items);
-    }
-    const bool is_memory_available = items_ != nullptr;
-    NEUROCUT_CHECK(is_memory_available);
-    capacity_ = capacity;
+  void FreeItems() {
+    if (items_ != nullptr) FreeBlock(static_cast<void*>(items_), capacity_ * kItemBytes);
   }
 
-  std::unique_ptr<T, Deleter> items_;
+  [[gnu::noinline]] void Reallocate(size_t capacity) {
+    const size_t byte_count = GetBlockSize(capacity * kItemBytes);
+    // realloc moves the pages of a large array without copying them.
+    if (kAlignment <= alignof(std::max_align_t) && size_ * kItemBytes > kMaxCachedBlockBytes) {
+      items_ = static_cast<T*>(GrowUncachedBlock(static_cast<void*>(items_), byte_count));
+    } else {
+      if (size_ == 0) FreeItems();
+      auto* const items = static_cast<T*>(AllocateBlock(byte_count));
+      std::copy_n(items_, size_, items);
+      if (size_ != 0) FreeItems();
+      items_ = items;
+    }
+    capacity_ = byte_count / kItemBytes;
+  }
+
+  T* items_ = nullptr;
   size_t size_ = 0;
   size_t capacity_ = 0;
 };
