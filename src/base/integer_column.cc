@@ -22,6 +22,7 @@ namespace neurocut::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 using bit_string::BitWriter;
+using simd::HWY_NAMESPACE::ListSetBits;
 
 constexpr uint32_t kMaxOrder = 48;
 // A group of values is coded in one vector if they are narrow enough, and otherwise one by one.
@@ -208,24 +209,6 @@ void AppendColumn(std::string& output, std::span<const uint64_t> values) {
   output.append(suffixes, writer.suffixes.GetEnd() - suffixes);
 }
 
-// Stores the position of each set bit of `bytes`, and returns their number. `positions` must have
-// room for every bit.
-HWY_INLINE size_t ListSetBits(std::string_view bytes, int32_t* positions) {
-  const SignedTag tag;
-  size_t count = 0;
-  auto offset = hn::Zero(tag);
-  for (const char character : bytes) {
-    const auto byte = static_cast<uint8_t>(character);
-    const int32_t* const bits = simd::HWY_NAMESPACE::kSelectedLanes[byte].data();
-    for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
-      hn::StoreU(hn::Add(hn::LoadU(tag, bits + lane), offset), tag, positions + count + lane);
-    }
-    count += hwy::PopCount(byte);
-    offset = hn::Add(offset, hn::Set(tag, 8));
-  }
-  return count;
-}
-
 bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
   const uint32_t order = reader.ReadValue<uint8_t>();
   const std::string_view prefixes = reader.ReadBytes(reader.ReadVarint());
@@ -237,7 +220,8 @@ bool ReadColumn(ByteReader& reader, std::span<uint64_t> values) {
   int32_t prefix_ends[1 + 8 * kChunkBytes];
   prefix_ends[0] = -1;
   for (size_t offset = 0; offset < prefixes.size(); offset += kChunkBytes) {
-    const size_t count = ListSetBits(prefixes.substr(offset, kChunkBytes), prefix_ends + 1);
+    const size_t count = ListSetBits(prefixes.substr(offset, kChunkBytes),
+                                     reinterpret_cast<uint32_t*>(prefix_ends + 1));
     if (count == 0 || count > values.size()) return false;
     for (size_t first = 0; first < count; first += kGroupSize) {
       if (first + kGroupSize <= count && ReadGroup(prefix_ends + first, suffixes, &values[first]))

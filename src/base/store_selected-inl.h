@@ -11,6 +11,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <string_view>
 
 HWY_BEFORE_NAMESPACE();
 namespace neurocut::simd::HWY_NAMESPACE {
@@ -77,6 +78,29 @@ HWY_INLINE void StoreSelected(Tag tag, hwy::HWY_NAMESPACE::Vec<Tag> lanes,
                               hwy::HWY_NAMESPACE::Mask<Tag> mask,
                               hwy::HWY_NAMESPACE::TFromD<Tag>* output) {
   hwy::HWY_NAMESPACE::StoreU(CompressLanes(tag, lanes, mask), tag, output);
+}
+
+// Stores `first` plus the position of each set bit of the byte `bits`, and returns their number. It
+// writes 8 elements.
+HWY_INLINE size_t StoreBitPositions(size_t bits, uint32_t first, uint32_t* positions) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  const hn::CappedTag<uint32_t, 8> tag;
+  const auto* const offsets = reinterpret_cast<const uint32_t*>(kSelectedLanes[bits].data());
+  for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
+    hn::StoreU(hn::Add(hn::Load(tag, offsets + lane), hn::Set(tag, first)), tag, positions + lane);
+  }
+  return hwy::PopCount(bits);
+}
+
+// Stores the position of each set bit of `bytes`, and returns their number. `positions` must have
+// room for every bit.
+HWY_INLINE size_t ListSetBits(std::string_view bytes, uint32_t* positions) {
+  size_t count = 0;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    count += StoreBitPositions(static_cast<uint8_t>(bytes[index]), 8 * index, positions + count);
+  }
+  return count;
 }
 
 }  // namespace neurocut::simd::HWY_NAMESPACE

@@ -18,16 +18,24 @@ namespace neurocut::engine::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 using simd::HWY_NAMESPACE::GetMaskBits;
 
-void CopyIds(std::span<const Activation> sources, uint32_t* ids) {
+// Returns the lowest id.
+uint32_t CopyIds(std::span<const Activation> sources, uint32_t* ids) {
   const hn::ScalableTag<uint32_t> tag;
+  auto lowest_ids = hn::Set(tag, UINT32_MAX);
   size_t position = 0;
   for (; position + hn::Lanes(tag) <= sources.size(); position += hn::Lanes(tag)) {
     hn::Vec<decltype(tag)> neurons;
     hn::Vec<decltype(tag)> values;
     hn::LoadInterleaved2(tag, &sources[position].neuron, neurons, values);
     hn::StoreU(neurons, tag, ids + position);
+    lowest_ids = hn::Min(lowest_ids, neurons);
   }
-  for (; position < sources.size(); ++position) ids[position] = sources[position].neuron;
+  uint32_t lowest_id = hn::GetLane(hn::MinOfLanes(tag, lowest_ids));
+  for (; position < sources.size(); ++position) {
+    ids[position] = sources[position].neuron;
+    lowest_id = std::min(lowest_id, ids[position]);
+  }
+  return lowest_id;
 }
 
 // Bit i is set if the key of cell i is a LocalIndex below `target`, and clear for any other one.
@@ -101,11 +109,13 @@ namespace {
 // Removes the connections into the partition's other layers from the ranges. Returns the number of
 // searches.
 size_t TrimToLayer(const model::ModelSettings& settings, const CellStore& store,
-                   uint32_t layer_index, std::span<const Activation> sources, CellRanges& ranges,
+                   uint32_t layer_index, std::span<const Activation> sources,
+                   model::NeuronId lowest_id, CellRanges& ranges,
                    ScratchArray<uint32_t>& positions) {
   size_t search_count = 0;
   const auto trim_ranges = [&](model::NeuronId source_end, LocalIndex target,
                                bool keeps_lower_targets) {
+    if (lowest_id >= source_end) return;
     positions.resize(sources.size());
     size_t count = 0;
     for (uint32_t position = 0; position < sources.size(); ++position) {
@@ -140,7 +150,7 @@ size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& sto
   ranges.size_sums.resize(count + 1);
   const std::span ids(ranges.begins.data(), count);
   const std::span sizes(ranges.sizes.data(), count);
-  HWY_DYNAMIC_DISPATCH(CopyIds)(sources, ids.data());
+  const model::NeuronId lowest_id = HWY_DYNAMIC_DISPATCH(CopyIds)(sources, ids.data());
   size_t search_count = 0;
   if (store.layer_offsets[layer_index] == store.layer_offsets[layer_index + 1]) {
     std::ranges::fill(sizes, 0);
@@ -148,7 +158,7 @@ size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& sto
     store.layers.FindRanges(layer_index, ids, sizes.data());
   } else {
     store.sources.FindRanges(ids, sizes.data());
-    search_count = TrimToLayer(settings, store, layer_index, sources, ranges, buffer);
+    search_count = TrimToLayer(settings, store, layer_index, sources, lowest_id, ranges, buffer);
   }
   uint64_t* size_sum = ranges.size_sums.data();
   uint64_t total = *size_sum++ = 0;

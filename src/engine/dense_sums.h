@@ -6,6 +6,7 @@
 namespace neurocut::engine {
 
 // Replaces `sums` with the exact sum of each key of `tile`.
-void SumAllVisits(const Tile& tile, ScratchArray<model::Fixed>& sums);
+// Replaces `keys` with those whose sum exceeds tile.sum_bound, in ascending order.
+void SumAllVisits(const Tile& tile, ScratchArray<model::Fixed>& sums, ScratchArray<uint32_t>& keys);
 
 }  // namespace neurocut::engine

@@ -37,6 +37,7 @@ class GroupEvaluator {
         input_(input),
         scratch_(scratch),
         output_(output),
+        first_output_row_(output.neurons.row_count()),
         layer_index_(layer_index),
         target_begin_(store_.layer_offsets[layer_index]),
         target_end_(store_.layer_offsets[layer_index + 1]),
@@ -55,7 +56,8 @@ class GroupEvaluator {
         const size_t first_connection = output_.connections.size();
         FindRanges();
         SumTiles(time_budget);
-        AppendActiveNeurons();
+        ActivateCandidates();
+        FinishRows();
         ResolveTargets(first_connection);
       }
       spent_time_ += (group_end_ - group_begin_) * kRowWork;
@@ -82,12 +84,32 @@ class GroupEvaluator {
     }
   }
 
-  // Returns the prefetched line of each index in scratch_.buffer.
-  const CellLine* const* FetchNeuronLines() {
-    reader_.FindLines(scratch_.buffer, scratch_.fetched_lines);
-    PrefetchLines(scratch_.fetched_lines.addresses);
+  // Prefetches kFields of the neuron of each of `items`, and calls read(get_cell). That must call
+  // get_cell(neuron, field) for exactly those cells, in order.
+  template <NeuronField... kFields, typename Item>
+  void ReadNeuronCells(std::span<Item> items, LocalIndex std::remove_const_t<Item>::* neuron,
+                       auto read) {
+    const auto get_index = [first_cell = store_.GetNeuronCell(0)](LocalIndex index,
+                                                                  NeuronField field) {
+      return first_cell + size_t{index} * kNeuronFieldCount + field;
+    };
+    if (reader_.is_direct()) {
+      const Cell* const cells = store_.cells.data();
+      for (const Item& item : items) (PrefetchLine(cells + get_index(item.*neuron, kFields)), ...);
+      return read(
+          [=](LocalIndex index, NeuronField field) { return cells[get_index(index, field)]; });
+    }
+    scratch_.buffer.resize(sizeof...(kFields) * items.size());
+    for (LineIndex* line = scratch_.buffer.data(); const Item& item : items) {
+      ((*line++ = get_index(item.*neuron, kFields) / kCellsPerLine), ...);
+    }
+    reader_.FindLines(scratch_.buffer, scratch_.neuron_lines);
+    PrefetchLines(scratch_.neuron_lines.addresses);
     spent_time_ += std::ssize(scratch_.buffer) * old_line_work_;
-    return scratch_.fetched_lines.addresses.data();
+    read([=, line = scratch_.neuron_lines.addresses.data()](LocalIndex index,
+                                                            NeuronField field) mutable {
+      return (**line++)[get_index(index, field) % kCellsPerLine];
+    });
   }
 
   // Appends the group's inputs that this partition owns to output_.
@@ -116,15 +138,11 @@ class GroupEvaluator {
       output_.neurons.offsets.push_back(neurons.size());
     }
     const std::span neurons = std::span(output_.neurons.items).subspan(first_neuron);
-    const ParameterIndex first_cell = store_.GetNeuronCell(0, kOutputWeightField);
-    scratch_.buffer.resize(neurons.size());
-    for (LineIndex* index = scratch_.buffer.data(); const ActiveNeuron& neuron : neurons) {
-      *index++ = (first_cell + neuron.index * kNeuronFieldCount) / kCellsPerLine;
-    }
-    for (const CellLine* const* line = FetchNeuronLines(); ActiveNeuron & neuron : neurons) {
-      neuron.output_weight =
-          (**line++)[(first_cell + neuron.index * kNeuronFieldCount) % kCellsPerLine].value;
-    }
+    ReadNeuronCells<kOutputWeightField>(neurons, &ActiveNeuron::index, [&](auto get_cell) {
+      for (ActiveNeuron& neuron : neurons) {
+        neuron.output_weight = get_cell(neuron.index, kOutputWeightField).value;
+      }
+    });
     spent_time_ +=
         static_cast<int64_t>(GetPosition(group_end_)) + std::ssize(neurons) * kCandidateWork / 2;
   }
@@ -134,9 +152,9 @@ class GroupEvaluator {
   // Sets scratch_.ranges to each source's connections into this layer.
   void FindRanges() {
     const std::span sources = GetSources(group_begin_, group_end_);
+    scratch_.key_offsets.resize(sources.size() + kMaxLaneCount);
     const size_t search_count = FindCellRanges(partition_.settings(), store_, layer_index_, sources,
                                                scratch_.ranges, scratch_.buffer);
-    scratch_.key_offsets.resize(sources.size() + kMaxLaneCount);
     spent_time_ +=
         std::ssize(sources) * kSourceWork + static_cast<int64_t>(search_count) * kSearchWork;
   }
@@ -185,6 +203,7 @@ class GroupEvaluator {
             .target_count = target_count,
             .sum_bound = sum_bound_,
             .visit_count = visit_count,
+            .own_sources = GetSources(begin, row),
             .sources = GetSources(group_begin_, group_end_).data(),
             .key_offsets = scratch_.key_offsets.data(),
             .line_count = lines.size(),
@@ -203,6 +222,8 @@ class GroupEvaluator {
   // takes twice `time_budget`; doing so earlier would often waste the lookups of its sources.
   void SumTiles(int64_t time_budget) {
     scratch_.candidates.clear();
+    scratch_.linear_positions.clear();
+    output_.neurons.offsets.resize(first_output_row_ + 1 + group_end_);
     uint32_t row = group_begin_;
     do {
       Tile tile{};
@@ -210,80 +231,73 @@ class GroupEvaluator {
       const int64_t old_count = std::ssize(scratch_.candidates);
       scratch_.summer.SumTile(tile, bias_activated_neurons_, scratch_.candidates);
       spent_time_ += (std::ssize(scratch_.candidates) - old_count) * kCandidateWork;
-      if (is_training_) {
-        scratch_.summer.TraceTile(tile, input_.source_offsets[group_begin_], output_.connections);
-      }
+      if (is_training_) TraceTile(tile);
     } while (row < group_end_ && spent_time_ / 2 < time_budget);
     group_end_ = row;
   }
 
-  // Sets scratch_.neurons, and adds the active ones to their row's element of `active_counts`.
-  [[gnu::noinline]] void ActivateCandidates(size_t* active_counts) {
-    const std::span<const Candidate> candidates = scratch_.candidates;
-    // These copies cannot be aliased by the loops' stores.
-    const ParameterIndex first_cell = store_.GetNeuronCell(0);
-    const float cap = partition_.settings().activation_cap;
-    const float threshold = threshold_;
-    const uint32_t first_row = group_begin_;
-    scratch_.buffer.resize(2 * candidates.size());
-    for (LineIndex* index = scratch_.buffer.data(); const Candidate& candidate : candidates) {
-      const ParameterIndex cell = first_cell + candidate.neuron * kNeuronFieldCount;
-      *index++ = (cell + kBiasField) / kCellsPerLine;
-      *index++ = (cell + kOutputWeightField) / kCellsPerLine;
-    }
-    const CellLine* const* line = FetchNeuronLines();
-    scratch_.neurons.clear();
-    Appender neurons(scratch_.neurons, candidates.size());
-    for (const auto [row, neuron, sum] : candidates) {
-      const ParameterIndex cell = first_cell + neuron * kNeuronFieldCount;
-      const auto [id, bias] = (**line++)[(cell + kBiasField) % kCellsPerLine];
-      const float output_weight = (**line++)[(cell + kOutputWeightField) % kCellsPerLine].value;
-      const float activation = model::ComputeActivation(sum, bias, threshold, cap);
-      active_counts[row - first_row] += static_cast<size_t>(activation > 0);
-      neurons.Append(id, neuron, activation, output_weight);
-    }
+  void TraceTile(const Tile& tile) {
+    const uint32_t first_source = input_.source_offsets[group_begin_];
+    if (!tile.is_dense())
+      return scratch_.summer.TraceSparseTile(tile, first_source, output_.connections);
+    // Nearly every visit may go to a candidate, although few of those are in the linear range.
+    ActivateCandidates();
+    scratch_.summer.TraceDenseTile(tile, first_source, scratch_.linear_positions,
+                                   output_.connections);
   }
 
-  // Appends the group's active neurons to output_, with a counting sort by row. Sets
-  // scratch_.active_positions for those in the linear range.
-  [[gnu::noinline]] void AppendActiveNeurons() {
-    auto& [items, offsets] = output_.neurons;
-    const uint32_t row_count = group_end_ - group_begin_;
-    offsets.resize(offsets.size() + row_count);
-    const std::span row_ends = std::span(offsets).last(row_count);
-    ActivateCandidates(row_ends.data());
-    size_t end = items.size();
-    for (size_t& count : row_ends) end += std::exchange(count, end);
-    items.resize(end + 1);  // The last element takes the inactive neurons.
-    scratch_.active_positions.resize(scratch_.candidates.size());
-    ActiveNeuron* const neurons = items.data();
-    uint32_t* active_position = scratch_.active_positions.data();
-    const float cap = partition_.settings().activation_cap;
-    const uint32_t first_row = group_begin_;
-    for (const Candidate* candidate = scratch_.candidates.data();
-         const ActiveNeuron& neuron : scratch_.neurons) {
-      const float activation = neuron.activation;
-      size_t& row_end = row_ends[candidate++->row - first_row];
-      const size_t position = SelectValue(activation > 0, row_end, end);
-      row_end += static_cast<size_t>(activation > 0);
-      neurons[position] = neuron;
-      *active_position++ = SelectValue(activation < cap, position, end);
+  // Handles the candidates since the previous call. Appends the active ones to output_, and sets
+  // the end offsets of their rows.
+  [[gnu::noinline]] void ActivateCandidates() {
+    const auto candidates =
+        std::span<const Candidate>(scratch_.candidates).subspan(scratch_.linear_positions.size());
+    ReadNeuronCells<kBiasField, kOutputWeightField>(
+        candidates, &Candidate::neuron, [&](auto get_cell) {
+          // These copies cannot be aliased by the loop's stores.
+          const float cap = partition_.settings().activation_cap;
+          const float threshold = threshold_;
+          size_t* const row_ends = &output_.neurons.offsets[first_output_row_ + 1];
+          size_t count = output_.neurons.items.size();
+          output_.neurons.items.resize(count + candidates.size());
+          ActiveNeuron* const neurons = output_.neurons.items.data();
+          Appender positions(scratch_.linear_positions, candidates.size());
+          for (const auto [row, neuron, sum] : candidates) {
+            const auto [id, bias] = get_cell(neuron, kBiasField);
+            const float output_weight = get_cell(neuron, kOutputWeightField).value;
+            const float activation = model::ComputeActivation(sum, bias, threshold, cap);
+            new (neurons + count) ActiveNeuron{id, neuron, activation, output_weight};
+            // Floats of at least +0 have the order of their bits.
+            const auto bits = std::bit_cast<uint32_t>(activation);
+            const bool is_linear = bits - 1 < std::bit_cast<uint32_t>(cap) - 1;
+            positions.Append(SelectValue<uint32_t>(is_linear, count, kNoPosition));
+            count += static_cast<size_t>(bits != 0);
+            row_ends[row] = count;
+          }
+          output_.neurons.items.resize(count);
+        });
+  }
+
+  // Sets the end offsets of the group's rows without candidates.
+  void FinishRows() {
+    auto& offsets = output_.neurons.offsets;
+    offsets.resize(first_output_row_ + 1 + group_end_);
+    for (size_t end = 0;
+         size_t& offset : std::span(offsets).subspan(first_output_row_ + group_begin_)) {
+      offset = end = std::max(end, offset);
     }
-    items.resize(end);
   }
 
   // Of the connections from `first_connection` on, keeps those whose target is in the linear range.
   // Replaces their candidate's position with that of the active neuron.
   [[gnu::noinline]] void ResolveTargets(size_t first_connection) {
     const std::span connections = std::span(output_.connections).subspan(first_connection);
-    const uint32_t* const active_positions = scratch_.active_positions.data();
-    const size_t neuron_count = output_.neurons.items.size();
+    const uint32_t* const linear_positions = scratch_.linear_positions.data();
     TracedConnection* end = connections.data();
     for (const TracedConnection& connection : connections) {
-      const uint32_t position = active_positions[connection.target_position];
+      const uint32_t position = linear_positions[connection.target_position];
       *end = connection;
       end->target_position = position;
-      end += static_cast<size_t>(position < neuron_count);
+      end += static_cast<size_t>(position != kNoPosition);
     }
     output_.connections.resize(end - output_.connections.data());
   }
@@ -295,6 +309,7 @@ class GroupEvaluator {
   const LayerInput input_;
   LayerScratch& scratch_;
   LayerOutput& output_;
+  const size_t first_output_row_;
   const uint32_t layer_index_;
   const LocalIndex target_begin_;
   const LocalIndex target_end_;

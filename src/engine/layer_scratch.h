@@ -17,9 +17,10 @@ struct alignas(64) LayerScratch {
   FetchedLines fetched_lines;
   TileSummer summer;
   ScratchArray<Candidate> candidates;
-  // These two have one element for each candidate.
-  ScratchArray<ActiveNeuron> neurons;
-  ScratchArray<uint32_t> active_positions;
+  // For each activated candidate, its position in the output if it is in the linear range, and
+  // otherwise kNoPosition.
+  ScratchArray<uint32_t> linear_positions;
+  FetchedLines neuron_lines;
   ScratchArray<uint32_t> buffer;
 
   uint64_t visit_count = 0;

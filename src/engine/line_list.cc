@@ -33,9 +33,10 @@ struct LineWriter {
     size += std::popcount(bits);
   }
 
+  template <size_t kLinesPerIteration>
   HWY_INLINE void AppendFullLines(LineIndex first_line, uint32_t count, uint32_t position) {
     // Most ranges take one iteration, so that the branch is predictable.
-    const RangeTag tag;
+    const hn::CappedTag<uint32_t, kLinesPerIteration> tag;
     auto new_indices = hn::Add(hn::Set(tag, first_line), hn::Iota(tag, 0));
     size_t line = size;
     size += count;
@@ -51,7 +52,8 @@ struct LineWriter {
     } while (line < size);
   }
 
-  static constexpr size_t kLinesPerIteration = 2 * size_t{kMaxLaneCount};
+  static constexpr size_t kMinLinesPerIteration = 4;
+  static constexpr size_t kMaxLinesPerIteration = 2 * size_t{kMaxLaneCount};
 
   LineIndex* indices;
   uint8_t* cell_masks;
@@ -102,7 +104,7 @@ void ListLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lin
                ScratchArray<uint32_t>& buffer) {
   lines.Resize(0);
   lines.Resize(ranges.CountCells(begin, end) / kCellsPerLine + 2 * (end - begin) +
-               LineWriter::kLinesPerIteration);
+               LineWriter::kMaxLinesPerIteration);
   LineWriter writer = {lines.indices.data(), lines.cell_masks.data(),
                        lines.source_positions.data()};
   buffer.resize(end - begin + kMaxLaneCount);
@@ -110,10 +112,18 @@ void ListLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lin
   lines.outer_count = writer.size;
   const ParameterIndex* const begins = ranges.begins.data();
   const uint32_t* const sizes = ranges.sizes.data();
+  const bool are_ranges_short =
+      ranges.CountCells(begin, end) <=
+      buffer.size() * (LineWriter::kMinLinesPerIteration + 1) * kCellsPerLine;
   for (const uint32_t position : buffer) {
     const LineIndex second_line = begins[position] / kCellsPerLine + 1;
     const LineIndex last_line = (begins[position] + sizes[position] - 1) / kCellsPerLine;
-    writer.AppendFullLines(second_line, last_line - second_line, position);
+    const uint32_t count = last_line - second_line;
+    if (are_ranges_short) {
+      writer.AppendFullLines<LineWriter::kMinLinesPerIteration>(second_line, count, position);
+    } else {
+      writer.AppendFullLines<LineWriter::kMaxLinesPerIteration>(second_line, count, position);
+    }
   }
   std::fill_n(writer.indices + writer.size, kLinesPerBlock, 0);
   std::fill_n(writer.cell_masks + writer.size, kLinesPerBlock, 0);

@@ -28,6 +28,8 @@ class CellLineReader {
       : values_(values), old_lines_(old_lines) {}
 
   const CellStore& store() const { return values_.store(); }
+  // Whether the cells of store() have the values of this version.
+  bool is_direct() const { return old_lines_.empty() && searched_step_count() == 0; }
   // The number of steps that FindLines searches for each line.
   size_t searched_step_count() const { return values_.later_step_count(); }
 

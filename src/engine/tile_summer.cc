@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "engine/dense_sums.h"
 
@@ -11,12 +12,10 @@
 namespace neurocut::engine {
 namespace {
 
-bool IsDense(const Tile& tile) { return tile.key_count() <= 2 * tile.line_count * kCellsPerLine; }
-
-[[gnu::always_inline]] inline void AppendCandidate(const Tile& tile, uint32_t key, model::Fixed sum,
-                                                   Appender<Candidate>& candidates) {
-  candidates.Append(tile.row_begin + key / tile.target_count,
-                    tile.target_begin + key % tile.target_count, sum);
+uint32_t* ResetPositions(ScratchArray<uint32_t>& positions, size_t count) {
+  positions.resize(count + 1);
+  std::memset(positions.data(), static_cast<uint8_t>(kNoPosition), count * sizeof(kNoPosition));
+  return positions.data();
 }
 
 // Calls visit(offset) for each bit of a line's `cell_mask`.
@@ -33,11 +32,10 @@ template <typename Visitor>
 }  // namespace
 
 void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
-
                          ScratchArray<Candidate>& candidates) {
   first_candidate_ = candidates.size();
-  if (IsDense(tile)) {
-    SumAllVisits(tile, dense_sums_);
+  if (tile.is_dense()) {
+    SumAllVisits(tile, dense_sums_, candidate_indices_);
     AppendDenseCandidates(tile, candidates);
   } else {
     FilterVisits(tile, filter_);
@@ -46,40 +44,33 @@ void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_acti
   }
 }
 
-void TileSummer::TraceTile(const Tile& tile, uint32_t first_source,
-                           ScratchArray<TracedConnection>& connections) {
-  if (IsDense(tile)) {
-    TraceAllVisits(tile, first_source, connections);
-  } else {
-    TraceSelectedVisits(tile, first_source, connections);
-  }
-}
-
-void TileSummer::NumberCandidates(size_t count, std::span<const uint32_t> selected) {
-  candidate_positions_.resize(count + 1);
-  uint32_t* const positions = candidate_positions_.data();
-  std::memset(positions, static_cast<uint8_t>(kNoPosition), count * sizeof(kNoPosition));
-  for (uint32_t position = first_candidate_; const uint32_t index : selected) {
-    positions[index] = position++;
-  }
-}
-
 void TileSummer::AppendDenseCandidates(const Tile tile, ScratchArray<Candidate>& candidates) {
-  candidate_keys_.clear();
-  {
-    Appender keys(candidate_keys_, dense_sums_.size());
-    uint32_t key = 0;
-#pragma GCC unroll 4
-    for (const model::Fixed sum : dense_sums_) keys.AppendIf(sum > tile.sum_bound, key++);
+  const model::Fixed* const sums = dense_sums_.data();
+  Appender appender(candidates, candidate_indices_.size());
+  for (std::span<const uint32_t> keys = candidate_indices_; !keys.empty();) {
+    const uint32_t row = keys.front() / tile.target_count;
+    const uint32_t target_offset = tile.target_begin - row * tile.target_count;
+    const auto end = tile.row_begin + row + 1 == tile.row_end
+                         ? keys.end()
+                         : std::ranges::lower_bound(keys, (row + 1) * tile.target_count);
+    for (const uint32_t key : std::span(keys.begin(), end)) {
+      appender.Append(tile.row_begin + row, key + target_offset, sums[key]);
+    }
+    keys = {end, keys.end()};
   }
-  Appender appender(candidates, candidate_keys_.size());
-  for (const uint32_t key : candidate_keys_) AppendCandidate(tile, key, dense_sums_[key], appender);
 }
 
-void TileSummer::TraceAllVisits(const Tile tile, uint32_t first_source,
+void TileSummer::TraceDenseTile(const Tile tile, uint32_t first_source,
+                                std::span<const uint32_t> linear_positions,
                                 ScratchArray<TracedConnection>& connections) {
-  NumberCandidates(dense_sums_.size(), candidate_keys_);
-  const uint32_t* const positions = candidate_positions_.data();
+  uint32_t* const positions = ResetPositions(candidate_positions_, dense_sums_.size());
+  bool has_linear_target = false;
+  for (uint32_t position = first_candidate_; const uint32_t key : candidate_indices_) {
+    const bool is_linear = linear_positions[position] != kNoPosition;
+    positions[key] = SelectValue(is_linear, position++, kNoPosition);
+    has_linear_target |= is_linear;
+  }
+  if (!has_linear_target) return;
   Appender appender(connections, tile.visit_count);
   for (size_t line = 0; line < tile.line_count; ++line) {
     const uint32_t source_position = tile.source_positions[line];
@@ -102,10 +93,7 @@ void TileSummer::SumSelectedVisits(const Tile tile, std::span<const LocalIndex> 
       sums_.ResetTerms(visits.size() + bias_activated.size() * row_count);
   size_t position = 0;
   for (; position < visits.size(); ++position) {
-    const uint32_t source_position = tile.GetSourcePosition(visits[position]);
-    const Cell& cell = tile.GetCell(visits[position]);
-    terms.SetTerm(position, cell.key + tile.key_offsets[source_position],
-                  model::ComputeTerm(cell.value, tile.sources[source_position].value));
+    terms.SetTerm(position, tile.GetKey(visits[position]), tile.ComputeTerm(visits[position]));
   }
   for (const LocalIndex neuron : bias_activated) {
     for (uint32_t row = 0; row < row_count; ++row) {
@@ -118,16 +106,38 @@ void TileSummer::SumSelectedVisits(const Tile tile, std::span<const LocalIndex> 
 void TileSummer::AppendSparseCandidates(const Tile tile, ScratchArray<Candidate>& candidates) {
   const std::span<const uint32_t> keys = sums_.keys();
   const std::span<const model::Fixed> sums = sums_.sums();
-  Appender appender(candidates, sums_.sum_positions().size());
-  for (const uint32_t term : sums_.sum_positions()) {
-    AppendCandidate(tile, keys[term], sums[term], appender);
+  const std::span<const uint32_t> terms = sums_.sum_positions();
+  candidates.resize(first_candidate_ + terms.size());
+  candidate_indices_.resize(terms.size());
+  const auto set_candidate = [=, output = candidates.data() + first_candidate_,
+                              indices = candidate_indices_.data()](size_t position, uint32_t row,
+                                                                   uint32_t term) {
+    new (output + position) Candidate{
+        tile.row_begin + row, tile.target_begin + keys[term] - row * tile.target_count, sums[term]};
+    indices[position] = term;
+  };
+  if (tile.row_end - tile.row_begin == 1) {
+    for (size_t position = 0; const uint32_t term : terms) set_candidate(position++, 0, term);
+    return;
+  }
+  // A counting sort by row.
+  row_offsets_.resize(tile.row_end - tile.row_begin);
+  const std::span<uint32_t> offsets = row_offsets_;
+  std::ranges::fill(offsets, 0);
+  for (const uint32_t term : terms) ++offsets[keys[term] / tile.target_count];
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+  for (const uint32_t term : terms) {
+    const uint32_t row = keys[term] / tile.target_count;
+    set_candidate(offsets[row]++, row, term);
   }
 }
 
-void TileSummer::TraceSelectedVisits(const Tile tile, uint32_t first_source,
-                                     ScratchArray<TracedConnection>& connections) {
-  NumberCandidates(sums_.keys().size(), sums_.sum_positions());
-  const uint32_t* const positions = candidate_positions_.data();
+void TileSummer::TraceSparseTile(const Tile tile, uint32_t first_source,
+                                 ScratchArray<TracedConnection>& connections) {
+  uint32_t* const positions = ResetPositions(candidate_positions_, sums_.keys().size());
+  for (uint32_t position = first_candidate_; const uint32_t term : candidate_indices_) {
+    positions[term] = position++;
+  }
   Appender appender(connections, filter_.selected_visits.size());
   for (const uint32_t* representative = sums_.representatives().data();
        const uint32_t visit : filter_.selected_visits) {

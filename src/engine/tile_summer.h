@@ -25,34 +25,34 @@ class TileSummer {
  public:
   static constexpr uint32_t kMaxKeyCount = 1U << 31;
 
-  // Appends to `candidates`, in any order, the targets whose sum exceeds tile.sum_bound and that
-  // have a visit or are in `bias_activated`. It may append other targets too.
+  // Appends to `candidates`, by ascending row, the targets whose sum exceeds tile.sum_bound and
+  // that have a visit or are in `bias_activated`. It may append other targets too.
   void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                ScratchArray<Candidate>& candidates);
-  // Appends the visits to the candidates of the last call of SumTile, whose tile is `tile`. Their
-  // target_position is that in `candidates`, and `first_source` is added to their source position.
-  void TraceTile(const Tile& tile, uint32_t first_source,
-                 ScratchArray<TracedConnection>& connections);
 
- private:
-  // A dense tile has about as many visits as keys, or more, and is summed without the filter.
-  void AppendDenseCandidates(Tile tile, ScratchArray<Candidate>& candidates);
-  void TraceAllVisits(Tile tile, uint32_t first_source,
+  // These two append the visits to the candidates of the last call of SumTile, whose tile is
+  // `tile`. Their target_position is that in `candidates`, and `first_source` is added to their
+  // source position.
+  void TraceSparseTile(Tile tile, uint32_t first_source,
+                       ScratchArray<TracedConnection>& connections);
+  // Leaves out the candidates whose element of `linear_positions` is kNoPosition.
+  void TraceDenseTile(Tile tile, uint32_t first_source, std::span<const uint32_t> linear_positions,
                       ScratchArray<TracedConnection>& connections);
 
+ private:
   void SumSelectedVisits(Tile tile, std::span<const LocalIndex> bias_activated);
+  void AppendDenseCandidates(Tile tile, ScratchArray<Candidate>& candidates);
   void AppendSparseCandidates(Tile tile, ScratchArray<Candidate>& candidates);
-  void TraceSelectedVisits(Tile tile, uint32_t first_source,
-                           ScratchArray<TracedConnection>& connections);
-  // Sets candidate_positions_ for `count` keys or terms, of which `selected` are the candidates.
-  void NumberCandidates(size_t count, std::span<const uint32_t> selected);
 
   VisitFilter filter_;
   SumTable sums_;
   ScratchArray<model::Fixed> dense_sums_;
-  ScratchArray<uint32_t> candidate_keys_;       // Of a dense tile.
+  ScratchArray<uint32_t> row_offsets_;
+  // For each candidate of the last tile, its key if that is dense, and else its representative
+  // term.
+  ScratchArray<uint32_t> candidate_indices_;
+  ScratchArray<uint32_t> candidate_positions_;  // The inverse of candidate_indices_.
   uint32_t first_candidate_ = 0;                // The position of the last tile's first one.
-  ScratchArray<uint32_t> candidate_positions_;  // By key, or by representative term.
 };
 
 }  // namespace neurocut::engine

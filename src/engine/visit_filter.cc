@@ -136,41 +136,59 @@ HWY_NOINLINE bool SummarizeBuckets(std::span<const uint16_t> bounds, uint16_t bo
          hn::GetLane(hn::SumOfLanes(CellTag(), totals)) == term_sum;
 }
 
-// Sets filter.match_masks to the cells whose bucket is in the set.
+// Sets filter.selected_visits to all visits.
+HWY_NOINLINE void ListAllVisits(const Tile& tile, VisitFilter& filter) {
+  filter.selected_visits.clear();
+  filter.selected_visits.resize(tile.visit_count + kCellsPerLine);
+  filter.selected_visits.resize(simd::HWY_NAMESPACE::ListSetBits(
+      ViewBytes(std::span(tile.cell_masks, tile.line_count)), filter.selected_visits.data()));
+}
+
+// Sets filter.match_masks to the visits whose bucket is in the set.
 template <typename BucketSet>
-HWY_NOINLINE void MatchCells(const BucketSet& original_set, size_t line_count,
-                             VisitFilter& filter) {
+HWY_NOINLINE void MatchVisits(const BucketSet& original_set, const Tile tile, VisitFilter& filter) {
   const BucketSet set = original_set;
   const uint32_t* const buckets = filter.cell_buckets.data();
-  filter.match_masks.resize(line_count);
+  filter.match_masks.resize(tile.line_count + kMaxLaneCount);
   uint8_t* const match_masks = filter.match_masks.data();
 #pragma GCC unroll 4
-  for (size_t line = 0; line < line_count; line += sizeof(CellBits)) {
+  for (size_t line = 0; line < tile.line_count; line += sizeof(CellBits)) {
     CellBits bits = 0;
     for (uint32_t cell = 0; cell < kCellsPerLine; cell += kLaneCount) {
       bits |= set.FindBuckets(hn::Load(CellTag(), buckets + line * kCellsPerLine + cell)) << cell;
     }
+    CellBits cell_mask = 0;
+    std::memcpy(&cell_mask, tile.cell_masks + line, sizeof(cell_mask));
+    bits &= cell_mask;
     std::memcpy(match_masks + line, &bits, sizeof(bits));
   }
+  std::memset(match_masks + tile.line_count, 0, kMaxLaneCount);
 }
 
-// Sets filter.selected_visits to the visits in `masks`, which has an element for each line.
-HWY_NOINLINE void ListVisits(const Tile tile, const uint8_t* masks, VisitFilter& filter) {
-  const hn::CappedTag<int32_t, kCellsPerLine> tag;
+// Sets filter.selected_visits to the visits in filter.match_masks. Most lines have none.
+HWY_NOINLINE void ListMatchedVisits(const Tile tile, VisitFilter& filter) {
+  const CellTag tag;
+  const uint8_t* const masks = filter.match_masks.data();
+  filter.matched_lines.resize(tile.line_count + kMaxLaneCount);
+  uint32_t* lines_end = filter.matched_lines.data();
+  auto lines = hn::Iota(tag, 0);
+  for (size_t first = 0; first < tile.line_count; first += kLaneCount) {
+    const hn::RebindToSigned<CellTag> signed_tag;
+    const auto line_masks =
+        hn::PromoteTo(signed_tag, hn::LoadU(hn::Rebind<uint8_t, CellTag>(), masks + first));
+    const uint32_t bits = GetMaskBits(signed_tag, hn::Gt(line_masks, hn::Zero(signed_tag)));
+    hn::StoreU(CompressByBits(tag, lines, bits), tag, lines_end);
+    lines_end += std::popcount(bits);
+    lines = hn::Add(lines, hn::Set(tag, kLaneCount));
+  }
   filter.selected_visits.clear();
   filter.selected_visits.resize(tile.visit_count + kCellsPerLine);
-  auto* const visits = reinterpret_cast<int32_t*>(filter.selected_visits.data());
+  uint32_t* const visits = filter.selected_visits.data();
   size_t count = 0;
-  auto first_visits = hn::Zero(tag);
-#pragma GCC unroll 4
-  for (size_t line = 0; line < tile.line_count; ++line) {
-    const uint64_t mask = masks[line] & tile.cell_masks[line];
-    const int32_t* const offsets = simd::HWY_NAMESPACE::kSelectedLanes[mask].data();
-    for (size_t lane = 0; lane < kCellsPerLine; lane += hn::Lanes(tag)) {
-      hn::StoreU(hn::Add(hn::Load(tag, offsets + lane), first_visits), tag, visits + count + lane);
-    }
-    count += std::popcount(mask);
-    first_visits = hn::Add(first_visits, hn::Set(tag, kCellsPerLine));
+#pragma GCC unroll 2
+  for (const uint32_t line : std::span(filter.matched_lines.data(), lines_end)) {
+    count +=
+        simd::HWY_NAMESPACE::StoreBitPositions(masks[line], line * kCellsPerLine, visits + count);
   }
   filter.selected_visits.resize(count);
 }
@@ -191,7 +209,7 @@ HWY_NOINLINE void RemoveFalsePositives(uint16_t bound, VisitFilter& filter) {
 
 void FilterVisits(const Tile& tile, VisitFilter& filter) {
   if (tile.sum_bound < TermScale::kMinSumBound || tile.visit_count > UINT32_MAX / kMaxTerm) {
-    return ListVisits(tile, tile.cell_masks, filter);
+    return ListAllVisits(tile, filter);
   }
   const TermScale scale(tile.sum_bound);
   const int bucket_bits =
@@ -206,14 +224,14 @@ void FilterVisits(const Tile& tile, VisitFilter& filter) {
                                 : AddTerms<uint32_t>(filter);
   BucketSummary summary;
   if (!SummarizeBuckets({filter.bounds.data(), bucket_count}, scale.bound, term_sum, summary)) {
-    return ListVisits(tile, tile.cell_masks, filter);
+    return ListAllVisits(tile, filter);
   }
   if (!summary.IsSelective()) {
-    MatchCells(BucketTable{filter.bounds.data(), scale.bound}, tile.line_count, filter);
-    return ListVisits(tile, filter.match_masks.data(), filter);
+    MatchVisits(BucketTable{filter.bounds.data(), scale.bound}, tile, filter);
+    return ListMatchedVisits(tile, filter);
   }
-  MatchCells(summary, tile.line_count, filter);
-  ListVisits(tile, filter.match_masks.data(), filter);
+  MatchVisits(summary, tile, filter);
+  ListMatchedVisits(tile, filter);
   RemoveFalsePositives(scale.bound, filter);
 }
 

@@ -19,6 +19,8 @@ struct Tile {
   static constexpr size_t kPrefetchDistance = size_t{24} * kLinesPerBlock;
 
   size_t key_count() const { return size_t{row_end - row_begin} * target_count; }
+  // A dense tile has about as many visits as keys, or more, and is summed without the filter.
+  bool is_dense() const { return key_count() <= 2 * line_count * kCellsPerLine; }
   const Cell& GetCell(uint32_t visit) const {
     return (*lines[visit / kCellsPerLine])[visit % kCellsPerLine];
   }
@@ -27,6 +29,12 @@ struct Tile {
   }
   uint32_t GetSourcePosition(uint32_t visit) const {
     return source_positions[visit / kCellsPerLine];
+  }
+  uint32_t GetKey(uint32_t visit) const {
+    return GetCell(visit).key + key_offsets[GetSourcePosition(visit)];
+  }
+  model::Fixed ComputeTerm(uint32_t visit) const {
+    return model::ComputeTerm(GetCell(visit).value, sources[GetSourcePosition(visit)].value);
   }
   // Call it before reading each block of lines. The CPU drops prefetches that come faster than
   // memory delivers, so an earlier burst of them does not replace this.
@@ -44,6 +52,7 @@ struct Tile {
   uint32_t target_count;
   model::Fixed sum_bound;  // A neuron whose sum does not exceed this is inactive.
   size_t visit_count;
+  std::span<const Activation> own_sources;  // The part of `sources` that belongs to these rows.
 
   // These two are indexed by source position.
   const Activation* sources;
@@ -64,6 +73,7 @@ struct VisitFilter {
   ScratchArray<uint32_t> positive_terms;       // Each is rounded up, and has its bucket.
   AlignedScratchArray<uint16_t> bounds;        // For each bucket, the sum of its positive terms.
   ScratchArray<uint8_t> match_masks;           // For each line, the cells that may be selected.
+  ScratchArray<uint32_t> matched_lines;        // Those with a visit in their match mask.
 };
 
 // Selects every visit to a target whose sum in that row exceeds tile.sum_bound, and all or none of
