@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/integer_column.h"
 #include "dataflow/payload_columns.h"
 
 namespace neurocut::dataflow {
@@ -13,43 +12,84 @@ namespace {
 
 using engine::ScratchArray;
 
-using CodeBuffer = std::array<uint64_t, kMaxListSize>;
-
 // hwy::Sorter makes a system call, which fewer keys do not repay.
 constexpr size_t kMinVectorSortSize = 64;
 
 uint32_t GetOccurrenceWidth(uint32_t row_count) { return std::bit_width(row_count - 1) + 1; }
 
-bool DecodeNeurons(std::span<const uint64_t> gaps, const model::LayerSettings& layer,
-                   model::NeuronId* neurons) {
-  uint64_t neuron = layer.begin;
-  uint64_t gap_bits = 0;
-#pragma GCC unroll 4
-  for (const uint64_t gap : gaps) {
-    gap_bits |= gap;
-    neuron += gap;
-    *neurons++ = neuron;
+uint32_t GetUsualValueBits(const model::ModelSettings& settings, uint32_t layer_index) {
+  return std::bit_cast<uint32_t>(layer_index == 0 ? 1.0F : settings.activation_cap);
+}
+
+void AppendReals(std::string& output, std::span<const uint32_t> value_bits) {
+  if (value_bits.empty()) return;
+  uint32_t highest_bits = 0;
+  for (const uint32_t bits : value_bits) highest_bits = std::max(highest_bits, bits);
+  ScratchArray<uint32_t> codes(value_bits.size());
+  std::ranges::transform(value_bits, codes.begin(),
+                         [highest_bits](uint32_t bits) { return highest_bits - bits; });
+  AppendValue(output, highest_bits);
+  AppendRiceColumn(output, codes);
+}
+
+bool ReadReals(ByteReader& reader, std::span<uint32_t> value_bits) {
+  if (value_bits.empty()) return true;
+  const auto highest_bits = reader.ReadValue<uint32_t>();
+  if (!ReadRiceColumn(reader, value_bits)) return false;
+  for (uint32_t& bits : value_bits) bits = highest_bits - bits;
+  return true;
+}
+
+void AppendValues(std::string& output, std::span<const uint32_t> value_bits, uint32_t usual_bits) {
+  uint32_t usual_count = 0;
+  for (const uint32_t bits : value_bits) usual_count += bits == usual_bits ? 1 : 0;
+  // With fewer usual values, the positions of the others would cost more than they save.
+  const bool has_positions = size_t{8} * usual_count >= value_bits.size();
+  output.push_back(has_positions ? 1 : 0);
+  if (!has_positions) return AppendReals(output, value_bits);
+  ScratchArray<uint32_t> others;
+  if (usual_count < value_bits.size()) {
+    engine::Appender positions(others, value_bits.size());
+    for (uint32_t position = 0; const uint32_t bits : value_bits) {
+      positions.AppendIf(bits != usual_bits, position++);
+    }
   }
-  return gap_bits <= UINT32_MAX && neuron < layer.end;
+  AppendPositions(output, others);
+  for (uint32_t& other : others) other = value_bits[other];
+  AppendReals(output, others);
+}
+
+bool ReadValues(ByteReader& reader, uint32_t usual_bits, std::span<uint32_t> value_bits) {
+  if (reader.ReadValue<uint8_t>() == 0) return ReadReals(reader, value_bits);
+  ScratchArray<uint32_t> positions;
+  if (!ReadPositions(reader, value_bits.size(), positions)) return false;
+  ScratchArray<uint32_t> other_bits(positions.size());
+  if (!ReadReals(reader, other_bits)) return false;
+  std::ranges::fill(value_bits, usual_bits);
+  for (size_t index = 0; index < positions.size(); ++index) {
+    value_bits[positions[index]] = other_bits[index];
+  }
+  return true;
+}
+
+bool ReadNeurons(ByteReader& reader, const model::LayerSettings& layer,
+                 std::span<model::NeuronId> neurons) {
+  if (!ReadRiceColumn(reader, neurons)) return false;
+  uint64_t sum = layer.begin;
+#pragma GCC unroll 8
+  for (model::NeuronId& neuron : neurons) neuron = sum += neuron;
+  return sum < layer.end;
 }
 
 // The range checks below collect the sign bits of differences, which the compiler vectorizes.
 
-bool ReadValues(ByteReader& reader, uint32_t highest_bits, bool is_signed, float max_magnitude,
-                std::span<uint64_t> codes, std::span<uint32_t> value_bits) {
+bool AreValuesValid(std::span<const uint32_t> value_bits, bool is_signed, float max_magnitude) {
   const uint32_t magnitude_mask = is_signed ? INT32_MAX : UINT32_MAX;
   const auto max_bits = std::bit_cast<uint32_t>(max_magnitude);
   uint32_t sign_bits = 0;
-  const auto decode_value = [&](uint32_t code) {
-    const uint32_t magnitude = (highest_bits - code) & magnitude_mask;
+  for (const uint32_t bits : value_bits) {
+    const uint32_t magnitude = bits & magnitude_mask;
     sign_bits |= (magnitude - 1) | (max_bits - magnitude);
-    return highest_bits - code;
-  };
-  if (reader.ReadValue<uint8_t>() == 0) {
-    std::ranges::fill(value_bits, decode_value(0));
-  } else {
-    if (!ReadColumn(reader, codes)) return false;
-    std::ranges::transform(codes, value_bits.begin(), decode_value);
   }
   return sign_bits >> 31 == 0;
 }
@@ -79,7 +119,8 @@ void SortRecords(ScratchArray<ActivationRecord>& records) {
   if (keys.size() < kMinVectorSortSize) {
     std::ranges::sort(keys);
   } else {
-    hwy::Sorter()(keys.data(), keys.size(), hwy::SortAscending());
+    thread_local const hwy::Sorter sorter;
+    sorter(keys.data(), keys.size(), hwy::SortAscending());
   }
   ScratchArray<ActivationRecord> sorted_records(records.size());
   std::ranges::transform(keys, sorted_records.begin(),
@@ -110,47 +151,44 @@ ActivationList ActivationList::FromRecords(std::span<const ActivationRecord> rec
   return list;
 }
 
-void ActivationList::AppendTo(std::string& output, const model::LayerSettings& layer,
-                              uint32_t row_count) const {
-  NEUROCUT_CHECK(neurons.size() > 0 && neurons.size() <= kMaxListSize);
-  CodeBuffer buffer;
-  const std::span codes = std::span(buffer).first(neurons.size());
-  codes[0] = neurons[0] - layer.begin;
-  std::transform(neurons.begin() + 1, neurons.end(), neurons.begin(), codes.begin() + 1,
-                 std::minus());
-  uint32_t highest_bits = 0;
-  for (const uint32_t bits : value_bits) highest_bits = std::max(highest_bits, bits);
+void ActivationList::AppendList(const ActivationList& other) {
+  neurons.append_range(other.neurons);
+  value_bits.append_range(other.value_bits);
+  occurrences.append_range(other.occurrences);
+}
+
+void ActivationList::AppendTo(std::string& output, const model::ModelSettings& settings,
+                              uint32_t layer_index, uint32_t row_count) const {
+  NEUROCUT_CHECK(neurons.size() > 0 && occurrences.size() <= kMaxListSize);
   AppendVarint(output, neurons.size());
   AppendVarint(output, occurrences.size());
-  AppendValue(output, highest_bits);
-  AppendColumn(output, codes);
-  std::ranges::transform(value_bits, codes.begin(),
-                         [highest_bits](uint32_t bits) { return highest_bits - bits; });
-  AppendOptionalColumn(output, codes);
   AppendBits(output, occurrences, GetOccurrenceWidth(row_count));
+  ScratchArray<uint32_t> gaps(neurons.size());
+  gaps[0] = neurons[0] - settings.layers[layer_index].begin;
+  std::transform(neurons.begin() + 1, neurons.end(), neurons.begin(), gaps.begin() + 1,
+                 std::minus());
+  AppendRiceColumn(output, gaps);
+  AppendValues(output, value_bits, GetUsualValueBits(settings, layer_index));
 }
 
 bool ActivationList::ReadFrom(ByteReader& reader, const model::ModelSettings& settings,
                               uint32_t layer_index, uint32_t row_count) {
   const uint64_t count = reader.ReadVarint();
   const uint64_t occurrence_count = reader.ReadVarint();
-  const auto highest_bits = reader.ReadValue<uint32_t>();
   if (count == 0 || count > occurrence_count || occurrence_count > kMaxListSize || row_count == 0) {
     return false;
   }
   neurons.resize(count);
   value_bits.resize(count);
   occurrences.resize(occurrence_count);
-  CodeBuffer buffer;
-  const std::span codes = std::span(buffer).first(count);
   const bool is_input = layer_index == 0;
-  return ReadColumn(reader, codes) &&
-         DecodeNeurons(codes, settings.layers[layer_index], neurons.data()) &&
-         ReadValues(reader, highest_bits, is_input,
-                    is_input ? static_cast<float>(model::kMaxInputMass) : settings.activation_cap,
-                    codes, value_bits) &&
-         ReadBits(reader, occurrences, GetOccurrenceWidth(row_count)) &&
-         AreOccurrencesValid(occurrences, count, row_count);
+  return ReadBits(reader, occurrences, GetOccurrenceWidth(row_count)) &&
+         AreOccurrencesValid(occurrences, count, row_count) &&
+         ReadNeurons(reader, settings.layers[layer_index], neurons) &&
+         ReadValues(reader, GetUsualValueBits(settings, layer_index), value_bits) &&
+         AreValuesValid(
+             value_bits, is_input,
+             is_input ? static_cast<float>(model::kMaxInputMass) : settings.activation_cap);
 }
 
 }  // namespace neurocut::dataflow

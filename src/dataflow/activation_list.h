@@ -2,9 +2,12 @@
 // same activations, so a list has each distinct pair of a neuron and a value once, followed by the
 // rows in which it occurs. journal/pass-payloads.md has the measurements.
 //
-//   list = varint(activation count) varint(occurrence count) uint32(highest value bits)
-//          column(neuron - previous neuron) optional column(highest value bits - value bits)
-//          bits(occurrences)
+//   list   = varint(activation count) varint(occurrence count) bits(occurrences)
+//            rice(neuron - previous neuron) values
+//   values = uint8(0) reals, or uint8(1) positions(of the values other than the usual one) reals
+//   reals  = [unless there are none: uint32(highest bits) rice(highest bits - value bits)]
+//
+// The usual value is 1 for an input, and activation_cap for a hidden neuron.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +42,9 @@ struct ActivationList {
   // Occurrence i is records[i]. There are 1 to kMaxListSize records, by ascending neuron.
   static ActivationList FromRecords(std::span<const ActivationRecord> records);
 
+  // The neurons of `other` should not be below those of this list.
+  void AppendList(const ActivationList& other);
+
   // Calls visit(row, activation index) for each occurrence.
   template <typename Visitor>
   void VisitOccurrences(Visitor visit) const {
@@ -49,7 +55,8 @@ struct ActivationList {
   }
 
   // It must not be empty.
-  void AppendTo(std::string& output, const model::LayerSettings& layer, uint32_t row_count) const;
+  void AppendTo(std::string& output, const model::ModelSettings& settings, uint32_t layer_index,
+                uint32_t row_count) const;
   // Returns false unless the list is well formed, and its rows, neurons and values are in range.
   [[nodiscard]] bool ReadFrom(ByteReader& reader, const model::ModelSettings& settings,
                               uint32_t layer_index, uint32_t row_count);

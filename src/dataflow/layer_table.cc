@@ -14,138 +14,192 @@ namespace {
 using engine::Appender;
 using engine::ScratchArray;
 
-// Appends each activation's element of `values` once for each of its occurrences.
-template <typename T>
-void ExpandValues(const ActivationList& list, const ScratchArray<T>& values,
-                  ScratchArray<T>& output) {
-  Appender appender(output, list.occurrences.size());
-  list.VisitOccurrences([&appender, items = values.data()](uint32_t, size_t index) {
-    appender.Append(items[index]);
-  });
+// Typical, so that a payload is seldom copied as it grows.
+size_t EstimateBytes(const ActivationList& list) {
+  return 64 + 6 * list.neurons.size() + 2 * list.occurrences.size();
+}
+
+// Calls visit(part) for consecutive parts of `records` that each fit into a list.
+void VisitListRecords(std::span<const ActivationRecord> records, auto visit) {
+  for (size_t first = 0; first < records.size(); first += kMaxListSize) {
+    visit(records.subspan(first, std::min(kMaxListSize, records.size() - first)));
+  }
 }
 
 }  // namespace
 
 LayerTable::LayerTable(const plan::StageGraph& graph, uint32_t layer_index, uint32_t row_count)
-    : layer_(&graph.settings().layers[layer_index]),
+    : settings_(&graph.settings()),
       route_(&graph.GetRoute(layer_index)),
       layer_index_(layer_index),
       row_count_(row_count) {}
 
 void LayerTable::AddInputs(const model::RowBatch& rows) {
-  Appender records(records_, rows.input_count());
-  for (uint32_t row = 0; row < rows.row_count(); ++row) {
-    for (const auto [neuron, value] : rows.GetRow(row)) {
-      records.Append(neuron, std::bit_cast<uint32_t>(value), row, 0U);
+  ScratchArray<ActivationRecord> records;
+  {
+    Appender appender(records, rows.input_count());
+    for (uint32_t row = 0; row < rows.row_count(); ++row) {
+      for (const auto [neuron, value] : rows.GetRow(row)) {
+        appender.Append(neuron, std::bit_cast<uint32_t>(value), row, 0U);
+      }
     }
   }
+  if (rows.row_count() > 1) SortRecords(records);
+  VisitListRecords(records, [&](std::span<const ActivationRecord> part) {
+    blocks_.push_back({ActivationList::FromRecords(part)});
+  });
 }
 
 void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {
   const ActivationList& list = returned.list;
-  NEUROCUT_CHECK(records_.size() + list.occurrences.size() <= UINT32_MAX);
-  uint32_t tag = records_.size();
+  const uint32_t first_tag = origins_.empty() ? 0 : origins_.back().end;
+  NEUROCUT_CHECK(first_tag + list.occurrences.size() <= UINT32_MAX);
   if (origins_.empty() || origins_.back().partition != partition) {
     NEUROCUT_CHECK(origins_.empty() || origins_.back().partition < partition);
-    origins_.push_back({.partition = partition, .begin = tag});
+    origins_.push_back({.partition = partition, .begin = first_tag});
   }
+  origins_.back().end = first_tag + list.occurrences.size();
+  // The lists of partitions that hold consecutive ranges of the layer are already in order.
+  if (!blocks_.empty() && list.neurons[0] < blocks_.back().list.neurons.end()[-1])
+    is_sorted_ = false;
+  if (blocks_.empty() ||
+      blocks_.back().list.occurrences.size() + list.occurrences.size() > kMaxListSize) {
+    blocks_.emplace_back();
+  }
+  Block& block = blocks_.back();
+  block.list.AppendList(list);
   {
-    Appender records(records_, list.occurrences.size());
-    list.VisitOccurrences([&](uint32_t row, size_t index) {
-      records.Append(list.neurons[index], list.value_bits[index], row, tag++);
-    });
-  }
-  origins_.back().end = tag;
-  if (route_->is_limited_by_router) ExpandValues(list, returned.logit_terms, logit_terms_);
-  for (uint32_t word = 0; word < CountDestinationWords(*route_); ++word) {
-    if (returned.destinations[word].size() != 0) {
-      is_filtered_ = true;
-      ExpandValues(list, returned.destinations[word], destinations_[word]);
-    } else {
-      destinations_[word].resize(tag);
-      std::ranges::fill(std::span(destinations_[word]).last(list.occurrences.size()), UINT32_MAX);
+    Appender terms(block.logit_terms, returned.output_weights.size());
+    for (const uint32_t* bits = list.value_bits.data();
+         const float weight : returned.output_weights) {
+      terms.Append(model::ComputeTerm(weight, std::bit_cast<float>(*bits++)));
     }
   }
-}
-
-std::vector<uint64_t> LayerTable::FindLowestKeys() const {
-  std::vector<uint32_t> counts(row_count_);
-  for (const ActivationRecord& record : records_) ++counts[record.row];
-  const uint32_t limit = layer_->max_active;
-  if (std::ranges::all_of(counts, [limit](uint32_t count) { return count <= limit; })) return {};
-  std::vector<std::vector<uint64_t>> row_keys(row_count_);
-  for (const auto [neuron, value_bits, row, tag] : records_) {
-    if (counts[row] > limit) row_keys[row].push_back(GetLimitKey(neuron, value_bits));
+  for (uint32_t word = 0; word < CountDestinationWords(*route_); ++word) {
+    ScratchArray<uint32_t>& masks = block.activation_destinations[word];
+    if (returned.destinations[word].size() != 0) {
+      is_filtered_ = true;
+      masks.append_range(returned.destinations[word]);
+    } else {
+      masks.resize(block.list.neurons.size());
+      std::ranges::fill(std::span(masks).last(list.neurons.size()), UINT32_MAX);
+    }
   }
-  std::vector<uint64_t> lowest_keys(row_count_);
-  for (uint32_t row = 0; row < row_count_; ++row) {
-    if (counts[row] <= limit) continue;
-    const auto lowest = row_keys[row].begin() + limit - 1;
-    std::ranges::nth_element(row_keys[row], lowest, std::greater());
-    lowest_keys[row] = *lowest;
-  }
-  return lowest_keys;
 }
 
 void LayerTable::ApplyLimit(RowTotals& totals) {
   NEUROCUT_CHECK(route_->is_limited_by_router);
-  if (const std::vector<uint64_t> lowest_keys = FindLowestKeys(); !lowest_keys.empty()) {
-    size_t count = 0;
-    for (const ActivationRecord record : records_) {
-      if (GetLimitKey(record.neuron, record.value_bits) >= lowest_keys[record.row]) {
-        records_[count++] = record;
-      } else {
-        removed_tags_.push_back(record.tag);
-      }
+  ScratchVector<uint32_t> counts(row_count_);
+  VisitOccurrences([counts = counts.data(), sums = totals.logit_sums.data()](
+                       const Block& block, uint32_t row, size_t index) {
+    sums[row] = model::AddFixed(sums[row], block.logit_terms[index]);
+    ++counts[row];
+  });
+  const uint32_t limit = settings_->layers[layer_index_].max_active;
+  for (uint32_t row = 0; row < row_count_; ++row) {
+    totals.active_hidden_counts[row] += std::min(counts[row], limit);
+  }
+  if (std::ranges::any_of(counts, [limit](uint32_t count) { return count > limit; })) {
+    RemoveLowestActivations(counts, totals);
+  }
+}
+
+void LayerTable::RemoveLowestActivations(std::span<const uint32_t> counts, RowTotals& totals) {
+  const uint32_t limit = settings_->layers[layer_index_].max_active;
+  const auto get_key = [](const Block& block, size_t index) {
+    return GetLimitKey(block.list.neurons[index], block.list.value_bits[index]);
+  };
+  std::vector<std::vector<uint64_t>> row_keys(row_count_);
+  VisitOccurrences([&](const Block& block, uint32_t row, size_t index) {
+    if (counts[row] > limit) row_keys[row].push_back(get_key(block, index));
+  });
+  std::vector<uint64_t> lowest_kept_keys(row_count_);
+  for (uint32_t row = 0; row < row_count_; ++row) {
+    if (counts[row] <= limit) continue;
+    const auto lowest = row_keys[row].begin() + limit - 1;
+    std::ranges::nth_element(row_keys[row], lowest, std::greater());
+    lowest_kept_keys[row] = *lowest;
+  }
+  VisitOccurrences([&, tag = 0U](const Block& block, uint32_t row, size_t index) mutable {
+    if (get_key(block, index) < lowest_kept_keys[row]) {
+      removed_tags_.push_back(tag);
+      totals.logit_sums[row] = model::AddFixed(totals.logit_sums[row], -block.logit_terms[index]);
     }
-    records_.resize(count);
-  }
-  for (const ActivationRecord& record : records_) {
-    model::Fixed& sum = totals.logit_sums[record.row];
-    sum = model::AddFixed(sum, logit_terms_[record.tag]);
-    ++totals.active_hidden_counts[record.row];
-  }
+    ++tag;
+  });
 }
 
 void LayerTable::SealRows(std::span<const uint8_t> is_stopped, bool is_training) {
   if (is_training && !origins_.empty()) error_sums_.resize(origins_.back().end);
-  if (layer_index_ > 0 && route_->destinations == 0) records_.clear();
-  if (std::ranges::any_of(is_stopped, std::identity())) {
-    const auto removed = std::ranges::remove_if(
-        records_, [&](const ActivationRecord& record) { return is_stopped[record.row] != 0; });
-    records_.resize(records_.size() - removed.size());
+  if (layer_index_ > 0 && route_->destinations == 0) blocks_.clear();
+  if (!is_sorted_ || !removed_tags_.empty() || std::ranges::any_of(is_stopped, std::identity())) {
+    RebuildBlocks(is_stopped);
+  } else if (!error_sums_.empty()) {
+    for (uint32_t tag = 0; Block & block : blocks_) {
+      block.tags.resize(block.list.occurrences.size());
+      for (uint32_t& block_tag : block.tags) block_tag = tag++;
+    }
   }
-  // The lists of partitions that hold consecutive ranges of the layer are already in order.
-  if (!std::ranges::is_sorted(records_, {}, &ActivationRecord::neuron)) SortRecords(records_);
-  for (std::span<const ActivationRecord> records = records_; !records.empty();) {
-    const size_t count = std::min(kMaxListSize, records.size());
-    const Block& block = blocks_.emplace_back(MakeBlock(records.first(count)));
-    records = records.subspan(count);
-    if (is_filtered_) continue;
-    AppendVarint(shared_lists_, layer_index_ + 1);
-    block.list.AppendTo(shared_lists_, *layer_, row_count_);
+  for (Block& block : blocks_) {
+    block.logit_terms = {};
+    if (!is_filtered_) AppendList(block.list, shared_lists_);
+    for (uint32_t word = 0; word < CountMaskWords(); ++word) {
+      block.occurrence_destinations[word].resize(block.list.occurrences.size());
+      block.list.VisitOccurrences([masks = block.activation_destinations[word].data(),
+                                   mask = block.occurrence_destinations[word].data()](
+                                      uint32_t, size_t index) mutable { *mask++ = masks[index]; });
+    }
   }
-  records_ = {};
-  destinations_ = {};
-  logit_terms_ = {};
 }
 
-LayerTable::Block LayerTable::MakeBlock(std::span<const ActivationRecord> records) const {
-  Block block = {.list = ActivationList::FromRecords(records)};
-  if (!error_sums_.empty()) {
-    block.tags.resize(records.size());
-    std::ranges::transform(records, block.tags.begin(), &ActivationRecord::tag);
-  }
-  for (uint32_t word = 0; is_filtered_ && word < CountDestinationWords(*route_); ++word) {
-    // All occurrences of an activation get one mask, even if a malformed reply gave them several.
-    ScratchArray<uint32_t>& masks = block.activation_destinations[word];
-    masks.resize(block.list.neurons.size());
-    block.list.VisitOccurrences([&, record = records.data()](uint32_t, size_t index) mutable {
-      masks[index] = destinations_[word][record++->tag];
+void LayerTable::RebuildBlocks(std::span<const uint8_t> is_stopped) {
+  size_t count = 0;
+  for (const Block& block : blocks_) count += block.list.occurrences.size();
+  ScratchArray<ActivationRecord> records;
+  {
+    Appender appender(records, count);
+    auto removed_tag = removed_tags_.begin();
+    VisitOccurrences([&, tag = 0U](const Block& block, uint32_t row, size_t index) mutable {
+      if (removed_tag != removed_tags_.end() && *removed_tag == tag) {
+        ++removed_tag;
+      } else {
+        appender.AppendIf(is_stopped[row] == 0, block.list.neurons[index],
+                          block.list.value_bits[index], row, tag);
+      }
+      ++tag;
     });
-    ExpandValues(block.list, masks, block.occurrence_destinations[word]);
   }
-  return block;
+  DestinationWords destinations;  // By tag.
+  for (uint32_t word = 0; word < CountMaskWords(); ++word) {
+    Appender masks(destinations[word], count);
+    VisitOccurrences([&](const Block& block, uint32_t, size_t index) {
+      masks.Append(block.activation_destinations[word][index]);
+    });
+  }
+  blocks_.clear();
+  if (!is_sorted_) SortRecords(records);
+  VisitListRecords(records, [&](std::span<const ActivationRecord> part) {
+    Block& block = blocks_.emplace_back();
+    block.list = ActivationList::FromRecords(part);
+    if (!error_sums_.empty()) {
+      block.tags.resize(part.size());
+      std::ranges::transform(part, block.tags.begin(), &ActivationRecord::tag);
+    }
+    for (uint32_t word = 0; word < CountMaskWords(); ++word) {
+      // All occurrences of an activation get one mask, even if a malformed reply gave them several.
+      ScratchArray<uint32_t>& masks = block.activation_destinations[word];
+      masks.resize(block.list.neurons.size());
+      block.list.VisitOccurrences([&, record = part.data()](uint32_t, size_t index) mutable {
+        masks[index] = destinations[word][record++->tag];
+      });
+    }
+  });
+}
+
+void LayerTable::AppendList(const ActivationList& list, std::string& payload) const {
+  payload.reserve(payload.size() + EstimateBytes(list));
+  AppendVarint(payload, layer_index_ + 1);
+  list.AppendTo(payload, *settings_, layer_index_, row_count_);
 }
 
 ScratchArray<uint32_t> LayerTable::SelectValues(std::span<const uint32_t> values,
@@ -158,6 +212,7 @@ ScratchArray<uint32_t> LayerTable::SelectValues(std::span<const uint32_t> values
 
 void LayerTable::AppendLists(PartitionId partition, std::string& payload) const {
   if (!is_filtered_) {
+    payload.reserve(payload.size() + shared_lists_.size() + 1);  // A request ends with a 0.
     payload += shared_lists_;
     return;
   }
@@ -166,9 +221,7 @@ void LayerTable::AppendLists(PartitionId partition, std::string& payload) const 
         SelectValues(block.list.neurons, block.activation_destinations, partition),
         SelectValues(block.list.value_bits, block.activation_destinations, partition),
         SelectValues(block.list.occurrences, block.occurrence_destinations, partition)};
-    if (list.neurons.size() == 0) continue;
-    AppendVarint(payload, layer_index_ + 1);
-    list.AppendTo(payload, *layer_, row_count_);
+    if (list.neurons.size() != 0) AppendList(list, payload);
   }
 }
 

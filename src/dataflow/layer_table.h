@@ -40,7 +40,8 @@ class LayerTable {
   void AppendErrors(PartitionId partition, std::string& payload) const;
 
  private:
-  // The tags [begin, end) came from `partition`.
+  // An occurrence's tag is its position in the order of addition. The tags [begin, end) came from
+  // `partition`.
   struct Origin {
     PartitionId partition;
     uint32_t begin = 0;
@@ -49,36 +50,44 @@ class LayerTable {
 
   struct Block {
     ActivationList list;
+    // These two have one element for each activation.
     DestinationWords activation_destinations;
+    engine::ScratchArray<model::Fixed> logit_terms;  // Until it is sealed.
+    // These two have one for each occurrence, once it is sealed.
     DestinationWords occurrence_destinations;
-    engine::ScratchArray<uint32_t> tags;  // In training, one for each occurrence.
+    engine::ScratchArray<uint32_t> tags;  // Only in training.
   };
 
-  // For each row, the lowest GetLimitKey that max_active keeps. Empty if it keeps every record.
-  std::vector<uint64_t> FindLowestKeys() const;
-  Block MakeBlock(std::span<const ActivationRecord> records) const;
+  // Calls visit(block, row, activation index) for each occurrence.
+  void VisitOccurrences(auto visit) const {
+    for (const Block& block : blocks_) {
+      block.list.VisitOccurrences([&](uint32_t row, size_t index) { visit(block, row, index); });
+    }
+  }
+  // Sets removed_tags_, and takes their terms out of `totals`. `counts` is by row.
+  void RemoveLowestActivations(std::span<const uint32_t> counts, RowTotals& totals);
+  // Sorts the occurrences, and leaves out those that are removed or in a stopped row.
+  void RebuildBlocks(std::span<const uint8_t> is_stopped);
+  uint32_t CountMaskWords() const { return is_filtered_ ? CountDestinationWords(*route_) : 0; }
+  void AppendList(const ActivationList& list, std::string& payload) const;
   // The elements of `values` that `partition` needs.
   engine::ScratchArray<uint32_t> SelectValues(std::span<const uint32_t> values,
                                               const DestinationWords& destinations,
                                               PartitionId partition) const;
 
-  const model::LayerSettings* layer_;
+  const model::ModelSettings* settings_;
   const plan::LayerRoute* route_;
   uint32_t layer_index_;
   uint32_t row_count_;
 
-  // Until it is sealed. A record's tag is its position in the order of addition.
-  engine::ScratchArray<ActivationRecord> records_;
-  DestinationWords destinations_;                   // By tag.
-  engine::ScratchArray<model::Fixed> logit_terms_;  // By tag.
-
+  bool is_sorted_ = true;
   bool is_filtered_ = false;  // Otherwise every reader gets shared_lists_.
-  std::vector<Block> blocks_;
+  ScratchVector<Block> blocks_;
   std::string shared_lists_;
 
-  std::vector<Origin> origins_;
-  std::vector<uint32_t> removed_tags_;    // Ascending.
-  std::vector<model::Fixed> error_sums_;  // By tag. Empty unless it is training.
+  ScratchVector<Origin> origins_;
+  std::vector<uint32_t> removed_tags_;      // Ascending.
+  ScratchVector<model::Fixed> error_sums_;  // By tag. Empty unless it is training.
 };
 
 }  // namespace neurocut::dataflow

@@ -24,11 +24,12 @@ struct Pass::State {
   }
 
   void StartHop(Phase next_phase, uint32_t next_stage_index);
-  std::vector<uint32_t> ListSentLayers(const plan::StageTask& task) const;
-  void AppendForwardRequest(PartitionId partition, std::string& payload) const;
+  ScratchVector<uint32_t> ListSentLayers(const plan::StageTask& task) const;
+  void AppendForwardRequest(PartitionId partition, std::string& payload);
   void AppendBackwardRequest(PartitionId partition, std::string& payload) const;
   // These two change nothing if they return false.
-  bool ReadForwardReply(PartitionId partition, ByteReader reader, std::vector<ReturnedList>& lists);
+  bool ReadForwardReply(PartitionId partition, ByteReader reader,
+                        ScratchVector<ReturnedList>& lists);
   bool ReadBackwardReply(PartitionId partition, ByteReader reader);
   void FinishForwardHop();
   void MergeReplies();
@@ -37,22 +38,22 @@ struct Pass::State {
 
   const plan::StageGraph& graph;
   const PassInput input;
-  std::vector<uint32_t> slice_offsets = {0};
+  // Each forward request sets the stage, the budget and the thresholds.
+  RequestHeader header = {.row_count = row_count()};
 
   Phase phase = Phase::kForward;
   uint32_t stage_index = 0;
   // One for each partition of the hop, set by AddReply. A backward reply has no lists.
-  std::vector<std::optional<std::vector<ReturnedList>>> replies;
+  ScratchVector<std::optional<ScratchVector<ReturnedList>>> replies;
   uint64_t hop_work = 0;
 
   std::optional<NeededLayers> needed_layers;  // Of all partitions together.
-  std::vector<LayerTable> tables;             // By layer.
+  ScratchVector<LayerTable> tables;           // By layer.
   RowTotals totals{row_count()};
   // By row: whether it, or in training a row of its slice, is over the work limit.
-  std::vector<uint8_t> is_stopped = std::vector<uint8_t>(row_count());
-  std::vector<uint32_t> stopped_rows;
-  std::vector<uint8_t> is_rejected;  // By slice.
-  std::vector<float> output_errors;  // By row.
+  ScratchVector<uint8_t> is_stopped = ScratchVector<uint8_t>(row_count());
+  ScratchVector<uint8_t> is_rejected;  // By slice.
+  ScratchVector<float> output_errors;  // By row.
   PassResult result;
 };
 
@@ -64,22 +65,21 @@ void Pass::State::StartHop(Phase next_phase, uint32_t next_stage_index) {
   hop_work = 0;
 }
 
-std::vector<uint32_t> Pass::State::ListSentLayers(const plan::StageTask& task) const {
-  if (!needed_layers || stage_index == 0) return task.received_layers;
-  std::vector<uint32_t> layers;
+ScratchVector<uint32_t> Pass::State::ListSentLayers(const plan::StageTask& task) const {
+  if (!needed_layers || stage_index == 0) {
+    return {task.received_layers.begin(), task.received_layers.end()};
+  }
+  ScratchVector<uint32_t> layers;
   std::ranges::set_intersection(task.received_layers, needed_layers->GetLayers(stage_index),
                                 std::back_inserter(layers));
   return layers;
 }
 
-void Pass::State::AppendForwardRequest(PartitionId partition, std::string& payload) const {
+void Pass::State::AppendForwardRequest(PartitionId partition, std::string& payload) {
   const plan::StageTask& task = graph.GetTask(stage_index, partition);
-  RequestHeader header = {.stage_index = stage_index,
-                          .row_count = row_count(),
-                          .work_budget = GetRemainingBudget(),
-                          .slice_offsets = slice_offsets,
-                          .stopped_rows = stopped_rows};
-  header.thresholds.reserve(task.layers.size());
+  header.stage_index = stage_index;
+  header.work_budget = GetRemainingBudget();
+  header.thresholds.clear();
   for (const uint32_t layer : task.layers) {
     header.thresholds.push_back(input.parameters.thresholds[layer]);
   }
@@ -97,7 +97,13 @@ void Pass::State::AppendBackwardRequest(PartitionId partition, std::string& payl
 }
 
 bool Pass::State::ReadForwardReply(PartitionId partition, ByteReader reader,
-                                   std::vector<ReturnedList>& lists) {
+                                   ScratchVector<ReturnedList>& lists) {
+  const plan::StageTask& task = graph.GetTask(stage_index, partition);
+  while (const uint64_t layer_code = reader.ReadVarint()) {
+    if (!std::ranges::binary_search(task.layers, layer_code - 1)) return false;
+    lists.push_back({.layer_index = static_cast<uint32_t>(layer_code - 1)});
+    if (!lists.back().ReadFrom(reader, graph, row_count())) return false;
+  }
   // No sum over the replies of a pass can then overflow.
   constexpr uint64_t kMaxWork = uint64_t{1} << 46;
   const uint64_t work = reader.ReadVarint();
@@ -105,10 +111,6 @@ bool Pass::State::ReadForwardReply(PartitionId partition, ByteReader reader,
   if (work <= GetRemainingBudget()) {
     RowTotals reply_totals(row_count());
     if (!reply_totals.ReadFrom(reader)) return false;
-    const plan::StageTask& task = graph.GetTask(stage_index, partition);
-    for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
-      if (!lists.emplace_back().ReadFrom(reader, graph, task, row_count())) return false;
-    }
     std::optional<NeededLayers> needed;
     if (HasNeededLayers(graph, stage_index)) {
       needed = needed_layers.value_or(NeededLayers(graph));
@@ -194,15 +196,15 @@ void Pass::State::StopRowsOverWorkLimit() {
     }
     result.rows[row].is_over_work_limit = true;
     if (std::exchange(is_stopped[row], 1) != 0 || !is_training()) continue;
-    const size_t slice = std::ranges::upper_bound(slice_offsets, row) - slice_offsets.begin() - 1;
+    const size_t slice =
+        std::ranges::upper_bound(header.slice_offsets, row) - header.slice_offsets.begin() - 1;
     is_rejected[slice] = 1;
-    std::fill(is_stopped.begin() + slice_offsets[slice],
-              is_stopped.begin() + slice_offsets[slice + 1], 1);
+    std::fill(is_stopped.begin() + header.slice_offsets[slice],
+              is_stopped.begin() + header.slice_offsets[slice + 1], 1);
   }
-  stopped_rows.clear();
-  for (uint32_t row = 0; row < row_count(); ++row) {
-    if (is_stopped[row] != 0) stopped_rows.push_back(row);
-  }
+  header.stopped_rows.clear();
+  engine::Appender stopped_rows(header.stopped_rows, row_count());
+  for (uint32_t row = 0; row < row_count(); ++row) stopped_rows.AppendIf(is_stopped[row] != 0, row);
 }
 
 void Pass::State::ComputeOutputErrors() {
@@ -211,8 +213,8 @@ void Pass::State::ComputeOutputErrors() {
   output_errors.resize(row_count());
   for (size_t slice = 0; slice < is_rejected.size(); ++slice) {
     if (is_rejected[slice] != 0) continue;
-    const uint32_t begin = slice_offsets[slice];
-    const uint32_t end = slice_offsets[slice + 1];
+    const uint32_t begin = header.slice_offsets[slice];
+    const uint32_t end = header.slice_offsets[slice + 1];
     step.row_count += end - begin;
     step.row_weights += model::ComputeRowWeights(graph.settings(), input.rows, begin, end);
     for (uint32_t row = begin; row < end; ++row) {
@@ -235,11 +237,11 @@ Pass::Pass(const plan::StageGraph& graph, PassInput input)
     NEUROCUT_CHECK(inputs.empty() || inputs.back().neuron < settings.input_count());
   }
   for (const uint32_t size : state.input.slice_row_counts) {
-    NEUROCUT_CHECK(size <= row_count - state.slice_offsets.back());
-    state.slice_offsets.push_back(state.slice_offsets.back() + size);
+    NEUROCUT_CHECK(size <= row_count - state.header.slice_offsets.back());
+    state.header.slice_offsets.push_back(state.header.slice_offsets.back() + size);
   }
-  NEUROCUT_CHECK(state.input.labels.size() == state.slice_offsets.back());
-  NEUROCUT_CHECK(!state.is_training() || state.slice_offsets.back() == row_count);
+  NEUROCUT_CHECK(state.input.labels.size() == state.header.slice_offsets.back());
+  NEUROCUT_CHECK(!state.is_training() || state.header.slice_offsets.back() == row_count);
   state.is_rejected.resize(state.input.slice_row_counts.size());
   state.result.rows.resize(row_count);
   state.tables.reserve(settings.layers.size());
@@ -284,7 +286,7 @@ Status Pass::AddReply(PartitionId partition, std::string_view payload) {
     return MakeError(StatusCode::kInvalidArgument, "stage {} expects no reply from partition {}",
                      stage_index, partition.value());
   }
-  std::vector<ReturnedList> lists;
+  ScratchVector<ReturnedList> lists;
   if (is_backward ? !state_->ReadBackwardReply(partition, ByteReader(payload))
                   : !state_->ReadForwardReply(partition, ByteReader(payload), lists)) {
     return MakeError(StatusCode::kDataLoss, "the {} reply of partition {} in stage {} is malformed",

@@ -1,6 +1,8 @@
 #include "dataflow/pass_payloads.h"
 
 #include <algorithm>
+#include <cmath>
+#include <cstring>
 #include <functional>
 
 #include "base/integer_column.h"
@@ -20,6 +22,16 @@ bool ReadSums(ByteReader& reader, std::span<model::Fixed> sums) {
   if (!ReadOptionalColumn(reader, codes)) return false;
   std::ranges::transform(codes, sums.begin(), DecodeZigzag);
   return true;
+}
+
+bool ReadWeights(ByteReader& reader, std::span<float> weights) {
+  const std::string_view bytes = reader.ReadBytes(weights.size_bytes());
+  if (!reader.ok()) return false;
+  std::memcpy(weights.data(), bytes.data(), bytes.size());
+  uint32_t valid_count = 0;
+  for (const float weight : weights)
+    valid_count += std::abs(weight) <= model::kMaxParameter ? 1 : 0;
+  return valid_count == weights.size();
 }
 
 uint32_t GetWordWidth(const plan::LayerRoute& route, uint32_t word) {
@@ -62,10 +74,8 @@ bool RequestHeader::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
     if (!reader.ok() || size > row_count - slice_offsets.back()) return false;
     slice_offsets.push_back(slice_offsets.back() + size);
   }
-  engine::ScratchArray<uint32_t> rows;
-  if (!ReadPositions(reader, row_count, rows)) return false;
-  stopped_rows.assign(rows.begin(), rows.end());
-  return !is_training() || slice_offsets.back() == row_count;
+  return ReadPositions(reader, row_count, stopped_rows) &&
+         (!is_training() || slice_offsets.back() == row_count);
 }
 
 void RowTotals::AddTotals(const RowTotals& other) {
@@ -89,21 +99,16 @@ bool RowTotals::ReadFrom(ByteReader& reader) {
 void ReturnedList::AppendTo(std::string& output, const plan::StageGraph& graph,
                             uint32_t row_count) const {
   const plan::LayerRoute& route = graph.GetRoute(layer_index);
-  AppendVarint(output, layer_index);
-  list.AppendTo(output, graph.settings().layers[layer_index], row_count);
+  list.AppendTo(output, graph.settings(), layer_index, row_count);
   const bool has_destinations = destinations[0].size() != 0;
   AppendValue<uint8_t>(output, has_destinations ? 1 : 0);
   for (uint32_t word = 0; has_destinations && word < CountDestinationWords(route); ++word) {
     AppendBits(output, destinations[word], GetWordWidth(route, word));
   }
-  if (route.is_limited_by_router) AppendSums(output, logit_terms);
+  if (route.is_limited_by_router) output += ViewBytes(output_weights);
 }
 
-bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
-                            const plan::StageTask& task, uint32_t row_count) {
-  const uint64_t encoded_layer_index = reader.ReadVarint();
-  if (!std::ranges::binary_search(task.layers, encoded_layer_index)) return false;
-  layer_index = encoded_layer_index;
+bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph, uint32_t row_count) {
   const plan::LayerRoute& route = graph.GetRoute(layer_index);
   if (!route.is_returned() || !list.ReadFrom(reader, graph.settings(), layer_index, row_count)) {
     return false;
@@ -114,8 +119,8 @@ bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
     if (!ReadBits(reader, destinations[word], GetWordWidth(route, word))) return false;
   }
   if (!route.is_limited_by_router) return reader.ok();
-  logit_terms.resize(list.neurons.size());
-  return ReadSums(reader, logit_terms);
+  output_weights.resize(list.neurons.size());
+  return ReadWeights(reader, output_weights);
 }
 
 void NeededLayers::AddLayers(uint32_t stage_index, std::span<const uint32_t> layers) {

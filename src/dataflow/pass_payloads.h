@@ -4,12 +4,12 @@
 //   header           = varint(stage) varint(row count) varint(work budget + 1, modulo 2^64)
 //                      float32(threshold)[each layer of the task] varint(slice count)
 //                      varint(row count)[each slice] positions(stopped rows)
-//   forward reply    = varint(work) [if that is within the budget: results]
-//   results          = totals varint(count) returned[count] [if HasNeededLayers: needed layers]
+//   forward reply    = [varint(layer + 1) returned]* varint(0) varint(work)
+//                      [if that is within the budget: totals [if HasNeededLayers: needed layers]]
 //   totals           = optional column(visit count) optional column(zigzag(logit sum))
 //                      optional column(active hidden count)
-//   returned         = varint(layer) list uint8(has destinations) bits(destinations)[each word]
-//                      [if the router limits the layer: optional column(zigzag(logit term))]
+//   returned         = list uint8(has destinations) bits(destinations)[each word]
+//                      [if the router limits the layer: float32(output weight)[each activation]]
 //   needed layers    = (varint(count) varint(layer)[count])[each stage]
 //
 //   backward request = uint8(is rejected)[each slice] float32(output error)[each row]
@@ -46,10 +46,11 @@ struct RequestHeader {
   uint32_t stage_index = 0;
   uint32_t row_count = 0;
   uint64_t work_budget = UINT64_MAX;
-  std::vector<float> thresholds;  // One for each layer of the task.
+  ScratchVector<float> thresholds;  // One for each layer of the task.
   // Slice s has the rows [slice_offsets[s], slice_offsets[s + 1]).
-  std::vector<uint32_t> slice_offsets = {0};
-  std::vector<uint32_t> stopped_rows;  // Over the work limit, or in a rejected slice. Ascending.
+  ScratchVector<uint32_t> slice_offsets = {0};
+  engine::ScratchArray<uint32_t>
+      stopped_rows;  // Over the work limit, or in a rejected slice. Ascending.
 };
 
 // One element for each row. In a reply, the logit sums and active counts leave out the layers that
@@ -62,9 +63,9 @@ struct RowTotals {
   void AppendTo(std::string& output) const;
   [[nodiscard]] bool ReadFrom(ByteReader& reader);
 
-  std::vector<uint64_t> visit_counts;
-  std::vector<model::Fixed> logit_sums;
-  std::vector<uint64_t> active_hidden_counts;
+  ScratchVector<uint64_t> visit_counts;
+  ScratchVector<model::Fixed> logit_sums;
+  ScratchVector<uint64_t> active_hidden_counts;
 };
 
 // Destination masks, rotated right by LayerRoute::destination_shift, as one array for each 32 bits.
@@ -76,16 +77,16 @@ inline uint32_t CountDestinationWords(const plan::LayerRoute& route) {
 }
 
 struct ReturnedList {
+  // These two leave out layer_index.
   void AppendTo(std::string& output, const plan::StageGraph& graph, uint32_t row_count) const;
-  // Also fails unless the layer is a returned layer of `task`.
   [[nodiscard]] bool ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
-                              const plan::StageTask& task, uint32_t row_count);
+                              uint32_t row_count);
 
   uint32_t layer_index = 0;
   ActivationList list;
   // These have one element for each activation.
-  DestinationWords destinations;                   // Empty if it goes to every reader.
-  engine::ScratchArray<model::Fixed> logit_terms;  // Empty unless the router limits the layer.
+  DestinationWords destinations;               // Empty if it goes to every reader.
+  engine::ScratchArray<float> output_weights;  // Empty unless the router limits the layer.
 };
 
 // Whether the replies of a stage end with NeededLayers. A cluster's copy of a network directory may

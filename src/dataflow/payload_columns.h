@@ -1,5 +1,6 @@
-// The arrays that the payloads of a pass consist of. base/integer_column.h defines a column. Each
-// reader returns false if its input is malformed or truncated.
+// The arrays that the payloads of a pass consist of. base/integer_column.h defines a column, and
+// bit_columns.h defines bits and rice. Each reader returns false if its input is malformed or
+// truncated.
 #pragma once
 
 #include <cstdint>
@@ -7,20 +8,17 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "dataflow/bit_columns.h"
 #include "engine/scratch_array.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::dataflow {
 
-// bits = each value in `width` bits, lowest bit first, padded to whole bytes. `width` is 1 to 32.
-void AppendBits(std::string& output, std::span<const uint32_t> values, uint32_t width);
-[[nodiscard]] bool ReadBits(ByteReader& reader, std::span<uint32_t> values, uint32_t width);
-
 // optional column = uint8(0) if every value is 0, and otherwise uint8(1) column
 void AppendOptionalColumn(std::string& output, std::span<const uint64_t> values);
 [[nodiscard]] bool ReadOptionalColumn(ByteReader& reader, std::span<uint64_t> values);
 
-// positions = varint(count) column(position - previous position - 1). They ascend strictly.
+// positions = varint(count) rice(position - previous position - 1). They ascend strictly.
 void AppendPositions(std::string& output, std::span<const uint32_t> positions);
 // Replaces `positions`, each of which must be below `end`.
 [[nodiscard]] bool ReadPositions(ByteReader& reader, uint32_t end,

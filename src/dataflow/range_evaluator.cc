@@ -263,14 +263,13 @@ int64_t RangeEvaluator::ReturnList() {
     }
   }
   if (route.is_limited_by_router) {
-    Appender terms(returned.logit_terms, distinct_neurons.size());
-    for (const ActiveNeuron* neuron : distinct_neurons) {
-      terms.Append(model::ComputeTerm(neuron->output_weight, neuron->activation));
-    }
+    Appender weights(returned.output_weights, distinct_neurons.size());
+    for (const ActiveNeuron* neuron : distinct_neurons) weights.Append(neuron->output_weight);
   }
-  returned_lists_.reserve(returned_lists_.size() + kReservedBytesPerRecord * records.size());
+  returned_lists_.reserve(returned_lists_.size() +
+                          kReservedBytesPerRecord * (records.size() + stage_->header.row_count));
+  AppendVarint(returned_lists_, layer_index + 1);
   returned.AppendTo(returned_lists_, stage_->graph, stage_->header.row_count);
-  ++returned_list_count_;
   if (stage_->header.is_training()) {
     Appender positions(layer.returned_positions, records.size());
     for (const ActivationRecord& record : records) positions.Append(record.tag);
@@ -356,7 +355,7 @@ int64_t RangeEvaluator::BackpropagateConnections(size_t layer) {
 
   const model::NeuronId input_count = stage_->graph.settings().input_count();
   const float cap = stage_->graph.settings().activation_cap;
-  const size_t received_count = stage_->sources.items.size();
+  const size_t received_count = stage_->source_count;
   for (const auto& [index, weight, source, source_position, target_position] : connections) {
     if (source.neuron < input_count || source.value >= cap) continue;
     model::Fixed& sum = source_position < received_count

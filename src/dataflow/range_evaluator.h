@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "dataflow/pass_payloads.h"
 #include "engine/gradient_table.h"
@@ -28,13 +28,15 @@ struct StageData {
   const RequestHeader header;
   const plan::StageTask& task = graph.GetTask(header.stage_index, partition.id());
 
-  engine::RowLists<engine::Activation> sources;  // Of all received layers.
-  std::vector<engine::LayerKernel> kernels;      // One for each layer of the task.
-  std::vector<engine::RowProgress> progress = std::vector<engine::RowProgress>(header.row_count);
+  size_t source_count = 0;                       // Of all received layers.
+  engine::RowLists<engine::Activation> sources;  // Freed after the forward hop.
+  ScratchVector<engine::LayerKernel> kernels;    // One for each layer of the task.
+  ScratchVector<engine::RowProgress> progress =
+      ScratchVector<engine::RowProgress>(header.row_count);
   RowTotals totals{header.row_count};  // Its visit counts are copied from `progress` at the end.
 
-  std::vector<float> output_errors;             // By row.
-  std::vector<model::Fixed> source_error_sums;  // One for each source, unless all are inputs.
+  ScratchVector<float> output_errors;             // By row.
+  ScratchVector<model::Fixed> source_error_sums;  // One for each source, unless all are inputs.
 };
 
 // Evaluates consecutive rows, layer by layer. Layers are named by their position in the task.
@@ -47,14 +49,13 @@ class alignas(engine::kCacheLineBytes) RangeEvaluator {
   bool is_complete() const { return finished_layer_count_ == layers_.size(); }
   // See PassResult::work.
   uint64_t work() const { return work_; }
-  uint32_t returned_list_count() const { return returned_list_count_; }
-  const std::string& returned_lists() const { return returned_lists_; }
+  std::string TakeReturnedLists() { return std::move(returned_lists_); }
 
   // `time_budget` is in the unit of engine::kSliceWork.
   void ComputeForwardSlice(int64_t time_budget, engine::LayerScratch& scratch);
 
   void StartBackward();
-  // The occurrences of the layer in returned_lists().
+  // The occurrences of the layer in the returned lists.
   size_t CountReturned(size_t layer) const { return layers_[layer].returned_positions.size(); }
   void SetReturnedError(size_t layer, size_t occurrence, model::Fixed error_sum);
   void RemoveReturned(size_t layer, size_t occurrence);
@@ -85,9 +86,8 @@ class alignas(engine::kCacheLineBytes) RangeEvaluator {
   StageData* stage_;
   uint32_t row_begin_;
   uint32_t row_end_;
-  std::vector<Layer> layers_;
+  ScratchVector<Layer> layers_;
   uint64_t work_ = 0;
-  uint32_t returned_list_count_ = 0;
   std::string returned_lists_;
 
   // Progress within the hop. The backward hop starts with the last layer.
@@ -97,15 +97,15 @@ class alignas(engine::kCacheLineBytes) RangeEvaluator {
 
   // The present layer's sources. If it has local source layers, the sources of the rows
   // [gathered_row_end_ - gathered_.row_count(), gathered_row_end_) have been copied.
-  std::vector<size_t> local_source_layers_;
+  ScratchVector<size_t> local_source_layers_;
   model::NeuronRange received_source_ids_;
   engine::RowLists<engine::Activation> gathered_;
   engine::ScratchArray<uint32_t> gathered_origins_;  // As source_position in Layer::output.
   uint32_t gathered_row_end_ = 0;
 
-  size_t neuron_count_ = 0;               // Of the finished layers.
-  std::vector<model::Fixed> error_sums_;  // For each of those, the terms from later layers.
-  engine::ScratchArray<float> errors_;    // Of the present layer's neurons.
+  size_t neuron_count_ = 0;                 // Of the finished layers.
+  ScratchVector<model::Fixed> error_sums_;  // For each of those, the terms from later layers.
+  engine::ScratchArray<float> errors_;      // Of the present layer's neurons.
   engine::ScratchArray<engine::Gradient> gradients_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "dataflow/payload_columns.h"
@@ -65,12 +66,12 @@ struct StageEvaluator::State {
 
   Phase phase = Phase::kDecoding;
   int64_t time_budget = 0;  // What remains of the present slice.
-  std::vector<ReceivedList> lists;
+  ScratchVector<ReceivedList> lists;
   size_t next_list = 0;
   // By row: the source count while decoding, and the position of the next source while transposing.
-  std::vector<uint32_t> row_cursors = std::vector<uint32_t>(stage.header.row_count);
-  size_t source_count = 0;
-  std::vector<RangeEvaluator> ranges;
+  ScratchVector<uint32_t> row_cursors = ScratchVector<uint32_t>(stage.header.row_count);
+  ScratchVector<RangeEvaluator> ranges;
+  bool has_backward_hop = false;  // Set from the end of the forward hop until TakeReply.
   engine::GradientAccumulator* gradients = nullptr;
   std::string reply;
 };
@@ -84,7 +85,7 @@ bool StageEvaluator::State::DecodeList() {
       const size_t offset = stage.sources.offsets.back();
       stage.sources.offsets.push_back(offset + std::exchange(cursor, offset));
     }
-    stage.sources.items.resize(source_count);
+    stage.sources.items.resize(stage.source_count);
     // A sequential write brings the array into the cache faster than the scattered ones would.
     std::ranges::fill(std::as_writable_bytes(std::span(stage.sources.items)), std::byte{0});
     phase = Phase::kTransposing;
@@ -98,10 +99,10 @@ bool StageEvaluator::State::DecodeList() {
   }
   request_offset = request.size() - reader.remaining().size();
   list.VisitOccurrences([counts = row_cursors.data()](uint32_t row, size_t) { ++counts[row]; });
-  source_count += list.occurrences.size();
+  stage.source_count += list.occurrences.size();
   time_budget -= std::ssize(list.occurrences) * kDecodingTime;
   lists.push_back({static_cast<uint32_t>(layer_index), std::move(list)});
-  return source_count <= UINT32_MAX;
+  return stage.source_count <= UINT32_MAX;
 }
 
 void StageEvaluator::State::TransposeList(size_t thread_count) {
@@ -151,19 +152,22 @@ void StageEvaluator::State::ComputeForward(engine::Workspace& workspace) {
   time_budget = 0;
   if (!AreRangesComplete() && SumWork() <= stage.header.work_budget) return;
   EncodeForwardReply();
+  // The next request can reuse this memory while it is in the CPU's cache.
+  stage.sources.items = {};
+  has_backward_hop = stage.header.is_training() && SumWork() <= stage.header.work_budget;
+  if (!has_backward_hop) ranges.clear();
   phase = Phase::kForwardComplete;
 }
 
 void StageEvaluator::State::EncodeForwardReply() {
+  if (!ranges.empty()) reply = ranges.front().TakeReturnedLists();
+  for (RangeEvaluator& range : ranges | std::views::drop(1)) reply += range.TakeReturnedLists();
+  AppendVarint(reply, 0);
   AppendVarint(reply, SumWork());
   if (SumWork() > stage.header.work_budget) return;
   std::ranges::transform(stage.progress, stage.totals.visit_counts.begin(),
                          &engine::RowProgress::visit_count);
   stage.totals.AppendTo(reply);
-  uint64_t list_count = 0;
-  for (const RangeEvaluator& range : ranges) list_count += range.returned_list_count();
-  AppendVarint(reply, list_count);
-  for (const RangeEvaluator& range : ranges) reply += range.returned_lists();
   if (!HasNeededLayers(stage.graph, stage.header.stage_index)) return;
   NeededLayers needed(stage.graph);
   for (uint32_t layer = 0; layer < stage.graph.settings().layers.size(); ++layer) {
@@ -173,7 +177,7 @@ void StageEvaluator::State::EncodeForwardReply() {
 }
 
 bool StageEvaluator::State::ReadBackwardRequest(ByteReader reader) {
-  const std::vector<uint32_t>& offsets = stage.header.slice_offsets;
+  const ScratchVector<uint32_t>& offsets = stage.header.slice_offsets;
   for (size_t slice = 0; slice + 1 < offsets.size(); ++slice) {
     const bool is_rejected = reader.ReadValue<uint8_t>() != 0;
     for (uint32_t row = offsets[slice]; row < offsets[slice + 1]; ++row) {
@@ -185,7 +189,7 @@ bool StageEvaluator::State::ReadBackwardRequest(ByteReader reader) {
     error = reader.ReadValue<float>();
     if (!(std::abs(error) <= 1)) return false;
   }
-  if (stage.header.stage_index > 0) stage.source_error_sums.resize(source_count);
+  if (stage.header.stage_index > 0) stage.source_error_sums.resize(stage.source_count);
   for (RangeEvaluator& range : ranges) range.StartBackward();
   for (size_t layer = 0; layer < stage.task.layers.size(); ++layer) {
     if (!stage.graph.GetRoute(stage.task.layers[layer]).is_returned()) continue;
@@ -303,10 +307,8 @@ StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
 std::string StageEvaluator::TakeReply() {
   State& state = *state_;
   NEUROCUT_CHECK(state.phase == Phase::kForwardComplete || state.phase == Phase::kBackwardComplete);
-  const bool has_backward_hop = state.phase == Phase::kForwardComplete &&
-                                state.stage.header.is_training() &&
-                                state.SumWork() <= state.stage.header.work_budget;
-  state.phase = has_backward_hop ? Phase::kAwaitingBackward : Phase::kFinished;
+  state.phase =
+      std::exchange(state.has_backward_hop, false) ? Phase::kAwaitingBackward : Phase::kFinished;
   return std::exchange(state.reply, {});
 }
 

@@ -1,7 +1,9 @@
 #include "dataflow/pass_payloads.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <bit>
 #include <cmath>
@@ -18,19 +20,43 @@ namespace {
 using engine::ScratchArray;
 using testing::ElementsAreArray;
 
-TEST(PayloadColumnsTest, BitsRoundTripAtEveryWidth) {
+// Checks `values` at the end of a payload, before further bytes, and truncated.
+void CheckRoundTrip(const std::vector<uint32_t>& values, auto append, auto read) {
+  std::string bytes = "x";
+  append(bytes, values);
+  for (const size_t suffix_size : {0, 40}) {
+    std::vector<char> payload(bytes.size() - 1 + suffix_size, '\xff');
+    std::ranges::copy(bytes.substr(1), payload.begin());
+    std::vector<uint32_t> decoded(values.size(), UINT32_MAX);
+    ByteReader reader(ViewBytes(payload));
+    ASSERT_TRUE(read(reader, decoded));
+    ASSERT_EQ(reader.remaining().size(), suffix_size);
+    ASSERT_EQ(decoded, values);
+    if (bytes.size() == 1) continue;
+    reader = ByteReader(ViewBytes(payload).substr(0, bytes.size() - 2));
+    ASSERT_FALSE(read(reader, decoded));
+  }
+}
+
+TEST(PayloadColumnsTest, BitsAndRiceColumnsRoundTripAtEveryWidthOnEveryInstructionSet) {
+  const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
   Random random(1);
-  for (uint32_t width = 1; width <= 32; ++width) {
-    std::vector<uint32_t> values(1 + random.DrawBelow(40));
-    for (uint32_t& value : values) value = random.DrawBelow(uint64_t{1} << width);
-    std::string bytes;
-    AppendBits(bytes, values, width);
-    std::vector<uint32_t> decoded(values.size());
-    ByteReader truncated_reader(std::string_view(bytes).substr(1));
-    EXPECT_FALSE(ReadBits(truncated_reader, decoded, width));
-    ByteReader reader(bytes);
-    ASSERT_TRUE(ReadBits(reader, decoded, width) && reader.empty());
-    EXPECT_EQ(decoded, values);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (uint32_t round = 0; round < 33 * 12; ++round) {
+      SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", round " << round);
+      const uint32_t width = round % 33;
+      const uint64_t end = uint64_t{1} << width;
+      std::vector<uint32_t> values(random.DrawBelow(100));
+      for (uint32_t& value : values) {
+        const uint64_t uniform = random.DrawBelow(end);
+        value = std::array{uniform, uniform, end - 1, uniform >> random.DrawBelow(64)}[round % 4];
+      }
+      CheckRoundTrip(
+          values, [&](auto& bytes, auto& items) { AppendBits(bytes, items, width); },
+          [&](auto& reader, auto& items) { return ReadBits(reader, items, width); });
+      CheckRoundTrip(values, AppendRiceColumn, ReadRiceColumn);
+    }
   }
 }
 
@@ -82,7 +108,7 @@ TEST(ActivationListTest, RoundTripsAndHasEachActivationOnce) {
     }
     SortRecords(records);
     std::string bytes;
-    ActivationList::FromRecords(records).AppendTo(bytes, settings.layers[0], row_count);
+    ActivationList::FromRecords(records).AppendTo(bytes, settings, 0, row_count);
     ActivationList list;
     ByteReader reader(bytes);
     ASSERT_TRUE(list.ReadFrom(reader, settings, 0, row_count) && reader.empty()) << seed;
@@ -95,13 +121,28 @@ TEST(ActivationListTest, RoundTripsAndHasEachActivationOnce) {
   }
 }
 
+TEST(ActivationListTest, OneUnusualValueDoesNotLengthenTheOthers) {
+  const model::ModelSettings settings = {.layers = {{.begin = 0, .end = 1000}}};
+  const auto count_bytes = [&](float last_value) {
+    std::vector<ActivationRecord> records(1000);
+    for (uint32_t neuron = 0; ActivationRecord & record : records) {
+      record = {neuron++, std::bit_cast<uint32_t>(1.0F)};
+    }
+    records.back().value_bits = std::bit_cast<uint32_t>(last_value);
+    std::string bytes;
+    ActivationList::FromRecords(records).AppendTo(bytes, settings, 0, 1);
+    return bytes.size();
+  };
+  EXPECT_LE(count_bytes(2), count_bytes(1) + 16);
+}
+
 TEST(ActivationListTest, RefusesRowsNeuronsAndValuesOutOfRange) {
   const model::ModelSettings settings = {
       .layers = {{.begin = 0, .end = 2}, {.begin = 2, .end = 4}}};
   const auto is_accepted = [&](uint32_t layer, uint32_t row, model::NeuronId neuron, float value) {
     const ActivationRecord record = {neuron, std::bit_cast<uint32_t>(value), row};
     std::string bytes;
-    ActivationList::FromRecords({&record, 1}).AppendTo(bytes, settings.layers[layer], 3);
+    ActivationList::FromRecords({&record, 1}).AppendTo(bytes, settings, layer, 3);
     ByteReader reader(bytes);
     return ActivationList().ReadFrom(reader, settings, layer, 3);
   };
