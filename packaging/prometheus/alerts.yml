@@ -94,3 +94,126 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The log loss is 1.5 times that of the last 6 hours. Check fields and labels.
+
+  # These compare a count of the last 3 minutes with the count that an earlier share predicts. That
+  # share is of the 6 hours up to 30 minutes ago, or up to 3 minutes ago without so much history. A
+  # difference must exceed 20, so that chance in light traffic fires nothing.
+  - name: neurocut-data
+    rules:
+      # increase() misses the rows that a producer sent before its first scrape.
+      - record: neurocut:producer_rows:3m
+        expr: |
+          max by (job, kind, producer) (neurocut_producer_rows_total)
+            unless on (job, producer) last_over_time(neurocut_producer_rows_total[10m] offset 3m)
+            or max by (job, kind, producer) (increase(neurocut_producer_rows_total[3m]))
+      - record: neurocut:producer_positives:3m
+        expr: |
+          max by (job, kind, producer) (neurocut_producer_positives_total)
+            unless on (job, producer) last_over_time(neurocut_producer_rows_total[10m] offset 3m)
+            or max by (job, kind, producer) (increase(neurocut_producer_positives_total[3m]))
+      - record: neurocut:producer_positive_share:6h
+        expr: |
+          sum_over_time(neurocut:producer_positives:3m[6h])
+            / (sum_over_time(neurocut:producer_rows:3m[6h]) > 0)
+      - record: neurocut:positive_share:6h
+        expr: |
+          sum by (job) (sum_over_time(neurocut:producer_positives:3m[6h]))
+            / (sum by (job) (sum_over_time(neurocut:producer_rows:3m[6h])) > 0)
+      # A new producer is compared with the whole cluster.
+      - record: neurocut:producer_expected_positives:3m
+        expr: |
+          neurocut:producer_rows:3m * neurocut:producer_positive_share:6h offset 30m
+            or neurocut:producer_rows:3m * on (job) group_left neurocut:positive_share:6h offset 30m
+            or neurocut:producer_rows:3m * neurocut:producer_positive_share:6h offset 3m
+            or neurocut:producer_rows:3m * on (job) group_left neurocut:positive_share:6h offset 3m
+      - record: neurocut:producer_odds_ratio:3m
+        expr: |
+          (neurocut:producer_rows:3m / neurocut:producer_expected_positives:3m - 1)
+            / clamp_min(neurocut:producer_rows:3m / neurocut:producer_positives:3m - 1, 0)
+      # A feed that has had rows in every 3 minutes of the last 10.
+      - record: neurocut:producer_is_steady
+        expr: |
+          min_over_time(neurocut:producer_rows:3m{kind="feed"}[10m]) > bool 0
+            and neurocut:producer_rows:3m offset 10m
+
+      - record: neurocut:scores:3m
+        expr: sum by (job) (increase(neurocut_score_count[3m]))
+      - record: neurocut:score_sum:3m
+        expr: sum by (job) (increase(neurocut_score_sum[3m]))
+      # The first scores of a new model are no baseline.
+      - record: neurocut:mean_score:6h
+        expr: |
+          sum_over_time(neurocut:score_sum:3m[6h]) / sum_over_time(neurocut:scores:3m[6h])
+            and sum_over_time(neurocut:scores:3m[6h] offset 2m) > 0
+      - record: neurocut:expected_score_sum:3m
+        expr: |
+          neurocut:scores:3m * (neurocut:mean_score:6h offset 30m or neurocut:mean_score:6h offset 3m)
+      - record: neurocut:score_odds_ratio:3m
+        expr: |
+          (neurocut:scores:3m / neurocut:expected_score_sum:3m - 1)
+            / clamp_min(neurocut:scores:3m / neurocut:score_sum:3m - 1, 0)
+
+      - record: neurocut:transactions:3m
+        expr: sum by (job, operation) (increase(neurocut_transactions_total[3m]))
+      - record: neurocut:present_values:3m
+        expr: |
+          neurocut:transactions:3m - on (job, operation) group_right
+            sum by (job, operation, field) (increase(neurocut_absent_values_total[3m]))
+      - record: neurocut:present_share:6h
+        expr: |
+          sum_over_time(neurocut:present_values:3m[6h])
+            / on (job, operation) group_left () (sum_over_time(neurocut:transactions:3m[6h]) > 0)
+
+      - alert: NeurocutLabelsAllZero
+        expr: |
+          neurocut:producer_odds_ratio:3m < 1 / 10
+            and neurocut:producer_expected_positives:3m - neurocut:producer_positives:3m > 20
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Producer {{ printf "%q" $labels.producer }} sends few or no positive labels.
+
+      - alert: NeurocutLabelsInverted
+        expr: |
+          neurocut:producer_odds_ratio:3m > 4
+            and neurocut:producer_positives:3m - neurocut:producer_expected_positives:3m > 20
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Producer {{ printf "%q" $labels.producer }} sends far more positive labels than usual.
+
+      - alert: NeurocutFeedStopped
+        expr: |
+          max_over_time(neurocut:producer_is_steady[6h]) == 1
+            unless neurocut:producer_rows:3m > 0
+            and on (job) neurocut_training_is_paused == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Producer {{ printf "%q" $labels.producer }} was steady, but now applies no rows.
+
+      - alert: NeurocutTrainingPaused
+        expr: max by (job) (neurocut_training_is_paused + neurocut_paused_producers) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Training has been paused for an hour, for some or all producers.
+
+      - alert: NeurocutFieldMissing
+        expr: |
+          neurocut:present_values:3m + 20
+            < 0.75 * (neurocut:present_share:6h offset 30m or neurocut:present_share:6h offset 3m)
+              * on (job, operation) group_left neurocut:transactions:3m
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Field {{ printf "%q" $labels.field }} is absent from more {{ $labels.operation }} requests than usual.
+
+      - alert: NeurocutScoresShifted
+        expr: |
+          (neurocut:score_odds_ratio:3m > 3 or neurocut:score_odds_ratio:3m < 1 / 3)
+            and abs(neurocut:score_sum:3m - neurocut:expected_score_sum:3m) > 20
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The odds of the mean score have risen or fallen threefold. Run `neurocut status`.

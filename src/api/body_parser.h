@@ -22,10 +22,12 @@ struct ParsedBody {
 // Accepts any bytes. Not thread-safe.
 class BodyParser {
  public:
-  BodyParser(const model::ModelSettings& settings, std::string model_name)
+  // `traffic` is as in RequestBuilder.
+  BodyParser(const model::ModelSettings& settings, std::string model_name,
+             runtime::TrafficCounters* traffic = nullptr)
       : model_name_(std::move(model_name)),
-        json_parser_(JsonRequestParser::Create(settings)),
-        builder_(settings) {}
+        json_parser_(JsonRequestParser::Create(settings, traffic)),
+        builder_(settings, traffic) {}
 
   // `header_length` is as in ParseRestInference. May overwrite `body`.
   ParsedBody Parse(BodyType type, std::string& body, std::string_view header_length);

@@ -3,31 +3,12 @@
 #include <algorithm>
 #include <functional>
 
+#include "api/data_metrics.h"
 #include "api/node_health.h"
 #include "plan/placement.h"
 
 namespace neurocut::api {
 namespace {
-
-using Families = std::vector<prometheus::MetricFamily>;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-// A name that ends in "_total" is a counter. The result is valid until `families` grows again.
-prometheus::MetricFamily& AddFamily(std::string_view name, std::string help, Families& families) {
-  return families.emplace_back(prometheus::MetricFamily{
-      fmt::format("neurocut_{}", name), std::move(help),
-      name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge});
-}
-
-void AddSeries(prometheus::MetricFamily& family, double value, Labels labels = {}) {
-  prometheus::ClientMetric& metric = family.metric.emplace_back();
-  metric.label = std::move(labels);
-  metric.counter.value = metric.gauge.value = value;
-}
-
-void AddValue(std::string_view name, std::string help, double value, Families& families) {
-  AddSeries(AddFamily(name, std::move(help), families), value);
-}
 
 void AddVersionMetrics(const runtime::StatusReply& status, TimePoint now, Families& families) {
   const auto& current = status.current;
@@ -55,6 +36,12 @@ void AddStepMetrics(const wire::ClusterReport& report, Families& families) {
            report.resident_producer_count(), families);
   AddValue("resident_sequence_ranges", "Ranges of applied sequences of the resident producers.",
            report.resident_range_count(), families);
+  AddValue("training_is_paused", "1 while training is paused for all producers.",
+           report.is_training_paused(), families);
+  AddValue("paused_producers", "Producers that are paused by id.", report.paused_producer_count(),
+           families);
+  AddValue("snapshots", "Snapshots that a rollback can restore.", report.snapshot_count(),
+           families);
   if (report.trained_rows_per_second() == 0) return;
   AddValue("log_loss", "Recent score-before-learn log loss.", report.log_loss(), families);
   AddValue("visits_per_row", "Recent mean of the connections that a trained row visits.",
@@ -158,6 +145,7 @@ void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Top
            status.report && status.report->phase() == "running", families);
   if (!status.report) return;
   AddStepMetrics(*status.report, families);
+  AppendProducerMetrics(*status.report, families);
   AddHealthMetrics(*status.report, topology, families);
   AddServerMetrics(*status.report, topology, families);
 }

@@ -39,6 +39,9 @@ struct ServerContext {
   runtime::GatewayService& service;
   const AccessPolicy access{options.tokens};
   GatewayMetrics metrics;
+  const std::shared_ptr<runtime::TrafficCounters> traffic =
+      options.traffic ? options.traffic
+                      : std::make_shared<runtime::TrafficCounters>(options.settings);
   std::atomic<size_t> connection_count = 0;
   std::atomic<size_t> buffered_bytes = 0;
   std::atomic<TimePoint> grace_end_time = kDistantFuture;  // Set by HttpServer::Drain.
@@ -61,7 +64,7 @@ struct ThreadContext {
   // Calls GatewayService::Score, at once or later on this thread. Keeps the order of the calls.
   std::move_only_function<void(runtime::ScoreRequest, runtime::ReplyHandler<runtime::ScoreReply>)>
       submit_score = std::bind_front(&runtime::GatewayService::Score, &server.service);
-  BodyParser parser{server.options.settings, server.options.model_name};
+  BodyParser parser{server.options.settings, server.options.model_name, server.traffic.get()};
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
   absl::flat_hash_map<uint64_t, Recipient> recipients;
   uint64_t last_ticket = 0;

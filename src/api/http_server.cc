@@ -60,7 +60,8 @@ class Worker {
                               [this, job = std::move(job)]() mutable { job(background_parser_); });
                  },
                  std::bind_front(&Worker::QueueScore, this)},
-        background_parser_(server.options.settings, server.options.model_name) {}
+        background_parser_(server.options.settings, server.options.model_name,
+                           server.traffic.get()) {}
 
   ~Worker() {
     Stop();

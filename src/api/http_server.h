@@ -15,6 +15,7 @@
 #include "model/settings.h"
 #include "runtime/gateway_service.h"
 #include "runtime/topology.h"
+#include "runtime/traffic_counters.h"
 #include "transport/address.h"
 #include "transport/credentials.h"
 
@@ -35,6 +36,8 @@ struct HttpServerOptions {
   std::string model_text;
   // Network::GetFingerprint, which GET /v1/model returns.
   uint64_t model_fingerprint = 0;
+  // Optional. The server adds to these counters, or else to its own.
+  std::shared_ptr<runtime::TrafficCounters> traffic;
   // Optional. Called for each GET /metrics, on any of the server's threads.
   std::function<std::vector<MetricSample>()> collect_extra_metrics;
   // Optional and thread-safe. Runs a task on the service's thread after its present work, so that

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "api/admin_json.h"
+#include "api/data_metrics.h"
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
 #include "api/inference/rest_codec.h"
@@ -286,8 +287,8 @@ const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation op
   if (now < body.formatted_at + kExpiryInterval) return body.text;
   body = {.formatted_at = now};
   if (operation == Operation::kStatus) {
-    AppendStatusReply(status.reply, options.topology, server_.metrics.GetScoreLatencies(), now,
-                      body.text);
+    AppendStatusReply(status.reply, options.topology, options.settings,
+                      server_.metrics.GetScoreLatencies(), now, body.text);
   } else {
     std::vector<MetricSample> samples;
     if (options.collect_extra_metrics) samples = options.collect_extra_metrics();
@@ -295,7 +296,10 @@ const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation op
                        static_cast<double>(server_.connection_count)});
     samples.push_back({"neurocut_http_buffered_bytes", "Bytes held for requests and responses.",
                        static_cast<double>(server_.buffered_bytes)});
-    body.text = server_.metrics.Serialize(status.reply, options.topology, now, samples);
+    Families families;
+    AppendTrafficMetrics(server_.traffic->ReadCounts(), options.settings, families);
+    body.text = server_.metrics.Serialize(status.reply, options.topology, now, samples,
+                                          std::move(families));
   }
   return body.text;
 }

@@ -72,7 +72,8 @@ class RawKey {
 
 class OnDemandParser final : public JsonRequestParser {
  public:
-  explicit OnDemandParser(const model::ModelSettings& settings) : builder_(settings) {
+  OnDemandParser(const model::ModelSettings& settings, runtime::TrafficCounters* traffic)
+      : builder_(settings, traffic) {
     for (const model::Field& field : builder_.fields()) {
       raw_keys_.emplace_back(field.name);
       next_field_indices_.push_back(field.index);
@@ -200,8 +201,9 @@ class OnDemandParser final : public JsonRequestParser {
 
 }  // namespace
 
-std::unique_ptr<JsonRequestParser> JsonRequestParser::Create(const model::ModelSettings& settings) {
-  return std::make_unique<OnDemandParser>(settings);
+std::unique_ptr<JsonRequestParser> JsonRequestParser::Create(const model::ModelSettings& settings,
+                                                             runtime::TrafficCounters* traffic) {
+  return std::make_unique<OnDemandParser>(settings, traffic);
 }
 
 }  // namespace neurocut::api

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "model/settings.h"
 #include "runtime/gateway_service.h"
+#include "runtime/traffic_counters.h"
 
 namespace neurocut::api {
 
@@ -14,7 +15,9 @@ namespace neurocut::api {
 // never a field's value. Not thread-safe.
 class JsonRequestParser {
  public:
-  static std::unique_ptr<JsonRequestParser> Create(const model::ModelSettings& settings);
+  // `traffic` is as in RequestBuilder.
+  static std::unique_ptr<JsonRequestParser> Create(const model::ModelSettings& settings,
+                                                   runtime::TrafficCounters* traffic = nullptr);
 
   virtual ~JsonRequestParser() = default;
 

@@ -123,8 +123,9 @@ std::vector<LatencyBucket> GatewayMetrics::GetScoreLatencies() const {
 
 std::string GatewayMetrics::Serialize(const runtime::StatusReply& status,
                                       const runtime::Topology& topology, TimePoint now,
-                                      const std::vector<MetricSample>& samples) const {
-  std::vector<prometheus::MetricFamily> families = state_->registry.Collect();
+                                      const std::vector<MetricSample>& samples,
+                                      Families families) const {
+  std::ranges::move(state_->registry.Collect(), std::back_inserter(families));
   AppendClusterMetrics(status, topology, now, families);
   for (const MetricSample& sample : samples) AppendSample(sample, families);
   return prometheus::TextSerializer().Serialize(families);

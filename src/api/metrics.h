@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/metric_families.h"
 #include "api/routes.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -40,9 +41,10 @@ class GatewayMetrics {
   // Of the successful score and inference requests since the start.
   std::vector<LatencyBucket> GetScoreLatencies() const;
 
-  // Returns the Prometheus text of these metrics, of `status` and of `samples`.
+  // Returns the Prometheus text of these metrics, of `status`, `samples` and `families`.
   std::string Serialize(const runtime::StatusReply& status, const runtime::Topology& topology,
-                        TimePoint now, const std::vector<MetricSample>& samples) const;
+                        TimePoint now, const std::vector<MetricSample>& samples,
+                        Families families = {}) const;
 
  private:
   struct State;

@@ -1,20 +1,27 @@
 #include "api/request_builder.h"
 
+#include <algorithm>
+
 #include "api/http/json_text.h"
 #include "model/categories.h"
 
 namespace neurocut::api {
 
-RequestBuilder::RequestBuilder(const model::ModelSettings& settings)
+RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
+                               runtime::TrafficCounters* traffic)
     : has_features_(settings.features.has_value()),
       input_count_(settings.input_count()),
       encoder_(settings.features.value_or(model::FeatureSettings{}), input_count_),
-      field_row_serials_(encoder_.fields().size()) {}
+      field_row_serials_(encoder_.fields().size()),
+      traffic_(traffic),
+      present_counts_(encoder_.fields().size()) {}
 
 void RequestBuilder::Reset() {
   // Copy assignment keeps the capacity, so that small requests allocate nothing.
   static const model::RowBatch kEmptyBatch;
   rows_ = kEmptyBatch;
+  std::ranges::fill(present_counts_, 0);
+  has_raw_inputs_ = false;
   inputs_.clear();
   ++row_serial_;
 }
@@ -47,11 +54,13 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
                      QuoteExcerpt(field.name));
   }
   inputs_.push_back({encoder_.EncodeNumeric(field, *value), 1});
+  ++present_counts_[field.index];
   return OkStatus();
 }
 
 Status RequestBuilder::AppendInputs(std::span<const uint64_t> indices,
                                     std::span<const float> values) {
+  has_raw_inputs_ = true;
   if (indices.size() != values.size()) {
     return MakeError(StatusCode::kInvalidArgument, "there are {} indices but {} values",
                      indices.size(), values.size());
@@ -97,6 +106,7 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
     }
     request.timeout = std::chrono::milliseconds(*parameters.timeout_ms);
   }
+  if (CountsFields()) traffic_->scored_fields().AddTransactions(row_count(), present_counts_);
   return request;
 }
 
@@ -118,6 +128,7 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
     return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} labels",
                      row_count(), parameters.labels->size());
   }
+  if (CountsFields()) traffic_->trained_fields().AddTransactions(row_count(), present_counts_);
   return runtime::TrainRequest{
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};

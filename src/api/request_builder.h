@@ -13,6 +13,7 @@
 #include "model/features.h"
 #include "model/rows.h"
 #include "runtime/gateway_service.h"
+#include "runtime/traffic_counters.h"
 
 namespace neurocut::api {
 
@@ -35,7 +36,9 @@ Status AddFieldContext(const Status& status, const model::Field& field);
 // a row name the field, and the caller adds the row. Not thread-safe.
 class RequestBuilder {
  public:
-  explicit RequestBuilder(const model::ModelSettings& settings);
+  // `traffic`, if any, must outlive this object. It counts the transactions of each valid request.
+  explicit RequestBuilder(const model::ModelSettings& settings,
+                          runtime::TrafficCounters* traffic = nullptr);
 
   // Starts a request, also after an error.
   void Reset();
@@ -55,7 +58,9 @@ class RequestBuilder {
     }
     if (text.empty()) return OkStatus();
     if (field.is_numeric) return SetNumericField(field, text);
+    const size_t input_count = inputs_.size();
     const Status status = encoder_.AppendCategory(field, text, inputs_);
+    present_counts_[field.index] += inputs_.size() - input_count;
     return status.ok() ? OkStatus() : AddFieldContext(status, field);
   }
   Status FinishRow();
@@ -69,6 +74,7 @@ class RequestBuilder {
   static Status MakeRepeatedFieldError(const model::Field& field);
   Status SetNumericField(const model::Field& field, std::string_view text);
   Status CheckHasRows() const;
+  bool CountsFields() const { return traffic_ != nullptr && !has_raw_inputs_; }
 
   const bool has_features_;
   const uint32_t input_count_;
@@ -78,6 +84,9 @@ class RequestBuilder {
   // A field is set in the present row if its entry equals row_serial_.
   std::vector<uint64_t> field_row_serials_;
   uint64_t row_serial_ = 1;
+  runtime::TrafficCounters* const traffic_;
+  std::vector<uint32_t> present_counts_;  // For each field, the rows in which it set an input.
+  bool has_raw_inputs_ = false;
 };
 
 Status ValidateProducerId(std::string_view producer_id);

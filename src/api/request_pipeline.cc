@@ -253,10 +253,12 @@ void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
     server_.metrics.RecordResponse(request.operation, request.GetStatus().code(), request.row_count,
                                    now - request.received_at);
   }
-  if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply);
-      score != nullptr && request.parse_end_time) {
-    server_.metrics.RecordScoreStages(request.received_at, *request.parse_end_time,
-                                      score->stage_times, now);
+  if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {
+    server_.traffic->AddScores(score->logits);
+    if (request.parse_end_time) {
+      server_.metrics.RecordScoreStages(request.received_at, *request.parse_end_time,
+                                        score->stage_times, now);
+    }
   }
   query_count_ -= request.is_query ? 1 : 0;
   row_count_ -= request.row_count;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/data_status.h"
 #include "api/json_replies.h"
 #include "api/node_health.h"
 #include "plan/placement.h"
@@ -54,6 +55,10 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
   json["epoch"] = report.epoch();
   json["checkpoint_version"] = report.checkpoint_version();
   json["has_user_batches"] = report.has_user_batches();
+  json["training_paused"] = report.is_training_paused();
+  json["paused_producers"] = report.paused_producer_count();
+  json["snapshots"] = report.snapshot_count();
+  json["last_admin_version"] = report.last_admin_version();
   json["backlog_rows"] = report.backlog_rows();
   json["trained_rows_per_second"] = report.trained_rows_per_second();
   json["scored_rows_per_second"] = report.scored_rows_per_second();
@@ -73,6 +78,7 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
 }  // namespace
 
 void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topology& topology,
+                       const model::ModelSettings& settings,
                        std::span<const LatencyBucket> score_latencies, TimePoint now,
                        std::string& output) {
   Json json = {{"version", nullptr},
@@ -91,6 +97,7 @@ void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topolog
   }
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
+    AddDataStatus(*reply.report, settings, json);
   } else {
     json["phase"] = "unknown";
     json["detail"] = "no coordinator answers";

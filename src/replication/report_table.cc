@@ -1,6 +1,7 @@
 #include "replication/report_table.h"
 
 #include "runtime/identifiers.h"
+#include "runtime/traffic_counters.h"
 
 namespace neurocut::replication {
 
@@ -40,7 +41,21 @@ void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& s
 
 void ReportTable::ObserveVersionRead(NodeId gateway, const wire::VersionRead& read) {
   if (environment_.topology().GetRole(gateway) != runtime::Role::kGateway) return;
-  ObserveReport(gateway, read.timestamp(), read.failures());
+  if (ObserveReport(gateway, read.timestamp(), read.failures()) && read.has_traffic()) {
+    entries_[gateway.value()].traffic = read.traffic();
+  }
+}
+
+wire::TrafficReport ReportTable::SumTraffic() const {
+  wire::TrafficReport sum;
+  for (uint32_t index = 0; index < environment_.topology().gateway_count; ++index) {
+    const NodeId gateway = environment_.topology().GetGateway(index);
+    if (!IsReporting(gateway)) continue;
+    const wire::TrafficReport& traffic = entries_[gateway.value()].traffic;
+    runtime::AddTrafficCounts(traffic.total(), 1, *sum.mutable_total());
+    runtime::AddTrafficCounts(traffic.earlier(), 1, *sum.mutable_earlier());
+  }
+  return sum;
 }
 
 Duration ReportTable::GetSilenceDuration(NodeId node) const {

@@ -29,6 +29,8 @@ class ReportTable {
   bool HoldsState(NodeId server, const wire::StateId& state, const runtime::ServerSet& view) const;
   // For each partition, the reporting servers that can read its checkpoint of `state`.
   std::vector<std::vector<NodeId>> ListCheckpointReplicas(const wire::StateId& state) const;
+  // Over the gateways that are reporting.
+  wire::TrafficReport SumTraffic() const;
 
  private:
   struct Entry {
@@ -39,6 +41,7 @@ class ReportTable {
     std::optional<wire::StateId> state;
     bool has_missing_state = false;
     google::protobuf::RepeatedPtrField<wire::HeldCheckpoint> checkpoints;
+    wire::TrafficReport traffic;
   };
 
   // Returns false, with no effect, if a later report has arrived.

@@ -84,6 +84,9 @@ void VersionReader::SendRead(ReadId read_id, const std::vector<NodeId>& receiver
   read.set_sequence(read_id.value());
   *read.mutable_failures() = failures_;
   *read.mutable_seen_record() = seen_record_id_;
+  if (traffic_ && receivers.size() == controllers_.size()) {
+    *read.mutable_traffic() = *std::exchange(traffic_, std::nullopt);
+  }
   if (write_back != nullptr) *read.mutable_write_back() = *write_back;
   environment_.Multicast(receivers, message);
 }

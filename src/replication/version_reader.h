@@ -45,9 +45,11 @@ class VersionReader {
 
   void HandleCommitNotice(wire::Record record);
   void HandleReply(NodeId controller, wire::VersionReply& reply);
-  // Also reads while the gateway is idle, to follow the view and the coordinator.
   // Later reads carry `failures` to the controllers.
   void set_failures(wire::FailureReport failures) { failures_ = std::move(failures); }
+  // The next read that goes to every controller carries `traffic`.
+  void set_traffic(wire::TrafficReport traffic) { traffic_ = std::move(traffic); }
+  // Also reads while the gateway is idle, to follow the view and the coordinator.
   TimePoint Advance();
 
  private:
@@ -69,6 +71,7 @@ class VersionReader {
   runtime::Environment& environment_;
   runtime::TimestampClock clock_;
   wire::FailureReport failures_;
+  std::optional<wire::TrafficReport> traffic_;
   std::vector<Controller> controllers_;
   ReadId sent_read_id_;
   ReadId completed_read_id_;

@@ -15,7 +15,8 @@ GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSe
       scores_(environment_, versions_, partitions_, router_),
       batches_(environment_, locator_, versions_),
       queries_(environment_, versions_),
-      exports_(environment_, settings, versions_) {
+      exports_(environment_, settings, versions_),
+      traffic_(std::make_shared<runtime::TrafficCounters>(settings)) {
   environment_.KeepConnected(roles_.ListPeers(environment_.self()));
 }
 
@@ -64,11 +65,23 @@ void GatewayNode::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply
       });
 }
 
+void GatewayNode::ReportTrafficIfDue() {
+  constexpr Duration kReportInterval = 1s;
+  const TimePoint now = environment_.GetTime();
+  if (now < next_traffic_report_time_) return;
+  next_traffic_report_time_ = now + kReportInterval;
+  wire::TrafficReport report;
+  *report.mutable_total() = reported_traffic_.GetMutableTotal(now) = traffic_->ReadCounts();
+  *report.mutable_earlier() = reported_traffic_.GetEarlier(now);
+  versions_.set_traffic(std::move(report));
+}
+
 TimePoint GatewayNode::Advance() {
   if (environment_.GetTime() >= next_detection_time_) {
     partitions_.WatchView();
     next_detection_time_ = environment_.Advance();
     versions_.set_failures(environment_.MakeReport());
+    ReportTrafficIfDue();
   }
   if (auto record = versions_.GetPassVersion().record; record != routed_record_) {
     if (record) router_.SetView(runtime::ServerSet(record->view()));

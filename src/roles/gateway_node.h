@@ -9,6 +9,8 @@
 #include "replication/version_reader.h"
 #include "runtime/environment.h"
 #include "runtime/gateway_service.h"
+#include "runtime/traffic_counters.h"
+#include "runtime/windowed_counts.h"
 #include "scoring/batcher.h"
 #include "scoring/partition_monitor.h"
 #include "state/export_relay.h"
@@ -26,6 +28,9 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;
+
+  // The public interfaces add to them, from any thread, and the node reports them.
+  const std::shared_ptr<runtime::TrafficCounters>& traffic() const { return traffic_; }
 
   void Score(runtime::ScoreRequest request,
              runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {
@@ -56,6 +61,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
 
  private:
   void ObserveHint(const wire::CoordinatorHint& hint);
+  void ReportTrafficIfDue();
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
   replication::CoordinatorLocator locator_;
@@ -70,6 +76,9 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   state::ExportRelay exports_;
   std::shared_ptr<const wire::Record> routed_record_;  // The router has its view.
   TimePoint next_detection_time_ = kDistantPast;
+  const std::shared_ptr<runtime::TrafficCounters> traffic_;
+  runtime::WindowedCounts<wire::TrafficCounts> reported_traffic_{environment_.GetTime()};
+  TimePoint next_traffic_report_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::roles

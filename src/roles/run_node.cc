@@ -201,6 +201,7 @@ Status RunGateway(const NodeContext& context) {
                                                               context.config.credentials_path));
   }
   GatewayNode gateway(context.loop, context.network.settings());
+  http_options.traffic = gateway.traffic();
   PostingGatewayService service(context.loop, gateway);
   ASSIGN_OR_RETURN(const auto http_server,
                    api::HttpServer::Start(std::move(http_options), service));

@@ -54,7 +54,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
              snapshot_options),
       desired_states_(environment.topology(), epoch_, membership_, roles_, checkpoints_, recovery_,
                       admin_),
-      reporter_(environment, membership_, checkpoints_, recovery_, peers),
+      reporter_(environment, membership_, checkpoints_, recovery_, peers, connectivity.reports(),
+                log.applied_batch_table()),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       last_uncovered_time_(start_time_) {
   if (log.head() == nullptr) {

@@ -144,6 +144,11 @@ void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& repor
     BatchProgress& progress = batch_progress_[slice.batch_index];
     progress = {progress.visit_count + result.visit_count(), /*has_gradients=*/true};
     summary_.visit_count += result.visit_count();
+    summary_.log_loss_sum += result.log_loss_sum();
+    wire::LabelCounts& labels = summary_.producers[batch.header.producer_id()];
+    labels.set_row_count(labels.row_count() + slice.row_count);
+    labels.set_positive_count(labels.positive_count() + result.positive_count());
+    labels.set_log_loss_sum(labels.log_loss_sum() + result.log_loss_sum());
     if (progress.visit_count > max_visit_count && !plan_.is_replay && batch.rejection.empty()) {
       batch.rejection = fmt::format(
           "the batch is over the work budget: its rows together visit more than {} connections; "
@@ -157,7 +162,6 @@ void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& repor
   totals.row_weights += {report.totals().lower_row_weight(), report.totals().upper_row_weight()};
   std::ranges::transform(totals.active_counts, report.totals().active_counts(),
                          totals.active_counts.begin(), std::plus());
-  summary_.log_loss_sum += report.log_loss_sum();
   work_ += report.work();
   for (const uint32_t server : report.gradient_servers()) ++backward_counts_[server];
 }

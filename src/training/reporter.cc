@@ -12,6 +12,7 @@ constexpr Duration kMinLoggedCommitGap = 1s;
 
 void Reporter::ObserveStep(StepSummary summary, Duration duration) {
   const TimePoint now = environment_.GetTime();
+  producers_.AddStep(std::exchange(summary.producers, {}), now);
   samples_.push_back({now, duration, std::move(summary)});
   while (samples_.front().time < now - kWindow) samples_.pop_front();
 }
@@ -58,6 +59,8 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
     report.set_checkpoint_version(head->checkpoint().version());
   }
   AddStepFigures(report);
+  producers_.FillReport(applied_batch_table_, environment_.GetTime(), report);
+  *report.mutable_traffic() = reports_.SumTraffic();
   const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(
       head == nullptr ? wire::StateId() : head->checkpoint().state());
   for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {

@@ -7,6 +7,7 @@
 #include "training/attempt_driver.h"
 #include "training/checkpoint_planner.h"
 #include "training/membership.h"
+#include "training/producer_counters.h"
 #include "training/recovery.h"
 #include "training/step.h"
 
@@ -18,12 +19,15 @@ class Reporter {
   // The arguments must outlive this object.
   Reporter(runtime::Environment& environment, const Membership& membership,
            const CheckpointPlanner& checkpoints, const Recovery& recovery,
-           const replication::PeerTracker& peers)
+           const replication::PeerTracker& peers, const replication::ReportTable& reports,
+           const replication::AppliedBatchTable& applied_batch_table)
       : environment_(environment),
         membership_(membership),
         checkpoints_(checkpoints),
         recovery_(recovery),
         peers_(peers),
+        reports_(reports),
+        applied_batch_table_(applied_batch_table),
         start_time_(environment.GetTime()) {}
 
   void ObserveStep(StepSummary summary, Duration duration);
@@ -51,6 +55,8 @@ class Reporter {
   const CheckpointPlanner& checkpoints_;
   const Recovery& recovery_;
   const replication::PeerTracker& peers_;
+  const replication::ReportTable& reports_;
+  const replication::AppliedBatchTable& applied_batch_table_;
   const TimePoint start_time_;
   // The boundaries of the phases since the last commit, in their order.
   TimePoint commit_end_time_ = start_time_;
@@ -58,6 +64,7 @@ class Reporter {
   TimePoint attempt_end_time_;
   TimePoint commit_start_time_;
   std::deque<StepSample> samples_;  // Those of the last few seconds before the newest.
+  ProducerCounters producers_;
 };
 
 }  // namespace neurocut::training

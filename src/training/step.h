@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,12 +26,15 @@ struct LoggedBatch {
   std::vector<float> logits;
 };
 
+using LabelCountsByProducer = std::map<std::string, wire::LabelCounts>;
+
 // What the applied rows of a step showed.
 struct StepSummary {
   model::StepTotals totals;
   // For reports.
   uint64_t visit_count = 0;
   double log_loss_sum = 0;
+  LabelCountsByProducer producers;
 };
 
 struct AttemptResult {

@@ -27,8 +27,9 @@ void AddSliceResult(std::span<const dataflow::RowResult> rows, std::string_view 
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     slice.set_visit_count(slice.visit_count() + rows[index].visit_count);
-    report.set_log_loss_sum(report.log_loss_sum() +
-                            ComputeLogLoss(rows[index].logit, labels[index] != 0));
+    slice.set_positive_count(slice.positive_count() + labels[index]);
+    slice.set_log_loss_sum(slice.log_loss_sum() +
+                           ComputeLogLoss(rows[index].logit, labels[index] != 0));
   }
 }
 

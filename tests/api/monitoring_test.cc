@@ -1,5 +1,7 @@
+#include "api/inference/open_inference.pb.h"
 #include "api/node_health.h"
 #include "tests/api/fake_service.h"
+#include "tests/api/grpc_client.h"
 #include "tests/api/socket_client.h"
 
 namespace neurocut::api {
@@ -81,6 +83,81 @@ TEST_F(MonitoringTest, MetricsDescribeEachNode) {
   // A 0 would look like a counter reset, or like a perfect model.
   EXPECT_THAT(metrics, Not(HasSubstr(R"(sent_bytes_total{node="s3"})")));
   EXPECT_THAT(metrics, Not(HasSubstr("neurocut_log_loss")));
+}
+
+TEST_F(MonitoringTest, EveryInterfaceCountsAbsentValuesAndScores) {
+  SocketClient client(GetEndpoint());
+  const std::string rows =
+      R"("transactions":[{"customer":"c","amount":1},{"customer":"nan","amount":null},{}])";
+  for (const auto& [path, body] : std::vector<std::pair<std::string, std::string>>{
+           {"/v1/score", "{" + rows + "}"},
+           {"/v1/train", R"({"producer_id":"p","sequence":0,"labels":[0,0,1],)" + rows + "}"},
+           {"/v2/models/fraud/infer",
+            R"({"inputs":[{"name":"amount","datatype":"FP64","shape":[2],"data":[1,null]}]})"}}) {
+    ASSERT_EQ(client.Exchange(FormatPost(path, body)).status_code, 200);
+  }
+  inference::ModelInferRequest request;
+  request.set_model_name("fraud");
+  auto& input = *request.add_inputs();
+  input.set_name("amount");
+  input.set_datatype("FP64");
+  input.add_shape(1);
+  input.mutable_contents()->add_fp64_contents(1);
+  GrpcClient grpc(GetEndpoint());
+  ASSERT_EQ(grpc.ReceiveStatusCode(grpc.StartCall(
+                "ModelInfer", GrpcClient::FrameMessage(request.SerializeAsString()))),
+            0);
+  // Neither raw inputs nor an invalid request count as transactions, and a probe is no score.
+  ASSERT_EQ(client.Exchange(FormatScore(1)).status_code, 200);
+  ASSERT_EQ(client.Exchange(FormatPost("/v1/train", "{" + rows + "}")).status_code, 400);
+  ASSERT_EQ(client.Exchange(FormatGet("/v2/health/ready")).status_code, 200);
+
+  const std::string metrics = client.Exchange(FormatGet("/metrics")).body;
+  for (const std::string line : {R"(transactions_total{operation="score"} 6)",
+                                 R"(absent_values_total{field="customer",operation="score"} 5)",
+                                 R"(absent_values_total{field="terminal",operation="score"} 6)",
+                                 R"(absent_values_total{field="amount",operation="score"} 3)",
+                                 R"(transactions_total{operation="train"} 3)",
+                                 R"(absent_values_total{field="amount",operation="train"} 2)",
+                                 R"(score_bucket{le="+Inf"} 7)"}) {
+    EXPECT_THAT(metrics, HasSubstr("\nneurocut_" + line + "\n"));
+  }
+}
+
+TEST(TrafficCountersTest, BucketBoundsAreInclusive) {
+  runtime::TrafficCounters traffic(MakeTestSettings());
+  traffic.AddScores(std::array{-1000.F, -5.F, 0.F, 0.01F, 1000.F});
+  EXPECT_THAT(traffic.ReadCounts().score_counts(), ElementsAre(1, 0, 0, 0, 1, 0, 0, 0, 1, 1, 0, 1));
+}
+
+TEST_F(MonitoringTest, StatusWarnsOfChangesThatChanceDoesNotExplain) {
+  options.topology = MakeTopology();
+  wire::ClusterReport report = MakeReport({});
+  for (const auto& [id, earlier_count, row_count, positive_count] :
+       {std::tuple("usual", 100'000, 10'000, 140), std::tuple("light", 100'000, 1000, 0),
+        std::tuple("zeros", 100'000, 10'000, 0), std::tuple("new\n", 0, 100, 99)}) {
+    wire::ProducerReport& producer = *report.add_active_producers();
+    producer.set_producer_id(id);
+    producer.mutable_earlier()->set_row_count(earlier_count);
+    producer.mutable_earlier()->set_positive_count(earlier_count / 100);
+    producer.mutable_total()->set_row_count(earlier_count + row_count);
+    producer.mutable_total()->set_positive_count(earlier_count / 100 + positive_count);
+  }
+  runtime::TrafficCounters traffic(options.settings);
+  traffic.AddScores(std::vector<float>(1000, -4));
+  traffic.scored_fields().AddTransactions(1000, std::array{1000U, 500U, 0U});
+  *report.mutable_traffic()->mutable_earlier() = traffic.ReadCounts();
+  traffic.AddScores(std::vector<float>(1000, 0));
+  traffic.scored_fields().AddTransactions(1000, std::array{600U, 450U, 0U});
+  *report.mutable_traffic()->mutable_total() = traffic.ReadCounts();
+  service.SetStatus({.report = report});
+  const auto status = SocketClient(GetEndpoint()).Exchange(FormatGet("/v1/status")).ParseBody();
+  EXPECT_THAT(
+      status.at("data_warnings").get<std::vector<std::string>>(),
+      ElementsAre(R"(positive labels of producer "zeros" went from 1% to 0%)",
+                  R"(positive labels of producer "new\n" went from 1% to 99%)",
+                  "the mean score went from 1.8% to 50%",
+                  R"(absent values of field "customer" in score requests went from 0% to 40%)"));
 }
 
 TEST_F(MonitoringTest, StatusCountsScoreLatencies) {

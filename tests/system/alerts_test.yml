@@ -109,3 +109,80 @@ tests:
           - {labels: '{alertname="NeurocutNoSpareController"}', value: 1}
           - {labels: '{alertname="NeurocutCheckpointStalled"}', value: 1}
           - {labels: '{alertname="NeurocutLossRising"}', value: 1}
+
+  - name: healthy producers fire no alert at any time
+    interval: 1m
+    input_series:
+      - series: 'neurocut_training_is_paused{job="neurocut"}'
+        values: 0x60
+      # A change of coordinator restarts the counters.
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="restarted"}'
+        values: 0+10000x39 stale 0+10000x19
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="feed", producer="restarted"}'
+        values: 0+100x39 stale 0+100x19
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="only-negatives"}'
+        values: 0+10000x60
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="feed", producer="only-negatives"}'
+        values: 0x60
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="only-positives"}'
+        values: 0+100x60
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="feed", producer="only-positives"}'
+        values: 0+100x60
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="light"}'
+        values: 0+100x60
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="feed", producer="light"}'
+        values: 0+1x39 39x9 55+1x10
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="periodic"}'
+        values: 100x14 200x14 300x14 400x15
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="file", producer="long-file"}'
+        values: _x5 10000+10000x19 200000x35
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="file", producer="long-file"}'
+        values: _x5 100+100x19 2000x35
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[1h])
+        eval_time: 1h
+        exp_samples: []
+
+  - name: a new producer fires even if it ends before its first scrape
+    interval: 1m
+    input_series:
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="old"}'
+        values: 0+10000x60
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="feed", producer="old"}'
+        values: 0+100x60
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="file", producer="zeros"}'
+        values: _x40 20000x20
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="file", producer="zeros"}'
+        values: _x40 0x20
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="inverted"}'
+        values: _x40 100+100x20
+      - series: 'neurocut_producer_positives_total{job="neurocut", kind="feed", producer="inverted"}'
+        values: _x40 99+99x20
+    promql_expr_test:
+      - expr: max by (alertname, producer) (ALERTS{alertstate="firing"})
+        eval_time: 42m
+        exp_samples:
+          - {labels: '{alertname="NeurocutLabelsAllZero", producer="zeros"}', value: 1}
+          - {labels: '{alertname="NeurocutLabelsInverted", producer="inverted"}', value: 1}
+    alert_rule_test:
+      - alertname: NeurocutLabelsInverted
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: {job: neurocut, kind: feed, producer: inverted, severity: critical}
+            exp_annotations:
+              summary: Producer "inverted" sends far more positive labels than usual.
+
+  - name: a pause replaces the alert for a stopped feed
+    interval: 1m
+    input_series:
+      - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="ledger"}'
+        values: 0+100x19 1900x70
+      - series: 'neurocut_training_is_paused{job="neurocut"}'
+        values: 0x19 1x70
+      - series: 'neurocut_paused_producers{job="neurocut"}'
+        values: 0x90
+    promql_expr_test:
+      - expr: max by (alertname) (max_over_time(ALERTS{alertstate="firing"}[90m]))
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="NeurocutTrainingPaused"}', value: 1}

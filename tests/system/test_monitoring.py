@@ -10,21 +10,8 @@ import urllib.request
 
 import pytest
 from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, build_command, wait_until
+from harness.prometheus import PROMETHEUS_DIRECTORY, find_program, run_promtool
 from harness.workload import PROBE_ROWS, make_batch
-
-PROMETHEUS_DIRECTORY = SOURCE_DIRECTORY / "packaging/prometheus"
-
-
-def find_program(name):
-    return shutil.which(name) or pytest.skip(
-        f"{name} is not on PATH; run scripts/install-dependencies --monitoring"
-    )
-
-
-def run_promtool(*arguments, **options):
-    command = [find_program("promtool"), *arguments]
-    result = subprocess.run(command, capture_output=True, text=True, **options)
-    assert result.returncode == 0, result.stdout + result.stderr
 
 
 @pytest.fixture
@@ -154,6 +141,12 @@ def test_status_page_works_on_a_secured_cluster(browser, start_cluster):
         ),
         "the page shows a latency",
     )
+    markup = "<img src=x onerror=alert(1)>"
+    gateway.train_batch(make_batch(0, producer_id=markup))
+    wait_for_text("#producers", markup)
+    gateway.score_rows([{"customer": "c1", "amount": 1}])
+    wait_for_text("#fields", "terminal")
+    wait_for_text("#scores", "%")
     with cluster.pause_node("server-1"):
         wait_for_text("#problems .down", "server-1")
 

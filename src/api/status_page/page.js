@@ -131,11 +131,20 @@ function setHeadline(state, text) {
   select("#headline").textContent = text;
 }
 
+function listDataWarnings(status) {
+  const warnings = status.data_warnings ?? [];
+  if (status.training_paused) return ["training is paused", ...warnings];
+  if (!status.paused_producers) return warnings;
+  return [`training is paused for ${status.paused_producers} of the producers`, ...warnings];
+}
+
 function drawHeadline(status) {
   const problemCount = status.nodes.filter((node) => getState(node) !== "healthy").length;
   if (status.phase !== "running" || !status.is_fresh) {
     const refusal = status.is_fresh ? "" : "Scores are refused. ";
     setHeadline("down", `${refusal}Phase ${status.phase}${status.detail && `: ${status.detail}`}`);
+  } else if (listDataWarnings(status).length > 0) {
+    setHeadline("slow", `Serving, but ${listDataWarnings(status)[0]}`);
   } else if (problemCount > 0) {
     setHeadline("slow", `Serving; check ${problemCount} of ${status.nodes.length} nodes`);
   } else {
@@ -160,7 +169,7 @@ function drawFigures(status) {
   );
 }
 
-function drawProblems(nodes) {
+function drawProblems(nodes, warnings) {
   const items = PROBLEM_STATES.flatMap((state) => {
     const names = nodes
       .filter((node) => getState(node) === state)
@@ -171,7 +180,70 @@ function drawProblems(nodes) {
     if (unlistedCount > 0) names.push(`and ${unlistedCount} more`);
     return createElement("li", { class: state }, label, names.join(", "));
   });
+  const unlistedCount = warnings.length - MAX_LISTED_NODES;
+  const texts = warnings.slice(0, MAX_LISTED_NODES);
+  if (unlistedCount > 0) texts.push(`and ${unlistedCount} more changes`);
+  items.push(...texts.map((text) => createElement("li", { class: "slow" }, text)));
   select("#problems").replaceChildren(...items);
+}
+
+// Returns the elements of `rows`.
+function drawTable(selector, headings, rows) {
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const elements = rows.map((cells) => createRow("td", cells));
+  select(selector).replaceChildren(createRow("th", headings), ...elements);
+  return elements;
+}
+
+function formatPeriods({ recent, earlier }, getValue, unit = "") {
+  const [recentText, earlierText] = [recent, earlier]
+    .map(getValue)
+    .map((value) => (Number.isFinite(value) ? formatValue(value) + unit : "none"));
+  return `${recentText} (${earlierText})`;
+}
+
+function drawProducers(producers) {
+  const rows = producers.map((producer) => [
+    producer.id || "all others",
+    formatPeriods(producer, (counts) => counts.rows),
+    formatPeriods(producer, (counts) => (100 * counts.positives) / counts.rows, "%"),
+    formatPeriods(producer, (counts) => counts.log_loss_sum / counts.rows),
+    `${Math.round(producer.idle_seconds)} s`,
+  ]);
+  drawTable("#producers", ["Id", "Rows", "Positive", "Log loss", "Idle"], rows);
+}
+
+function drawScores(scores) {
+  const countRows = ({ counts }) => counts.reduce((sum, count) => sum + count);
+  const getShare = (period, index) => period.counts[index] / countRows(period);
+  const bounds = [...scores.bounds, 1];
+  const rows = bounds.map((bound, index) => [
+    `up to ${bound}`,
+    formatPeriods(scores, (period) => 100 * getShare(period, index), "%"),
+  ]);
+  const mean = formatPeriods(scores, (period) => period.sum / countRows(period));
+  drawTable("#scores", ["Mean", mean], rows).forEach((row, index) => {
+    row.style.setProperty("--share", getShare(scores.recent, index) || 0);
+  });
+}
+
+function drawFields({ names, score, train }) {
+  const periods = [score.recent, score.earlier, train.recent, train.earlier];
+  const rows = names.flatMap((name, index) => {
+    if (periods.every((period) => period.absent[index] === 0)) return [];
+    const getPercent = (period) => (100 * period.absent[index]) / period.rows;
+    return [[name, formatPeriods(score, getPercent, "%"), formatPeriods(train, getPercent, "%")]];
+  });
+  drawTable("#fields", ["Field", "Scoring", "Training"], rows);
+}
+
+function drawData(status) {
+  select("#data").hidden = !status.coordinator;
+  if (!status.coordinator) return;
+  drawProducers(status.active_producers);
+  drawScores(status.scores);
+  drawFields(status.fields);
 }
 
 // Reuses the children, so that a tooltip stays open across polls.
@@ -226,7 +298,8 @@ function drawStatus(status) {
   select("main").classList.remove("outdated");
   drawHeadline(status);
   drawFigures(status);
-  drawProblems(status.nodes);
+  drawProblems(status.nodes, listDataWarnings(status));
+  drawData(status);
   resizeChildren(select("#charts"), CHARTS.length, "section").forEach((section, index) =>
     drawChart(section, CHARTS[index]),
   );

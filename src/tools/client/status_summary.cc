@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
+#include <ranges>
 
 #include "plan/placement.h"
 #include "tools/client/json_response.h"
@@ -125,6 +127,95 @@ void AppendNodes(const Json& json, StatusStyle style, std::string& output) {
   AppendNodeList("Slow", slow_nodes, yellow, style, output);
 }
 
+// One item on each line, up to the limit of `style`.
+void AppendItems(std::string_view name, std::vector<std::string> items, StatusStyle style,
+                 std::string& output) {
+  if (const size_t count = items.size(); count > style.max_named_nodes) {
+    items.resize(style.max_named_nodes);
+    items.push_back(fmt::format("and {} more", count - items.size()));
+  }
+  for (const std::string& item : items) AppendLine(std::exchange(name, ""), item, output);
+}
+
+// Returns the texts by descending key, and those with equal keys in alphabetical order.
+std::vector<std::string> RankItems(std::vector<std::pair<double, std::string>> items) {
+  for (auto& [key, text] : items) key = -key;
+  std::ranges::sort(items);
+  const auto texts = std::views::values(items);
+  return {texts.begin(), texts.end()};
+}
+
+std::vector<std::string> DescribeProducers(const Json& producers) {
+  std::vector<std::pair<double, std::string>> items;
+  for (const Json& producer : producers) {
+    const auto id = producer.at("id").get<std::string>();
+    const std::string name = id.empty() ? "all others" : fmt::format("{:?}", id);
+    const Json& recent = producer.at("recent");
+    const auto row_count = recent.at("rows").get<uint64_t>();
+    const auto idle_seconds = producer.at("idle_seconds").get<double>();
+    if (row_count == 0) {
+      items.emplace_back(-idle_seconds,
+                         fmt::format("{}: no rows for {:.0f} s", name, idle_seconds));
+      continue;
+    }
+    items.emplace_back(
+        row_count, fmt::format("{}: {} rows, {:.3g}% positive, log loss {:.4f}", name, row_count,
+                               100 * recent.at("positives").get<double>() / row_count,
+                               recent.at("log_loss_sum").get<double>() / row_count));
+  }
+  return RankItems(std::move(items));
+}
+
+std::vector<std::string> DescribeAbsentValues(const Json& fields) {
+  std::vector<std::pair<double, std::string>> items;
+  for (const char* operation : {"score", "train"}) {
+    const Json& recent = fields.at(operation).at("recent");
+    const auto row_count = recent.at("rows").get<double>();
+    for (size_t index = 0; const Json& name : fields.at("names")) {
+      const auto absent_count = recent.at("absent").at(index++).get<double>();
+      if (absent_count == 0) continue;
+      const double share = absent_count / std::max(absent_count, row_count);
+      items.emplace_back(share, fmt::format("{:?} in {:.3g}% of the rows to {}",
+                                            name.get<std::string>(), 100 * share, operation));
+    }
+  }
+  return RankItems(std::move(items));
+}
+
+void AppendScores(const Json& scores, std::string& output) {
+  const auto bounds = scores.at("bounds").get<std::vector<double>>();
+  const auto counts = scores.at("recent").at("counts").get<std::vector<double>>();
+  const double row_count = std::reduce(counts.begin(), counts.end());
+  if (row_count == 0) return;
+  std::string text =
+      fmt::format("mean {:.3g}", scores.at("recent").at("sum").get<double>() / row_count);
+  double higher_count = row_count;
+  for (size_t index = 0; const double bound : bounds) {
+    higher_count -= scores.at("recent").at("counts").at(index++).get<double>();
+    if (bound != 0.01 && bound != 0.1 && bound != 0.5) continue;
+    text += fmt::format(", {:.3g}% over {}", 100 * higher_count / row_count, bound);
+  }
+  AppendLine("Scores", text, output);
+}
+
+void AppendData(const Json& json, StatusStyle style, std::string& output) {
+  using enum fmt::terminal_color;
+  const auto paused_count = json.at("paused_producers").get<uint32_t>();
+  if (json.at("training_paused").get<bool>()) {
+    AppendLine("Paused", HighlightText("all producers", yellow, style), output);
+  } else if (paused_count > 0) {
+    AppendLine("Paused",
+               HighlightText(fmt::format("{} of the producers", paused_count), yellow, style),
+               output);
+  }
+  auto warnings = json.at("data_warnings").get<std::vector<std::string>>();
+  for (std::string& warning : warnings) warning = HighlightText(warning, yellow, style);
+  AppendItems("Check", std::move(warnings), style, output);
+  AppendItems("Producers", DescribeProducers(json.at("active_producers")), style, output);
+  AppendScores(json.at("scores"), output);
+  AppendItems("Absent", DescribeAbsentValues(json.at("fields")), style, output);
+}
+
 }  // namespace
 
 StatusOr<std::string> SummarizeStatus(const std::string& body, StatusStyle style) {
@@ -136,6 +227,7 @@ StatusOr<std::string> SummarizeStatus(const std::string& body, StatusStyle style
     AppendVersion(json, output);
     if (json.contains("coordinator")) {
       AppendRates(json, output);
+      if (json.contains("data_warnings")) AppendData(json, style, output);
       AppendNodes(json, style, output);
     }
     return output;
