@@ -6,6 +6,7 @@
 
 #include "dataflow/layer_table.h"
 #include "dataflow/pass_payloads.h"
+#include "model/update_rules.h"
 
 namespace neurocut::dataflow {
 namespace {
@@ -211,6 +212,7 @@ void Pass::State::ComputeOutputErrors() {
   model::StepTotals& step = result.totals;
   step.active_counts.resize(tables.size());
   output_errors.resize(row_count());
+  const model::OutputErrorRule error_rule(graph.settings(), input.parameters.output_bias);
   for (size_t slice = 0; slice < is_rejected.size(); ++slice) {
     if (is_rejected[slice] != 0) continue;
     const uint32_t begin = header.slice_offsets[slice];
@@ -218,9 +220,9 @@ void Pass::State::ComputeOutputErrors() {
     step.row_count += end - begin;
     step.row_weights += model::ComputeRowWeights(graph.settings(), input.rows, begin, end);
     for (uint32_t row = begin; row < end; ++row) {
-      output_errors[row] =
-          model::ComputeOutputError(result.rows[row].logit, input.labels[row] != 0);
-      step.output_bias_gradient += model::ToFixed(output_errors[row]);
+      const auto errors = error_rule.ComputeErrors(result.rows[row].logit, input.labels[row] != 0);
+      output_errors[row] = errors.output_error;
+      step.output_bias_gradient += errors.output_bias_gradient;
     }
   }
 }

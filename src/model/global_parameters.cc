@@ -1,5 +1,7 @@
 #include "model/global_parameters.h"
 
+#include "model/update_rules.h"
+
 namespace neurocut::model {
 
 GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings) {
@@ -13,8 +15,8 @@ GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings) {
 GlobalParameters UpdateGlobalParameters(const ModelSettings& settings, GlobalParameters parameters,
                                         const StepTotals& totals) {
   if (totals.row_count == 0) return parameters;
-  parameters.output_bias =
-      ApplyAdagrad(parameters.output_bias, totals.output_bias_gradient, settings.output_bias_rate);
+  parameters.output_bias = UpdateOutputBias(settings, parameters.output_bias,
+                                            totals.output_bias_gradient, totals.row_count);
   for (size_t index = 1; index < settings.layers.size(); ++index) {
     const LayerSettings& layer = settings.layers[index];
     if (!layer.is_regulated()) continue;

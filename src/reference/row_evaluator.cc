@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "model/update_rules.h"
 
 namespace neurocut::reference {
 namespace {
@@ -121,9 +122,11 @@ void RowEvaluator::LimitLayer(size_t layer_index, size_t active_begin) {
 }
 
 void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals) {
-  const float output_error = model::ComputeOutputError(result_.logit, label);
+  const auto [output_error, output_bias_gradient] =
+      model::OutputErrorRule(state_.settings, state_.global_parameters.output_bias)
+          .ComputeErrors(result_.logit, label);
   ++totals.row_count;
-  totals.output_bias_gradient += model::ToFixed(output_error);
+  totals.output_bias_gradient += output_bias_gradient;
   totals.visit_count += result_.visit_count;
 
   for (size_t layer_index = layers_.size(); layer_index-- > 0;) {

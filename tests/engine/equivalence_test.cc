@@ -169,6 +169,18 @@ TEST_P(EquivalenceTest, MatchesOnAGeneratedNetworkWithDenseNeurons) {
   TrainAndCompare(**network, 1, 40);
 }
 
+TEST_P(EquivalenceTest, MatchesWithEachCombinationOfUpdateRules) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    ExplicitNetworkData data = MakeRandomNetworkData(seed, {.min_layer_count = 2});
+    data.settings.has_base_rate_bias = (seed & 1) != 0;
+    data.settings.layers.back().has_packed_adagrad = (seed & 2) != 0;
+    for (model::LayerSettings& layer : data.settings.layers) {
+      layer.square_sum_decay = (seed & 4) != 0 ? 0.1F : 0;
+    }
+    TrainAndCompare(*CreateExplicitNetwork(data).value(), seed, 12);
+  }
+}
+
 TEST_P(EquivalenceTest, RejectsTheSameRowsAtTheVisitLimit) {
   for (uint64_t seed = 100; seed < 140; ++seed) {
     ExplicitNetworkData data = MakeRandomNetworkData(seed, {.min_layer_count = 3});

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/load_network.h"
+#include "model/update_rules.h"
 
 namespace neurocut::engine {
 namespace {
@@ -34,9 +35,9 @@ class ShardUpdaterTest : public testing::Test {
       const ParameterIndex index = store.GetNeuronCell(neuron);
       const model::Fixed bias_sum = store.FindLayer(neuron) == 0 ? 0 : draw_gradient(index);
       const model::AdagradParameter output =
-          model::ApplyAdagrad({store.GetCell(index + kOutputWeightField).value,
-                               store.GetCell(index + kSquareSumField).value},
-                              draw_gradient(index + kOutputWeightField), layer.output_rate);
+          model::UpdateOutputWeight({store.GetCell(index + kOutputWeightField).value,
+                                     store.GetCell(index + kSquareSumField).value},
+                                    draw_gradient(index + kOutputWeightField), layer);
       const float bias =
           model::ApplyClippedSgd(store.GetCell(index).value, bias_sum, layer.bias_rate, layer.clip,
                                  layer.is_regulated() ? 0 : model::kMaxParameter);
