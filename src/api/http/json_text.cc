@@ -30,7 +30,9 @@ void AppendJsonString(std::string_view text, std::string& output) {
   const bool is_plain_ascii = std::ranges::all_of(
       text, [](char byte) { return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\'; });
   if (is_plain_ascii) {
-    output.append(1, '"').append(text).append(1, '"');
+    output += '"';
+    output += text;
+    output += '"';
   } else {
     output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }

@@ -42,6 +42,7 @@ ColumnMap::ColumnMap(TableOptions options)
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);
   slot_occurrences_.resize(names_.size());
+  next_slots_.resize(names_.size() + 1);
   for (size_t slot = 0; slot < names_.size(); ++slot) {
     exact_slots_.emplace(names_[slot], slot);
     const auto [entry, is_new] = normalized_slots_.emplace(NormalizeText(names_[slot]), slot);
@@ -59,13 +60,16 @@ std::optional<size_t> ColumnMap::FindSlot(std::string_view column) const {
 void ColumnMap::StartColumns(uint64_t line_number) {
   ++line_count_;
   line_number_ = line_number;
+  last_slot_ = slot_count();
   has_field_ = false;
   first_ignored_column_.reset();
 }
 
 StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
-  ColumnUse use{.slot = FindSlot(column)};
+  std::optional<size_t>& next_slot = next_slots_[last_slot_];
+  ColumnUse use{.slot = next_slot && names_[*next_slot] == column ? next_slot : FindSlot(column)};
   if (use.slot) {
+    next_slot = last_slot_ = *use.slot;
     if (!slot_occurrences_[*use.slot].AddLine(line_number_)) {
       return MakeDuplicateError(names_[*use.slot]);
     }
@@ -133,7 +137,8 @@ Status ColumnMap::CheckRenamedFields() const {
 }
 
 void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
-  row.values.assign(field_count_, "");
+  row.values.resize(field_count_);
+  for (std::string& value : row.values) value.clear();
   row.ids.assign(id_occurrences_.size(), "");
   row.other_cells.clear();
   row.line_number = line_number;
@@ -141,7 +146,7 @@ void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
 
 Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
   const Status status = ConvertCell(slot, text, row);
-  return status.ok() ? status : AddContext(status, "column " + api::QuoteExcerpt(names_[slot]));
+  return status.ok() ? OkStatus() : AddContext(status, "column " + api::QuoteExcerpt(names_[slot]));
 }
 
 Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row) {
@@ -153,7 +158,8 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
     row.values[slot] = value ? fmt::to_string(*value) : "";
   } else {
     // A gateway would reject the category too, but only after earlier rows were applied.
-    if (std::string buffer; options_.features.has_canonical_categories) {
+    if (options_.features.has_canonical_categories && !model::IsTriviallyCanonical(text)) {
+      std::string buffer;
       RETURN_IF_ERROR(model::CanonicalizeCategory(text, buffer).status());
     }
     row.values[slot] = text;

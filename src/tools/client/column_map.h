@@ -74,6 +74,9 @@ class ColumnMap {
   absl::flat_hash_map<std::string, size_t> exact_slots_;
   // Nullopt if several names have this normalized form.
   absl::flat_hash_map<std::string, std::optional<size_t>> normalized_slots_;
+  // For each value of last_slot_, the slot that last followed it. Objects that keep one order of
+  // keys thus need no lookup.
+  std::vector<std::optional<size_t>> next_slots_;
   LabelParser labels_;
   std::vector<Occurrences> slot_occurrences_;
   std::vector<Occurrences> id_occurrences_;
@@ -81,6 +84,7 @@ class ColumnMap {
   uint64_t line_count_ = 0;  // Calls of StartColumns.
   // Of the current header or object.
   uint64_t line_number_ = 0;
+  size_t last_slot_ = 0;  // slot_count() before the first.
   bool has_field_ = false;
   std::optional<std::string> first_ignored_column_;
 };
