@@ -128,10 +128,16 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
     return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} labels",
                      row_count(), parameters.labels->size());
   }
+  if (parameters.max_step_rows == 0 || parameters.max_step_rows > model::kMaxRowsPerStep) {
+    return MakeError(StatusCode::kInvalidArgument, "max_step_rows must be from 1 to {}",
+                     model::kMaxRowsPerStep);
+  }
   if (CountsFields()) traffic_->trained_fields().AddTransactions(row_count(), present_counts_);
-  return runtime::TrainRequest{
+  runtime::TrainRequest request{
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
+  request.max_step_rows = parameters.max_step_rows.value_or(0);
+  return request;
 }
 
 Status ValidateProducerId(std::string_view producer_id) {

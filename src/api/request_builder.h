@@ -28,6 +28,7 @@ struct TrainParameters {
   std::optional<std::string> labels;  // One byte, 0 or 1, for each row.
   bool return_scores = false;
   bool only_if_first = false;
+  std::optional<uint64_t> max_step_rows;
 };
 
 Status AddFieldContext(const Status& status, const model::Field& field);

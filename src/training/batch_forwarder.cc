@@ -68,6 +68,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.deadline = environment_.GetTime() + environment_.tuning().request_timeout;
   entry.submission.set_request_id(request_id);
   entry.submission.set_returns_logits(request.return_logits);
+  entry.submission.set_max_step_rows(request.max_step_rows);
   wire::Batch& batch = entry.batch;
   byte_count_ += request.rows.size();
   batch.set_content_hash(HashBytes(request.rows, HashBytes(request.labels)));

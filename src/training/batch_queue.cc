@@ -18,6 +18,32 @@ constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
 constexpr int64_t kMaxWaitingThrottledBatches = 4;
 
+// Applies LoggedBatch::max_step_rows to one step.
+class StepRowLimits {
+ public:
+  // After one batch, it defers the producer's later batches with a limit too, to keep their order.
+  bool DefersBatch(const LoggedBatch& batch) {
+    if (batch.max_step_rows == 0) return false;
+    Producer& producer = producers_[batch.header.producer_id()];
+    producer.is_full |= producer.row_count != 0 &&
+                        producer.row_count + batch.header.row_count() > batch.max_step_rows;
+    return producer.is_full;
+  }
+
+  void AddBatch(const LoggedBatch& batch) {
+    if (batch.max_step_rows == 0) return;
+    producers_[batch.header.producer_id()].row_count += batch.header.row_count();
+  }
+
+ private:
+  struct Producer {
+    uint64_t row_count = 0;
+    bool is_full = false;
+  };
+
+  absl::flat_hash_map<std::string, Producer> producers_;
+};
+
 }  // namespace
 
 wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
@@ -71,9 +97,9 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       uint64_t& finish_time = backlogs_[batch.producer_id()].virtual_finish_time;
       finish_time = std::max(finish_time, virtual_time_) + size;
       const auto entry = waiting_.emplace(
-          finish_time,
-          LoggedBatch{std::move(batch), runtime::GetSegmentKey(submission.segment()),
-                      submission.position(), Version(submission.last_version()), size});
+          finish_time, LoggedBatch{std::move(batch), runtime::GetSegmentKey(submission.segment()),
+                                   submission.position(), Version(submission.last_version()), size,
+                                   submission.max_step_rows()});
       CountWaiting(entry->second, 1);
     }
   }
@@ -168,11 +194,16 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
                                  environment_.tuning().segment_lifetime_versions / 4);
   uint64_t size = 0;
   const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
-  while (!waiting_.empty() && taken.size() < max_batch_count) {
+  StepRowLimits row_limits;
+  for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < max_batch_count;) {
+    if (row_limits.DefersBatch(next->second)) {
+      ++next;
+      continue;
+    }
     // So no later batch overtakes one that does not fit.
-    virtual_time_ = std::max(virtual_time_, waiting_.begin()->first);
-    if (!taken.empty() && size + waiting_.begin()->second.size > max_size) break;
-    LoggedBatch entry = std::move(waiting_.extract(waiting_.begin()).mapped());
+    virtual_time_ = std::max(virtual_time_, next->first);
+    if (!taken.empty() && size + next->second.size > max_size) break;
+    LoggedBatch entry = std::move(waiting_.extract(next++).mapped());
     CountWaiting(entry, -1);
     const wire::Batch& batch = entry.header;
     const auto waiters = waiters_.find(BatchKey(batch.producer_id(), batch.sequence()));
@@ -197,6 +228,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
       postponed.push_back(std::move(entry));
     } else {
       size += entry.size;
+      row_limits.AddBatch(entry);
       taken.push_back(std::move(entry));
     }
   }

@@ -18,8 +18,9 @@ struct LoggedBatch {
   wire::Batch header;
   runtime::SegmentKey segment;
   uint32_t position = 0;
-  Version last_version;  // The segment's.
-  uint64_t size = 0;     // Estimated, in standard rows.
+  Version last_version;        // The segment's.
+  uint64_t size = 0;           // Estimated, in standard rows.
+  uint32_t max_step_rows = 0;  // See wire::Submission.
 
   // Set by attempts. Later attempts at the same step skip a batch with a `rejection`.
   std::string rejection;

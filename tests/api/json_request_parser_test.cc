@@ -91,6 +91,19 @@ TEST_F(JsonRequestParserTest, ReadsInputsAndParameters) {
   EXPECT_EQ(train.producer_id, "p");
   EXPECT_EQ(train.sequence, 9);
   EXPECT_TRUE(train.return_logits);
+  EXPECT_EQ(train.max_step_rows, 0);
+}
+
+TEST_F(JsonRequestParserTest, MaxStepRowsMustFitAStep) {
+  const auto parse_limit = [this](uint64_t max_step_rows) {
+    return ParseTrain(fmt::format(
+        R"({{"labels":[1],"producer_id":"p","sequence":0,"transactions":[{{}}],"max_step_rows":{}}})",
+        max_step_rows));
+  };
+  EXPECT_EQ(parse_limit(model::kMaxRowsPerStep).value().max_step_rows, model::kMaxRowsPerStep);
+  for (const uint64_t max_step_rows : {uint64_t{0}, uint64_t{model::kMaxRowsPerStep} + 1}) {
+    EXPECT_THAT(parse_limit(max_step_rows).status(), IsError(kInvalidArgument, "max_step_rows"));
+  }
 }
 
 TEST_F(JsonRequestParserTest, ScoreErrorsNameTheCause) {

@@ -93,3 +93,15 @@ def test_a_filter_line_that_names_a_field_is_no_header(run_on_file):
     assert "Applied 2 rows" in run_on_file("train", "Customer,All\n" + text, label="y").stdout
     records = parse_csv(run_on_file("score", "Customer,All\n" + text, id_column="customer"))
     assert [record["customer"] for record in records] == ["c1", "c2"]
+
+
+def test_rows_that_are_sent_ahead_do_not_enlarge_a_step(start_cluster, tmp_path):
+    path = tmp_path / "rows.csv"
+    lines = [f"c{index % 7},{index},{int(index % 3 == 0)}\n" for index in range(200)]
+    path.write_text("customer,amount,fraud\n" + "".join(lines))
+    model_states = []
+    for options in {"step_rows": 10}, {"max_rows_in_flight": 10}:
+        cluster = start_cluster(servers=1)
+        cluster.run_client("train", path, label="fraud", **options)
+        model_states.append(cluster.get_gateway().get_model_state())
+    assert model_states[0] == model_states[1]

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "tests/simulation/fake_environment.h"
 
 namespace neurocut::training {
@@ -62,6 +63,38 @@ TEST_F(BatchQueueTest, SecondProducerEntersAFullQueueNearItsFront) {
                 queue_.TakeBatches(1000),
                 [](const LoggedBatch& batch) { return batch.header.producer_id() == "second"; }),
             5);
+}
+
+TEST_F(BatchQueueTest, EachStepTakesTheLongestPrefixWithinEachProducersMaxStepRows) {
+  const std::map<std::string, uint32_t> limits = {{"none", 0}, {"tiny", 1}, {"some", 250}};
+  std::map<std::string, std::deque<wire::Batch>> waiting;
+  Random random(1);
+  for (int step = 0; step < 40; ++step) {
+    wire::Submissions submissions;
+    std::map<std::string, std::vector<uint64_t>> expected_sequences;
+    for (const auto& [producer_id, limit] : limits) {
+      std::deque<wire::Batch>& batches = waiting[producer_id];
+      for (uint64_t count = random.DrawBelow(8); count > 0; --count) {
+        wire::Batch& batch = AddBatch(submissions);
+        submissions.mutable_submissions()->rbegin()->set_max_step_rows(limit);
+        batch.set_producer_id(producer_id);
+        batch.set_sequence(next_sequence_++);
+        batch.set_row_count(1 + random.DrawBelow(150));
+        batches.push_back(batch);
+      }
+      for (uint64_t row_count = 0; !batches.empty(); batches.pop_front()) {
+        if (limit != 0 && row_count != 0 && row_count + batches.front().row_count() > limit) break;
+        row_count += batches.front().row_count();
+        expected_sequences[producer_id].push_back(batches.front().sequence());
+      }
+    }
+    queue_.Submit(NodeId(), submissions, kMaxWaitingRows);
+    std::map<std::string, std::vector<uint64_t>> sequences;
+    for (const LoggedBatch& batch : queue_.TakeBatches(10'000)) {
+      sequences[batch.header.producer_id()].push_back(batch.header.sequence());
+    }
+    ASSERT_EQ(sequences, expected_sequences) << step;
+  }
 }
 
 TEST_F(BatchQueueTest, StepStaysWithinTheRangeLimit) {

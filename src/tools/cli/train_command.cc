@@ -115,10 +115,18 @@ void AddTrainCommand(CLI::App& app) {
                      "Producer id (default: a hash of the rows)");
   command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")
       ->check(CLI::Range(1U, model::kMaxRowsPerRequest));
+  CLI::Option* step_rows =
+      command
+          .add_option(
+              "--step-rows", options->step_rows,
+              "Rows in each step: fewer learn better, and more finish sooner (default: by the "
+              "file's size)")
+          ->check(CLI::Range(1U, model::kMaxRowsPerStep));
   command
       .add_option("--max-rows-in-flight", options->max_rows_in_flight,
-                  "Fewer rows learn better, and more finish sooner (default: by the file's size)")
-      ->check(CLI::Range(1U, model::kMaxRowsPerStep));
+                  "Like --step-rows, but send no rows ahead for the next step")
+      ->check(CLI::Range(1U, model::kMaxRowsPerStep))
+      ->excludes(step_rows);
   AddFileOptions(command, *file);
   SetCommandAction(command, [file, options] { return RunTrain(*file, *options); });
 }

@@ -17,7 +17,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr uint32_t kDefaultBatchRows = 100;
-constexpr uint64_t kMaxDefaultRowsInFlight = 20'000;
+constexpr uint64_t kMaxDefaultStepRows = 10'000;
+// The rows of the next step reach the log while the servers compute the present one.
+constexpr uint64_t kStepsInFlight = 2;
 // From the probe whose key has all rows on, only another program can have taken the id.
 constexpr int kMaxProbeCount = 48;
 // For FindWholeFileProducer, which then takes a few seconds at most.
@@ -198,8 +200,7 @@ class Trainer {
       // No later batch is sent before the cluster has compared the applied ones.
       const bool is_comparing =
           !IsContentKnown() && GetSequence(next_row_index_) <= producer_.ranges.back().last;
-      const size_t max_batch_count =
-          is_comparing ? 1 : std::max<uint64_t>(GetMaxRowsInFlight() / batch_rows_, 1);
+      const size_t max_batch_count = is_comparing ? 1 : GetMaxBatchesInFlight();
       while (next_row_index_ < part_end_ && batches_.size() < max_batch_count) {
         RETURN_IF_ERROR(EnqueueBatch());
       }
@@ -226,14 +227,19 @@ class Trainer {
 
   bool IsShuffleRequested() const { return options_.table.row_order == RowOrder::kShuffled; }
 
-  uint64_t GetMaxRowsInFlight() const {
-    return options_.max_rows_in_flight.value_or(std::max<uint64_t>(
-        ChooseRowsInFlight(summary_.row_count - part_begin_), options_.batch_rows.value_or(0)));
+  uint64_t GetStepRows() const {
+    const uint64_t default_rows = std::max<uint64_t>(
+        ChooseStepRows(summary_.row_count - part_begin_), options_.batch_rows.value_or(0));
+    return options_.step_rows.value_or(options_.max_rows_in_flight.value_or(default_rows));
+  }
+
+  size_t GetMaxBatchesInFlight() const {
+    const size_t step_batch_count = std::max<uint64_t>(GetStepRows() / batch_rows_, 1);
+    return (options_.max_rows_in_flight ? 1 : kStepsInFlight) * step_batch_count;
   }
 
   uint32_t ChooseBatchRows() const {
-    return std::min<uint64_t>(options_.batch_rows.value_or(kDefaultBatchRows),
-                              GetMaxRowsInFlight());
+    return std::min<uint64_t>(options_.batch_rows.value_or(kDefaultBatchRows), GetStepRows());
   }
 
   uint64_t GetSequence(uint64_t row_index) const {
@@ -271,7 +277,8 @@ class Trainer {
     if (!metadata.empty()) {
       body += fmt::format(R"(,"only_if_first":true,"producer_metadata":"{}")", metadata);
     }
-    body += fmt::format(R"(,"sequence":{},"return_scores":true,"{}":[)", sequence, request_key_);
+    body += fmt::format(R"(,"sequence":{},"max_step_rows":{},"return_scores":true,"{}":[)",
+                        sequence, GetStepRows(), request_key_);
     for (; batch.labels.size() < batch_rows_ && next_row_index_ < part_end_; ++next_row_index_) {
       const uint64_t spool_index = permutation_.empty()
                                        ? next_row_index_
@@ -356,10 +363,10 @@ class Trainer {
 
 }  // namespace
 
-uint64_t ChooseRowsInFlight(uint64_t row_count) {
-  const auto rows_in_flight = static_cast<uint64_t>(0.75 * std::sqrt(row_count));
-  return std::clamp<uint64_t>(rows_in_flight - rows_in_flight % kDefaultBatchRows,
-                              kDefaultBatchRows, kMaxDefaultRowsInFlight);
+uint64_t ChooseStepRows(uint64_t row_count) {
+  const auto step_rows = static_cast<uint64_t>(0.5 * std::sqrt(row_count));
+  return std::clamp<uint64_t>(step_rows - step_rows % kDefaultBatchRows, kDefaultBatchRows,
+                              kMaxDefaultStepRows);
 }
 
 StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription& model,

@@ -33,6 +33,8 @@ struct TrainFileOptions {
   TableOptions table;
   std::optional<std::string> producer_id;  // By default derived from the content.
   std::optional<uint32_t> batch_rows;
+  std::optional<uint64_t> step_rows;  // The most that one step takes from this file.
+  // Instead of step_rows: the same limit, but no rows are sent ahead for the next step.
   std::optional<uint64_t> max_rows_in_flight;
   NoteHandler on_note = [](const std::string&) {};
   // Called before the first batch and after each one.
@@ -40,7 +42,7 @@ struct TrainFileOptions {
 };
 
 // Small steps learn better and large steps finish sooner, so this grows with the square root.
-uint64_t ChooseRowsInFlight(uint64_t row_count);
+uint64_t ChooseStepRows(uint64_t row_count);
 
 // Validates the whole input, and then sends the batches that are not applied yet.
 // After an error, another call with the same input applies the rest. `client` must not be reused.

@@ -120,10 +120,10 @@ TEST_F(FileCommandsTest, ScoresKeepRowOrderAcrossRetriesUpToAnInvalidRow) {
     ASSERT_EQ(scores[index], model::ComputeScore(index / 1024.0F));
 }
 
-TEST(ChooseRowsInFlightTest, GrowsWithTheFile) {
-  EXPECT_EQ(ChooseRowsInFlight(15'000), 100);
-  EXPECT_EQ(ChooseRowsInFlight(2'000'000), 1000);
-  EXPECT_EQ(ChooseRowsInFlight(200'000'000), 10'600);
+TEST(ChooseStepRowsTest, GrowsWithTheFile) {
+  EXPECT_EQ(ChooseStepRows(15'000), 100);
+  EXPECT_EQ(ChooseStepRows(2'000'000), 700);
+  EXPECT_EQ(ChooseStepRows(200'000'000), 7000);
 }
 
 }  // namespace
