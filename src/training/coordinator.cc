@@ -441,13 +441,15 @@ void Coordinator::CommitStep() {
   const Status status = FillRecord(settings_, *head_, step_, attempt_->result(), record);
   if (!status.ok()) return environment_.Halt(status);
   uint64_t byte_count = 0;
+  uint64_t limited_size = 0;
   for (const LoggedBatch& batch : step_) {
     NEUROCUT_CHECK(batch.last_version >= Version(record.version()));
     byte_count += batch.header.row_byte_count();
+    if (batch.max_step_rows != 0) limited_size += batch.size;
   }
   estimator_.ObserveWork(byte_count, attempt_->passes().work());
   weights_.ObserveStep(attempt_->preparation().CollectPassDurations());
-  sizer_.ObserveAttempt(SumSizes(step_), attempt_->duration());
+  sizer_.ObserveAttempt(SumSizes(step_), attempt_->duration(), limited_size);
   failure_classifier_.ObservePreparedStep();
   failed_attempt_count_ = 0;
   timeout_scale_ = std::max(1U, timeout_scale_ / 2);

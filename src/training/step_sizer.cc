@@ -28,7 +28,7 @@ bool StepSizer::IsLargeStep(uint64_t size) const {
 
 Duration StepSizer::GetStepInterval() const {
   return std::clamp(std::max(environment_.topology().server_count() * kIntervalPerServer,
-                             static_cast<int64_t>(last_size_) * kIntervalPerRow),
+                             static_cast<int64_t>(last_unlimited_size_) * kIntervalPerRow),
                     kMinStepInterval, kMaxStepInterval);
 }
 
@@ -41,9 +41,10 @@ void StepSizer::ResumeFrom(uint64_t capacity) {
   ObserveFailure(capacity_);
 }
 
-void StepSizer::ObserveAttempt(uint64_t size, Duration duration) {
+void StepSizer::ObserveAttempt(uint64_t size, Duration duration, uint64_t limited_size) {
   const runtime::Tuning& tuning = environment_.tuning();
-  last_size_ = size;
+  NEUROCUT_CHECK(limited_size <= size);
+  last_unlimited_size_ = size - limited_size;
   retry_size_ = 0;
   typical_duration_ += (duration - typical_duration_) / 4;
   const uint64_t fitting_size =

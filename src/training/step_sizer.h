@@ -25,7 +25,8 @@ class StepSizer {
 
   // Takes over what an earlier coordinator had learned.
   void ResumeFrom(uint64_t capacity);
-  void ObserveAttempt(uint64_t size, Duration duration);
+  // `limited_size` is the part of `size` with a max_step_rows, which no longer interval enlarges.
+  void ObserveAttempt(uint64_t size, Duration duration, uint64_t limited_size = 0);
   // The next step is much smaller, so that it ends the gap between commits soon.
   void ObserveFailure(uint64_t size);
   // Like ObserveFailure, and later steps grow from that size.
@@ -36,7 +37,7 @@ class StepSizer {
   uint64_t size_limit_ = 2000;
   uint64_t capacity_ = size_limit_;  // A decaying maximum of size_limit_.
   uint64_t retry_size_ = 0;          // If not 0, the limit until an attempt succeeds.
-  uint64_t last_size_ = 0;
+  uint64_t last_unlimited_size_ = 0;
   Duration typical_duration_{};
 };
 

@@ -52,6 +52,17 @@ TEST_F(StepSizerTest, OneSlowAttemptHardlyLowersTheBacklogLimitAndStepsRecover) 
   EXPECT_GE(sizer_.GetNextStepSize(), size);
 }
 
+TEST_F(StepSizerTest, OnlyRowsWithoutAStepLimitLengthenTheInterval) {
+  const Duration min_interval = sizer_.GetStepInterval();
+  sizer_.ObserveAttempt(1000, 1ms);
+  const Duration interval = sizer_.GetStepInterval();
+  EXPECT_GT(interval, min_interval);
+  sizer_.ObserveAttempt(3000, 1ms, /*limited_size=*/2000);
+  EXPECT_EQ(sizer_.GetStepInterval(), interval);
+  sizer_.ObserveAttempt(3000, 1ms, /*limited_size=*/3000);
+  EXPECT_EQ(sizer_.GetStepInterval(), min_interval);
+}
+
 TEST_F(StepSizerTest, FailureShrinksOnlyTheNextStep) {
   RunSteps(10, 30ms, 10us);
   const uint64_t size = sizer_.GetNextStepSize();
