@@ -60,14 +60,16 @@ void Administrator::UpdatePauses() {
   parts_.batches.set_pauses(std::move(pauses));
 }
 
+bool Administrator::HaveServersReported() const {
+  const runtime::Environment& environment = parts_.environment;
+  return environment.GetTime() >
+         start_time_ + environment.tuning().GetStatusTimeout(environment.topology());
+}
+
 void Administrator::Supervise(const wire::Record& head) {
   requests_.ExpireRequests();
   if (!LoadState(head)) return;
-  // Before that, the servers that have not reported yet would seem to have lost their copies.
-  if (parts_.environment.GetTime() >
-      start_time_ + parts_.environment.tuning().GetStatusTimeout(parts_.environment.topology())) {
-    snapshots_.CheckNextSnapshot(*state_);
-  }
+  if (HaveServersReported()) snapshots_.CheckNextSnapshot(*state_);
   if (!rollback_) return;
   const auto entry = std::ranges::find_if(requests_.entries(), [&](const AdminQueue::Entry& other) {
     return other.request.request_id() == rollback_->request().request_id();
@@ -134,7 +136,7 @@ bool Administrator::IsAutomaticSnapshotDue(const wire::Record& head) const {
          !runtime::IsInitialState(checkpoint) &&
          (state_->snapshots().empty() ||
           state_->snapshots().rbegin()->record().state() != checkpoint) &&
-         FindCheckpointRecord(head) != nullptr;
+         HaveServersReported() && FindCheckpointRecord(head) != nullptr;
 }
 
 StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) const {
@@ -179,7 +181,9 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
   if (kind == Request::DELETE_SNAPSHOT) return true;
   if (kind == Request::CREATE_SNAPSHOT) {
     const wire::Record* record = FindCheckpointRecord(head);
-    if (record != nullptr && Version(record->version()) >= entry.arrival_version) return true;
+    if (record != nullptr && Version(record->version()) >= entry.arrival_version) {
+      return HaveServersReported();
+    }
     entry.pending_reason = "it waits for a checkpoint to have enough copies";
     parts_.checkpoints.RequestCheckpoint(entry.arrival_version);
     return false;

@@ -58,6 +58,8 @@ class Administrator {
   // Returns whether the request can be committed now, and otherwise starts what it waits for.
   bool AdvanceRequest(AdminQueue::Entry& entry, const wire::Record& head,
                       absl::FunctionRef<wire::AttemptId()> allocate_attempt_id);
+  // Until then, the copies and the sizes of the snapshots are only partly known.
+  bool HaveServersReported() const;
   bool IsAutomaticSnapshotDue(const wire::Record& head) const;
   // The record of the newest complete checkpoint, or nullptr if that cannot become a snapshot.
   const wire::Record* FindCheckpointRecord(const wire::Record& head) const;

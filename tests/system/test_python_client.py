@@ -190,3 +190,24 @@ def test_installs_from_a_wheel_and_from_a_git_url(tmp_path):
         assert (target / "neurocut/py.typed").exists()
         # -S hides every installed package, so the client must need only the standard library.
         subprocess.run([sys.executable, "-S", "-c", "import neurocut"], cwd=target, check=True)
+
+
+def test_producer_continues_after_a_pause(start_cluster):
+    cluster = start_cluster(servers=1)
+    url = cluster.get_gateway().url
+    cluster.run_client("training", "pause")
+
+    def fetch_pause_error():
+        with pytest.raises(NeurocutError) as raised:
+            Client(url, retry_timeout=0).train_batch("feed", 0, *get_rows_and_labels(0))
+        return raised.value if raised.value.reason == "training_paused" else None
+
+    error = wait_until(fetch_pause_error, "the batch is refused for the pause")
+    assert error.is_retryable
+    assert not error.may_be_applied
+    assert pickle.loads(pickle.dumps(error)).reason == "training_paused"
+    producer = Producer(Client(url, retry_timeout=TIMEOUT_SECONDS), "feed")
+    with ThreadPoolExecutor() as threads:
+        acknowledgement = threads.submit(producer.send_batch, *get_rows_and_labels(0))
+        cluster.run_client("training", "resume")
+        assert not acknowledgement.result().is_duplicate

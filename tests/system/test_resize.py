@@ -34,6 +34,21 @@ def train_and_stop(cluster, sequence=1):
     return check_state
 
 
+def test_resize_keeps_a_pause_and_refuses_to_delete_a_manual_snapshot(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster.run_client("training", "pause")
+    cluster.run_client("snapshot", "create")
+    cluster.stop()
+    error = get_error_output("up", data_dir=cluster.directory, servers=2, detach=True)
+    assert "neurocut snapshot delete" in error
+    cluster.start()
+    (snapshot,) = cluster.get_gateway().fetch_json("/v1/admin/state")["snapshots"]
+    cluster.run_client("snapshot", "delete", snapshot["version"])
+    cluster.stop()
+    cluster.start(servers=2)
+    assert cluster.get_gateway().fetch_json("/v1/admin/state")["paused"]
+
+
 def test_resize_keeps_state_ports_and_credentials(start_cluster, payment_model):
     cluster = start_cluster(servers=2, replicas=2, secure=True)
     resizes = [({"servers": 4}, (2, 2)), ({"replicas": 1}, (2, 1)), ({"partitions": 3}, (3, 1))]

@@ -38,6 +38,19 @@ def test_stored_cluster_is_recovered(stored_directory, manage_cluster, name):
     check_model(cluster, stored_directory / f"{name}.json")
 
 
+@pytest.mark.parametrize("name", ["generated", "imported"])
+def test_stored_cluster_is_rolled_back(stored_directory, manage_cluster, name):
+    cluster = manage_cluster(Cluster(stored_directory / name))
+    cluster.start()
+    gateway = cluster.get_gateway()
+    stored = gateway.get_status()
+    cluster.run_client("snapshot", "create")
+    cluster.run_client("rollback", to_version=0)
+    assert gateway.get_status()["digest"] != stored["digest"]
+    cluster.run_client("rollback", to_version=stored["version"])
+    check_model(cluster, stored_directory / f"{name}.json")
+
+
 def test_stored_cluster_is_replanned_on_request_only(stored_directory, manage_cluster):
     cluster = manage_cluster(Cluster(stored_directory / "generated"))
     cluster.start(partitions=2, replicas=1)

@@ -14,13 +14,15 @@ class NeurocutError(Exception):
         message: The cause.
         may_be_applied: For a batch, whether one of the attempts may have been applied, or may still
             be. If so, that sequence must only ever be sent with the same content.
+        reason: "training_paused" if the code is "unavailable" because of a pause, or else None.
     """
 
-    def __init__(self, code: str, message: str, may_be_applied: bool = False) -> None:
+    def __init__(self, code: str, message: str, may_be_applied: bool = False, reason: str | None = None) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
         self.may_be_applied = may_be_applied
+        self.reason = reason
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"

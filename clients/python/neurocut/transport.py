@@ -127,7 +127,9 @@ class Gateway:
             code = "unavailable" if status_code in (429, 502, 503, 504) else "internal"
             message = f"{self._url} sent status {status_code} with a body that is not a gateway's"
             raise NeurocutError(code, message, may_be_applied=True) from None
-        raise NeurocutError(code, message, may_be_applied=status_code >= 500)
+        reason = details.get("reason")
+        may_be_applied = status_code >= 500 and reason != "training_paused"
+        raise NeurocutError(code, message, may_be_applied, reason)
 
     def _take_idle_connection(self) -> http.client.HTTPConnection | None:
         while True:

@@ -5,10 +5,11 @@
 namespace neurocut::model {
 namespace {
 
-constexpr std::string_view kHeader = "neurocut applied batches, format 2\n";
-// Format 1 is format 2 without pages, producer indices and metadata.
+constexpr std::string_view kHeader = "neurocut applied batches, format 3\n";
+// Format 2 has no pauses, and format 1 also no pages, producer indices or metadata.
+constexpr std::string_view kFormat2Header = "neurocut applied batches, format 2\n";
 constexpr std::string_view kFormat1Header = "neurocut applied batches, format 1\n";
-static_assert(kFormat1Header.size() == kHeader.size());
+static_assert(kFormat1Header.size() == kHeader.size() && kFormat2Header.size() == kHeader.size());
 
 }  // namespace
 
@@ -30,8 +31,9 @@ StatusOr<std::string> ReadAppliedBatchTableFile(const std::filesystem::path& dir
   ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   std::string bytes(size, '\0');
   RETURN_IF_ERROR(file.ReadArray(0, std::span(bytes)));
-  if (!bytes.starts_with(kHeader) && !bytes.starts_with(kFormat1Header)) {
-    return MakeError(StatusCode::kDataLoss, "{} does not have format 1 or 2", file.name());
+  if (!bytes.starts_with(kHeader) && !bytes.starts_with(kFormat2Header) &&
+      !bytes.starts_with(kFormat1Header)) {
+    return MakeError(StatusCode::kDataLoss, "{} does not have format 1, 2 or 3", file.name());
   }
   bytes.erase(0, kHeader.size());
   if (HashBytes(bytes) == settings.initial_applied_batch_table_hash) return bytes;

@@ -9,6 +9,8 @@
 #include <cstdio>
 
 #include "cluster/credential_files.h"
+#include "tools/client/blocking_client.h"
+#include "tools/client/json_response.h"
 #include "tools/export/exporter.h"
 #include "tools/launcher/log_files.h"
 #include "tools/launcher/readiness.h"
@@ -130,13 +132,35 @@ std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   return {};
 }
 
+// Snapshot files number the parameters by partition, so another layout cannot use them.
+Status CheckSnapshotsMayBeDeleted(const std::vector<Endpoint>& gateways) {
+  const auto list_manual_versions = [](const nlohmann::json& state) {
+    std::vector<uint64_t> versions;
+    for (const nlohmann::json& snapshot : state.at("snapshots")) {
+      if (!snapshot.at("automatic")) versions.push_back(snapshot.at("version"));
+    }
+    return versions;
+  };
+  ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> versions,
+      ConvertResponse(BlockingClient(gateways, {.retry_timeout = 30s}).Get("/v1/admin/state"),
+                      list_manual_versions));
+  if (versions.empty()) return OkStatus();
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "a resize cannot keep snapshots, and there are manual ones of versions {}; start the cluster "
+      "with its old layout, and run `neurocut snapshot delete` first",
+      absl::StrJoin(versions, ", "));
+}
+
 Status ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
                        const std::filesystem::path& directory, const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
-  PrintLine("Resizing: exporting the network");
   ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
+  RETURN_IF_ERROR(CheckSnapshotsMayBeDeleted(gateways));
+  PrintLine("Resizing: exporting the network, without its automatic snapshots");
   RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
   if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return OkStatus();
   return MakeError(StatusCode::kCancelled, "stopped before the resize was committed");
