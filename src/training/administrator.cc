@@ -11,9 +11,6 @@ namespace {
 
 using Request = wire::AdminRequest;
 
-constexpr const char* kTooFewCopiesReason =
-    "the running servers hold too few copies of the snapshot";
-
 wire::Record MakeSnapshotRecord(const wire::Record& record) {
   wire::Record snapshot;
   snapshot.set_version(record.version());
@@ -34,11 +31,8 @@ Administrator::Administrator(Parts parts, SnapshotOptions options)
       snapshots_(parts.environment, parts.membership, parts.reports, parts.checkpoints,
                  options.budget_bytes) {}
 
-// The snapshot becomes the only checkpoint, so it needs the copies of a complete one.
 const RollbackDriver* Administrator::FindReadyRollback() const {
-  return rollback_ && rollback_->phase() == RollbackDriver::Phase::kReady && is_rollback_replicated_
-             ? &*rollback_
-             : nullptr;
+  return rollback_ && rollback_->is_ready() ? &*rollback_ : nullptr;
 }
 
 bool Administrator::LoadState(const wire::Record& head) {
@@ -74,18 +68,15 @@ void Administrator::Supervise(const wire::Record& head) {
   const auto entry = std::ranges::find_if(requests_.entries(), [&](const AdminQueue::Entry& other) {
     return other.request.request_id() == rollback_->request().request_id();
   });
-  Recovery& recovery = parts_.recovery;
-  if (entry == requests_.entries().end() || (recovery.is_active() && !recovery.is_rolling_back())) {
-    parts_.environment.Log(runtime::Severity::kWarning, "abandoned a rollback");
-    recovery.CancelRollback();
-    rollback_.reset();
-    return UpdatePauses();
+  if (entry != requests_.entries().end() && rollback_->Supervise()) {
+    entry->pending_reason = rollback_->pending_reason();
+    return;
   }
-  rollback_->Supervise();
-  is_rollback_replicated_ =
-      parts_.membership.ListUnderReplicated(rollback_->snapshot().state()).empty();
-  entry->pending_reason =
-      is_rollback_replicated_ ? rollback_->pending_reason() : kTooFewCopiesReason;
+  // If the request remains, it starts again.
+  parts_.environment.Log(runtime::Severity::kWarning, "abandoned a rollback");
+  parts_.recovery.CancelRollback(head);
+  rollback_.reset();
+  UpdatePauses();
 }
 
 void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
@@ -142,8 +133,11 @@ bool Administrator::IsAutomaticSnapshotDue(const wire::Record& head) const {
 StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) const {
   const StatusOr<int> index = FindSnapshot(*state_, version);
   if (index.ok()) return state_->snapshots(*index).record();
-  if (Version(version) != parts_.settings.initial_version) return index.status();
-  return MakeFirstRecord(parts_.settings, /*partition_digest_sum=*/0);
+  const Version initial_version = parts_.settings.initial_version;
+  if (Version(version) == initial_version)
+    return MakeFirstRecord(parts_.settings, /*partition_digest_sum=*/0);
+  return MakeError(StatusCode::kNotFound, "{}, and the cluster's first version is {}",
+                   GetMessage(index.status()), initial_version.value());
 }
 
 std::optional<Request> Administrator::ChooseRequest(
@@ -171,7 +165,7 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
     return true;
   }
   if (rollback_ && rollback_->request().request_id() == entry.request.request_id()) {
-    return rollback_->phase() == RollbackDriver::Phase::kFailed;
+    return !rollback_->error().ok();
   }
   // The snapshots stay the same during a rollback.
   if (rollback_) {
@@ -191,10 +185,10 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
   StatusOr<wire::Record> snapshot = FindRollbackSnapshot(entry.request.version());
   if (!snapshot.ok()) return true;
   if (!parts_.membership.ListUnderReplicated(snapshot->state()).empty()) {
-    entry.pending_reason = kTooFewCopiesReason;
-  } else {
-    rollback_.emplace(parts_.environment.topology(), parts_.membership, parts_.reports,
-                      parts_.recovery, entry.request, *std::move(snapshot), allocate_attempt_id());
+    entry.pending_reason = RollbackDriver::kTooFewCopiesReason;
+  } else if (HaveServersReported()) {
+    rollback_.emplace(parts_.environment, parts_.membership, parts_.reports, parts_.recovery,
+                      entry.request, *std::move(snapshot), allocate_attempt_id());
     UpdatePauses();
   }
   return false;

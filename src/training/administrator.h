@@ -78,7 +78,6 @@ class Administrator {
   SnapshotPlanner snapshots_;
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
-  bool is_rollback_replicated_ = false;
 };
 
 }  // namespace neurocut::training

@@ -7,7 +7,6 @@
 namespace neurocut::training {
 
 bool Recovery::Supervise(const wire::Record& head) {
-  if (goal_ == Goal::kNone) return StartRestore(head);
   const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
@@ -20,10 +19,12 @@ bool Recovery::Supervise(const wire::Record& head) {
     checkpoint.set_version(position_->version());
     *checkpoint.mutable_state() = position_->state();
     if (IsAvailable(checkpoint, uncovered)) return false;
-  } else if (!IsStateLost(uncovered)) {
+  } else if (!is_rolling_back_ && !IsStateLost(uncovered)) {
     return false;
   }
-  return StartRestore(head);
+  if (!is_rolling_back_) return StartRestore(head);
+  CancelRollback(head);
+  return true;
 }
 
 bool Recovery::MaySupplyState(NodeId server) const {
@@ -105,33 +106,34 @@ bool Recovery::StartRestore(const wire::Record& head) {
     checkpoint_ = checkpoint;
     wire::Record position = *record;
     *position.mutable_state() = checkpoint.state();
-    RestorePosition(std::move(position), Goal::kHead);
+    ResetPosition(std::move(position), {});
     return true;
   }
   return false;
 }
 
-void Recovery::RestorePosition(wire::Record position, Goal goal) {
+void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& view) {
   position_ = std::move(position);
-  goal_ = goal;
-  is_restoring_ = true;
   next_step_.reset();
   detail_.clear();
-  membership_.Reset(position_->state(), {});
+  membership_.Reset(position_->state(), view);
+  is_restoring_ = !membership_.is_every_partition_covered();
 }
 
-void Recovery::StartRollback(const wire::Record& snapshot) {
+void Recovery::StartRollback(const wire::Record& snapshot, const runtime::ServerSet& servers) {
   NEUROCUT_CHECK(!is_active() && snapshot.state() != membership_.state());
-  environment_.Log(runtime::Severity::kWarning,
-                   fmt::format("restoring snapshot {} for a rollback", snapshot.version()));
   diverged_version_.reset();
-  RestorePosition(snapshot, Goal::kSnapshot);
+  is_rolling_back_ = true;
+  ResetPosition(snapshot, servers);
 }
 
-void Recovery::CancelRollback() {
-  if (!is_rolling_back()) return;
-  goal_ = Goal::kNone;
-  is_restoring_ = true;
+void Recovery::CancelRollback(const wire::Record& head) {
+  if (!std::exchange(is_rolling_back_, false)) return;
+  position_.reset();
+  is_restoring_ = false;
+  covered_time_.reset();
+  membership_.Reset(head.state(), {});
+  membership_.AdmitServers();
 }
 
 void Recovery::FinishRestoreIfReady(const wire::Record& head) {
@@ -245,7 +247,7 @@ void Recovery::FillCorrection(wire::Record& record) const {
 
 void Recovery::FinishCorrection(const wire::Record& head) {
   position_.reset();
-  goal_ = Goal::kHead;
+  is_rolling_back_ = false;
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("committed the {} model as version {}",
                                diverged_version_ ? "recomputed" : "restored", head.version()));

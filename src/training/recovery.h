@@ -35,7 +35,7 @@ class Recovery {
   // Whether the servers are at an older state than the log's head.
   bool is_active() const { return position_.has_value(); }
   bool is_restoring() const { return is_restoring_; }
-  bool is_rolling_back() const { return goal_ == Goal::kSnapshot; }
+  bool is_rolling_back() const { return is_rolling_back_; }
   // What the cluster is waiting for, if anything.
   const std::string& detail() const { return detail_; }
 
@@ -44,10 +44,11 @@ class Recovery {
   bool Supervise(const wire::Record& head);
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
 
-  // Makes the servers restore `snapshot`, which becomes position(). If they lose it before it is
-  // committed, or after CancelRollback, they recover the head instead.
-  void StartRollback(const wire::Record& snapshot);
-  void CancelRollback();
+  // Makes `snapshot` the position(), and `servers`, which hold it, the view. Unless they cover
+  // every partition, all servers restore it. The rollback is cancelled if a partition loses it.
+  void StartRollback(const wire::Record& snapshot, const runtime::ServerSet& servers);
+  // Returns to the servers that hold the state of `head`, as a new coordinator would.
+  void CancelRollback(const wire::Record& head);
 
   // A step to replay. GetNextStep returns nullptr until the log has its record and segments.
   struct ReplayStep {
@@ -72,9 +73,7 @@ class Recovery {
   void FinishCorrection(const wire::Record& head);
 
  private:
-  enum class Goal { kHead, kSnapshot, kNone };
-
-  void RestorePosition(wire::Record position, Goal goal);
+  void ResetPosition(wire::Record position, const runtime::ServerSet& view);
   bool IsStateLost(const std::vector<PartitionId>& partitions);
   // Whether waiting may bring `server` into the view, or make it a source of the state.
   bool MaySupplyState(NodeId server) const;
@@ -95,7 +94,7 @@ class Recovery {
   wire::Checkpoint checkpoint_;  // Where position_ started.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
-  Goal goal_ = Goal::kHead;
+  bool is_rolling_back_ = false;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
   std::optional<ReplayStep> next_step_;

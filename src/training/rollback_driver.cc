@@ -1,34 +1,52 @@
 #include "training/rollback_driver.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace neurocut::training {
 
-RollbackDriver::RollbackDriver(const runtime::Topology& topology, Membership& membership,
+RollbackDriver::RollbackDriver(runtime::Environment& environment, Membership& membership,
                                const replication::ReportTable& reports, Recovery& recovery,
                                wire::AdminRequest request, wire::Record snapshot,
                                wire::AttemptId id)
-    : topology_(topology),
+    : environment_(environment),
+      topology_(environment.topology()),
       membership_(membership),
       reports_(reports),
       recovery_(recovery),
       request_(std::move(request)),
       snapshot_(std::move(snapshot)),
-      id_(std::move(id)) {
+      id_(std::move(id)),
+      sources_(reports.ListCheckpointReplicas(snapshot_.state())) {
   NEUROCUT_CHECK(!recovery.is_active());
-  Supervise();
 }
 
-void RollbackDriver::Supervise() {
-  if (phase_ == Phase::kFailed) return;
-  phase_ = Phase::kPreparing;
+bool RollbackDriver::Supervise() {
+  is_ready_ = false;
+  if (phase_ == Phase::kViewReplaced ? !recovery_.is_rolling_back() : recovery_.is_active())
+    return false;
+  // The restoring servers must report that they lack the state, or no recovery would start.
+  if (phase_ == Phase::kRestoringHalf && !membership_.is_every_partition_covered()) return false;
+  if (phase_ == Phase::kFailed) return true;
   sources_ = reports_.ListCheckpointReplicas(snapshot_.state());
-  if (recovery_.is_rolling_back() ? !recovery_.is_restoring() : CollectResults()) {
-    phase_ = Phase::kReady;
+  // The snapshot becomes the only checkpoint, so it needs the copies of a complete one.
+  if (!membership_.ListUnderReplicated(snapshot_.state()).empty()) {
+    pending_reason_ = kTooFewCopiesReason;
+    // No empty step commits while the view is replaced.
+    return phase_ != Phase::kViewReplaced || restoring_servers_.ListServers().empty();
   }
+  if (phase_ == Phase::kPreparing) {
+    is_ready_ = SupervisePreparation();
+  } else if (phase_ == Phase::kRestoringHalf) {
+    is_ready_ = SuperviseRestore();
+  } else {
+    is_ready_ = !recovery_.is_restoring();
+  }
+  return true;
 }
 
-bool RollbackDriver::CollectResults() {
+// Removes the servers that have failed from the view, unless a group would be left empty.
+bool RollbackDriver::SupervisePreparation() {
   std::vector<NodeId> pending_servers;
   std::vector<NodeId> failed_servers;
   for (uint32_t index = 0; index < topology_.partition_count; ++index) {
@@ -57,27 +75,99 @@ bool RollbackDriver::CollectResults() {
 }
 
 void RollbackDriver::HandleGroupFailure(NodeId server, const wire::RollbackResult& result) {
-  const bool lacks_memory = static_cast<StatusCode>(result.error_code()) == StatusCode::kOutOfRange;
-  if (lacks_memory && request_.allows_downtime() && snapshot_.state() != membership_.state()) {
-    pending_reason_ = "the servers are restoring the snapshot, and refuse scores meanwhile";
-    return recovery_.StartRollback(snapshot_);
+  if (static_cast<StatusCode>(result.error_code()) != StatusCode::kOutOfRange ||
+      snapshot_.state() == membership_.state()) {
+    return Fail(MakeError(StatusCode::kInternal, "{} cannot prepare the rollback: {}",
+                          topology_.GetName(server), result.error()));
   }
+  memory_error_ = result.error();
+  phase_ = Phase::kRestoringHalf;
+}
+
+bool RollbackDriver::HasRestored(NodeId server) const {
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  return status != nullptr && status->has_state() && status->state() == snapshot_.state();
+}
+
+std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
+  const auto is_down = [this](NodeId server) { return membership_.FindStatus(server) == nullptr; };
+  std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
+  std::erase_if(servers, is_down);
+  if (!servers.empty()) return servers;
+  servers = topology_.ListGroupMembers(partition);
+  std::erase_if(servers, is_down);
+  // The first half stays. The last members are the trainers, which are idle now.
+  std::ranges::stable_partition(
+      servers, [this](NodeId server) { return membership_.view().Contains(server); });
+  if (servers.size() < 2) return {};
+  return {servers.begin() + std::ssize(servers) / 2, servers.end()};
+}
+
+bool RollbackDriver::SuperviseRestore() {
+  std::vector<NodeId> servers;
+  for (PartitionId partition; partition.value() < topology_.partition_count;
+       partition = partition.GetNext()) {
+    const std::vector<NodeId> members = ChooseRestoringServers(partition);
+    if (members.empty()) {
+      HandleGroupWithoutSpare(partition);
+      return false;
+    }
+    servers.insert(servers.end(), members.begin(), members.end());
+  }
+  restoring_servers_ = {};
+  for (const NodeId server : servers) restoring_servers_.Insert(server);
+  membership_.Exclude(servers, "it restores the snapshot of a rollback");
+  std::erase_if(servers, [this](NodeId server) { return HasRestored(server); });
+  if (!servers.empty()) {
+    pending_reason_ =
+        "the snapshot is being restored on " + runtime::DescribeNodes(topology_, servers);
+    return false;
+  }
+  phase_ = Phase::kViewReplaced;
+  recovery_.StartRollback(snapshot_, restoring_servers_);
+  return true;
+}
+
+void RollbackDriver::HandleGroupWithoutSpare(PartitionId partition) {
+  if (!request_.allows_downtime()) {
+    return Fail(MakeError(StatusCode::kOutOfRange,
+                          "{}, and partition {} has no second running server; choose a later "
+                          "snapshot, or allow downtime",
+                          memory_error_, partition.value()));
+  }
+  pending_reason_ = "all servers restore the snapshot, and refuse scores meanwhile";
+  environment_.Log(runtime::Severity::kWarning, pending_reason_);
+  phase_ = Phase::kViewReplaced;
+  restoring_servers_ = {};
+  recovery_.StartRollback(snapshot_, {});
+}
+
+void RollbackDriver::Fail(Status error) {
   phase_ = Phase::kFailed;
-  error_ =
-      MakeError(lacks_memory ? StatusCode::kOutOfRange : StatusCode::kInternal,
-                "{} cannot prepare the rollback: {}{}", topology_.GetName(server), result.error(),
-                lacks_memory ? "; choose a later snapshot, or allow downtime" : "");
+  error_ = std::move(error);
 }
 
 void RollbackDriver::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
-  if (phase_ == Phase::kFailed || recovery_.is_active() || !desired_state.is_in_view()) return;
-  *desired_state.mutable_rollback()->mutable_id() = id_;
-  wire::CheckpointLocation& location = *desired_state.mutable_rollback()->mutable_snapshot();
-  location.set_partition(topology_.GetPartition(server).value());
-  *location.mutable_state() = snapshot_.state();
-  for (const NodeId source :
-       reports_.links().SelectConnected(server, sources_[location.partition()])) {
-    location.add_sources(source.value());
+  const PartitionId partition = topology_.GetPartition(server);
+  const auto add_sources = [&](google::protobuf::RepeatedField<uint32_t>& sources) {
+    for (const NodeId source :
+         reports_.links().SelectConnected(server, sources_[partition.value()])) {
+      sources.Add(source.value());
+    }
+  };
+  if (phase_ == Phase::kPreparing && desired_state.is_in_view()) {
+    *desired_state.mutable_rollback()->mutable_id() = id_;
+    wire::CheckpointLocation& location = *desired_state.mutable_rollback()->mutable_snapshot();
+    location.set_partition(partition.value());
+    *location.mutable_state() = snapshot_.state();
+    add_sources(*location.mutable_sources());
+  } else if (phase_ == Phase::kRestoringHalf && restoring_servers_.Contains(server)) {
+    *desired_state.mutable_state() = snapshot_.state();
+    desired_state.set_is_restoring(true);
+    // A late message then cannot make the server restore again after the commit.
+    desired_state.set_is_in_view(HasRestored(server));
+    desired_state.clear_sources();
+    add_sources(*desired_state.mutable_checkpoint_replicas());
   }
 }
 

@@ -9,36 +9,48 @@
 namespace neurocut::training {
 
 // Brings the servers to where one attempt without batches can commit a snapshot's parameters as the
-// next version. It commits nothing, so the coordinator may discard it at any time.
-//
-// Every server in the view prepares the snapshot beside its newest state. If they lack the memory
-// and downtime is allowed, they restore the snapshot instead, as they would a checkpoint.
+// next version. It commits nothing, so it may be discarded at any time, with
+// Recovery::CancelRollback. It uses the first method that is possible:
+//   1. Every server in the view prepares the snapshot beside its newest state.
+//   2. Half of each group leaves the view and restores the snapshot, and then replaces the view.
+//   3. If downtime is allowed, every server restores the snapshot.
 class RollbackDriver {
  public:
-  enum class Phase { kPreparing, kReady, kFailed };
+  static constexpr const char* kTooFewCopiesReason =
+      "the running servers hold too few copies of the snapshot";
 
   // The reference arguments must outlive this object. No attempt before `id` may commit.
-  RollbackDriver(const runtime::Topology& topology, Membership& membership,
+  RollbackDriver(runtime::Environment& environment, Membership& membership,
                  const replication::ReportTable& reports, Recovery& recovery,
                  wire::AdminRequest request, wire::Record snapshot, wire::AttemptId id);
 
-  Phase phase() const { return phase_; }
   const wire::AdminRequest& request() const { return request_; }
   const wire::Record& snapshot() const { return snapshot_; }
   const wire::AttemptId& id() const { return id_; }
+  // Whether the attempt may run and commit.
+  bool is_ready() const { return is_ready_; }
   const std::string& pending_reason() const { return pending_reason_; }
-  // Requires the phase kFailed.
+  // Unless it is OK, the rollback must be refused.
   const Status& error() const { return error_; }
 
-  void Supervise();
+  // Returns false if a failure has interrupted the rollback, which must then be discarded.
+  [[nodiscard]] bool Supervise();
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
 
  private:
-  // Returns whether every server in the view has prepared the rollback. It removes those that have
-  // failed from the view, unless a group would be left empty.
-  bool CollectResults();
-  void HandleGroupFailure(NodeId server, const wire::RollbackResult& result);
+  enum class Phase { kPreparing, kRestoringHalf, kViewReplaced, kFailed };
 
+  // Both return whether the attempt can run.
+  bool SupervisePreparation();
+  bool SuperviseRestore();
+  void HandleGroupFailure(NodeId server, const wire::RollbackResult& result);
+  // The running members that are to restore the snapshot, or none if the group has no spare one.
+  std::vector<NodeId> ChooseRestoringServers(PartitionId partition);
+  void HandleGroupWithoutSpare(PartitionId partition);
+  bool HasRestored(NodeId server) const;
+  void Fail(Status error);
+
+  runtime::Environment& environment_;
   const runtime::Topology& topology_;
   Membership& membership_;
   const replication::ReportTable& reports_;
@@ -47,8 +59,11 @@ class RollbackDriver {
   const wire::Record snapshot_;
   const wire::AttemptId id_;
   Phase phase_ = Phase::kPreparing;
+  bool is_ready_ = false;
   std::vector<std::vector<NodeId>> sources_;  // By partition.
+  runtime::ServerSet restoring_servers_;
   std::string pending_reason_;
+  std::string memory_error_;  // Why method 1 has failed.
   Status error_;
 };
 

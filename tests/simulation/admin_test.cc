@@ -36,7 +36,9 @@ void ReplaceDisk(Simulation& run, NodeId node) {
 }
 
 // A quarter of a partition's memory is too little for any rollback of a dense model.
-ClusterOptions MakeOptionsWithoutSpareMemory() { return {.tuning = {.min_spare_memory_bytes = 0}}; }
+ClusterOptions MakeOptionsWithoutSpareMemory(uint32_t replica_count) {
+  return {.replica_count = replica_count, .tuning = {.min_spare_memory_bytes = 0}};
+}
 std::unique_ptr<model::Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
 
 TEST(AdminTest, PauseOutlastsTheLogAndEveryControllersDisk) {
@@ -158,8 +160,10 @@ TEST(AdminTest, WrongCopyOfASnapshotIsAvoidedOrElseRefused) {
     AdminClient admin(run);
     const wire::Record snapshot = CreateSnapshot(run, admin);
     std::optional<NodeId> intact_source;
-    run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
-      if (message.snapshot_reply().is_last() && sender != intact_source) {
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      // server-2 gets no intact copy, and so must leave the view.
+      if (message.snapshot_reply().is_last() &&
+          (sender != intact_source || receiver == NodeId(2))) {
         message.mutable_snapshot_reply()->mutable_chunk()->end()[-4] ^= 1;
       }
       return true;
@@ -174,7 +178,25 @@ TEST(AdminTest, WrongCopyOfASnapshotIsAvoidedOrElseRefused) {
   RunScenario({.partition_count = 1}, scenario, 2, MakeSmallModel);
 }
 
-TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntime) {
+TEST(AdminTest, RollbackAboveTheMemoryLimitRefusesNoScore) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    for (const uint64_t version :
+         {snapshot.version(), run.model->settings().initial_version.value()}) {
+      admin.Commit(MakeRollback(version));
+      run.ExpectProgress();
+    }
+    EXPECT_TRUE(admin.reached_branches().contains("it restores the snapshot of a rollback"));
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    EXPECT_LT(run.history.TakeMaxCommitGap(), 500ms);
+  };
+  for (const uint32_t replica_count : {2, 3, 6}) {
+    RunScenario(MakeOptionsWithoutSpareMemory(replica_count), scenario, 2, MakeSmallModel);
+  }
+}
+
+TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntimeWithOneReplica) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
     const wire::Record snapshot = CreateSnapshot(run, admin);
@@ -182,7 +204,7 @@ TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntime) {
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     admin.Commit(MakeRollback(snapshot.version(), /*allows_downtime=*/true));
   };
-  RunScenario(MakeOptionsWithoutSpareMemory(), scenario, 2, MakeSmallModel);
+  RunScenario(MakeOptionsWithoutSpareMemory(1), scenario, 2, MakeSmallModel);
 }
 
 TEST(AdminTest, RollbackThatIsNoLongerRequestedChangesNothing) {
@@ -209,8 +231,10 @@ TEST(AdminTest, RollbackThatIsNoLongerRequestedChangesNothing) {
     run.ExpectProgress();
     EXPECT_EQ(admin.state().last_rollback_version(), 0);
   };
-  RunScenario({}, scenario, 2, MakeSmallModel);
-  RunScenario(MakeOptionsWithoutSpareMemory(), scenario, 2, MakeSmallModel);
+  for (const ClusterOptions& options :
+       {ClusterOptions(), MakeOptionsWithoutSpareMemory(3), MakeOptionsWithoutSpareMemory(1)}) {
+    RunScenario(options, scenario, 2, MakeSmallModel);
+  }
 }
 
 TEST(AdminTest, OldestAutomaticSnapshotsExpireAndTheirFilesAreDeleted) {

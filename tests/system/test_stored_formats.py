@@ -45,7 +45,8 @@ def test_stored_cluster_is_rolled_back(stored_directory, manage_cluster, name):
     gateway = cluster.get_gateway()
     stored = gateway.get_status()
     cluster.run_client("snapshot", "create")
-    cluster.run_client("rollback", to_version=0)
+    error = cluster.run_client("rollback", to_version=10**9, check=False).stderr
+    cluster.run_client("rollback", to_version=re.search(r"first version is (\d+)", error)[1])
     assert gateway.get_status()["digest"] != stored["digest"]
     cluster.run_client("rollback", to_version=stored["version"])
     check_model(cluster, stored_directory / f"{name}.json")

@@ -17,7 +17,9 @@ class NeurocutError(Exception):
         reason: "training_paused" if the code is "unavailable" because of a pause, or else None.
     """
 
-    def __init__(self, code: str, message: str, may_be_applied: bool = False, reason: str | None = None) -> None:
+    def __init__(
+        self, code: str, message: str, may_be_applied: bool = False, reason: str | None = None
+    ) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message

@@ -105,5 +105,5 @@ def test_poisoned_model_is_rolled_back_while_nodes_are_killed(create_scenario, t
 
     cluster.run_client("training", "resume")
     for server in servers:
-        cluster.check_server_state(server)
+        scenario.check_server_state(server)
     scenario.finish(REFUSAL_CODES)
