@@ -30,6 +30,7 @@ struct HttpServerOptions {
   std::vector<BearerToken> tokens;
   model::ModelSettings settings;
   runtime::Topology topology;
+  std::string cluster_id;
   // The model's name in the Open Inference Protocol.
   std::string model_name;
   // The TOML text that GET /v1/model returns.

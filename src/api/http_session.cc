@@ -144,6 +144,12 @@ PendingRequest& HttpSession::AddRequest() {
 
 Status HttpSession::StartRequest() {
   HttpMessage& message = parser_->message();
+  if (!message.cluster_id.empty() && message.cluster_id != server_.options.cluster_id) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the request is for cluster {}, but this gateway belongs to cluster {}, whose "
+                     "versions and applied batches differ",
+                     QuoteExcerpt(message.cluster_id), QuoteExcerpt(server_.options.cluster_id));
+  }
   if (const std::optional<ModelPath> model = ParseModelPath(message.target)) {
     RETURN_IF_ERROR(CheckModelName(model->name, model->version, server_.options.model_name));
   }
@@ -216,6 +222,7 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     AppendErrorHeader(code, request.operation, output);
     (request.has_inference_path ? AppendRestError : AppendErrorReply)(*status, thread_.body);
   }
+  output.append(kClusterIdFieldName).append(": ").append(server_.options.cluster_id).append("\r\n");
   if (is_last) {
     output += "Connection: close\r\n";
   } else if (request.is_http_1_0) {
@@ -248,8 +255,8 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
           .append("\r\n");
       return AppendScoreReply(*score, now, body);
     }
-    if (const auto size =
-            AppendRestInference(*score, request.format, options.model_name, now, body)) {
+    if (const auto size = AppendRestInference(*score, request.format, options.model_name,
+                                              options.cluster_id, now, body)) {
       thread_.output += fmt::format("Inference-Header-Content-Length: {}\r\n", *size);
     }
   } else if (request.operation == Operation::kLive) {
@@ -287,8 +294,7 @@ const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation op
   if (now < body.formatted_at + kExpiryInterval) return body.text;
   body = {.formatted_at = now};
   if (operation == Operation::kStatus) {
-    AppendStatusReply(status.reply, options.topology, options.settings,
-                      server_.metrics.GetScoreLatencies(), now, body.text);
+    AppendStatusReply(status.reply, options, server_.metrics.GetScoreLatencies(), now, body.text);
   } else {
     std::vector<MetricSample> samples;
     if (options.collect_extra_metrics) samples = options.collect_extra_metrics();

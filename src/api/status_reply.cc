@@ -77,14 +77,15 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
 
 }  // namespace
 
-void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topology& topology,
-                       const model::ModelSettings& settings,
+void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOptions& options,
                        std::span<const LatencyBucket> score_latencies, TimePoint now,
                        std::string& output) {
+  const runtime::Topology& topology = options.topology;
   Json json = {{"version", nullptr},
                {"version_age_ms", nullptr},
                {"digest", nullptr},
                {"applied_rows", nullptr},
+               {"cluster_id", options.cluster_id},
                {"is_fresh", reply.CanScore(now)},
                {"partitions", topology.partition_count},
                {"replicas", topology.GetMinReplicaCount()},
@@ -97,7 +98,7 @@ void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topolog
   }
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
-    AddDataStatus(*reply.report, settings, json);
+    AddDataStatus(*reply.report, options.settings, json);
   } else {
     json["phase"] = "unknown";
     json["detail"] = "no coordinator answers";

@@ -4,16 +4,14 @@
 #include <span>
 #include <string>
 
+#include "api/http_server.h"
 #include "api/metrics.h"
-#include "model/settings.h"
 #include "runtime/gateway_service.h"
-#include "runtime/topology.h"
 
 namespace neurocut::api {
 
 // Appends one line of JSON to `output`.
-void AppendStatusReply(const runtime::StatusReply& reply, const runtime::Topology& topology,
-                       const model::ModelSettings& settings,
+void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOptions& options,
                        std::span<const LatencyBucket> score_latencies, TimePoint now,
                        std::string& output);
 

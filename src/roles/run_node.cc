@@ -190,6 +190,7 @@ Status RunGateway(const NodeContext& context) {
       .tls = context.tls,
       .settings = context.network.settings(),
       .topology = context.loop.topology(),
+      .cluster_id = context.config.cluster_id,
       .model_name = context.config.model_name,
       .model_fingerprint = context.network.GetFingerprint(),
       .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); },

@@ -52,6 +52,14 @@ class GrpcTest : public GatewayFixture {
   std::string error_message;
 };
 
+TEST_F(GrpcTest, AResponseNamesItsCluster) {
+  options.cluster_id = "first";
+  GrpcClient client(GetEndpoint());
+  GrpcClient::Call& call = client.StartCall("ModelInfer", Frame(MakeRequest(1)));
+  const auto response = client.ReceiveMessage<ModelInferResponse>(call);
+  EXPECT_EQ(response.value().parameters().at("cluster_id").string_param(), "first");
+}
+
 TEST_F(GrpcTest, ASlowCallDelaysNoOtherAndAStaleScoreIsRepeated) {
   service.HoldScores();
   GrpcClient client(GetEndpoint());

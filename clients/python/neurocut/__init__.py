@@ -1,8 +1,17 @@
 """Client for the gateways of a neurocut cluster."""
 
 from neurocut.client import Acknowledgement, Client, Scores
-from neurocut.errors import NeurocutError
+from neurocut.errors import ClusterChangedWarning, NeurocutError
 from neurocut.producer import Producer
 from neurocut.rows import Rows, SparseRow
 
-__all__ = ["Acknowledgement", "Client", "NeurocutError", "Producer", "Rows", "Scores", "SparseRow"]
+__all__ = [
+    "Acknowledgement",
+    "Client",
+    "ClusterChangedWarning",
+    "NeurocutError",
+    "Producer",
+    "Rows",
+    "Scores",
+    "SparseRow",
+]

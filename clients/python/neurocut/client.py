@@ -3,12 +3,13 @@
 import itertools
 import json
 import os
+import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 from urllib.parse import quote
 
-from neurocut.errors import NeurocutError
+from neurocut.errors import ClusterChangedWarning, NeurocutError
 from neurocut.rows import Rows, convert_value, encode_rows, iterate_rows
 from neurocut.transport import Gateway, GatewayPool
 
@@ -29,6 +30,7 @@ class Scores:
     version_age_ms: int
     scores: list[float]
     logits: list[float]
+    cluster_id: str = ""
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,7 @@ class Acknowledgement:
     applied_version: int | None
     is_duplicate: bool
     scores: list[float] | None
+    cluster_id: str = ""
 
 
 def encode_json(document: object) -> bytes:
@@ -85,6 +88,7 @@ class Client:
         ca_file = ca_file or os.environ.get("NEUROCUT_CA_FILE") or None
         self._pool = GatewayPool([Gateway(url.strip(), token, ca_file) for url in urls])
         self._retry_timeout = retry_timeout
+        self._cluster_id = ""
         self._canonical_categories: frozenset[str] | None = None
 
     def __enter__(self) -> Self:
@@ -92,6 +96,15 @@ class Client:
 
     def __exit__(self, *_exception: object) -> None:
         self.close()
+
+    @property
+    def cluster_id(self) -> str:
+        """The cluster that answered first, or "" before that.
+
+        Any other cluster refuses this client's batches, sequence queries and `min_version`. Its
+        other responses come with a ClusterChangedWarning.
+        """
+        return self._cluster_id
 
     def close(self) -> None:
         """Closes the idle connections. A later request opens a new one."""
@@ -105,9 +118,13 @@ class Client:
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
-        reply = self._send_request("/v1/score", encode_json(body), timeout_ms / 1000)
+        reply = self._send_request(
+            "/v1/score", encode_json(body), timeout_ms / 1000, needs_same_cluster=min_version > 0
+        )
         scores, logits = (list(map(float, reply[key])) for key in ("scores", "logits"))
-        return Scores(reply["version"], reply["version_age_ms"], scores, logits)
+        return Scores(
+            reply["version"], reply["version_age_ms"], scores, logits, reply["cluster_id"]
+        )
 
     def score_in_batches(self, rows: Rows, *, batch_rows: int = 1000) -> Iterator[Scores]:
         """Scores any number of rows in order. A later batch may use a later version."""
@@ -133,20 +150,31 @@ class Client:
             "labels": [convert_value("labels", label) for label in labels],
             "return_scores": return_scores,
         }
-        reply = self._send_request("/v1/train", encode_json(body), TRAIN_TIMEOUT_SECONDS)
+        reply = self._send_request(
+            "/v1/train", encode_json(body), TRAIN_TIMEOUT_SECONDS, needs_same_cluster=True
+        )
         scores = list(map(float, reply["scores"])) if "scores" in reply else None
         return Acknowledgement(
-            sequence, reply["version"], reply["applied_version"], reply["duplicate"], scores
+            sequence,
+            reply["version"],
+            reply["applied_version"],
+            reply["duplicate"],
+            scores,
+            reply["cluster_id"],
         )
 
     def get_applied_sequences(self, producer_id: str) -> list[range]:
         """Returns ascending ranges that include every batch acknowledged so far."""
-        reply = self._send_request("/v1/producers/" + quote(producer_id, safe=""))
+        reply = self._send_request(
+            "/v1/producers/" + quote(producer_id, safe=""), needs_same_cluster=True
+        )
         return [range(item["first"], item["last"] + 1) for item in reply["ranges"]]
 
     def get_model(self) -> dict[str, Any]:
         """Returns the body of GET /v1/model."""
-        return dict(self._send_request("/v1/model"))
+        model = dict(self._send_request("/v1/model"))
+        del model["cluster_id"]
+        return model
 
     def get_status(self) -> dict[str, Any]:
         """Returns the body of GET /v1/status, which needs the monitor right."""
@@ -171,7 +199,20 @@ class Client:
         return name in self._canonical_categories
 
     def _send_request(
-        self, path: str, body: bytes | None = None, gateway_timeout: float = QUERY_TIMEOUT_SECONDS
+        self,
+        path: str,
+        body: bytes | None = None,
+        gateway_timeout: float = QUERY_TIMEOUT_SECONDS,
+        *,
+        needs_same_cluster: bool = False,
     ) -> Any:
         attempt_timeout = gateway_timeout + NETWORK_MARGIN_SECONDS
-        return self._pool.send_request(path, body, attempt_timeout, self._retry_timeout)
+        required_id = self._cluster_id if needs_same_cluster else ""
+        reply = self._pool.send_request(
+            path, body, attempt_timeout, self._retry_timeout, required_id
+        )
+        self._cluster_id = self._cluster_id or reply["cluster_id"]
+        if reply["cluster_id"] not in ("", self._cluster_id):
+            message = f"cluster {reply['cluster_id']!r} answered, and not {self._cluster_id!r}"
+            warnings.warn(message, ClusterChangedWarning, stacklevel=3)
+        return reply

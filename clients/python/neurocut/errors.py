@@ -1,8 +1,12 @@
-"""The error that requests raise."""
+"""The error that requests raise, and their warning."""
 
 RETRYABLE_CODES = frozenset(
     {"overloaded", "stale_version", "unavailable", "outcome_unknown", "request_timeout"}
 )
+
+
+class ClusterChangedWarning(RuntimeWarning):
+    """A response came from another cluster than the client's first, so its version is unrelated."""
 
 
 class NeurocutError(Exception):
@@ -10,7 +14,7 @@ class NeurocutError(Exception):
 
     Attributes:
         code: The HTTP interface's error code, such as "invalid_argument". A connection failure is
-            "unavailable".
+            "unavailable", and a refusal by another cluster is "cluster_changed".
         message: The cause.
         may_be_applied: For a batch, whether one of the attempts may have been applied, or may still
             be. If so, that sequence must only ever be sent with the same content.

@@ -21,6 +21,7 @@ MAX_BACKOFF_SECONDS = 1.0
 # Half of the gateway's idle timeout.
 MAX_IDLE_SECONDS = 60.0
 STALE_SCORE_AGE_MS = 2000
+CLUSTER_ID_HEADER = "Neurocut-Cluster-Id"
 
 
 def read_clock() -> float:
@@ -79,8 +80,14 @@ class Gateway:
             self._headers["Authorization"] = f"Bearer {token}"
         self._idle_connections: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
 
-    def send_request(self, path: str, body: bytes | None, timeout: float) -> Any:
-        """Makes one attempt, and returns the JSON of a successful response."""
+    def send_request(
+        self, path: str, body: bytes | None, timeout: float, cluster_id: str = ""
+    ) -> Any:
+        """Makes one attempt, and returns the JSON of a successful response, with its "cluster_id".
+
+        If `cluster_id` is given, any other cluster refuses the request.
+        """
+        headers = self._headers | {CLUSTER_ID_HEADER: cluster_id} if cluster_id else self._headers
         connection = self._take_connection()
         is_connected = False
         try:
@@ -91,7 +98,7 @@ class Gateway:
                 connection.sock.settimeout(timeout)
             is_connected = True
             send_time = read_clock()
-            connection.request("GET" if body is None else "POST", path, body, self._headers)
+            connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -101,7 +108,12 @@ class Gateway:
             code = "unauthenticated" if is_untrusted else "unavailable"
             raise NeurocutError(code, f"{self._url}: {error}", is_connected) from error
         self._idle_connections.append((connection, time.monotonic(), os.getpid()))
+        responding_id = response.getheader(CLUSTER_ID_HEADER, "")
+        if cluster_id and responding_id and responding_id != cluster_id:
+            message = f"{self._url} belongs to cluster {responding_id!r}, and not to {cluster_id!r}"
+            raise NeurocutError("cluster_changed", message, may_be_applied=response.status != 400)
         document = self._parse_response(response.status, content)
+        document["cluster_id"] = responding_id
         if path == "/v1/score":
             elapsed_header = response.getheader("Neurocut-Elapsed-Ms", "")
             document["version_age_ms"] = compute_score_age(
@@ -118,7 +130,7 @@ class Gateway:
         try:
             document = json.loads(content)
             if status_code == 200:
-                return document
+                return {**document}
             error = document["error"]
             details = error if isinstance(error, dict) else {**document, "message": error}
             code, message = details["code"], details["message"]
@@ -160,7 +172,12 @@ class GatewayPool:
         self._index = random.SystemRandom().randrange(len(gateways))
 
     def send_request(
-        self, path: str, body: bytes | None, attempt_timeout: float, retry_timeout: float
+        self,
+        path: str,
+        body: bytes | None,
+        attempt_timeout: float,
+        retry_timeout: float,
+        cluster_id: str = "",
     ) -> Any:
         """Tries every gateway at least once, and starts no later round after `retry_timeout`."""
         deadline = time.monotonic() + retry_timeout
@@ -170,7 +187,9 @@ class GatewayPool:
         while True:
             for remaining_count in reversed(range(len(self._gateways))):
                 try:
-                    return self._gateways[index].send_request(path, body, attempt_timeout)
+                    return self._gateways[index].send_request(
+                        path, body, attempt_timeout, cluster_id
+                    )
                 except NeurocutError as error:
                     may_be_applied = error.may_be_applied = may_be_applied or error.may_be_applied
                     if not error.is_retryable:

@@ -139,6 +139,8 @@ void GrpcCall::AppendResponse(const PendingRequest& request, TimePoint now) {
           std::min(output_stale_at_, score->current.committed_after + runtime::kMaxVersionAge);
       *response.mutable_infer_response() =
           BuildGrpcInference(*score, request.format, options.model_name, now);
+      (*response.mutable_infer_response()->mutable_parameters())["cluster_id"].set_string_param(
+          options.cluster_id);
     } else {
       response.set_error_message(fmt::format(
           "{}: {}", FindHttpError(&HttpError::code, status.code()).name, GetMessage(status)));

@@ -64,6 +64,8 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
       error = http::error::bad_transfer_encoding;
     } else if (beast::iequals(name_text, "Inference-Header-Content-Length")) {
       message_.inference_header_length.assign(value.data(), value.size());
+    } else if (beast::iequals(name_text, kClusterIdFieldName)) {
+      message_.cluster_id.assign(value.data(), value.size());
     } else if (beast::iequals(name_text, kElapsedFieldName)) {
       std::from_chars(value.begin(), value.end(), message_.elapsed_ms);
     }
@@ -133,6 +135,7 @@ class BeastParser final : public HttpParser {
   void StartMessage() {
     message_.authority.clear();
     message_.authorization.clear();
+    message_.cluster_id.clear();
     message_.inference_header_length.clear();
     message_.elapsed_ms = 0;
     message_.expects_continue = false;

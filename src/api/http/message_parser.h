@@ -13,6 +13,8 @@ namespace neurocut::api {
 
 // The response field with the time from a score request's arrival to the measurement of its age.
 inline constexpr char kElapsedFieldName[] = "Neurocut-Elapsed-Ms";
+// In every response. A request that has it is refused by any other cluster.
+inline constexpr char kClusterIdFieldName[] = "Neurocut-Cluster-Id";
 
 // The parts of a message that neurocut uses. The strings keep their capacity between messages.
 struct HttpMessage {
@@ -21,6 +23,7 @@ struct HttpMessage {
   std::string authority;  // Of an absolute target, or else the Host field.
   std::string authorization;
   std::string inference_header_length;  // The Inference-Header-Content-Length field.
+  std::string cluster_id;               // The kClusterIdFieldName field.
   int status_code = 0;
   uint32_t elapsed_ms = 0;  // The kElapsedFieldName field, or 0.
   bool is_http_1_0 = false;

@@ -177,14 +177,15 @@ StatusOr<runtime::ScoreRequest> ParseRestInference(std::string& body,
 
 std::optional<size_t> AppendRestInference(const runtime::ScoreReply& reply,
                                           const InferenceFormat& format,
-                                          std::string_view model_name, TimePoint now,
-                                          std::string& output) {
+                                          std::string_view model_name, std::string_view cluster_id,
+                                          TimePoint now, std::string& output) {
   const size_t initial_size = output.size();
   output += R"({"model_name":)";
   AppendJsonString(model_name, output);
   if (!format.request_id.empty()) AppendJsonString(format.request_id, output += R"(,"id":)");
-  output += fmt::format(R"(,"model_version":"{}","parameters":{{"version_age_ms":{}}},"outputs":[)",
-                        reply.current.version.value(), GetAgeMs(reply.current, now));
+  output += fmt::format(
+      R"(,"model_version":"{}","parameters":{{"version_age_ms":{},"cluster_id":"{}"}},"outputs":[)",
+      reply.current.version.value(), GetAgeMs(reply.current, now), cluster_id);
   std::string binary_data;
   for (const RequestedOutput& requested : format.outputs) {
     const std::vector<float> values = requested.ComputeValues(reply);

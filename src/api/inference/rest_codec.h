@@ -20,8 +20,8 @@ StatusOr<runtime::ScoreRequest> ParseRestInference(std::string& body,
 // Returns the size of the JSON text if binary outputs follow it.
 std::optional<size_t> AppendRestInference(const runtime::ScoreReply& reply,
                                           const InferenceFormat& format,
-                                          std::string_view model_name, TimePoint now,
-                                          std::string& output);
+                                          std::string_view model_name, std::string_view cluster_id,
+                                          TimePoint now, std::string& output);
 
 void AppendRestMetadata(const inference::ServerMetadataResponse& server, std::string& output);
 void AppendRestMetadata(const inference::ModelMetadataResponse& model, std::string& output);

@@ -31,12 +31,14 @@ StatusOr<std::string> FetchStatusText(BlockingClient& client, const StatusOption
   return SummarizeStatus(body, style);
 }
 
-// Runs until the output fails or the token is refused. An unreachable cluster is a status too.
+// Runs until the output fails, the token is refused or another cluster answers. An unreachable
+// cluster is a status too.
 Status WatchStatus(BlockingClient& client, const StatusOptions& options) {
   const bool redraws = isatty(STDOUT_FILENO) != 0 && !options.prints_json;
   while (true) {
     const StatusOr<std::string> text = FetchStatusText(client, options);
-    if (absl::IsUnauthenticated(text.status()) || absl::IsPermissionDenied(text.status())) {
+    if (absl::IsUnauthenticated(text.status()) || absl::IsPermissionDenied(text.status()) ||
+        absl::IsInvalidArgument(text.status())) {
       return text.status();
     }
     std::string frame =
@@ -67,7 +69,8 @@ void AddStatusCommand(CLI::App& app) {
       *app.add_subcommand("status", "Show the cluster's version, rates and unhealthy nodes");
   const auto options = std::make_shared<StatusOptions>();
   command.add_flag("--json", options->prints_json, "Print the body of GET /v1/status");
-  command.add_flag("--all", options->names_all_nodes, "Name every unhealthy or slow node");
+  command.add_flag("--all", options->names_all_nodes,
+                   "List every unhealthy or slow node, producer and absent field");
   command.add_flag("--watch", options->is_watching, "Refresh every second until interrupted");
   AddClientOptions(command, options->client);
   SetCommandAction(command, [options] { return RunStatus(*options); });

@@ -73,6 +73,7 @@ StatusOr<std::vector<Endpoint>> ResolveEndpoints(const ClientOptions& options) {
   ASSIGN_OR_RETURN(const std::string token, LoadToken(options.token_file));
 
   std::optional<transport::TlsContext> tls;
+  const auto cluster = std::make_shared<ClusterIdentity>();
   std::vector<Endpoint> endpoints;
   for (const std::string& text : urls) {
     ASSIGN_OR_RETURN(const Url url, Url::Parse(text));
@@ -83,7 +84,7 @@ StatusOr<std::vector<Endpoint>> ResolveEndpoints(const ClientOptions& options) {
       return MakeError(StatusCode::kInvalidArgument,
                        "{} would get the bearer token unencrypted; use https", text);
     }
-    endpoints.push_back({url, url.is_https ? tls : std::nullopt, token});
+    endpoints.push_back({url, url.is_https ? tls : std::nullopt, token, cluster});
   }
   return endpoints;
 }

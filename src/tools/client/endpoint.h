@@ -1,6 +1,8 @@
 // Which gateways a client talks to, and with which credentials.
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,11 +25,33 @@ struct Url {
   std::string ToString() const;
 };
 
+// The cluster that answered a command first. Versions and applied batches of any other one, such
+// as a cluster that was started from an export, must not be mixed with its own. Thread-safe.
+class ClusterIdentity {
+ public:
+  // Empty before the first response.
+  std::string GetId() const {
+    const std::lock_guard lock(mutex_);
+    return id_;
+  }
+  // Returns the id after the call.
+  std::string SetIdIfUnknown(const std::string& id) {
+    const std::lock_guard lock(mutex_);
+    if (id_.empty()) id_ = id;
+    return id_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::string id_;
+};
+
 // A copyable description of one gateway.
 struct Endpoint {
   Url url;
   std::optional<transport::TlsContext> tls;  // Present for https.
   std::string token;                         // Empty for none.
+  std::shared_ptr<ClusterIdentity> cluster = std::make_shared<ClusterIdentity>();
 };
 
 // An empty member takes its value from the environment variable beside it.
@@ -37,7 +61,8 @@ struct ClientOptions {
   std::string token_file;         // NEUROCUT_TOKEN holds the token itself.
 };
 
-// Returns one endpoint for each URL. Refuses to send a token over plain HTTP beyond loopback.
+// Returns one endpoint for each URL, all with the same ClusterIdentity. Refuses to send a token
+// over plain HTTP beyond loopback.
 StatusOr<std::vector<Endpoint>> ResolveEndpoints(const ClientOptions& options);
 
 }  // namespace neurocut::tools

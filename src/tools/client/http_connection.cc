@@ -25,12 +25,12 @@ class PipelinedConnection final : public HttpConnection {
   ~PipelinedConnection() override { *is_alive_ = false; }
 
   void Get(std::string_view path, Handler on_response) override {
-    header_.assign("GET ").append(path).append(common_header_).append("\r\n");
+    header_.assign("GET ").append(path).append(GetCommonHeader()).append("\r\n");
     AppendRequest({}, std::move(on_response));
   }
 
   void Post(std::string_view path, std::string_view json_body, Handler on_response) override {
-    header_.assign("POST ").append(path).append(common_header_);
+    header_.assign("POST ").append(path).append(GetCommonHeader());
     header_.append("Content-Type: application/json\r\nContent-Length: ");
     header_.append(fmt::format_int(json_body.size()).c_str()).append("\r\n\r\n");
     AppendRequest(json_body, std::move(on_response));
@@ -45,6 +45,27 @@ class PipelinedConnection final : public HttpConnection {
   const Endpoint& endpoint() const override { return endpoint_; }
 
  private:
+  const std::string& GetCommonHeader() {
+    if (!cluster_id_.empty()) return common_header_;
+    cluster_id_ = endpoint_.cluster->GetId();
+    if (!cluster_id_.empty()) {
+      common_header_ += fmt::format("{}: {}\r\n", api::kClusterIdFieldName, cluster_id_);
+    }
+    return common_header_;
+  }
+
+  // Another cluster answers with 200 only if the request was sent before the first response.
+  StatusOr<HttpResponse> MakeResponse(const api::HttpMessage& message) const {
+    if (message.status_code == 200 && !message.cluster_id.empty() &&
+        message.cluster_id != cluster_id_ &&
+        message.cluster_id != endpoint_.cluster->SetIdIfUnknown(message.cluster_id)) {
+      return MakeError(StatusCode::kDataLoss,
+                       "{} belongs to cluster {:?}, but cluster {:?} answered before",
+                       endpoint_.url.ToString(), message.cluster_id, endpoint_.cluster->GetId());
+    }
+    return HttpResponse{message.status_code, message.body, message.elapsed_ms * 1ms};
+  }
+
   void AppendRequest(std::string_view body, Handler on_response) {
     if (!stream_) {
       parser_ = api::HttpParser::CreateForResponses();
@@ -77,7 +98,7 @@ class PipelinedConnection final : public HttpConnection {
       // The stream is detached first, so that a request made by the handler opens a new one.
       std::optional<Failure> failure;
       if (!message.is_keep_alive) failure = DetachStream(StatusCode::kAborted, OkStatus());
-      handler(HttpResponse{message.status_code, message.body, message.elapsed_ms * 1ms});
+      handler(MakeResponse(message));
       if (failure) {
         failure->Report();
         break;
@@ -113,6 +134,7 @@ class PipelinedConnection final : public HttpConnection {
   boost::asio::io_context& io_context_;
   const Endpoint endpoint_;
   std::string common_header_;  // What follows the path in every request.
+  std::string cluster_id_;     // The one in common_header_, if any.
   std::string header_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   std::deque<Handler> handlers_;

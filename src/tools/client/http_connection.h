@@ -29,7 +29,8 @@ class HttpConnection {
  public:
   // An error means that no response came. Its code is kAborted if the server did not run the
   // request, because an earlier response had "Connection: close". It is kUnauthenticated after a
-  // failed TLS handshake. Otherwise it is kUnavailable, and the request may or may not have run.
+  // failed TLS handshake, and kDataLoss if another cluster than Endpoint::cluster ran the request.
+  // Otherwise it is kUnavailable, and the request may or may not have run.
   using Handler = std::move_only_function<void(StatusOr<HttpResponse>)>;
 
   // Connects on the first request, and again on the first request after a failure.

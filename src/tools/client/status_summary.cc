@@ -224,6 +224,7 @@ StatusOr<std::string> SummarizeStatus(const std::string& body, StatusStyle style
     const auto detail = json.at("detail").get<std::string>();
     AppendLine("Phase", json.at("phase").get<std::string>() + (detail.empty() ? "" : ": " + detail),
                output);
+    AppendLine("Cluster", json.value("cluster_id", "unknown"), output);
     AppendVersion(json, output);
     if (json.contains("coordinator")) {
       AppendRates(json, output);

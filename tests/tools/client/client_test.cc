@@ -50,6 +50,23 @@ TEST_F(BlockingClientTest, FailsOverFromASilentAndAStoppedGateway) {
   EXPECT_TRUE(client.Get("/v1/model").ok());
 }
 
+TEST_F(BlockingClientTest, AFailoverToAnotherClusterAppliesNothing) {
+  api::FakeService other_service;
+  options.cluster_id = "second";
+  const auto other_server = api::HttpServer::Start(options, other_service).value();
+  options.cluster_id = "first";
+  const Url other_url{.address = other_server->address()};
+  BlockingClient client(
+      ResolveEndpoints({.urls = {GetEndpoint().url.ToString(), other_url.ToString()}}).value());
+  ASSERT_TRUE(client.Get("/v1/model").ok());
+  server.reset();
+  const auto reply = client.Post(
+      "/v1/train", R"({"producer_id":"p","sequence":0,"transactions":[{}],"labels":[1]})");
+  EXPECT_THAT(reply.status().ToString(), HasSubstr(R"(belongs to cluster "second")"));
+  EXPECT_THAT(BlockingClient({{.url = other_url}}).Get("/v1/producers/p").value(),
+              HasSubstr(R"("ranges":[])"));
+}
+
 TEST_F(BlockingClientTest, StatusSummaryNamesUnhealthyNodes) {
   BlockingClient client({GetEndpoint()});
   const auto summarize = [&] { return SummarizeStatus(client.Get("/v1/status").value()).value(); };
