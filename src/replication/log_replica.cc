@@ -338,6 +338,29 @@ void LogReplica::RunReadJob(const std::vector<runtime::SegmentKey>& keys,
       });
 }
 
+void LogReplica::ReadBlocks(const wire::LogRead& read,
+                            std::move_only_function<void(wire::LogReadReply)> on_done) {
+  const auto read_files =
+      [this, read, version = durable_version_](const StatusOr<storage::LogFileSummaries>& files) {
+        StatusOr<wire::LogReadReply> blocks =
+            files.ok() ? files_.ReadBlocks(*files, read) : files.status();
+        wire::LogReadReply reply = blocks.ok() ? std::move(*blocks) : wire::LogReadReply();
+        reply.mutable_error()->assign(GetMessage(blocks.status()));
+        if (version) reply.set_durable_version(version->value());
+        return reply;
+      };
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [this, read] { return files_.PrepareRead(read); },
+      [this, read_files,
+       on_done = std::move(on_done)](StatusOr<storage::LogFileSummaries> files) mutable {
+        // Steps wait for both disk queues, but not for this one.
+        runtime::RunJobWithResult(environment_, runtime::JobQueue::kCompute,
+                                  std::bind_front(read_files, std::move(files)),
+                                  std::move(on_done));
+      });
+}
+
 wire::LogRequest LogReplica::ListMissing() const {
   wire::LogRequest request;
   if (records_.empty()) return request;

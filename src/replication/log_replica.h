@@ -55,6 +55,9 @@ class LogReplica {
   // of `keys` is on the disk, only `on_done` is called, and at once.
   void RunReadJob(const std::vector<runtime::SegmentKey>& keys,
                   std::move_only_function<void(SegmentLoader)> job, runtime::Callback on_done);
+  // For an archive. A failure is reported in the reply.
+  void ReadBlocks(const wire::LogRead& read,
+                  std::move_only_function<void(wire::LogReadReply)> on_done);
   // The first few things that are needed and missing.
   wire::LogRequest ListMissing() const;
 

@@ -54,6 +54,9 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       if (message.export_request().action() == wire::ExportRequest::READ_LEDGER_PAGE) {
         return HandleAppliedBatchTablePageRead(sender, message.export_request());
       }
+      if (message.export_request().action() == wire::ExportRequest::READ_LOG) {
+        return HandleLogRead(sender, *message.mutable_export_request());
+      }
       return HandleExportStart(sender, message.export_request());
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
@@ -186,6 +189,24 @@ void ControllerNode::HandleAppliedBatchTablePageRead(NodeId gateway,
   message.mutable_export_reply()->set_request_id(request.request_id());
   message.mutable_export_reply()->mutable_applied_batch_table_page()->assign((*page)->bytes());
   environment_.Send(gateway, message);
+}
+
+// A gateway repeats a read until it is answered.
+void ControllerNode::HandleLogRead(NodeId gateway, wire::ExportRequest& request) {
+  constexpr size_t kMaxLogReadCount = 8;
+  const uint64_t request_id = request.request_id();
+  if (log_read_ids_.size() == kMaxLogReadCount || !log_read_ids_.insert(request_id).second) return;
+  wire::LogCursor& cursor = *request.mutable_log_read()->mutable_cursor();
+  // A process may have started with another disk, whose files have the same numbers.
+  if (cursor.incarnation() != clock_.incarnation()) cursor.Clear();
+  cursor.set_incarnation(clock_.incarnation());
+  log_.ReadBlocks(request.log_read(), [this, gateway, request_id](wire::LogReadReply reply) {
+    log_read_ids_.erase(request_id);
+    wire::Envelope message;
+    message.mutable_export_reply()->set_request_id(request_id);
+    *message.mutable_export_reply()->mutable_log() = std::move(reply);
+    environment_.Send(gateway, message);
+  });
 }
 
 void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {

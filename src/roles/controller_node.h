@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "dataflow/failure_detector.h"
 #include "model/settings.h"
@@ -47,6 +48,7 @@ class ControllerNode final : public runtime::Node {
   void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
   void HandleAppliedBatchTablePageRead(NodeId gateway, const wire::ExportRequest& request);
   void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
+  void HandleLogRead(NodeId gateway, wire::ExportRequest& request);
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();
   TimePoint AdvanceConnectivity();
@@ -66,7 +68,8 @@ class ControllerNode final : public runtime::Node {
   replication::HistoryGuard history_;
   std::optional<training::Coordinator> coordinator_;
 
-  wire::Envelope heartbeat_;  // The last one sent.
+  std::set<uint64_t> log_read_ids_;  // Of the reads in progress.
+  wire::Envelope heartbeat_;         // The last one sent.
   TimePoint next_heartbeat_time_ = kDistantPast;
   // The log's head was committed after this time.
   TimePoint head_committed_after_ = kDistantPast;

@@ -9,6 +9,19 @@ namespace {
 
 constexpr size_t kMaxSessionCount = 16;
 
+Status MakeTimeoutError(const wire::ExportRequest& request) {
+  if (request.action() == wire::ExportRequest::READ) {
+    return MakeError(StatusCode::kUnavailable,
+                     "no server of partition {} sent the exported version in time",
+                     request.partition());
+  }
+  if (request.action() == wire::ExportRequest::READ_LOG) {
+    return MakeError(StatusCode::kUnavailable, "controller {} did not send its log in time",
+                     request.log_read().controller_index());
+  }
+  return absl::UnavailableError("no majority of controllers answered in time");
+}
+
 }  // namespace
 
 void ExportRelay::Export(wire::ExportRequest request,
@@ -23,10 +36,14 @@ void ExportRelay::Export(wire::ExportRequest request,
     return on_reply(wire::ExportReply());
   }
   if (!wire::ExportRequest::Action_IsValid(request.action()) ||
-      request.partition() >= topology.partition_count) {
-    return on_reply(absl::InvalidArgumentError("the export's action or partition is out of range"));
+      request.partition() >= topology.partition_count ||
+      request.log_read().controller_index() >= topology.controller_count) {
+    return on_reply(
+        absl::InvalidArgumentError("the export's action, partition or controller is out of range"));
   }
-  if (sessions_.size() >= kMaxSessionCount && !sessions_.contains(request.export_id())) {
+  const bool reads_log = request.action() == wire::ExportRequest::READ_LOG;
+  if (!reads_log && sessions_.size() >= kMaxSessionCount &&
+      !sessions_.contains(request.export_id())) {
     return on_reply(MakeError(StatusCode::kResourceExhausted,
                               "the gateway is at its limit of {} exports", kMaxSessionCount));
   }
@@ -35,6 +52,8 @@ void ExportRelay::Export(wire::ExportRequest request,
   if (request.action() == wire::ExportRequest::START) {
     call.read_id = versions_.StartRead();
     call.candidates = topology.ListControllers();
+  } else if (reads_log) {
+    call.candidates = {topology.GetController(request.log_read().controller_index())};
   } else if (request.action() == wire::ExportRequest::READ_LEDGER_PAGE) {
     ExtendSession(request.export_id());
     call.candidates = topology.ListControllers();
@@ -48,7 +67,10 @@ void ExportRelay::Export(wire::ExportRequest request,
                                 [this](NodeId node) { return !failed_nodes_.contains(node); });
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);
-  call.deadline = environment_.GetTime() + environment_.tuning().request_timeout;
+  // The reader of a log has other controllers to try.
+  const runtime::Tuning& tuning = environment_.tuning();
+  call.deadline =
+      environment_.GetTime() + (reads_log ? tuning.max_pause_duration : tuning.request_timeout);
 }
 
 ExportRelay::Session& ExportRelay::ExtendSession(uint64_t export_id) {
@@ -131,11 +153,7 @@ TimePoint ExportRelay::Advance() {
       ++entry;
       continue;
     }
-    call.on_reply(call.request.action() != wire::ExportRequest::READ
-                      ? absl::UnavailableError("no majority of controllers answered in time")
-                      : MakeError(StatusCode::kUnavailable,
-                                  "no server of partition {} sent the exported version in time",
-                                  call.request.partition()));
+    call.on_reply(MakeTimeoutError(call.request));
     entry = calls_.erase(entry);
   }
   return next_time;

@@ -23,6 +23,10 @@ enum class BlockType : uint32_t {
   kCheckpointChunk = 5,
   kLastCheckpointChunk = 6,
   kAppliedBatchTablePage = 7,
+  kRetentionLimit = 8,
+  kArchiveManifest = 9,
+  kStepFileHeader = 10,
+  kArchivedStep = 11,
 };
 
 struct Block {

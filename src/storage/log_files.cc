@@ -43,6 +43,9 @@ StatusOr<LogContents> LogFiles::Open() {
       file_number_ = std::max(file_number_, file_number);
     }
   }
+  RETURN_IF_ERROR(TolerateDamage(retained_.Open(names), contents));
+  if (!retained_.files().empty())
+    file_number_ = std::max(file_number_, retained_.files().rbegin()->first);
   RETURN_IF_ERROR(directory_.Sync());
   return contents;
 }
@@ -81,7 +84,7 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
   RETURN_IF_ERROR(directory_.SyncFile(name));
   RETURN_IF_ERROR(TolerateDamage(CheckFileHeader(directory_, name, kLogFormatVersion), contents));
   ASSIGN_OR_RETURN(const uint64_t file_size, directory_.GetFileSize(name));
-  Version& newest_version = newest_versions_[file_number];
+  LogFileSummary& file = files_[file_number] = {name, file_size};
   for (uint64_t offset = kFirstBlockOffset; offset < file_size;) {
     const StatusOr<Block> block = ReadBlock(directory_, name, offset);
     if (!block.ok()) {
@@ -92,10 +95,10 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
     wire::Record record;
     wire::Segment segment;
     if (block->type == BlockType::kRecord && record.ParseFromString(block->payload)) {
-      newest_version = std::max(newest_version, Version(record.version()));
+      file.AddVersion(record.version());
       contents.records.push_back(std::move(record));
     } else if (block->type == BlockType::kSegment && segment.ParseFromString(block->payload)) {
-      newest_version = std::max(newest_version, Version(segment.last_version()));
+      file.AddVersion(segment.last_version());
       contents.segments.emplace_back(CopyWithoutRows(segment), LogLocation{file_number, offset});
     } else {
       contents.damage_reports.push_back(
@@ -113,13 +116,15 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
     RETURN_IF_ERROR(directory_.Sync());
   }
   std::vector<LogLocation> locations;
-  Version& newest_version = newest_versions_[file_number_];
+  LogFileSummary& file = files_[file_number_];
+  file.name = writer_->name();
   for (const LogBlock& block : blocks) {
     ASSIGN_OR_RETURN(const uint64_t offset, writer_->Append(block.type, block.payload));
     locations.push_back({file_number_, offset});
-    newest_version = std::max(newest_version, block.version);
+    file.AddVersion(block.version.value());
   }
   RETURN_IF_ERROR(writer_->Sync());
+  file.size = writer_->size();
   return locations;
 }
 
@@ -159,15 +164,31 @@ Status LogFiles::StoreAppliedBatchTable(
 Status LogFiles::RemoveBefore(Version version) {
   // Ending the open file here lets a later call remove it, however slowly the log grows.
   writer_.reset();
-  for (auto file = newest_versions_.begin(); file != newest_versions_.end();) {
-    if (file->second >= version) {
+  for (auto file = files_.begin(); file != files_.end();) {
+    if (Version(file->second.newest_version) >= version) {
       ++file;
       continue;
     }
-    RETURN_IF_ERROR(directory_.RemoveFile(GetLogName(file->first)));
-    file = newest_versions_.erase(file);
+    RETURN_IF_ERROR(retained_.RetainFile(file->first, file->second));
+    file = files_.erase(file);
   }
   return OkStatus();
+}
+
+StatusOr<LogFileSummaries> LogFiles::PrepareRead(const wire::LogRead& read) {
+  RETURN_IF_ERROR(retained_.SetLimit(read.retention_bytes()));
+  LogFileSummaries needed_files;
+  for (const LogFileSummaries* files : {&retained_.files(), &std::as_const(files_)}) {
+    for (auto file = files->lower_bound(read.cursor().file_number()); file != files->end();
+         ++file) {
+      if (file->second.IsNeededBy(read)) needed_files.insert(*file);
+      if (needed_files.size() > kMaxFilesPerLogRead &&
+          needed_files.extract(std::prev(needed_files.end())).key() == file->first) {
+        break;
+      }
+    }
+  }
+  return needed_files;
 }
 
 StatusOr<wire::Segment> LogFiles::ReadSegment(LogLocation location) const {

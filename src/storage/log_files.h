@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -14,6 +13,7 @@
 #include "base/status.h"
 #include "runtime/directory.h"
 #include "storage/block_file.h"
+#include "storage/retained_log.h"
 #include "wire/log.pb.h"
 
 namespace neurocut::storage {
@@ -49,7 +49,7 @@ struct LogContents {
 };
 
 // Files are only appended to, and never after a restart, so damage is skipped and nothing is ever
-// truncated. One thread may use the writing methods while others call ReadSegment. After a write
+// truncated. One thread may use the writing methods while others call the const ones. After a write
 // error no writing method may be called again.
 class LogFiles {
  public:
@@ -64,10 +64,16 @@ class LogFiles {
   Status StoreAppliedBatchTablePage(std::string_view page);
   // The pages that `applied_batch_table` names must be stored. Removes all others.
   Status StoreAppliedBatchTable(const wire::AppliedBatchTableSnapshot& applied_batch_table);
-  // Removes the files that hold nothing of `version` or later.
+  // Removes or retains the files that hold nothing of `version` or later.
   Status RemoveBefore(Version version);
+  // Stores the read's retention limit, and returns the files for ReadBlocks.
+  StatusOr<LogFileSummaries> PrepareRead(const wire::LogRead& read);
 
   StatusOr<wire::Segment> ReadSegment(LogLocation location) const;
+  StatusOr<wire::LogReadReply> ReadBlocks(const LogFileSummaries& files,
+                                          const wire::LogRead& read) const {
+    return ReadLogBlocks(directory_, files, read);
+  }
 
  private:
   Status ScanFile(uint64_t file_number, LogContents& contents);
@@ -76,7 +82,8 @@ class LogFiles {
                                     std::string_view payload);
 
   runtime::Directory& directory_;
-  std::map<uint64_t, Version> newest_versions_;  // By file number.
+  LogFileSummaries files_;
+  RetainedLog retained_{directory_};
   std::set<std::string> intact_page_names_;
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;

@@ -15,7 +15,6 @@ constexpr uint64_t kMaxBytes = 256 << 20;
 constexpr size_t kMaxRequestCount = 50'000;
 // A router's read of a few batches makes a controller read their whole segments.
 constexpr uint64_t kTargetSegmentBytes = 64 << 10;
-constexpr uint32_t kMaxLifetimeScale = 16;
 
 Status MakeUnknownOutcome(std::string_view cause) {
   return MakeError(StatusCode::kDeadlineExceeded,
@@ -225,7 +224,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       // A segment that was lost needs no longer lifetime, which would delay trimming the log.
       if (GetKnownVersion().value() + environment_.tuning().segment_lifetime_versions / 2 >=
           request.submission.last_version()) {
-        request.lifetime_scale = std::min(4 * request.lifetime_scale, kMaxLifetimeScale);
+        request.lifetime_scale = std::min(4 * request.lifetime_scale, kMaxSegmentLifetimeScale);
       }
       if (request.phase == Phase::kDurable) Rewrite(request);
       return;

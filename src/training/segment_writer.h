@@ -9,6 +9,9 @@
 
 namespace neurocut::training {
 
+// No segment lives longer than this many times Tuning::segment_lifetime_versions.
+inline constexpr uint32_t kMaxSegmentLifetimeScale = 16;
+
 // Writes a gateway's segments to the controllers' logs, until a majority has synced each.
 class SegmentWriter {
  public:

@@ -1,6 +1,7 @@
 # Each *_command.cc file defines Add<Name>Command, which main.cc calls.
 neurocut_add_library(cli neurocut_base CLI11::CLI11)
 
+target_link_libraries(neurocut_cli PUBLIC neurocut_archive)
 target_link_libraries(neurocut_cli PUBLIC neurocut_bench)
 target_link_libraries(neurocut_cli PUBLIC neurocut_client)
 target_link_libraries(neurocut_cli PUBLIC neurocut_inspect)

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "tools/cli/admin_commands.h"
+#include "tools/cli/archive_command.h"
 #include "tools/cli/bench_command.h"
 #include "tools/cli/calibrate_command.h"
 #include "tools/cli/command.h"
@@ -35,6 +36,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddStatusCommand(app);
   neurocut::tools::AddAdminCommands(app);
   neurocut::tools::AddExportCommand(app);
+  neurocut::tools::AddArchiveCommand(app);
   neurocut::tools::AddImportCommand(app);
   neurocut::tools::AddPartitionCommand(app);
   neurocut::tools::AddCalibrateCommand(app);

@@ -16,14 +16,14 @@ constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kStaleScoreAge = 2s;
 
+}  // namespace
+
 bool IsRetryable(const Status& error) {
   const StatusCode code = error.code();
   return code == StatusCode::kResourceExhausted || code == StatusCode::kUnavailable ||
          code == StatusCode::kFailedPrecondition || code == StatusCode::kDeadlineExceeded ||
          code == StatusCode::kAborted;
 }
-
-}  // namespace
 
 class BlockingClient::State {
  public:

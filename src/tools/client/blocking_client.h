@@ -15,6 +15,9 @@
 
 namespace neurocut::tools {
 
+// Whether the same request may succeed later.
+bool IsRetryable(const Status& error);
+
 struct RetryPolicy {
   // An attempt without a response for this long moves to the next endpoint.
   Duration attempt_timeout = 15s;

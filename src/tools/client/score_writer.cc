@@ -1,12 +1,27 @@
 #include "tools/client/score_writer.h"
 
+#include <cmath>
+
 #include "api/http/json_text.h"
 #include "tools/client/csv_records.h"
 
 namespace neurocut::tools {
 
-ScoreWriter::ScoreWriter(std::span<const std::string> id_columns, bool escapes_formulas)
-    : escapes_formulas_(escapes_formulas), text_(FormatIds(id_columns) + "score,version\n") {}
+ScoreWriter::ScoreWriter(std::span<const std::string> id_columns, bool escapes_formulas,
+                         std::span<const std::string> extra_columns)
+    : escapes_formulas_(escapes_formulas),
+      text_(FormatIds(id_columns) + "score,version," + FormatIds(extra_columns)) {
+  text_.back() = '\n';
+}
+
+void ScoreWriter::AddScore(float score, uint64_t version, std::span<const float> extra_values) {
+  AddScores({&score, 1}, version);
+  for (const float value : extra_values) {
+    text_.back() = ',';
+    if (!std::isnan(value)) api::AppendFloat(value, text_);
+    text_ += '\n';
+  }
+}
 
 void ScoreWriter::AddScores(std::span<const float> scores, uint64_t version) {
   NEUROCUT_CHECK(scores.size() <= pending_ids_.size());

@@ -9,16 +9,19 @@
 
 namespace neurocut::tools {
 
-// Formats CSV with a header and one record for each row: its ids, score and version.
-// Not thread-safe.
+// Formats CSV with a header and one record for each row: its ids, score and version, and any extra
+// columns. Not thread-safe.
 class ScoreWriter {
  public:
   // If `escapes_formulas`, a cell that a spreadsheet would evaluate gets a leading apostrophe.
-  ScoreWriter(std::span<const std::string> id_columns, bool escapes_formulas);
+  ScoreWriter(std::span<const std::string> id_columns, bool escapes_formulas,
+              std::span<const std::string> extra_columns = {});
 
   void AddRow(std::span<const std::string> ids) { pending_ids_.push_back(FormatIds(ids)); }
   // Completes the oldest rows that have no score yet.
   void AddScores(std::span<const float> scores, uint64_t version);
+  // Completes one row, with a value for each extra column. NaN gives an empty cell.
+  void AddScore(float score, uint64_t version, std::span<const float> extra_values);
   // Returns the text that was completed since the last call.
   std::string TakeText() { return std::exchange(text_, ""); }
 

@@ -1,1 +1,1 @@
-neurocut_add_library(verify neurocut_history neurocut_reference neurocut_runtime)
+neurocut_add_library(verify neurocut_history neurocut_reference neurocut_replay neurocut_runtime)

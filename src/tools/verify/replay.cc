@@ -8,6 +8,7 @@
 
 #include "model/load_network.h"
 #include "runtime/training_rates.h"
+#include "tools/replay/replay_index.h"
 
 namespace neurocut::tools {
 namespace {
@@ -162,19 +163,33 @@ class Replayer {
     for (const auto& [step_version, records] : timeline_.versions) {
       for (const BatchRef batch : records.batches) steps[step_version].push_back(batch);
     }
-    steps.erase(steps.upper_bound(version), steps.end());
-    for (const auto& [action_version, request] : std::views::reverse(timeline_.admin_actions)) {
-      if (action_version > version || request.kind() != wire::AdminRequest::ROLLBACK) continue;
-      version = Version(request.version());
-      steps.erase(steps.upper_bound(version), steps.upper_bound(action_version));
-    }
     state_.ResetModels();
-    for (const auto& [step_version, batches] : steps) {
-      const std::vector<model::LabelledRows> rows = GenerateRows(batches);
-      UseRatesAt(step_version);
-      state_.reference->ApplyStep(rows);
-      state_.baseline->ApplyStep(rows);
+    const ReplayPlan plan = IndexSteps(version).PlanReplay(version.value()).value();
+    for (const auto& [run, versions] : plan.spans) {
+      for (const auto& [step_version, batches] :
+           std::ranges::subrange(steps.lower_bound(Version(versions.first)),
+                                 steps.upper_bound(Version(versions.last)))) {
+        const std::vector<model::LabelledRows> rows = GenerateRows(batches);
+        UseRatesAt(step_version);
+        state_.reference->ApplyStep(rows);
+        state_.baseline->ApplyStep(rows);
+      }
     }
+  }
+
+  // A history has every step since the initial network, which counts as version 0 here.
+  ReplayIndex IndexSteps(Version last_version) const {
+    ReplayIndex index{.snapshot_versions = {0}};
+    uint64_t last = last_version.value();
+    for (const auto& [action_version, request] : std::views::reverse(timeline_.admin_actions)) {
+      const uint64_t first = action_version.value();
+      if (request.kind() == wire::AdminRequest::ROLLBACK && request.version() < first &&
+          first <= last) {
+        index.runs[first] = {{first, std::exchange(last, first - 1)}, request.version()};
+      }
+    }
+    if (last > 0) index.runs[1] = {{1, last}};
+    return index;
   }
 
   void ScoreChunks(std::span<const ScoresRef> groups, std::span<const ScoredChunk> chunks,

@@ -1,0 +1,136 @@
+#include "storage/retained_log.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/bytes.h"
+#include "storage/block_file.h"
+
+namespace neurocut::storage {
+namespace {
+
+constexpr const char* kLimitFileName = "retention";
+// A smaller file counts as this size, which bounds the number of files of an idle cluster.
+constexpr uint64_t kMinChargedBytes = 64 << 10;
+constexpr uint64_t kTargetReadBytes = 1 << 20;
+
+uint64_t GetChargedBytes(const LogFileSummary& file) {
+  return std::max(file.size, kMinChargedBytes);
+}
+
+bool OverlapsRead(const wire::LogRead& read, uint64_t first_version, uint64_t last_version) {
+  return std::ranges::any_of(read.versions(), [&](const wire::SequenceRange& range) {
+    return range.first() <= last_version && first_version <= range.last();
+  });
+}
+
+void AddBlockIfNeeded(Block block, const wire::LogRead& read, wire::LogReadReply& reply) {
+  if (wire::Record record; block.type == BlockType::kRecord &&
+                           record.ParseFromString(block.payload) &&
+                           OverlapsRead(read, record.version(), record.version())) {
+    reply.add_records(std::move(block.payload));
+  } else if (wire::Segment segment;
+             block.type == BlockType::kSegment && segment.ParseFromString(block.payload) &&
+             OverlapsRead(read, segment.last_version(), segment.last_version())) {
+    reply.add_segments(std::move(block.payload));
+  }
+}
+
+}  // namespace
+
+void LogFileSummary::AddVersion(uint64_t version) {
+  oldest_version = std::min(oldest_version, version);
+  newest_version = std::max(newest_version, version);
+}
+
+bool LogFileSummary::IsNeededBy(const wire::LogRead& read) const {
+  return OverlapsRead(read, oldest_version, newest_version);
+}
+
+Status RetainedLog::Open(std::span<const std::string> file_names) {
+  for (const std::string& name : file_names) {
+    const std::vector<std::string> parts = absl::StrSplit(name, '-');
+    uint64_t file_number = 0;
+    LogFileSummary file{name};
+    if (parts.size() != 4 || parts[0] != "retained" || !absl::SimpleAtoi(parts[1], &file_number) ||
+        !absl::SimpleAtoi(parts[2], &file.oldest_version) ||
+        !absl::SimpleAtoi(parts[3], &file.newest_version)) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(file.size, directory_.GetFileSize(name));
+    byte_count_ += GetChargedBytes(file);
+    files_[file_number] = std::move(file);
+  }
+  max_byte_count_ = byte_count_;
+  if (std::ranges::find(file_names, kLimitFileName) == file_names.end()) return OkStatus();
+  RETURN_IF_ERROR(CheckFileHeader(directory_, kLimitFileName));
+  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory_, kLimitFileName, kFirstBlockOffset));
+  if (block.type != BlockType::kRetentionLimit || block.payload.size() != sizeof(uint64_t)) {
+    return absl::DataLossError("the file \"retention\" does not hold a limit");
+  }
+  max_byte_count_ = ByteReader(block.payload).ReadValue<uint64_t>();
+  return OkStatus();
+}
+
+Status RetainedLog::SetLimit(uint64_t byte_count) {
+  if (std::exchange(max_byte_count_, byte_count) == byte_count) return OkStatus();
+  // First, because a lower limit may be the remedy for a full disk.
+  RETURN_IF_ERROR(RemoveExcessFiles());
+  ASSIGN_OR_RETURN(BlockWriter writer, BlockWriter::Create(directory_, "retention.tmp"));
+  RETURN_IF_ERROR(
+      writer.Append(BlockType::kRetentionLimit, ViewBytes(std::array{byte_count})).status());
+  return writer.Publish(kLimitFileName);
+}
+
+Status RetainedLog::RetainFile(uint64_t file_number, LogFileSummary file) {
+  if (max_byte_count_ == 0) return directory_.RemoveFile(file.name);
+  const std::string log_name = std::exchange(
+      file.name,
+      fmt::format("retained-{:012}-{}-{}", file_number, file.oldest_version, file.newest_version));
+  RETURN_IF_ERROR(directory_.RenameFile(log_name, file.name));
+  byte_count_ += GetChargedBytes(file);
+  files_[file_number] = std::move(file);
+  return RemoveExcessFiles();
+}
+
+Status RetainedLog::RemoveExcessFiles() {
+  while (byte_count_ > max_byte_count_ && !files_.empty()) {
+    RETURN_IF_ERROR(directory_.RemoveFile(files_.begin()->second.name));
+    byte_count_ -= GetChargedBytes(files_.begin()->second);
+    files_.erase(files_.begin());
+  }
+  return OkStatus();
+}
+
+StatusOr<wire::LogReadReply> ReadLogBlocks(runtime::Directory& directory,
+                                           const LogFileSummaries& files,
+                                           const wire::LogRead& read) {
+  NEUROCUT_CHECK(files.size() <= kMaxFilesPerLogRead);
+  wire::LogReadReply reply;
+  wire::LogCursor& cursor = *reply.mutable_cursor() = read.cursor();
+  uint64_t byte_count = 0;
+  for (const auto& [file_number, file] : files) {
+    NEUROCUT_CHECK(file_number >= cursor.file_number());
+    if (file_number != cursor.file_number()) cursor.set_offset(kFirstBlockOffset);
+    cursor.set_file_number(file_number);
+    while (cursor.offset() < file.size) {
+      if (byte_count >= kTargetReadBytes) return reply;
+      StatusOr<Block> block = ReadBlock(directory, file.name, cursor.offset());
+      if (!block.ok() && !absl::IsDataLoss(block.status())) return block.status();
+      ASSIGN_OR_RETURN(const uint64_t next_offset,
+                       block.ok()
+                           ? block->next_offset
+                           : FindNextBlock(directory, file.name, cursor.offset(), file.size));
+      if (block.ok()) AddBlockIfNeeded(*std::move(block), read, reply);
+      byte_count += next_offset - cursor.offset();
+      cursor.set_offset(next_offset);
+    }
+  }
+  reply.set_is_at_end(files.size() < kMaxFilesPerLogRead);
+  return reply;
+}
+
+}  // namespace neurocut::storage

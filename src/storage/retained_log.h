@@ -1,0 +1,61 @@
+// The log files that a controller no longer needs, and keeps for an archive (docs/audit.md). All
+// calls block on the disk.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "runtime/directory.h"
+#include "wire/export.pb.h"
+
+namespace neurocut::storage {
+
+// The version of a block is that of its record, or the last_version of its segment.
+struct LogFileSummary {
+  void AddVersion(uint64_t version);
+  bool IsNeededBy(const wire::LogRead& read) const;
+
+  std::string name;
+  uint64_t size = 0;  // Of its durable part.
+  uint64_t oldest_version = UINT64_MAX;
+  uint64_t newest_version = 0;
+};
+
+using LogFileSummaries = std::map<uint64_t, LogFileSummary>;  // By file number.
+
+// Keeps the newest files that fit a stored limit, which is 0 at first. Not thread-safe.
+class RetainedLog {
+ public:
+  // `directory` must outlive this object.
+  explicit RetainedLog(runtime::Directory& directory) : directory_(directory) {}
+
+  const LogFileSummaries& files() const { return files_; }
+
+  // Call first. After kDataLoss, the limit is the size of the present files.
+  Status Open(std::span<const std::string> file_names);
+  Status SetLimit(uint64_t byte_count);
+  // Takes the file out of the log, by renaming or removing it.
+  Status RetainFile(uint64_t file_number, LogFileSummary file);
+
+ private:
+  Status RemoveExcessFiles();
+
+  runtime::Directory& directory_;
+  LogFileSummaries files_;
+  uint64_t byte_count_ = 0;
+  uint64_t max_byte_count_ = 0;
+};
+
+// Returns the needed blocks among about the next megabyte of `files` after the cursor, and skips
+// damage. Fails if a file has been renamed or removed since `files` was listed. Thread-safe.
+StatusOr<wire::LogReadReply> ReadLogBlocks(runtime::Directory& directory,
+                                           const LogFileSummaries& files,
+                                           const wire::LogRead& read);
+
+// ReadLogBlocks reads at most this many files, and is at the end only if it was given fewer.
+inline constexpr size_t kMaxFilesPerLogRead = 64;
+
+}  // namespace neurocut::storage

@@ -1,0 +1,1 @@
+neurocut_add_library(archive neurocut_export neurocut_reference neurocut_replay)

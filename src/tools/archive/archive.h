@@ -1,0 +1,40 @@
+// A directory with the snapshots and steps of one cluster (docs/audit.md). All calls block.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "model/network.h"
+#include "runtime/directory.h"
+#include "tools/archive/archive.pb.h"
+#include "tools/replay/replay_index.h"
+
+namespace neurocut::tools {
+
+// Readers need no lock, because published files never change.
+struct Archive {
+  // Fails with kDataLoss for a damaged manifest or overlapping files.
+  static StatusOr<Archive> Open(const std::filesystem::path& path);
+  // Creates the archive if `path` is absent or empty. Otherwise it must have the same manifest.
+  static Status EnsureCreated(const std::filesystem::path& path, const archive::Manifest& manifest);
+
+  std::filesystem::path GetSnapshotPath(uint64_t version) const;
+  // Reads and checks the whole snapshot.
+  StatusOr<std::unique_ptr<model::Network>> LoadSnapshot(uint64_t version) const;
+  // Reads every file, and removes from `index` whatever is damaged. Returns the errors.
+  std::vector<Status> ExcludeDamage();
+
+  // Of any step or snapshot, or else the initial version.
+  uint64_t GetNewestVersion() const;
+  // Two lines that name the versions up to `last_version` that it can and cannot reproduce.
+  std::string DescribeVersions(uint64_t last_version) const;
+
+  std::filesystem::path path;
+  std::unique_ptr<runtime::Directory> directory;
+  archive::Manifest manifest;
+  ReplayIndex index;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,151 @@
+#include "tools/archive/archived_scores.h"
+
+#include <limits>
+
+#include "api/json_request_parser.h"
+#include "runtime/training_rates.h"
+#include "tools/archive/step_files.h"
+#include "tools/client/request_rows.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr size_t kEvaluatedRowsPerChunk = 4096;
+
+// Evaluates each row, and that row without each of its fields. Not thread-safe.
+class RowExplainer {
+ public:
+  // `version` must outlive this object.
+  explicit RowExplainer(ArchivedVersion& version)
+      : version_(version),
+        parser_(api::JsonRequestParser::Create(version.settings())),
+        writer_(version.settings().features.value_or(model::FeatureSettings())) {}
+
+  bool is_full() const { return evaluated_row_count_ >= kEvaluatedRowsPerChunk; }
+
+  // The rows take the form of a request, so that they are encoded by the gateway's own code.
+  Status AddRow(const RequestRowReader& reader, const RequestRow& row) {
+    std::string body = fmt::format(R"({{"{}":[{})", reader.request_key(), row.json);
+    TableRow cells = reader.table_row();
+    if (!version_.settings().features) cells.values.clear();
+    for (std::string& value : cells.values) {
+      if (value.empty()) continue;
+      std::string removed_value = std::exchange(value, "");
+      writer_.AppendTransaction(cells, body += ',');
+      value = std::move(removed_value);
+    }
+    ASSIGN_OR_RETURN(const runtime::ScoreRequest request, parser_->ParseScoreRequest(body += "]}"));
+    model::RowBatch variants;
+    RETURN_IF_ERROR(variants.AppendEncoded(request.rows, version_.settings().input_count()));
+    evaluated_row_count_ += variants.row_count();
+    variants_.push_back(std::move(variants));
+    rows_.push_back(std::move(cells));
+    return OkStatus();
+  }
+
+  // Appends the results of the added rows to `scores`, up to any row that is over the work limit.
+  Status TakeScores(std::vector<ExplainedScore>& scores) {
+    const auto results = version_.reference().Score(std::exchange(variants_, {}));
+    evaluated_row_count_ = 0;
+    auto result = results.begin();
+    for (TableRow& row : std::exchange(rows_, {})) {
+      if (result->is_over_work_limit) {
+        return MakeError(StatusCode::kOutOfRange, "line {}: the row is over the model's work limit",
+                         row.line_number);
+      }
+      ExplainedScore& score = scores.emplace_back(std::move(row.ids), result++->logit);
+      for (const std::string& value : row.values) {
+        float& contribution = score.contributions.emplace_back(0);
+        if (value.empty()) continue;
+        contribution = result->is_over_work_limit ? std::numeric_limits<float>::quiet_NaN()
+                                                  : score.logit - result->logit;
+        ++result;
+      }
+    }
+    return OkStatus();
+  }
+
+ private:
+  ArchivedVersion& version_;
+  const std::unique_ptr<api::JsonRequestParser> parser_;
+  const TransactionWriter writer_;
+  std::vector<TableRow> rows_;
+  // For each of rows_, the row itself and then one variant for each value that is not empty.
+  std::vector<model::RowBatch> variants_;
+  size_t evaluated_row_count_ = 0;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<ArchivedVersion>> ArchivedVersion::Replay(const Archive& archive,
+                                                                   uint64_t version) {
+  const std::optional<ReplayPlan> plan = archive.index.PlanReplay(version);
+  if (!plan) {
+    return MakeError(StatusCode::kNotFound, "the archive cannot reproduce version {}\n{}", version,
+                     archive.DescribeVersions(std::max(version, archive.GetNewestVersion())));
+  }
+  ASSIGN_OR_RETURN(auto snapshot, archive.LoadSnapshot(plan->snapshot_version));
+  auto result = std::make_unique<ArchivedVersion>(std::move(snapshot));
+  if (plan->spans.empty()) return result;
+  model::Digest committed_digest = 0;
+  for (const ReplayPlan::Span& span : plan->spans) {
+    RETURN_IF_ERROR(VisitSteps(*archive.directory, archive.manifest.cluster_id(), span.run,
+                               span.versions.last, [&](const archive::Step& step) {
+                                 committed_digest = step.record().digest();
+                                 if (step.record().version() < span.versions.first)
+                                   return OkStatus();
+                                 return result->ApplyStep(step);
+                               }));
+  }
+  // Earlier digests are not compared, because a memory error that the cluster corrected later
+  // leaves wrong ones in the log.
+  const model::Digest digest = result->reference().GetDigest();
+  if (digest == committed_digest) return result;
+  return MakeError(StatusCode::kDataLoss,
+                   "the replay from snapshot {} gives digest {:016x} for version {}, but {:016x} "
+                   "was committed",
+                   plan->snapshot_version, digest, version, committed_digest);
+}
+
+Status ArchivedVersion::ApplyStep(const archive::Step& step) {
+  if (step.batches().empty()) return OkStatus();
+  std::vector<model::LabelledRows> batches(step.batches_size());
+  RETURN_IF_ERROR(RunFallibleTasks(thread_pool_, batches.size(), [&](size_t index, size_t) {
+    const wire::Batch& batch = step.batches(index);
+    batches[index].labels.assign(batch.labels().begin(), batch.labels().end());
+    RETURN_IF_ERROR(batches[index].rows.AppendEncoded(batch.rows(), settings().input_count()));
+    if (batches[index].rows.row_count() == batch.labels().size()) return OkStatus();
+    return absl::DataLossError("the rows and labels of a batch differ in number");
+  }));
+  // Only a record without batches changes the rates, so this one has those of its own step.
+  reference_.SetRates(runtime::ReplaceRates(settings(), step.record().rates()));
+  reference_.ApplyStep(batches);
+  return OkStatus();
+}
+
+Status ExplainFile(ArchivedVersion& version, const std::string& path, const TableOptions& table,
+                   const NoteHandler& on_note,
+                   const std::function<Status(std::span<const ExplainedScore>)>& on_scores) {
+  const ModelDescription model{.features = version.settings().features,
+                               .input_count = version.settings().input_count()};
+  ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(path, model, table));
+  RowExplainer explainer(version);
+  RequestRow row;
+  StatusOr<bool> has_row = true;
+  while (has_row.value_or(false)) {
+    has_row = reader.ReadRow(row);
+    if (has_row.value_or(false)) {
+      const Status status = explainer.AddRow(reader, row);
+      if (status.ok() && !explainer.is_full()) continue;
+      if (!status.ok()) has_row = AddContext(status, fmt::format("line {}", row.line_number));
+    }
+    std::vector<ExplainedScore> scores;
+    const Status status = explainer.TakeScores(scores);
+    RETURN_IF_ERROR(on_scores(scores));
+    RETURN_IF_ERROR(status);
+  }
+  RETURN_IF_ERROR(has_row.status());
+  return reader.ReportOmissions(on_note);
+}
+
+}  // namespace neurocut::tools

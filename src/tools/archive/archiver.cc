@@ -1,0 +1,258 @@
+#include "tools/archive/archiver.h"
+
+#include <cstdio>
+#include <future>
+#include <thread>
+
+#include "model/directory/model_file.h"
+#include "model/load_network.h"
+#include "roles/directory_lock.h"
+#include "tools/archive/log_copier.h"
+#include "tools/client/json_response.h"
+#include "tools/client/model_description.h"
+#include "tools/export/exporter.h"
+
+namespace neurocut::tools {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollInterval = 500ms;
+// Also the delay before a failed snapshot is repeated, and between equal notes.
+constexpr Duration kPublishInterval = 60s;
+constexpr Duration kProgressTimeout = 60s;  // Of a run that does not follow.
+constexpr std::string_view kIncompleteSnapshotName = "incomplete-snapshot";
+
+struct ClusterPosition {
+  uint64_t version = 0;
+  std::vector<uint32_t> controller_indices;  // Of those that are up, with the coordinator last.
+};
+
+StatusOr<ClusterPosition> FetchPosition(BlockingClient& client) {
+  const auto read_position = [](const nlohmann::json& json) -> std::optional<ClusterPosition> {
+    if (json.at("version").is_null() || !json.contains("coordinator")) return std::nullopt;
+    ClusterPosition position{json.at("version").get<uint64_t>()};
+    std::vector<uint32_t>& indices = position.controller_indices;
+    for (uint32_t index = 0; const nlohmann::json& node : json.at("nodes")) {
+      if (node.at("role") != "controller") continue;
+      const bool is_coordinator = node.at("name") == json.at("coordinator");
+      if (node.at("health") != "down")
+        indices.insert(is_coordinator ? indices.end() : indices.begin(), index);
+      ++index;
+    }
+    return position;
+  };
+  ASSIGN_OR_RETURN(auto position, ConvertResponse(client.Get("/v1/status"), read_position));
+  if (!position) return absl::UnavailableError("the cluster has no coordinator or no version");
+  return *std::move(position);
+}
+
+StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterIdentity& cluster) {
+  ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
+  archive::Manifest manifest;
+  manifest.set_cluster_id(cluster.GetId());
+  manifest.set_fingerprint(model.fingerprint);
+  if (model::ParseGeneratedNetwork(model.toml_text, model::kFirstDefaultsVersion).ok()) {
+    manifest.set_generated_model_text(model.toml_text);
+  } else {
+    ASSIGN_OR_RETURN(const model::ModelFile file, model::ParseModelFile(model.toml_text));
+    manifest.set_initial_version(file.settings.initial_version.value());
+  }
+  return manifest;
+}
+
+// Returns the settings of the snapshot. It reads only the path of `archive`.
+StatusOr<model::ModelSettings> WriteSnapshot(const std::vector<Endpoint>& endpoints,
+                                             const Archive& archive) {
+  std::error_code ignored;  // The export reports a directory that could not be removed.
+  for (const auto& entry : fs::directory_iterator(archive.path, ignored)) {
+    if (entry.path().filename().string().starts_with(kIncompleteSnapshotName)) {
+      fs::remove_all(entry, ignored);
+    }
+  }
+  const fs::path export_path = archive.path / kIncompleteSnapshotName;
+  ASSIGN_OR_RETURN(model::ModelFile model, ExportNetwork(endpoints, export_path));
+  const fs::path path = archive.GetSnapshotPath(model.settings.initial_version.value());
+  if (std::rename(export_path.c_str(), path.c_str()) != 0) return MakeSystemError("create", path);
+  RETURN_IF_ERROR(SyncPath(archive.path));
+  return std::move(model.settings);
+}
+
+class Archiver {
+ public:
+  // The arguments must outlive this object.
+  Archiver(const std::vector<Endpoint>& endpoints, const ArchiverOptions& options,
+           BlockingClient& client, Archive& archive)
+      : endpoints_(endpoints),
+        options_(options),
+        client_(client),
+        archive_(archive),
+        copier_(archive, std::bind_front(&Archiver::ReadLog, this)) {}
+
+  StatusOr<ArchiverResult> Run() {
+    RETURN_IF_ERROR(copier_.ReadNewestRecord());
+    RETURN_IF_ERROR(ReadSnapshotRowCount());
+    while (true) {
+      if (!reported_version_) ReportNewGaps();
+      RETURN_IF_ERROR(CopyLog());
+      RETURN_IF_ERROR(AdvanceSnapshot());
+      if (options_.is_stop_requested() || (!options_.is_following && IsUpToDate())) break;
+      if (BootClock::now() >= publish_time_ + kPublishInterval) RETURN_IF_ERROR(PublishSteps());
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    RETURN_IF_ERROR(PublishSteps());
+    if (snapshot_.valid()) options_.on_note("Finishing a snapshot; a second signal abandons it");
+    return ArchiverResult{archive_.DescribeVersions(archive_.GetNewestVersion()), has_new_gap_};
+  }
+
+ private:
+  uint64_t GetNewestStepVersion() const {
+    return std::max(copier_.newest_record().version(), archive_.manifest.initial_version());
+  }
+
+  bool IsUpToDate() const {
+    return start_version_ && !snapshot_.valid() &&
+           GetNewestStepVersion() >= std::max(*start_version_, archive_.GetNewestVersion());
+  }
+
+  Status ReadSnapshotRowCount() {
+    if (archive_.index.snapshot_versions.empty()) return OkStatus();
+    const fs::path path = archive_.GetSnapshotPath(*archive_.index.snapshot_versions.rbegin());
+    if (!PathExists(path)) return OkStatus();  // The generated network has no applied row.
+    ASSIGN_OR_RETURN(const auto network,
+                     model::LoadNetwork(path, model::ParameterAccess::kSlicesOnly));
+    snapshot_applied_rows_ = network->settings().initial_applied_rows;
+    return OkStatus();
+  }
+
+  StatusOr<wire::LogReadReply> ReadLog(wire::LogRead read) {
+    read.set_retention_bytes(options_.retention_bytes);
+    wire::ExportRequest request;
+    request.set_action(wire::ExportRequest::READ_LOG);
+    *request.mutable_log_read() = std::move(read);
+    ASSIGN_OR_RETURN(const std::string body,
+                     client_.Post("/v1/export", request.SerializeAsString()));
+    wire::ExportReply reply;
+    if (!reply.ParseFromString(body)) {
+      return MakeResponseError("expected blocks of the log");
+    }
+    if (!reply.log().error().empty()) return absl::UnavailableError(reply.log().error());
+    return std::move(*reply.mutable_log());
+  }
+
+  // Returns `error` if the run must end with it.
+  Status TolerateError(const Status& error) {
+    const TimePoint now = BootClock::now();
+    if (!IsRetryable(error) ||
+        (!options_.is_following && now >= progress_time_ + kProgressTimeout)) {
+      RETURN_IF_ERROR(PublishSteps());
+      return error;
+    }
+    if (now < note_time_ + kPublishInterval) return OkStatus();
+    note_time_ = now;
+    options_.on_note(fmt::format("Retrying: {}", GetMessage(error)));
+    return OkStatus();
+  }
+
+  Status CopyLog() {
+    const StatusOr<ClusterPosition> position = FetchPosition(client_);
+    if (!position.ok()) return TolerateError(position.status());
+    if (!start_version_) start_version_ = position->version;
+    for (const uint32_t index : position->controller_indices) {
+      const uint64_t previous_version = GetNewestStepVersion();
+      ASSIGN_OR_RETURN(const LogCopier::Outcome outcome,
+                       copier_.CopySteps(index, position->version));
+      if (GetNewestStepVersion() > previous_version) progress_time_ = BootClock::now();
+      if (!outcome.read_status.ok()) RETURN_IF_ERROR(TolerateError(outcome.read_status));
+    }
+    if (BootClock::now() < progress_time_ + kProgressTimeout) return OkStatus();
+    return TolerateError(MakeError(StatusCode::kUnavailable,
+                                   "no controller has a step after version {}",
+                                   GetNewestStepVersion()));
+  }
+
+  bool IsSnapshotDue() const {
+    return !ContainsVersion(archive_.index.ListReproducibleVersions(),
+                            archive_.GetNewestVersion()) ||
+           copier_.newest_record().applied_rows() >=
+               snapshot_applied_rows_ + options_.snapshot_row_count;
+  }
+
+  // A snapshot is written on another thread, since it may take longer than the log is retained.
+  Status AdvanceSnapshot() {
+    if (!snapshot_.valid()) {
+      if (BootClock::now() < snapshot_failure_time_ + kPublishInterval || !IsSnapshotDue())
+        return OkStatus();
+      snapshot_ =
+          std::async(std::launch::async, [this] { return WriteSnapshot(endpoints_, archive_); });
+    }
+    if (snapshot_.wait_for(0s) != std::future_status::ready) return OkStatus();
+    const StatusOr<model::ModelSettings> settings = snapshot_.get();
+    if (settings.ok()) {
+      archive_.index.snapshot_versions.insert(settings->initial_version.value());
+      snapshot_applied_rows_ = settings->initial_applied_rows;
+      options_.on_note(
+          fmt::format("Wrote a snapshot of version {}", settings->initial_version.value()));
+      return OkStatus();
+    }
+    Status error = AddContext(settings.status(), "cannot write a snapshot");
+    RETURN_IF_ERROR(PublishSteps());
+    if (!options_.is_following) return error;
+    snapshot_failure_time_ = BootClock::now();
+    options_.on_note(fmt::format("Retrying: {}", GetMessage(error)));
+    return OkStatus();
+  }
+
+  Status PublishSteps() {
+    publish_time_ = BootClock::now();
+    ReportNewGaps();
+    return copier_.PublishSteps();
+  }
+
+  // The versions before an archive's first reproducible step are no gap.
+  void ReportNewGaps() {
+    const VersionRanges ranges = archive_.index.ListReproducibleVersions();
+    const uint64_t version = GetNewestStepVersion();
+    if (!reported_version_) {
+      if (!archive_.index.runs.empty() && ContainsVersion(ranges, version))
+        reported_version_ = version;
+      return;
+    }
+    const VersionRanges gaps =
+        ListGaps(ranges, *std::exchange(reported_version_, version) + 1, version);
+    if (gaps.empty()) return;
+    has_new_gap_ = true;
+    options_.on_note(fmt::format("Warning: the archive cannot reproduce versions {}",
+                                 FormatVersionRanges(gaps)));
+  }
+
+  const std::vector<Endpoint>& endpoints_;
+  const ArchiverOptions& options_;
+  BlockingClient& client_;
+  Archive& archive_;
+  LogCopier copier_;
+  std::optional<uint64_t> start_version_;
+  std::optional<uint64_t> reported_version_;  // Gaps up to it are not new.
+  bool has_new_gap_ = false;
+  uint64_t snapshot_applied_rows_ = 0;  // Of the newest snapshot.
+  TimePoint progress_time_ = BootClock::now();
+  TimePoint publish_time_ = progress_time_;
+  TimePoint note_time_ = kDistantPast;
+  TimePoint snapshot_failure_time_ = kDistantPast;
+  std::future<StatusOr<model::ModelSettings>> snapshot_;
+};
+
+}  // namespace
+
+StatusOr<ArchiverResult> UpdateArchive(const std::vector<Endpoint>& endpoints,
+                                       const ArchiverOptions& options) {
+  BlockingClient client(endpoints);
+  ASSIGN_OR_RETURN(const archive::Manifest manifest,
+                   FetchManifest(client, *endpoints.front().cluster));
+  RETURN_IF_ERROR(Archive::EnsureCreated(options.path, manifest));
+  ASSIGN_OR_RETURN(const roles::DirectoryLock lock, roles::DirectoryLock::Acquire(options.path));
+  ASSIGN_OR_RETURN(Archive archive, Archive::Open(options.path));
+  return Archiver(endpoints, options, client, archive).Run();
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,89 @@
+#include "tools/cli/archive_command.h"
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+
+#include "tools/archive/archive.h"
+#include "tools/archive/archiver.h"
+#include "tools/cli/client_options.h"
+#include "tools/cli/command.h"
+
+namespace neurocut::tools {
+namespace {
+
+struct ArchiveCommandOptions {
+  ClientOptions client;
+  std::string path;
+  uint64_t retention_megabytes = 1000;
+  uint64_t snapshot_row_count = 100'000'000;
+  bool is_following = false;
+  bool is_checking = false;
+};
+
+std::atomic<bool> has_stop_signal = false;
+
+// A second signal ends the process at once.
+void HandleStopSignal(int signal_number) {
+  has_stop_signal = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+Status CheckArchive(const std::string& path) {
+  ASSIGN_OR_RETURN(Archive archive, Archive::Open(path));
+  const uint64_t newest_version = archive.GetNewestVersion();
+  const std::vector<Status> errors = archive.ExcludeDamage();
+  for (const Status& error : errors) fmt::print(stderr, "{}\n", GetMessage(error));
+  RETURN_IF_ERROR(WriteOutput(archive.DescribeVersions(newest_version) + "\n"));
+  if (errors.empty()) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "{} of the files and snapshots in {} cannot be read",
+                   errors.size(), path);
+}
+
+Status RunArchive(const ArchiveCommandOptions& options) {
+  if (options.is_checking) return CheckArchive(options.path);
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
+  if (options.is_following) {
+    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleStopSignal);
+  }
+  const ArchiverOptions archiver_options{
+      .path = options.path,
+      .retention_bytes = options.retention_megabytes * 1'000'000,
+      .snapshot_row_count = options.snapshot_row_count,
+      .is_following = options.is_following,
+      .is_stop_requested = [] { return has_stop_signal.load(); },
+      .on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); }};
+  ASSIGN_OR_RETURN(const ArchiverResult result, UpdateArchive(endpoints, archiver_options));
+  RETURN_IF_ERROR(WriteOutput(result.description + "\n"));
+  return result.has_new_gap ? absl::DataLossError("the archive has a new gap") : OkStatus();
+}
+
+}  // namespace
+
+void AddArchiveCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "archive",
+      "Copy the cluster's steps and snapshots, from which past scores can be reproduced");
+  const auto options = std::make_shared<ArchiveCommandOptions>();
+  command.add_option("DIR", options->path, "The archive to create or extend")->required();
+  CLI::Option* follow =
+      command.add_flag("--follow", options->is_following, "Keep copying until interrupted");
+  command
+      .add_flag("--check", options->is_checking,
+                "Only read the whole archive and list its versions; needs no cluster")
+      ->excludes(follow);
+  command
+      .add_option("--retain-mb", options->retention_megabytes,
+                  "MB of trimmed log that each controller keeps from now on, for later runs")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 1'000'000'000));
+  command
+      .add_option("--snapshot-rows", options->snapshot_row_count,
+                  "Applied rows between snapshots, and so about the most that a replay takes")
+      ->capture_default_str()
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 62));
+  AddClientOptions(command, options->client);
+  SetCommandAction(command, [options] { return RunArchive(*options); });
+}
+
+}  // namespace neurocut::tools

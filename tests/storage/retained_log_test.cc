@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include "storage/log_files.h"
+#include "tests/storage/damage.h"
+
+namespace neurocut::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint64_t kSmallFileCharge = 64 << 10;
+
+// Returns the versions of the records from `first_version` on.
+std::vector<uint64_t> ReadVersions(LogFiles& files, uint64_t retained_file_count,
+                                   uint64_t first_version = 0) {
+  wire::LogRead read;
+  read.set_retention_bytes(retained_file_count * kSmallFileCharge);
+  read.add_versions()->set_first(first_version);
+  read.mutable_versions(0)->set_last(UINT64_MAX);
+  std::vector<uint64_t> versions;
+  for (wire::LogReadReply reply; !reply.is_at_end(); *read.mutable_cursor() = reply.cursor()) {
+    reply = files.ReadBlocks(files.PrepareRead(read).value(), read).value();
+    for (wire::Record record; const std::string& bytes : reply.records()) {
+      EXPECT_TRUE(record.ParseFromString(bytes));
+      versions.push_back(record.version());
+    }
+  }
+  return versions;
+}
+
+// Each record gets a file of its own.
+Status AppendAndTrim(LogFiles& files, uint64_t first_version, uint64_t last_version) {
+  for (uint64_t version = first_version; version <= last_version; ++version) {
+    wire::Record record;
+    record.set_version(version);
+    const LogBlock block{BlockType::kRecord, Version(version), record.SerializeAsString()};
+    RETURN_IF_ERROR(files.Append({&block, 1}).status());
+    RETURN_IF_ERROR(files.RemoveBefore(Version(version)));
+  }
+  return OkStatus();
+}
+
+class RetainedLogTest : public testing::Test {
+ protected:
+  void WriteLog(uint64_t retained_file_count, uint64_t last_version) {
+    ASSERT_TRUE(files_.Open().ok());
+    ReadVersions(files_, retained_file_count);
+    ASSERT_TRUE(AppendAndTrim(files_, 1, last_version).ok());
+  }
+
+  SimulatedDisk disk_;
+  LogFiles files_{disk_};
+};
+
+TEST_F(RetainedLogTest, NothingIsRetainedByDefault) {
+  WriteLog(0, 5);
+  EXPECT_THAT(disk_.ListFiles().value(), ElementsAre("log-000000000005"));
+}
+
+TEST_F(RetainedLogTest, TheLimitSurvivesARestartAndCanBeLowered) {
+  WriteLog(3, 5);
+  LogFiles restarted(disk_);
+  EXPECT_THAT(restarted.Open().value().records, SizeIs(1));
+  ASSERT_TRUE(AppendAndTrim(restarted, 6, 6).ok());
+  EXPECT_THAT(ReadVersions(restarted, 3), ElementsAre(3, 4, 5, 6));
+  EXPECT_THAT(ReadVersions(restarted, 3, 5), ElementsAre(5, 6));
+  EXPECT_THAT(ReadVersions(restarted, 3, 7), IsEmpty());
+  EXPECT_THAT(ReadVersions(restarted, 0), ElementsAre(6));
+}
+
+TEST_F(RetainedLogTest, ReadsContinueOverManyFiles) {
+  WriteLog(1000, 3 * kMaxFilesPerLogRead);
+  EXPECT_THAT(ReadVersions(files_, 1000), SizeIs(3 * kMaxFilesPerLogRead));
+}
+
+TEST_F(RetainedLogTest, DamageLosesOnlyTheDamagedBlock) {
+  WriteLog(10, 4);
+  ReplaceContent(disk_, "retention", "damaged");
+  ReplaceContent(disk_, "retained-000000000002-2-2", std::string(100, 'x'));
+  LogFiles restarted(disk_);
+  EXPECT_THAT(restarted.Open().value().damage_reports, SizeIs(1));
+  EXPECT_THAT(ReadVersions(restarted, 10), ElementsAre(1, 3, 4));
+}
+
+TEST_F(RetainedLogTest, APowerLossDuringATrimLosesNoRecord) {
+  WriteLog(10, 3);
+  const auto trim_log = [](SimulatedDisk& disk) -> Status {
+    LogFiles files(disk);
+    RETURN_IF_ERROR(files.Open().status());
+    return files.RemoveBefore(Version(4));
+  };
+  VisitCrashes(disk_.CopyImage(), trim_log, [](SimulatedDisk& disk, bool) {
+    LogFiles files(disk);
+    ASSERT_TRUE(files.Open().ok());
+    ASSERT_TRUE(AppendAndTrim(files, 4, 5).ok());
+    ASSERT_THAT(ReadVersions(files, 10), ElementsAre(1, 2, 3, 4, 5));
+  });
+}
+
+}  // namespace
+}  // namespace neurocut::storage
