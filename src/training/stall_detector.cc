@@ -146,6 +146,18 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
   return std::nullopt;
 }
 
+bool StallDetector::AddSilence(NodeId server, bool is_late, Silences& silences) const {
+  const Duration link_timeout = detector_.tuning().link_timeout;
+  if (is_late) {
+    silences.current = std::min(*detector_.GetSilence(server), link_timeout);
+  } else {
+    silences.past_sum += std::exchange(silences.current, {});
+  }
+  return silences.past_sum != Duration() &&
+         silences.past_sum + silences.current >= plan_.timeout_scale * link_timeout &&
+         HasResponsiveStandby(server);
+}
+
 // A very slow server can delay a step by a second although no single wait for it is overdue. Its
 // late answers to pings show it.
 std::optional<AttemptFailure> StallDetector::FindSlowServer() {
@@ -156,17 +168,30 @@ std::optional<AttemptFailure> StallDetector::FindSlowServer() {
   });
   for (auto& [server, silences] : silences_) {
     detector_.Await(server);
-    if (detector_.IsSuspect(server)) {
-      silences.current = std::min(*detector_.GetSilence(server), link_timeout);
-    } else {
-      silences.past_sum += std::exchange(silences.current, {});
-    }
-    if (silences.past_sum != Duration() &&
-        silences.past_sum + silences.current >= plan_.timeout_scale * link_timeout &&
-        HasResponsiveStandby(server)) {
+    if (AddSilence(server, detector_.IsSuspect(server), silences)) {
       return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
     }
   }
+  return std::nullopt;
+}
+
+// No server waits for a router or a leader, so none reports it. Once the coordinator waits for only
+// one, shorter silences count too, unless the rest of its group shares them.
+std::optional<AttemptFailure> StallDetector::CheckLastAwaitedServer(NodeId server) {
+  const auto is_late = [this](NodeId member) {
+    return detector_.GetSilence(member) >= detector_.tuning().pause_timeout / 4;
+  };
+  if (!is_late(server) && !short_silences_.contains(server)) return std::nullopt;
+  const runtime::Topology& topology = detector_.topology();
+  const std::vector<NodeId> members =
+      participants_.ListGroupMembers(topology, topology.GetPartition(server));
+  if (std::ranges::any_of(members,
+                          [&](NodeId member) { return member != server && is_late(member); })) {
+    short_silences_.erase(server);
+  } else if (AddSilence(server, is_late(server), short_silences_[server])) {
+    return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
+  }
+  for (const NodeId member : members) detector_.Await(member, 0ms);
   return std::nullopt;
 }
 
@@ -200,6 +225,9 @@ std::optional<AttemptFailure> StallDetector::Diagnose(std::span<const NodeId> aw
   if (auto failure = FindSilentServers(PingServers(awaited_servers))) return failure;
   if (auto failure = FindReportedServer()) return failure;
   if (auto failure = FindSlowServer()) return failure;
+  if (awaited_servers.size() == 1) {
+    if (auto failure = CheckLastAwaitedServer(awaited_servers.front())) return failure;
+  }
   return CheckOwnWaits(awaited_servers);
 }
 

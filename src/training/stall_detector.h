@@ -58,7 +58,10 @@ class StallDetector {
   bool HasResponsiveStandby(NodeId server) const;
   std::optional<AttemptFailure> FindSilentServers(std::vector<NodeId> suspects);
   std::optional<AttemptFailure> FindReportedServer();
+  // Returns whether `silences` now show a straggler.
+  bool AddSilence(NodeId server, bool is_late, Silences& silences) const;
   std::optional<AttemptFailure> FindSlowServer();
+  std::optional<AttemptFailure> CheckLastAwaitedServer(NodeId server);
   std::optional<AttemptFailure> CheckOwnWaits(std::span<const NodeId> awaited_servers);
 
   dataflow::FailureDetector& detector_;
@@ -69,6 +72,7 @@ class StallDetector {
   std::map<Link, Report> reports_;  // Those that their senders keep repeating.
   std::map<NodeId, Wait> waits_;
   std::map<NodeId, Silences> silences_;
+  std::map<NodeId, Silences> short_silences_;  // See CheckLastAwaitedServer.
   TimePoint progress_time_ = kDistantPast;
   runtime::ServerSet queried_suspects_;
   bool has_pinged_all_ = false;

@@ -130,6 +130,20 @@ TEST_F(StallDetectorTest, LateAnswersAddUpToAStragglerOnlyForOneServer) {
   EXPECT_EQ(delay_answer(3).value().suspects, std::vector{NodeId(3)});
 }
 
+TEST_F(StallDetectorTest, ShortSilencesOfTheLastAwaitedServerCountUnlessItsGroupSharesThem) {
+  const auto delay_answers = [this](std::set<uint32_t> servers) -> std::optional<AttemptFailure> {
+    silent_servers_ = std::move(servers);
+    for (int count = 0; count < 15; ++count) {
+      for (const uint32_t server : silent_servers_) failures_.Await(NodeId(server), 0ms);
+      if (auto failure = RunFor(50ms)) return failure;
+      for (const uint32_t server : silent_servers_) failures_.ConsumeMessage(NodeId(server), {});
+    }
+    return std::nullopt;
+  };
+  for (int count = 0; count < 5; ++count) EXPECT_FALSE(delay_answers({0, 8}));
+  EXPECT_EQ(delay_answers({0}).value().suspects, std::vector{NodeId(0)});
+}
+
 TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksIsTheSuspect) {
   reports_ = {{5, 1, Report::UNREACHABLE}, {5, 2, Report::UNREACHABLE}};
   const AttemptFailure failure = RunFor(1ms).value();
