@@ -32,12 +32,20 @@ class QuantileTracker {
 // The hedge delay for one kind of request.
 class HedgePolicy {
  public:
+  // For bulk scoring, whose requests are often too few to show how fast the servers answer.
+  // `live_policy` must outlive this object.
+  void set_live_policy(const HedgePolicy& live_policy) { live_policy_ = &live_policy; }
+
   // A request with more rows than usual gets more time.
   Duration GetDelay(const runtime::Tuning& tuning, bool is_live, uint32_t row_count) const {
     const double factor = (is_live ? tuning.live_hedge_factor : tuning.background_hedge_factor) *
                           std::max(1.0, row_count / mean_row_count_.value_or(row_count));
-    const Duration latency = latency_.value().value_or(tuning.ping_delay);
-    return std::chrono::round<Duration>(latency * factor) + (is_live ? kMargin : tuning.ping_delay);
+    // Other requests also wait for those of a higher priority.
+    const Duration wait = live_policy_ == nullptr
+                              ? tuning.ping_delay
+                              : live_policy_->latency_.value().value_or(tuning.ping_delay);
+    return std::chrono::round<Duration>(latency_.value().value_or(wait) * factor) +
+           (is_live ? kMargin : wait);
   }
 
   void ObserveLatency(Duration latency, uint32_t row_count) {
@@ -49,6 +57,7 @@ class HedgePolicy {
   // About the time for which a server's present slice delays a request.
   static constexpr Duration kMargin = 500us;
 
+  const HedgePolicy* live_policy_ = nullptr;
   QuantileTracker latency_{0.9};
   std::optional<double> mean_row_count_;
 };

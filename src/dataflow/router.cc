@@ -23,6 +23,9 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
   for (uint32_t partition = 0; partition < detector.topology().partition_count; ++partition) {
     routes_.push_back(roles.GetRoute(detector.self(), PartitionId(partition)));
   }
+  for (auto& policies : hedge_policies_) {
+    policies[wire::BULK_SCORING].set_live_policy(policies[wire::LIVE_SCORING]);
+  }
 }
 
 void Router::HandleReply(NodeId server, const wire::StageReply& reply) {
