@@ -89,12 +89,16 @@ void AppendModelReply(const model::ModelSettings& settings, std::string_view mod
       output);
 }
 
+// An overloaded gateway sends more errors than scores, so this builds no JSON value.
 void AppendErrorReply(const Status& error, std::string& output) {
   const std::string_view name = FindHttpError(&HttpError::code, error.code()).name;
-  Json json = {{"code", name}, {"message", GetMessage(error)}};
   // A client that does not know of pauses must still retry the batch.
-  if (error.code() == kTrainingPaused) json.update({{"code", "unavailable"}, {"reason", name}});
-  AppendJson({{"error", std::move(json)}}, output);
+  const bool is_paused = error.code() == kTrainingPaused;
+  output.append(R"({"error":{"code":")").append(is_paused ? "unavailable" : name);
+  output += R"(","message":)";
+  AppendJsonString(GetMessage(error), output);
+  if (is_paused) output.append(R"(,"reason":")").append(name).append(1, '"');
+  output += "}}\n";
 }
 
 }  // namespace neurocut::api
