@@ -82,8 +82,9 @@ bool AdmissionController::IsExcess(const Ticket& ticket) const {
          connections_.at(ticket.connection_id).size >= GetMeanConnectionSize() / 2;
 }
 
-double AdmissionController::GetTimelySize() const {
-  return drain_rate_ * GetAllowedLatency(kLateLatencyShare, Duration::max());
+double AdmissionController::GetTimelySize(bool is_dominant) const {
+  return drain_rate_ *
+         GetAllowedLatency(kLateLatencyShare / (is_dominant ? 2 : 1), Duration::max());
 }
 
 std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint now,
@@ -103,6 +104,10 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
   size_ += size;
   connection.virtual_finish_time = std::max(connection.virtual_finish_time, virtual_time_) + size;
   ticket.virtual_finish_time = connection.virtual_finish_time;
+  const auto other_count = static_cast<double>(connections_.size() - 1);
+  ticket.is_dominant = size_ > GetTimelySize(/*is_dominant=*/true) &&
+                       (connection.size - tuning_.max_scoring_pass_size) * other_count >
+                           2 * (size_ - connection.size);
   return ticket;
 }
 

@@ -30,6 +30,8 @@ class AdmissionController {
     double served_size = 0;     // In all, until then.
     // Serving requests in this order gives all connections the same rate.
     double virtual_finish_time = 0;
+    // There is a queue, and this connection has over twice as much in it as the others' mean.
+    bool is_dominant = false;
   };
   enum class Outcome {
     kServed,
@@ -53,8 +55,9 @@ class AdmissionController {
   bool IsExcess(const Ticket& ticket) const;
   // On the size in flight, for a request with `timeout`.
   double GetLimit(Duration timeout = Duration::max()) const;
-  // The size that the cluster has lately been able to score within the latency target.
-  double GetTimelySize() const;
+  // The size that the cluster has lately been able to score within the latency target, or within
+  // half of it for a dominant connection.
+  double GetTimelySize(bool is_dominant) const;
 
  private:
   struct Connection {

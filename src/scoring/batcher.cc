@@ -163,17 +163,24 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
   const replication::ReadId read_id = versions_.StartRead();
   const double full_size = queue.GetFullBatchSize();
   const double mean_size = queue.waiting_size / std::ceil(queue.waiting_size / full_size);
+  // Connections take turns in the bulk class, where one request can be seconds of work. Live
+  // requests overtake only those of a dominant connection.
+  const auto get_order = [&](const AdmissionController::Ticket& ticket) {
+    return &queue == &bulk_ ? ticket.virtual_finish_time : static_cast<double>(ticket.is_dominant);
+  };
+  const auto first_dominant =
+      std::ranges::stable_partition(queue.waiting, [&](const PendingScore& request) {
+        return &queue == &bulk_ || !request.ticket.is_dominant;
+      }).begin();
   for (auto begin = queue.waiting.begin(), end = begin; begin != queue.waiting.end(); begin = end) {
     double size = 0;
     do {
       size += end++->ticket.size;
-    } while (end != queue.waiting.end() && size < mean_size &&
+    } while (end != queue.waiting.end() && end != first_dominant && size < mean_size &&
              size + end->ticket.size <= full_size);
     auto position = queue.batches.end();
-    // Connections take turns in the bulk class, where one request can be seconds of work.
-    while (&queue == &bulk_ && position != queue.batches.begin() &&
-           std::prev(position)->first_ticket().virtual_finish_time >
-               begin->ticket.virtual_finish_time) {
+    while (position != queue.batches.begin() &&
+           get_order(std::prev(position)->first_ticket()) > get_order(begin->ticket)) {
       --position;
     }
     queue.batches.emplace(
@@ -185,16 +192,16 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
 }
 
 // At the start of an overload, the excess thus waits where it can still be refused.
-uint64_t Batcher::GetWindow(const ClassQueue& queue) const {
+uint64_t Batcher::GetWindow(const ClassQueue& queue, bool is_dominant) const {
   return static_cast<uint64_t>(
-      std::min<double>(std::max<double>(queue.context.admission.GetTimelySize(),
+      std::min<double>(std::max<double>(queue.context.admission.GetTimelySize(is_dominant),
                                         (kUsualBatchCount + 1.0) * tuning_.max_scoring_pass_size),
                        tuning_.max_running_scoring_size));
 }
 
 void Batcher::StartLivePasses() {
-  const uint64_t window = GetWindow(live_);
   for (MicroBatch& batch : live_.batches) {
+    const uint64_t window = GetWindow(live_, batch.first_ticket().is_dominant);
     do {
       if (live_.context.running_size >= window) return;
     } while (batch.StartPass(tuning_.max_scoring_pass_size));

@@ -44,7 +44,7 @@ class Batcher {
   // Returns whether it has started one.
   bool StartBulkPass(TimePoint now);
   // The limit on the size of the passes in flight.
-  uint64_t GetWindow(const ClassQueue& queue) const;
+  uint64_t GetWindow(const ClassQueue& queue, bool is_dominant = false) const;
   void StartLivePasses();
   TimePoint GetNextCutTime(const ClassQueue& queue) const;
   void CutMicroBatches(ClassQueue& queue, TimePoint now);
