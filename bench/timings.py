@@ -292,18 +292,6 @@ def time_large_batches(arguments: argparse.Namespace, directory: Path) -> None:
             print_figure("refused scores", f"{scoring['failures']} of {scoring['request_count']}")
 
 
-def time_file_commands(arguments: argparse.Namespace, directory: Path) -> None:
-    model = directory / "model.toml"
-    label_options = [f"--label={arguments.label}"]
-    if arguments.positive:
-        label_options.append(f"--positive={arguments.positive}")
-    time_command("draft", arguments.file, *label_options, output_path=model)
-    time_command("inspect", model, f"--sample={arguments.file}")
-    with run_cluster(model, arguments.partitions, arguments.replicas, True) as cluster:
-        time_command("train", arguments.file, *label_options, *cluster.list_client_options())
-        time_command("score", arguments.file, *cluster.list_client_options())
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     subparsers = parser.add_subparsers(dest="command", required=True)
@@ -314,16 +302,11 @@ def main() -> None:
     cluster.add_argument("train_rate", type=float, help="rows a second; twice that run alone")
     cluster.add_argument("--seconds", type=int, default=25, help="duration of the mixed load")
     cluster.add_argument("--max-rows", type=int, default=10_000, help="limit for one request")
-    file = subparsers.add_parser("file", help="draft, inspect, train and score")
-    file.set_defaults(run=time_file_commands)
-    file.add_argument("file", type=Path)
-    file.add_argument("label", help="the label's column")
-    file.add_argument("--positive", help="the label that means 1")
     batch = subparsers.add_parser("batch", help="five large batches during 50 scores a second")
     batch.set_defaults(run=time_large_batches)
     batch.add_argument("model", type=Path)
     batch.add_argument("row_count", type=int, help="rows in each batch")
-    for subparser in (cluster, file, batch):
+    for subparser in (cluster, batch):
         subparser.add_argument("--partitions", type=int, default=2)
         subparser.add_argument("--replicas", type=int, default=2)
     arguments = parser.parse_args()
