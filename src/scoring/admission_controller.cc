@@ -134,7 +134,7 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   ++interval_.sample_count;
   interval_.latency_sum += latency;
   interval_.drained_size_sum += served_size_ - ticket.served_size;
-  if (ticket.preceding_size >= GetMinQueueSize()) {
+  if (ticket.preceding_size >= std::max(kMinQueueSize, GetMinQueueSize() - ticket.size)) {
     if (latency > std::max(GetAllowedLatency(kLateLatencyShare, ticket.timeout),
                            kLateLatencyToBaseRatio * base_latency_)) {
       ++interval_.late_count;
@@ -160,8 +160,9 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
               : Duration();
   UpdateLatencies(now - interval_.start_time);
   UpdateCapacity(now - interval_.start_time, is_late);
-  const double burst_size = std::max(kBurstRequestCount, 3 * std::sqrt(request_count_)) * size_ /
-                            std::max(1.0, request_count_);
+  // Two standard deviations of the work in flight.
+  const double burst_size =
+      std::max(kMinQueueSize, 2 * size_ / std::sqrt(std::max(1.0, request_count_)));
   const double recent_capacity = capacity_ * ToSeconds(kThroughputWindow);
   unused_capacity_ = std::max(unused_capacity_, -2 * burst_size - recent_capacity);
   const bool starts_overload = !is_overloaded_ && stays_late && unused_capacity_ < -burst_size &&
