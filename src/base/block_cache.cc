@@ -12,7 +12,7 @@ namespace neurocut {
 namespace {
 
 // A thread keeps at most this much of each block size.
-constexpr size_t kMaxListLength = 128;
+constexpr size_t kMaxListLength = 256;
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 constexpr size_t kMaxListBytes = 0;  // A reused block would hide a use after free.
 #else

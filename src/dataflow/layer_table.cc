@@ -142,7 +142,10 @@ void LayerTable::SealRows(std::span<const uint8_t> is_stopped, bool is_training)
   }
   for (Block& block : blocks_) {
     block.logit_terms = {};
-    if (!is_filtered_) AppendList(block.list, shared_lists_);
+    if (!is_filtered_) {
+      shared_lists_.reserve(shared_lists_.size() + EstimateBytes(block.list));
+      AppendList(block.list, shared_lists_);
+    }
     for (uint32_t word = 0; word < CountMaskWords(); ++word) {
       block.occurrence_destinations[word].resize(block.list.occurrences.size());
       block.list.VisitOccurrences([masks = block.activation_destinations[word].data(),
@@ -197,7 +200,6 @@ void LayerTable::RebuildBlocks(std::span<const uint8_t> is_stopped) {
 }
 
 void LayerTable::AppendList(const ActivationList& list, std::string& payload) const {
-  payload.reserve(payload.size() + EstimateBytes(list));
   AppendVarint(payload, layer_index_ + 1);
   list.AppendTo(payload, *settings_, layer_index_, row_count_);
 }
@@ -212,7 +214,6 @@ ScratchArray<uint32_t> LayerTable::SelectValues(std::span<const uint32_t> values
 
 void LayerTable::AppendLists(PartitionId partition, std::string& payload) const {
   if (!is_filtered_) {
-    payload.reserve(payload.size() + shared_lists_.size() + 1);  // A request ends with a 0.
     payload += shared_lists_;
     return;
   }

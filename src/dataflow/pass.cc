@@ -15,7 +15,7 @@ enum class Phase { kForward, kBackward, kFinished };
 
 }  // namespace
 
-struct Pass::State {
+struct Pass::State : BlockAllocated {
   uint32_t row_count() const { return input.rows.row_count(); }
   bool is_training() const { return !input.slice_row_counts.empty(); }
   // What the present forward stage may spend. A single row cannot be split, and so has no budget.
@@ -47,6 +47,7 @@ struct Pass::State {
   // One for each partition of the hop, set by AddReply. A backward reply has no lists.
   ScratchVector<std::optional<ScratchVector<ReturnedList>>> replies;
   uint64_t hop_work = 0;
+  size_t last_request_size = 0;
 
   std::optional<NeededLayers> needed_layers;  // Of all partitions together.
   ScratchVector<LayerTable> tables;           // By layer.
@@ -274,11 +275,13 @@ Hop Pass::hop() const {
 
 void Pass::EncodeRequest(PartitionId partition, std::string& payload) const {
   payload.clear();
+  payload.reserve(state_->last_request_size * 3 / 2);
   if (hop().is_backward) {
     state_->AppendBackwardRequest(partition, payload);
   } else {
     state_->AppendForwardRequest(partition, payload);
   }
+  state_->last_request_size = payload.size();
 }
 
 Status Pass::AddReply(PartitionId partition, std::string_view payload) {

@@ -38,6 +38,27 @@ uint32_t CopyIds(std::span<const Activation> sources, uint32_t* ids) {
   return lowest_id;
 }
 
+size_t StoreSourcesInRange(std::span<const Activation> sources, model::NeuronId first_id,
+                           uint32_t id_count, uint32_t* output) {
+  const hn::CappedTag<uint32_t, kMaxLaneCount> tag;
+  size_t count = 0;
+  size_t position = 0;
+  for (; position + hn::Lanes(tag) <= sources.size(); position += hn::Lanes(tag)) {
+    hn::Vec<decltype(tag)> neurons;
+    hn::Vec<decltype(tag)> values;
+    hn::LoadInterleaved2(tag, &sources[position].neuron, neurons, values);
+    const auto is_inside = hn::Lt(hn::Sub(neurons, hn::Set(tag, first_id)), hn::Set(tag, id_count));
+    simd::HWY_NAMESPACE::StoreSelected(tag, hn::Add(hn::Iota(tag, 0), hn::Set(tag, position)),
+                                       is_inside, output + count);
+    count += hn::CountTrue(tag, is_inside);
+  }
+  for (; position < sources.size(); ++position) {
+    output[count] = position;
+    count += static_cast<size_t>(sources[position].neuron - first_id < id_count);
+  }
+  return count;
+}
+
 // Bit i is set if the key of cell i is a LocalIndex below `target`, and clear for any other one.
 HWY_INLINE uint32_t FindLowerTargets(const CellLine& line, LocalIndex target) {
   const hn::CappedTag<int32_t, kCellsPerLine> tag;
@@ -102,6 +123,7 @@ HWY_AFTER_NAMESPACE();
 namespace neurocut::engine {
 
 HWY_EXPORT(CopyIds);
+HWY_EXPORT(StoreSourcesInRange);
 HWY_EXPORT(TrimRanges);
 
 namespace {
@@ -140,6 +162,14 @@ size_t TrimToLayer(const model::ModelSettings& settings, const CellStore& store,
 }
 
 }  // namespace
+
+std::span<const uint32_t> FindSourcesInRange(std::span<const Activation> sources,
+                                             model::NeuronId first_id, uint32_t id_count,
+                                             ScratchArray<uint32_t>& buffer) {
+  buffer.resize(sources.size());
+  return {buffer.data(),
+          HWY_DYNAMIC_DISPATCH(StoreSourcesInRange)(sources, first_id, id_count, buffer.data())};
+}
 
 size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& store,
                       uint32_t layer_index, std::span<const Activation> sources, CellRanges& ranges,

@@ -22,6 +22,11 @@ struct CellRanges {
   ScratchArray<uint64_t> size_sums;  // Element i is the sum of the first i sizes.
 };
 
+// The positions of the sources in [first_id, first_id + id_count), which it stores in `buffer`.
+std::span<const uint32_t> FindSourcesInRange(std::span<const Activation> sources,
+                                             model::NeuronId first_id, uint32_t id_count,
+                                             ScratchArray<uint32_t>& buffer);
+
 // Replaces `ranges` with one for each of `sources`, which are in layers before `layer_index`.
 // Returns the number of searches for a layer's boundary within a source's cells.
 size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& store,

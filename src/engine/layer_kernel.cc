@@ -19,7 +19,7 @@ constexpr int64_t kOldValueWork = 40;
 
 // Rows are evaluated in groups of about this many sources. Their offsets, and later their neurons,
 // are prefetched for the whole group before any is used.
-constexpr size_t kGroupSourceCount = 1024;
+constexpr size_t kGroupSourceCount = 4096;
 // A group is summed in tiles of whole rows, which end once they have this many visits.
 constexpr size_t kTileVisitCount = 2000;
 
@@ -53,12 +53,11 @@ class GroupEvaluator {
       if (layer_index_ == 0) {
         AppendOwnedInputs();
       } else {
-        const size_t first_connection = output_.connections.size();
         FindRanges();
         SumTiles(time_budget);
         ActivateCandidates();
         FinishRows();
-        ResolveTargets(first_connection);
+        ResolveTargets();
       }
       spent_time_ += (group_end_ - group_begin_) * kRowWork;
     }
@@ -123,10 +122,10 @@ class GroupEvaluator {
       const std::span sources = GetSources(row, input_.rows[row].is_stopped ? row : row + 1);
       Appender neurons(output_.neurons.items, sources.size());
       if (id_count == target_end_) {  // The ids are consecutive.
-#pragma GCC unroll 4
-        for (const auto [id, value] : sources) {
-          const LocalIndex index = SelectValue(IsNonZero(value), id - first_id, id_count);
-          neurons.AppendIf(index < id_count, id, index, value);
+        for (const uint32_t position :
+             FindSourcesInRange(sources, first_id, id_count, scratch_.buffer)) {
+          const auto [id, value] = sources[position];
+          neurons.AppendIf(IsNonZero(value), id, id - first_id, value);
         }
       } else {
         for (const auto [id, value] : sources) {
@@ -242,8 +241,10 @@ class GroupEvaluator {
       return scratch_.summer.TraceSparseTile(tile, first_source, output_.connections);
     // Nearly every visit may go to a candidate, although few of those are in the linear range.
     ActivateCandidates();
+    ResolveTargets();
     scratch_.summer.TraceDenseTile(tile, first_source, scratch_.linear_positions,
                                    output_.connections);
+    resolved_count_ = output_.connections.size();
   }
 
   // Handles the candidates since the previous call. Appends the active ones to output_, and sets
@@ -287,10 +288,10 @@ class GroupEvaluator {
     }
   }
 
-  // Of the connections from `first_connection` on, keeps those whose target is in the linear range.
+  // Of the connections from resolved_count_ on, keeps those whose target is in the linear range.
   // Replaces their candidate's position with that of the active neuron.
-  [[gnu::noinline]] void ResolveTargets(size_t first_connection) {
-    const std::span connections = std::span(output_.connections).subspan(first_connection);
+  [[gnu::noinline]] void ResolveTargets() {
+    const std::span connections = std::span(output_.connections).subspan(resolved_count_);
     const uint32_t* const linear_positions = scratch_.linear_positions.data();
     TracedConnection* end = connections.data();
     for (const TracedConnection& connection : connections) {
@@ -299,7 +300,8 @@ class GroupEvaluator {
       end->target_position = position;
       end += static_cast<size_t>(position != kNoPosition);
     }
-    output_.connections.resize(end - output_.connections.data());
+    resolved_count_ = end - output_.connections.data();
+    output_.connections.resize(resolved_count_);
   }
 
   const Partition& partition_;
@@ -317,6 +319,7 @@ class GroupEvaluator {
   const model::Fixed sum_bound_;
   const bool is_training_;
   const int64_t old_line_work_;
+  size_t resolved_count_ = output_.connections.size();
   int64_t spent_time_ = 0;
   uint32_t group_begin_ = 0;
   uint32_t group_end_ = 0;

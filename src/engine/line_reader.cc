@@ -31,7 +31,7 @@ void ComputeAddresses(std::span<const LineIndex> indices, const CellLine* first_
 }
 
 using IndexTag = hn::ScalableTag<LineIndex>;
-constexpr size_t kIndicesPerBatch = 256;
+constexpr size_t kIndicesPerBatch = 1024;
 
 // Sets positions[i] to 1 more than the rank of line indices[i] in words[i], or to 0 if it is
 // absent.
@@ -49,8 +49,7 @@ HWY_INLINE void ComputeRanks(const LineIndex* indices, const RankBitmap::Word* w
   hn::StoreU(hn::And(is_saved, hn::Add(ranks, hn::PopulationCount(bits))), tag, positions);
 }
 
-// Replaces addresses[i] with the copy of line indices[i], if there is one. `addresses` has a vector
-// of spare elements.
+// Replaces addresses[i] with the copy of line indices[i], if there is one.
 void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                 const CellLine** addresses) {
   constexpr size_t kLaneCount = hn::MaxLanes(IndexTag());
@@ -58,8 +57,8 @@ void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
   const hn::Rebind<LineIndex, decltype(tag)> half_tag;
   const RankBitmap::Word* const all_words = old_lines.is_saved().words();
   const auto base = hn::Set(tag, reinterpret_cast<uint64_t>(old_lines.copies()) - sizeof(CellLine));
-  HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch + kLaneCount];
-  HWY_ALIGN uint32_t positions[kIndicesPerBatch + kLaneCount];
+  HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch];
+  HWY_ALIGN uint32_t positions[kIndicesPerBatch];
   for (size_t first = 0; first < indices.size(); first += kIndicesPerBatch) {
     const size_t count = std::min(kIndicesPerBatch, indices.size() - first);
 #pragma GCC unroll 4
@@ -71,14 +70,16 @@ void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
     for (size_t line = 0; line < count; ++line) {
       words[line] = all_words[indices[first + line] / RankBitmap::kIdsPerWord];
     }
-    std::memset(words + count, 0, kLaneCount * sizeof(words[0]));
-    std::memcpy(positions, &indices[first], count * sizeof(LineIndex));
-    std::memset(positions + count, 0, kLaneCount * sizeof(positions[0]));
-    for (size_t line = 0; line < count; line += hn::Lanes(IndexTag())) {
-      ComputeRanks(positions + line, words + line, positions + line);
+    const size_t vector_end = count - count % kLaneCount;
+    for (size_t line = 0; line < vector_end; line += kLaneCount) {
+      ComputeRanks(&indices[first + line], words + line, positions + line);
+    }
+    for (size_t line = first + vector_end; line < first + count; ++line) {
+      const auto [is_member, rank] = old_lines.is_saved().Find(indices[line]);
+      addresses[line] = SelectValue(is_member, old_lines.copies() + rank, addresses[line]);
     }
 #pragma GCC unroll 2
-    for (size_t line = 0; line < count; line += hn::Lanes(tag)) {
+    for (size_t line = 0; line < vector_end; line += hn::Lanes(tag)) {
       auto* const output = reinterpret_cast<uint64_t*>(addresses + first + line);
       const auto offsets = hn::ShiftLeft<std::countr_zero(sizeof(CellLine))>(
           hn::PromoteTo(tag, hn::LoadU(half_tag, positions + line)));
@@ -99,16 +100,14 @@ HWY_EXPORT(ComputeAddresses);
 HWY_EXPORT(FindCopies);
 
 void CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
-  constexpr size_t kMaxAddressesPerVector = 32;
   lines.addresses.clear();
-  lines.addresses.resize(indices.size() + kMaxAddressesPerVector);
+  lines.addresses.resize(indices.size());
   HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines(), lines.addresses.data());
   for (size_t step = old_lines_.size(); step-- > 0;) {
     // Until it lists a line, a step may have the bits of the step whose memory it reuses.
     if (old_lines_[step].line_count() == 0) continue;
     HWY_DYNAMIC_DISPATCH(FindCopies)(old_lines_[step], indices, lines.addresses.data());
   }
-  lines.addresses.resize(indices.size());
   if (searched_step_count() > 0) ReconstructLines(indices, lines);
 }
 

@@ -44,7 +44,7 @@ HWY_INLINE hn::Vec<KeyTag> DivideByKeyCount(hn::Vec<KeyTag> keys) {
 // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): each step writes what the next one reads.
 class BlockLookup {
  public:
-  static constexpr size_t kMaxKeyCount = 512;
+  static constexpr size_t kMaxKeyCount = 1024;
 
   HWY_INLINE void FindRanges(const OffsetBlock* blocks, const uint32_t* wide_offsets,
                              std::span<uint32_t> keys, uint32_t* sizes) {
@@ -53,7 +53,8 @@ class BlockLookup {
     CopyFields(reinterpret_cast<const char*>(blocks), keys.size());
     const std::span wide_positions(wide_positions_, DecodeFields(keys.size()));
 #pragma GCC unroll 4
-    for (const uint32_t position : wide_positions) PrefetchLine(wide_offsets + begins_[position]);
+    for (const uint32_t position : wide_positions)
+      PrefetchOffsetPair(wide_offsets + begins_[position]);
     for (const uint32_t position : wide_positions) {
       const uint32_t* const offset = wide_offsets + begins_[position];
       sizes_[position] = offset[1] - offset[0];
@@ -193,7 +194,7 @@ void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const {
 void FindFlatRanges(const uint32_t* offsets, size_t stride, std::span<uint32_t> keys,
                     uint32_t* sizes) {
 #pragma GCC unroll 4
-  for (const uint32_t key : keys) PrefetchLine(offsets + key * stride);
+  for (const uint32_t key : keys) PrefetchOffsetPair(offsets + key * stride);
 #pragma GCC unroll 4
   for (uint32_t& key : keys) {
     const uint32_t begin = offsets[key * stride];

@@ -13,6 +13,12 @@
 
 namespace neurocut::engine {
 
+// One range in 16 has its end offset in the next cache line.
+[[gnu::always_inline]] inline void PrefetchOffsetPair(const uint32_t* offsets) {
+  PrefetchLine(offsets);
+  PrefetchLine(offsets + 1);
+}
+
 // Replaces each of `keys` with offsets[key * stride], and sets the same element of `sizes` to the
 // difference from that to the next offset.
 void FindFlatRanges(const uint32_t* offsets, size_t stride, std::span<uint32_t> keys,

@@ -66,9 +66,8 @@ void TileSummer::TraceDenseTile(const Tile tile, uint32_t first_source,
   uint32_t* const positions = ResetPositions(candidate_positions_, dense_sums_.size());
   bool has_linear_target = false;
   for (uint32_t position = first_candidate_; const uint32_t key : candidate_indices_) {
-    const bool is_linear = linear_positions[position] != kNoPosition;
-    positions[key] = SelectValue(is_linear, position++, kNoPosition);
-    has_linear_target |= is_linear;
+    positions[key] = linear_positions[position++];
+    has_linear_target |= positions[key] != kNoPosition;
   }
   if (!has_linear_target) return;
   Appender appender(connections, tile.visit_count);

@@ -30,12 +30,12 @@ class TileSummer {
   void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                ScratchArray<Candidate>& candidates);
 
-  // These two append the visits to the candidates of the last call of SumTile, whose tile is
-  // `tile`. Their target_position is that in `candidates`, and `first_source` is added to their
-  // source position.
+  // Appends the visits to the candidates of the last call of SumTile, whose tile is `tile`. Their
+  // target_position is that in `candidates`, and `first_source` is added to their source position.
   void TraceSparseTile(Tile tile, uint32_t first_source,
                        ScratchArray<TracedConnection>& connections);
-  // Leaves out the candidates whose element of `linear_positions` is kNoPosition.
+  // Likewise, but a target_position is the candidate's element of `linear_positions`, and a visit
+  // is left out if that is kNoPosition.
   void TraceDenseTile(Tile tile, uint32_t first_source, std::span<const uint32_t> linear_positions,
                       ScratchArray<TracedConnection>& connections);
 
