@@ -28,7 +28,8 @@ bool HedgedCall::IsExhausted() const {
 
 bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
   std::optional<NodeId> node = std::exchange(first_node_, std::nullopt);
-  if (!node || selector_.IsLate(*node, hedge_delay_)) {
+  if (!node || selector_.IsLate(*node, hedge_delay_) ||
+      std::ranges::count(std::span(route_.nodes).first(route_.linked_count), *node) == 0) {
     node = selector_.ChooseNode(route_, asked_nodes_, hedge_delay_);
   }
   if (!node) return false;

@@ -20,6 +20,10 @@ bool ReplicaSelector::IsLate(NodeId node, Duration max_wait) const {
          detector_.GetTime() < nodes_[node.value()].refusal_time + detector_.tuning().pause_timeout;
 }
 
+bool ReplicaSelector::IsInView(NodeId node) const {
+  return detector_.topology().GetRole(node) != runtime::Role::kServer || view_.Contains(node);
+}
+
 std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
                                                   const runtime::ServerSet& excluded,
                                                   Duration max_wait) const {
@@ -27,11 +31,15 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
   std::optional<NodeId> best_node;
   std::pair<bool, double> best_cost;  // Whether the node is late, and its expected latency.
   size_t candidate_count = 0;
-  for (size_t rank = 0; rank < route.nodes.size() && candidate_count < route.active_count; ++rank) {
-    if (rank == route.preferred_count && candidate_count != 0) break;
+  const size_t failed_count = std::ranges::count_if(
+      std::span(route.nodes).first(route.preferred_count),
+      [this](NodeId node) { return !IsInView(node) || detector_.IsSuspect(node); });
+  const size_t preferred_count = std::min(route.preferred_count + failed_count, route.linked_count);
+  const size_t active_count = std::min(route.active_count + failed_count, route.linked_count);
+  for (size_t rank = 0; rank < route.nodes.size(); ++rank) {
+    if (candidate_count != 0 && (candidate_count == active_count || rank == preferred_count)) break;
     const NodeId node = route.nodes[rank];
-    const bool is_server = detector_.topology().GetRole(node) == runtime::Role::kServer;
-    if (excluded.Contains(node) || (is_server && !view_.Contains(node))) continue;
+    if (excluded.Contains(node) || !IsInView(node)) continue;
     const NodeState& state = nodes_[node.value()];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);

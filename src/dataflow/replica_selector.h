@@ -44,6 +44,8 @@ class ReplicaSelector {
     uint32_t outstanding_count = 0;
   };
 
+  bool IsInView(NodeId node) const;
+
   FailureDetector& detector_;
   runtime::ServerSet view_;
   std::vector<NodeState> nodes_;  // By node id.

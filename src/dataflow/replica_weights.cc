@@ -10,8 +10,6 @@ namespace {
 constexpr double kMaxCostRatio = 3;
 constexpr double kSmoothingFactor = 0.15;
 constexpr double kUnitWeight = 64;
-// Bounds the time of AssignReplica. Every count of equal replicas up to 7 divides it.
-constexpr uint32_t kRankPeriod = 420;
 
 }  // namespace
 
@@ -43,28 +41,18 @@ std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& view, bool u
   return weights;
 }
 
-// Smooth weighted round robin.
 std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
-                                    uint32_t rank) {
-  struct Candidate {
-    NodeId server;
-    int weight;
-    int credit;
+                                    double position) {
+  const auto get_weight = [weights](NodeId server) {
+    return server.value() < weights.size() ? static_cast<uint8_t>(weights[server.value()]) : 0;
   };
-  std::vector<Candidate> candidates;
   int total_weight = 0;
-  for (const NodeId server : replicas) {
-    if (server.value() >= weights.size() || weights[server.value()] == 0) continue;
-    candidates.push_back({server, static_cast<uint8_t>(weights[server.value()]), 0});
-    total_weight += candidates.back().weight;
+  for (const NodeId server : replicas) total_weight += get_weight(server);
+  for (int end = 0; const NodeId server : replicas) {
+    end += get_weight(server);
+    if (position * total_weight < end) return server;
   }
-  if (candidates.empty()) return std::nullopt;
-  for (uint32_t turn = 0;; ++turn) {
-    for (Candidate& candidate : candidates) candidate.credit += candidate.weight;
-    Candidate& chosen = *std::ranges::max_element(candidates, {}, &Candidate::credit);
-    if (turn == rank % kRankPeriod) return chosen.server;
-    chosen.credit -= total_weight;
-  }
+  return std::nullopt;
 }
 
 }  // namespace neurocut::dataflow

@@ -2,7 +2,8 @@
 //
 // A step lasts as long as its busiest server works, and all its passes start at once. Routers that
 // chose by latency would all move to the same servers (journal/many-machines.md). So the
-// coordinator gives each server a weight, and the weights and a pass's rank determine its replicas.
+// coordinator gives each server a weight, and the weights and a pass's position determine its
+// replicas.
 #pragma once
 
 #include <map>
@@ -34,9 +35,9 @@ class ReplicaWeights {
   std::vector<double> costs_;  // By server.
 };
 
-// The replica for the pass with `rank`. Consecutive ranks from 0 on give each of `replicas` a share
-// in proportion to its weight. Absent if no replica has a weight.
+// The replica for a pass whose `position` is between 0 and 1. Each of `replicas`, in order, has a
+// part of that interval in proportion to its weight. Absent if no replica has a weight.
 std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
-                                    uint32_t rank);
+                                    double position);
 
 }  // namespace neurocut::dataflow

@@ -1,12 +1,22 @@
 #include "dataflow/role_assignment.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 namespace neurocut::dataflow {
 namespace {
 
 // A late scoring request needs a second scorer.
-constexpr uint32_t kMinDividedGroupSize = 3;
+constexpr size_t kScorersPerGateway = 2;
+constexpr uint32_t kMinDividedGroupSize = kScorersPerGateway + 1;
+// A router's position stays within the intervals of this many trainers while their weights change
+// or one of them is missing.
+constexpr size_t kTrainersPerRouter = 3;
+
+double GetIntervalMiddle(size_t index, size_t count) {
+  return (static_cast<double>(index) + 0.5) / static_cast<double>(count);
+}
 
 // A small cluster usually shares one machine, where idle trainers' cores would be wasted.
 bool IsLargeCluster(const runtime::Topology& topology) {
@@ -19,31 +29,34 @@ RoleAssignment::RoleAssignment(const runtime::Topology& topology, const runtime:
     : topology_(topology),
       has_dedicated_trainers_(tuning.trainer_mode == runtime::TrainerMode::kAutomatic
                                   ? IsLargeCluster(topology)
-                                  : tuning.trainer_mode != runtime::TrainerMode::kShared) {
-  std::vector<bool> is_router(topology.server_count());
-  for (uint32_t turn = 0, failed_turn_count = 0;
-       training_routers_.size() < tuning.max_router_count &&
-       failed_turn_count < topology.partition_count;
-       ++turn) {
-    const PartitionId partition(turn % topology.partition_count);
-    const auto trainers =
-        std::span(topology.ListGroupMembers(partition)).last(CountTrainers(partition));
-    ++failed_turn_count;
-    // Router i prefers trainer i of each group, which in its own group is best itself.
-    for (size_t offset = 0; offset < trainers.size(); ++offset) {
-      const NodeId trainer = trainers[(training_routers_.size() + offset) % trainers.size()];
-      if (is_router[trainer.value()]) continue;
-      is_router[trainer.value()] = true;
+                                  : tuning.trainer_mode != runtime::TrainerMode::kShared),
+      may_train_on_scorers_(tuning.trainer_mode == runtime::TrainerMode::kOverflow),
+      positions_(topology.server_count()) {
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    const uint32_t trainer_count = CountTrainers(partition);
+    for (size_t index = 0; const NodeId trainer :
+                           std::span(topology.ListGroupMembers(partition)).last(trainer_count)) {
+      positions_[trainer.value()] =
+          GetIntervalMiddle(index++ * topology.partition_count + partition.value(),
+                            size_t{trainer_count} * topology.partition_count);
       training_routers_.push_back(trainer);
-      failed_turn_count = 0;
-      break;
     }
   }
+  std::ranges::stable_sort(training_routers_, {},
+                           [this](NodeId node) { return GetPosition(node); });
+  // The indices whose product with the golden ratio has a small fraction are evenly spaced.
+  std::vector<double> sort_keys(topology.server_count());
+  for (int index = 0; const NodeId router : training_routers_) {
+    sort_keys[router.value()] = std::fmod(++index * std::numbers::phi, 1);
+  }
+  std::ranges::sort(training_routers_, {}, [&](NodeId node) { return sort_keys[node.value()]; });
+  training_routers_.resize(std::min<size_t>(training_routers_.size(), tuning.max_router_count));
 }
 
 uint32_t RoleAssignment::CountTrainers(PartitionId partition) const {
   const uint32_t group_size = topology_.GetReplicaCount(partition);
-  return has_dedicated_trainers_ && group_size >= kMinDividedGroupSize ? group_size / 2
+  return has_dedicated_trainers_ && group_size >= kMinDividedGroupSize ? group_size * 3 / 5
                                                                        : group_size;
 }
 
@@ -62,23 +75,29 @@ uint32_t RoleAssignment::GetRouterIndex(NodeId router) const {
 Route RoleAssignment::GetRoute(NodeId router, PartitionId partition) const {
   Route route{topology_.ListGroupMembers(partition), CountTrainers(partition)};
   std::vector<NodeId>& nodes = route.nodes;
-  size_t router_count = training_routers_.size();
+  const size_t scorer_count = nodes.size() - route.preferred_count;
+  // With few routers, each must use more nodes, or some would be idle.
+  const auto count_needed_nodes = [&](size_t min_count, size_t router_count) {
+    const size_t idle_count = route.preferred_count - std::min(route.preferred_count, router_count);
+    return std::min(route.preferred_count, min_count + idle_count);
+  };
   if (topology_.GetRole(router) == runtime::Role::kServer) {
-    std::ranges::rotate(nodes, nodes.end() - route.preferred_count);
-  } else {
-    router_count = topology_.gateway_count;
-    if (route.preferred_count < nodes.size()) {
-      route.preferred_count = nodes.size() - route.preferred_count;
-    }
+    std::ranges::rotate(nodes, nodes.begin() + scorer_count);
+    std::ranges::stable_sort(std::span(nodes).first(route.preferred_count), {}, [&](NodeId node) {
+      const size_t index = topology_.GetReplicaIndex(node) - scorer_count;
+      return std::abs(GetIntervalMiddle(index, route.preferred_count) - GetPosition(router));
+    });
+    const size_t count = count_needed_nodes(kTrainersPerRouter, training_routers_.size());
+    return {nodes, count, count, may_train_on_scorers_ ? nodes.size() : count};
   }
+  if (scorer_count != 0) route.preferred_count = scorer_count;
   for (const std::span part : {std::span(nodes).first(route.preferred_count),
                                std::span(nodes).subspan(route.preferred_count)}) {
     if (part.empty()) continue;
     std::ranges::rotate(part, part.begin() + GetRouterIndex(router) % part.size());
   }
-  // Consecutive routers start at consecutive nodes, so the last one must reach the end.
-  route.active_count = route.preferred_count + 2 - std::min(route.preferred_count, router_count);
-  route.active_count = std::min(route.active_count, route.preferred_count);
+  route.active_count = count_needed_nodes(kScorersPerGateway, topology_.gateway_count);
+  route.linked_count = nodes.size();
   return route;
 }
 
@@ -90,18 +109,20 @@ Route RoleAssignment::GetLogRoute(NodeId router, NodeId coordinator) const {
     std::ranges::rotate(nodes, nodes.begin() + GetRouterIndex(router) % follower_count);
   }
   nodes.push_back(coordinator);
-  return {std::move(nodes), follower_count, 2};
+  return {std::move(nodes), follower_count, 2, follower_count};
 }
 
 std::vector<NodeId> RoleAssignment::ListPeers(NodeId node) const {
   std::vector<NodeId> peers = topology_.ListControllers();
   const bool is_gateway = topology_.GetRole(node) == runtime::Role::kGateway;
-  const bool is_training_router = !is_gateway && GetRouterIndex(node) < training_routers_.size();
-  for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
-    if (is_gateway || is_training_router ||
-        topology_.GetPartition(server) == topology_.GetPartition(node)) {
-      peers.push_back(server);
-    }
+  if (!is_gateway) {
+    std::ranges::copy(topology_.ListGroupMembers(topology_.GetPartition(node)),
+                      std::back_inserter(peers));
+    if (GetRouterIndex(node) == training_routers_.size()) return peers;
+  }
+  for (uint32_t partition = 0; partition < topology_.partition_count; ++partition) {
+    const Route route = GetRoute(node, PartitionId(partition));
+    std::copy_n(route.nodes.begin(), route.linked_count, std::back_inserter(peers));
   }
   return peers;
 }

@@ -11,8 +11,11 @@ namespace neurocut::dataflow {
 // The nodes that can answer one kind of request, in the order in which one router prefers them.
 struct Route {
   std::vector<NodeId> nodes;
-  size_t preferred_count = 0;  // The later ones have another role, and are only a fallback.
+  size_t preferred_count = 0;  // The later ones are only a fallback.
   size_t active_count = 0;     // The router spreads its requests over this many.
+  // The router keeps links to this many. Each preferred node that has failed raises both counts
+  // above by one, up to this.
+  size_t linked_count = 0;
 };
 
 // Which servers score, train and route training passes. It follows from the topology alone, so no
@@ -23,15 +26,19 @@ class RoleAssignment {
   RoleAssignment(const runtime::Topology& topology, const runtime::Tuning& tuning);
 
   bool IsTrainer(NodeId server) const;
-  // The servers that route training passes. Any prefix is spread evenly over groups and replicas.
+  // The servers that route training passes. Any prefix is spread evenly over the positions.
   const std::vector<NodeId>& training_routers() const { return training_routers_; }
+  // Between 0 and 1. The trainers of a group divide that interval among themselves, and a router's
+  // passes go to the trainers near its own position, so that it needs few links.
+  double GetPosition(NodeId trainer) const { return positions_[trainer.value()]; }
 
   // A gateway prefers scorers, and a server trainers.
   Route GetRoute(NodeId router, PartitionId partition) const;
   // The controllers, from which `router` reads the rows of its training passes.
   Route GetLogRoute(NodeId router, NodeId coordinator) const;
-  // The nodes that a server or gateway keeps links to. They include the replicas that it seldom
-  // uses, so that a failure costs a hedge and not a new connection.
+  // The nodes that a server or gateway keeps links to. A gateway has every server, so that a
+  // failure costs a hedge and not a new connection. Servers open other links on first use, because
+  // a network tunnel spends CPU on each open one (journal/many-machines.md).
   std::vector<NodeId> ListPeers(NodeId node) const;
 
  private:
@@ -41,6 +48,8 @@ class RoleAssignment {
 
   const runtime::Topology& topology_;
   bool has_dedicated_trainers_;
+  bool may_train_on_scorers_;
+  std::vector<double> positions_;  // By server.
   std::vector<NodeId> training_routers_;
 };
 

@@ -61,7 +61,7 @@ void RoutedPass::StartHop() {
           options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
           router_.hedge_budget_, router_.routes_[partition.value()], hedge_delay,
           AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
-                        options_.server_weights, options_.rank));
+                        options_.server_weights, options_.position));
     }
   }
 }

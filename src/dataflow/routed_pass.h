@@ -19,7 +19,9 @@ struct PassOptions {
   wire::AttemptId attempt;
   uint32_t rank = 0;
   TimePoint last_commit_time;
-  std::string server_weights;  // See replica_weights.h.
+  // See replica_weights.h.
+  std::string server_weights;
+  float position = 0;
 };
 
 struct PassFailure {

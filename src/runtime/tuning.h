@@ -13,7 +13,7 @@ namespace neurocut::runtime {
 enum class TrainerMode {
   kAutomatic,  // Dedicated in a large cluster, and otherwise shared.
   kShared,     // Every server scores and trains.
-  kDedicated,  // Half of each group of three or more trains, and the rest scores.
+  kDedicated,  // In a group of three or more, up to three fifths train and the rest score.
   // Like kDedicated, but scorers also compute the passes of large steps. That gave half as much
   // training again on 400 servers. It is not the default, because a paused scorer then costs an
   // attempt, and busy scorers stretched simulated commit gaps past 1 s. Choose it if training falls
@@ -115,7 +115,7 @@ struct Tuning {
   // Steps.
 
   TrainerMode trainer_mode = TrainerMode::kAutomatic;
-  uint32_t max_router_count = 192;
+  uint32_t max_router_count = 256;
   uint32_t max_passes_per_router = 4;  // In flight.
   uint32_t max_owner_count = 10;       // In one group, whose owners all exchange gradients.
   // With the time to detect a paused server and to repeat a small step, this is under a second.

@@ -15,11 +15,12 @@ namespace neurocut::training {
 struct AttemptPlan {
   wire::AttemptId id;
   wire::Record base;
-  std::span<LoggedBatch> batches;  // They must outlive the attempt, which sets their results.
-  runtime::ServerSet view;         // It covers every partition.
-  std::vector<NodeId> routers;     // At least one, and all in `view`.
-  std::string server_weights;      // See dataflow/replica_weights.h.
-  uint32_t timeout_scale = 1;      // Grows while attempts keep failing.
+  std::span<LoggedBatch> batches;        // They must outlive the attempt, which sets their results.
+  runtime::ServerSet view;               // It covers every partition.
+  std::vector<NodeId> routers;           // At least one, and all in `view`.
+  std::vector<double> router_positions;  // See dataflow::RoleAssignment::GetPosition.
+  std::string server_weights;            // See dataflow/replica_weights.h.
+  uint32_t timeout_scale = 1;            // Grows while attempts keep failing.
   TimePoint last_commit_time;
   bool is_replay = false;  // The batches have been committed, so no budget applies to them.
   std::optional<wire::AttemptId> rollback_id;  // See wire::Prepare.

@@ -274,6 +274,8 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
     return !plan.view.Contains(router) || environment_.IsSuspect(router);
   });
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
+  for (const NodeId router : plan.routers)
+    plan.router_positions.push_back(roles_.GetPosition(router));
   attempt_.emplace(environment_, settings_, std::move(plan));
 }
 

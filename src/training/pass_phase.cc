@@ -28,6 +28,7 @@ PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettin
   const size_t pass_count =
       ChoosePassCount(environment.tuning(), SumSizes(plan.batches), plan.routers.size());
   std::ranges::move(PlanPasses(slices, pass_count), std::back_inserter(waiting_));
+  positions_ = AssignPositions(plan.router_positions, waiting_.size());
 }
 
 std::vector<NodeId> PassPhase::ListBusyRouters() const {
@@ -62,6 +63,7 @@ void PassPhase::DispatchPasses() {
     wire::TrainingRequest::Pass& pass =
         *requests[router_index].mutable_training_request()->add_passes();
     pass.set_number(next_pass_number_++);
+    pass.set_position(positions_[pass.number() % positions_.size()]);
     for (const BatchSlice& slice : waiting_.front()) {
       const LoggedBatch& batch = plan_.batches[slice.batch_index];
       wire::BatchSlice& entry = *pass.add_slices();

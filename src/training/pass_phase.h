@@ -52,6 +52,7 @@ class PassPhase {
   std::deque<PassPlan> waiting_;
   std::map<uint32_t, RunningPass> running_;  // By number.
   uint32_t next_pass_number_ = 0;
+  std::vector<float> positions_;          // By pass number. The passes of a split repeat them.
   std::vector<uint32_t> running_counts_;  // For each of plan_.routers.
 
   std::vector<BatchProgress> batch_progress_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/status.h"
 
@@ -9,8 +10,8 @@ namespace neurocut::training {
 namespace {
 
 constexpr uint64_t kMaxToMinPassSizeRatio = 8;
-// More passes overlap the stages better, but each costs messages. Beyond this count, passes grow in
-// size as fast as in number.
+// More passes overlap the stages better, but each costs messages. Beyond this count, or half of the
+// routers, passes grow in size as fast as in number.
 constexpr uint64_t kMinSizePassCount = 16;
 
 uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
@@ -24,10 +25,25 @@ size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_
   const uint64_t usual_size_count = DivideRoundingUp(total_size, tuning.training_pass_size);
   const uint64_t min_size_count =
       total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
-  const auto balanced_count = static_cast<uint64_t>(std::sqrt(min_size_count * kMinSizePassCount));
+  const auto balanced_count = static_cast<uint64_t>(
+      std::sqrt(min_size_count * std::max(kMinSizePassCount, router_count / 2)));
   return std::max({uint64_t{1}, min_count,
                    std::min({DivideRoundingUp(usual_size_count, router_count) * router_count,
                              min_size_count, balanced_count})});
+}
+
+std::vector<float> AssignPositions(std::span<const double> router_positions, size_t pass_count) {
+  NEUROCUT_CHECK(!router_positions.empty());
+  std::vector<size_t> numbers(pass_count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::ranges::stable_sort(numbers, {}, [&](size_t number) {
+    return router_positions[number % router_positions.size()];
+  });
+  std::vector<float> positions(pass_count);
+  for (float index = 0; const size_t number : numbers) {
+    positions[number] = (index++ + 0.5F) / static_cast<float>(pass_count);
+  }
+  return positions;
 }
 
 std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass_count) {

@@ -29,4 +29,8 @@ size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_
 // Several rows always give several passes if `pass_count` exceeds 1.
 std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass_count);
 
+// Evenly spaced positions between 0 and 1 for passes that go to the routers in turn, each near its
+// router's position. See dataflow/replica_weights.h.
+std::vector<float> AssignPositions(std::span<const double> router_positions, size_t pass_count);
+
 }  // namespace neurocut::training

@@ -145,7 +145,8 @@ Status TrainingRouter::StartPass(Job& job) {
   }
   job.pass.emplace(router_,
                    dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
-                                         job.plan.number(), last_commit_time_, server_weights_},
+                                         job.plan.number(), last_commit_time_, server_weights_,
+                                         job.plan.position()},
                    std::move(input));
   return OkStatus();
 }

@@ -19,8 +19,10 @@ class ReplicaSelectorTest : public testing::Test {
     selector_.RecordReply(node, latency);
   }
 
-  const Route route_{
-      {NodeId(0), NodeId(1), NodeId(2), NodeId(3)}, /*preferred_count=*/3, /*active_count=*/2};
+  const Route route_{{NodeId(0), NodeId(1), NodeId(2), NodeId(3)},
+                     /*preferred_count=*/3,
+                     /*active_count=*/2,
+                     /*linked_count=*/4};
   FakeEnvironment base_{{.groups = {1, 4}}, NodeId(5)};
   FailureDetector detector_{base_};
   ReplicaSelector selector_{detector_};
@@ -46,6 +48,16 @@ TEST_F(ReplicaSelectorTest, UsesAFallbackOnlyIfEveryPreferredNodeIsLate) {
   }
   detector_.ConsumeMessage(NodeId(1), {});
   EXPECT_EQ(ChooseNode(), NodeId(1));
+}
+
+TEST_F(ReplicaSelectorTest, FallbackSharesTheLoadOfPreferredNodesOutsideTheView) {
+  selector_.set_view(runtime::ServerSet("\x0c"));
+  RecordCall(NodeId(2), 3ms);
+  RecordCall(NodeId(3), 1ms);
+  EXPECT_EQ(ChooseNode(), NodeId(3));
+  Route route = route_;
+  route.linked_count = 3;
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(2));
 }
 
 TEST_F(ReplicaSelectorTest, NeverChoosesAnExcludedNodeOrOneOutsideTheView) {

@@ -8,7 +8,7 @@
 namespace neurocut::dataflow {
 namespace {
 
-TEST(ReplicaWeightsTest, EveryPrefixOfTheRanksIsDividedByWeight) {
+TEST(ReplicaWeightsTest, EvenlySpacedPositionsAreDividedByWeight) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 20; ++trial) {
     std::vector<NodeId> replicas;
@@ -20,15 +20,17 @@ TEST(ReplicaWeightsTest, EveryPrefixOfTheRanksIsDividedByWeight) {
       weights.push_back(static_cast<char>(weight));
       total_weight += weight;
     }
-    std::vector<int> pass_counts(replicas.size());
-    for (uint32_t rank = 0; rank < 200; ++rank) {
-      const std::optional<NodeId> replica = AssignReplica(replicas, weights, rank);
-      ASSERT_TRUE(replica);
-      ASSERT_NE(weights[replica->value()], 0);
-      ++pass_counts[replica->value()];
+    for (uint32_t pass_count = 1; pass_count <= 200; ++pass_count) {
+      std::vector<int> pass_counts(replicas.size());
+      for (uint32_t index = 0; index < pass_count; ++index) {
+        const auto replica = AssignReplica(replicas, weights, (index + 0.5) / pass_count);
+        ASSERT_TRUE(replica);
+        ASSERT_NE(weights[replica->value()], 0);
+        ++pass_counts[replica->value()];
+      }
       for (size_t server = 0; server < replicas.size(); ++server) {
         ASSERT_NEAR(pass_counts[server],
-                    (rank + 1) * static_cast<uint8_t>(weights[server]) / total_weight, 2);
+                    pass_count * static_cast<uint8_t>(weights[server]) / total_weight, 1);
       }
     }
   }

@@ -87,6 +87,20 @@ TEST(RoleAssignmentTest, EveryServerGetsTheWorkOfItsRoleOnly) {
   });
 }
 
+TEST(RoleAssignmentTest, ServersOfALargeClusterKeepFewLinks) {
+  const Topology topology{runtime::ReplicaGroups(40, 10)};
+  const RoleAssignment roles(topology, {});
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    std::vector<NodeId> peers = roles.ListPeers(server);
+    std::erase_if(peers, [&](NodeId peer) {
+      return topology.GetRole(peer) != runtime::Role::kServer ||
+             topology.GetPartition(peer) == topology.GetPartition(server);
+    });
+    EXPECT_EQ(peers.size(), roles.IsTrainer(server) ? 3 * 39 : 0);
+    EXPECT_TRUE(std::ranges::all_of(peers, [&](NodeId peer) { return roles.IsTrainer(peer); }));
+  }
+}
+
 TEST(RoleAssignmentTest, LogRouteEndsWithTheCoordinator) {
   ForEachCluster([](const Topology& topology, const Tuning&, const RoleAssignment& roles) {
     const NodeId coordinator = topology.GetController(0);

@@ -54,6 +54,11 @@ TEST(PassPlanTest, SmallBatchesStayWholeInPassesOfAboutEqualSize) {
   for (const BatchSlice& slice : std::views::join(passes)) EXPECT_EQ(slice.row_count, 10);
 }
 
+TEST(PassPlanTest, PositionsAreEvenlySpacedInTheOrderOfTheRouters) {
+  EXPECT_EQ(AssignPositions(std::array{0.5, 0.9, 0.1}, 4),
+            (std::vector{0.375F, 0.875F, 0.125F, 0.625F}));
+}
+
 TEST(PassPlanTest, StepWithoutRowsHasNoPass) {
   EXPECT_TRUE(PlanPasses({}, ChoosePassCount({}, 0, 4)).empty());
 }
