@@ -21,6 +21,7 @@ class ReplicaSelector {
   // No server outside `view` is chosen.
   void set_view(runtime::ServerSet view) { view_ = std::move(view); }
 
+  TimePoint GetRefusalTime(NodeId node) const { return nodes_[node.value()].refusal_time; }
   // Whether `node` has refused a request lately, or has sent nothing for `max_wait` after one.
   bool IsLate(NodeId node, Duration max_wait) const;
   // A late node is chosen only if no other remains.

@@ -66,10 +66,10 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
   replication::CoordinatorLocator locator_;
   replication::VersionReader versions_;
-  scoring::PartitionMonitor partitions_;
   const plan::StageGraph graph_;
   const dataflow::RoleAssignment roles_;
   dataflow::Router router_;
+  scoring::PartitionMonitor partitions_;
   scoring::Batcher scores_;
   training::BatchForwarder batches_;
   replication::QueryRunner queries_;

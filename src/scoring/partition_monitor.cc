@@ -14,8 +14,10 @@ std::vector<NodeId> PartitionMonitor::ListViewMembers(PartitionId partition) con
 
 std::optional<PartitionId> PartitionMonitor::FindUnreachablePartition() const {
   for (uint32_t index = 0; index < detector_.topology().partition_count; ++index) {
-    if (std::ranges::all_of(ListViewMembers(PartitionId(index)),
-                            [this](NodeId server) { return detector_.IsUnreachable(server); })) {
+    if (std::ranges::all_of(ListViewMembers(PartitionId(index)), [this](NodeId server) {
+          return detector_.IsUnreachable(server) ||
+                 selector_.GetRefusalTime(server) > versions_.snapshot().current.committed_after;
+        })) {
       return PartitionId(index);
     }
   }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "dataflow/failure_detector.h"
+#include "dataflow/replica_selector.h"
 #include "replication/version_reader.h"
 
 namespace neurocut::scoring {
@@ -12,10 +12,12 @@ namespace neurocut::scoring {
 class PartitionMonitor {
  public:
   // The arguments must outlive this object.
-  PartitionMonitor(dataflow::FailureDetector& detector, const replication::VersionReader& versions)
-      : detector_(detector), versions_(versions) {}
+  PartitionMonitor(const dataflow::ReplicaSelector& selector,
+                   const replication::VersionReader& versions)
+      : selector_(selector), detector_(selector.detector()), versions_(versions) {}
 
-  // A partition of which the gateway reaches no server in the view, if there is one.
+  // A partition whose servers in the view are all unreachable, or have refused a request since the
+  // last commit, if there is one.
   std::optional<PartitionId> FindUnreachablePartition() const;
   // Call it before each tick of the detector.
   void WatchView();
@@ -23,6 +25,7 @@ class PartitionMonitor {
  private:
   std::vector<NodeId> ListViewMembers(PartitionId partition) const;
 
+  const dataflow::ReplicaSelector& selector_;
   dataflow::FailureDetector& detector_;
   const replication::VersionReader& versions_;
 };
