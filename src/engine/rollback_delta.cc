@@ -30,11 +30,6 @@ RollbackDelta::RollbackDelta(const Partition& partition, uint64_t max_bytes)
       digest_changes_(partition.store().range_count()),
       overwritten_hashes_(partition.store().range_count()) {}
 
-Status RollbackDelta::AddSnapshotChunk(std::string_view bytes) {
-  ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeSnapshotChunk(bytes));
-  return SetValues(changes);
-}
-
 Status RollbackDelta::SetValues(std::span<const Change> changes) {
   RETURN_IF_ERROR(partition_.store().ValidateChanges(changes));
   const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());

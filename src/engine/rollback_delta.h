@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "engine/cell_scanner.h"
@@ -16,7 +15,7 @@ namespace neurocut::engine {
 
 // Computes the delta from a partition's newest version to a snapshot. Apart from two bits for each
 // cell, it holds only the values that differ. Not thread-safe. Use it in this order:
-//   1. AddSnapshotChunk for each chunk of the snapshot, oldest file first.
+//   1. SetValues with the cells of the snapshot, oldest file first.
 //   2. SetValues with the ReadInitialValues of each ListOmittedCells, until has_all_values().
 //   3. EncodeSlice until it returns true.
 class RollbackDelta {
@@ -25,8 +24,8 @@ class RollbackDelta {
   // memory for computing and preparing the delta.
   RollbackDelta(const Partition& partition, uint64_t max_bytes);
 
-  // Both fail with kDataLoss on malformed input, and with kOutOfRange above the memory limit.
-  Status AddSnapshotChunk(std::string_view bytes);
+  // Fails with kDataLoss for an invalid index or value, and with kOutOfRange above the memory
+  // limit.
   Status SetValues(std::span<const Change> changes);
 
   // The next few cells that may have changed since loading, and that the snapshot does not hold.

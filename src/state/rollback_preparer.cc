@@ -58,7 +58,13 @@ void RollbackPreparer::Reset() {
 
 void RollbackPreparer::StartReading(const wire::CheckpointLocation& snapshot) {
   Rollback& rollback = *rollback_;
-  if (runtime::IsInitialState(snapshot.state())) {
+  rollback.phase = Phase::kChoosingSource;
+  rollback.delta.emplace(replica_.partition(), replica_.GetSpareMemoryBytes());
+  if (snapshot.state() == rollback.base->id) {
+    // The delta is empty, but the older files of the chain could exceed the memory limit.
+    rollback.expected_digest = rollback.base->digest;
+    StartPreparing();
+  } else if (runtime::IsInitialState(snapshot.state())) {
     rollback.expected_digest = replica_.initial_digest();
     rollback.phase = Phase::kListingOmittedCells;
   } else {
@@ -69,15 +75,16 @@ void RollbackPreparer::StartReading(const wire::CheckpointLocation& snapshot) {
     });
     if (sources.empty()) return Finish(rollback.error);
     rollback.reader.emplace(environment_, replica_.partition().id(), snapshot.state(), sources);
+    rollback.chunk_values.clear();
+    rollback.has_last_chunk = false;
     rollback.phase = Phase::kReadingSnapshot;
   }
-  rollback.delta.emplace(replica_.partition(), replica_.GetSpareMemoryBytes());
 }
 
 bool RollbackPreparer::ComputeSlice() {
   if (rollback_ && IsObsolete()) Reset();
   if (!rollback_) return false;
-  if (rollback_->phase == Phase::kReadingSnapshot) return AddNextChunk();
+  if (rollback_->phase == Phase::kReadingSnapshot) return AddSnapshotValues();
   if (rollback_->phase == Phase::kListingOmittedCells) {
     ListOmittedCells();
   } else if (rollback_->phase == Phase::kEncodingDelta) {
@@ -90,14 +97,27 @@ bool RollbackPreparer::ComputeSlice() {
   return true;
 }
 
-bool RollbackPreparer::AddNextChunk() {
-  const std::optional<wire::SnapshotReply> chunk = rollback_->reader->TakeChunk();
-  if (!chunk) return false;
-  rollback_->expected_digest = chunk->digest();
-  if (chunk->is_last()) rollback_->phase = Phase::kListingOmittedCells;
-  if (const Status status = rollback_->delta->AddSnapshotChunk(chunk->chunk()); !status.ok()) {
-    HandleError(status);
+bool RollbackPreparer::AddSnapshotValues() {
+  constexpr size_t kValuesPerSlice = 2'000;
+  Rollback& rollback = *rollback_;
+  std::vector<engine::Change>& values = rollback.chunk_values;
+  Status status;
+  if (!values.empty()) {
+    const size_t count = std::min(values.size(), kValuesPerSlice);
+    status = rollback.delta->SetValues(std::span(values).last(count));
+    values.resize(values.size() - count);
+  } else if (rollback.has_last_chunk) {
+    rollback.phase = Phase::kListingOmittedCells;
+  } else if (const std::optional<wire::SnapshotReply> chunk = rollback.reader->TakeChunk()) {
+    rollback.expected_digest = chunk->digest();
+    rollback.has_last_chunk = chunk->is_last();
+    StatusOr<std::vector<engine::Change>> decoded = engine::DecodeSnapshotChunk(chunk->chunk());
+    status = decoded.status();
+    if (decoded.ok()) values = *std::move(decoded);
+  } else {
+    return false;
   }
+  if (!status.ok()) HandleError(status);
   return true;
 }
 
@@ -129,9 +149,12 @@ void RollbackPreparer::ListOmittedCells() {
 }
 
 void RollbackPreparer::EncodeDelta() {
+  if (rollback_->delta->EncodeSlice()) StartPreparing();
+}
+
+void RollbackPreparer::StartPreparing() {
   Rollback& rollback = *rollback_;
   engine::RollbackDelta& delta = *rollback.delta;
-  if (!delta.EncodeSlice()) return;
   ReplicaState state{
       .digest = rollback.base->digest + engine::SumDigests(delta.digest_changes()),
       .range_changes = MakeRangeChanges(delta.digest_changes(), delta.overwritten_hashes()),

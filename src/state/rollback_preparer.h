@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "engine/rollback_delta.h"
 #include "runtime/server_set.h"
@@ -53,7 +54,9 @@ class RollbackPreparer {
     TimePoint start_time;
     SharedSlice slice;
     Phase phase = Phase::kChoosingSource;
-    std::optional<CheckpointReader> reader;  // Absent for the initial network.
+    std::optional<CheckpointReader> reader;    // Absent for the initial network.
+    std::vector<engine::Change> chunk_values;  // Those of the last chunk that `delta` lacks.
+    bool has_last_chunk = false;
     std::optional<engine::RollbackDelta> delta;
     model::Digest expected_digest = 0;
     runtime::ServerSet rejected_sources;
@@ -64,9 +67,10 @@ class RollbackPreparer {
   // Whether an attempt has replaced the base or the prepared state.
   bool IsObsolete() const;
   void StartReading(const wire::CheckpointLocation& snapshot);
-  bool AddNextChunk();
+  bool AddSnapshotValues();
   void ListOmittedCells();
   void EncodeDelta();
+  void StartPreparing();
   void PrepareDelta();
   // kDataLoss rejects the present source, if there is one. Any other error is final.
   void HandleError(const Status& error);

@@ -49,7 +49,8 @@ class SnapshottedPartition {
 
   Status RollBack(uint64_t max_bytes) {
     RollbackDelta delta(*partition_, max_bytes);
-    for (const std::string& chunk : chunks_) RETURN_IF_ERROR(delta.AddSnapshotChunk(chunk));
+    for (const std::string& chunk : chunks_)
+      RETURN_IF_ERROR(delta.SetValues(DecodeSnapshotChunk(chunk).value()));
     while (!delta.has_all_values()) {
       ASSIGN_OR_RETURN(
           const std::vector<Change> values,

@@ -207,6 +207,20 @@ TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntimeWithOneReplica) {
   RunScenario(MakeOptionsWithoutSpareMemory(1), scenario, 2, MakeSmallModel);
 }
 
+TEST(AdminTest, RollbackToThePresentStateNeedsNoMemory) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    for (int round = 0; round < 3; ++round) {
+      admin.Commit(MakeAdminRequest(Request::PAUSE));
+      const wire::AdminAction snapshot = admin.Commit(MakeAdminRequest(Request::CREATE_SNAPSHOT));
+      admin.Commit(MakeRollback(snapshot.snapshot_version()));
+      admin.FinishRequests();
+      run.scheduler.RunFor(1s);
+    }
+  };
+  RunScenario(MakeOptionsWithoutSpareMemory(1), scenario, 2, MakeSmallModel);
+}
+
 TEST(AdminTest, RollbackThatIsNoLongerRequestedChangesNothing) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
