@@ -97,7 +97,7 @@ groups:
 
   # These compare a count of the last 3 minutes with the count that an earlier share predicts. That
   # share is of the 6 hours up to 30 minutes ago, or up to 3 minutes ago without so much history. A
-  # difference must exceed 20, so that chance in light traffic fires nothing.
+  # share needs 1,000 rows and a difference must exceed 20, so that chance fires nothing.
   - name: neurocut-data
     rules:
       # increase() misses the rows that a producer sent before its first scrape.
@@ -111,14 +111,21 @@ groups:
           max by (job, kind, producer) (neurocut_producer_positives_total)
             unless on (job, producer) last_over_time(neurocut_producer_rows_total[10m] offset 3m)
             or max by (job, kind, producer) (increase(neurocut_producer_positives_total[3m]))
+      - record: neurocut:producer_rows:6h
+        expr: sum_over_time(neurocut:producer_rows:3m[6h:1m]) / 3
+      # Each share has one more positive, since a short history may have none by chance. A light
+      # feed of positives must not be compared with the cluster, so 20 of them suffice too.
       - record: neurocut:producer_positive_share:6h
         expr: |
           sum_over_time(neurocut:producer_positives:3m[6h])
-            / (sum_over_time(neurocut:producer_rows:3m[6h]) > 0)
+            / sum_over_time(neurocut:producer_rows:3m[6h]) + 1 / neurocut:producer_rows:6h
+            and (neurocut:producer_rows:6h >= 1000
+              or sum_over_time(neurocut:producer_positives:3m[6h:1m]) / 3 >= 20)
       - record: neurocut:positive_share:6h
         expr: |
           sum by (job) (sum_over_time(neurocut:producer_positives:3m[6h]))
-            / (sum by (job) (sum_over_time(neurocut:producer_rows:3m[6h])) > 0)
+            / sum by (job) (sum_over_time(neurocut:producer_rows:3m[6h]))
+            + 1 / (sum by (job) (neurocut:producer_rows:6h) >= 1000)
       # A new producer is compared with the whole cluster.
       - record: neurocut:producer_expected_positives:3m
         expr: |
@@ -144,7 +151,7 @@ groups:
       - record: neurocut:mean_score:6h
         expr: |
           sum_over_time(neurocut:score_sum:3m[6h]) / sum_over_time(neurocut:scores:3m[6h])
-            and sum_over_time(neurocut:scores:3m[6h] offset 2m) > 0
+            and sum_over_time(neurocut:scores:3m[6h:1m] offset 2m) / 3 >= 1000
       - record: neurocut:expected_score_sum:3m
         expr: |
           neurocut:scores:3m * (neurocut:mean_score:6h offset 30m or neurocut:mean_score:6h offset 3m)
@@ -162,7 +169,8 @@ groups:
       - record: neurocut:present_share:6h
         expr: |
           sum_over_time(neurocut:present_values:3m[6h])
-            / on (job, operation) group_left () (sum_over_time(neurocut:transactions:3m[6h]) > 0)
+            / on (job, operation) group_left () sum_over_time(neurocut:transactions:3m[6h])
+            and on (job, operation) sum_over_time(neurocut:transactions:3m[6h:1m]) / 3 >= 1000
 
       - alert: NeurocutLabelsAllZero
         expr: |

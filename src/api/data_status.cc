@@ -12,6 +12,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // The same limits as in packaging/prometheus/alerts.yml; see journal/training-alerts.md.
+constexpr double kMinBaselineRowCount = 1000;
 constexpr double kMinCountChange = 20;
 constexpr double kPositiveFallFactor = 10;
 constexpr double kPositiveRiseFactor = 4;
@@ -38,8 +39,8 @@ Share GetMeanScore(const wire::TrafficCounts& counts) {
 
 // Whether the odds have risen by `factor`, and the count by more than chance explains.
 bool HasRisen(Share recent, Share earlier, double factor) {
-  if (earlier.row_count == 0) return false;
-  const double share = earlier.GetValue();
+  if (earlier.row_count < kMinBaselineRowCount) return false;
+  const double share = (earlier.count + 1) / (earlier.row_count + 2);
   return recent.count > recent.row_count * share + kMinCountChange &&
          recent.count * (1 - share) > factor * (recent.row_count - recent.count) * share;
 }
@@ -74,8 +75,10 @@ Json DescribeProducers(const wire::ClusterReport& report, Json& warnings) {
                          {"recent", DescribeLabels(recent)},
                          {"earlier", DescribeLabels(producer.earlier())}});
     const Share share = GetPositiveShare(recent);
-    const Share baseline =
-        GetPositiveShare(producer.earlier().row_count() > 0 ? producer.earlier() : cluster_earlier);
+    // A light feed of positives must not be compared with the cluster.
+    const bool has_history = producer.earlier().row_count() >= kMinBaselineRowCount ||
+                             producer.earlier().positive_count() >= kMinCountChange;
+    const Share baseline = GetPositiveShare(has_history ? producer.earlier() : cluster_earlier);
     if (HasRisen(share, baseline, kPositiveRiseFactor) ||
         HasFallen(share, baseline, kPositiveFallFactor)) {
       AddWarning(fmt::format("positive labels of producer {:?}", producer.producer_id()), share,
@@ -112,7 +115,8 @@ Json DescribeAbsentValues(const wire::FieldCounts& recent, const wire::FieldCoun
   };
   const std::vector<uint64_t> recent_counts = list_counts(recent);
   const std::vector<uint64_t> earlier_counts = list_counts(earlier);
-  for (size_t index = 0; index < names.size() && earlier.transaction_count() > 0; ++index) {
+  for (size_t index = 0;
+       index < names.size() && earlier.transaction_count() >= kMinBaselineRowCount; ++index) {
     const Share absent(recent_counts[index], recent.transaction_count());
     const Share baseline(earlier_counts[index], earlier.transaction_count());
     const double expected_present_count = absent.row_count * (1 - baseline.GetValue());

@@ -160,6 +160,21 @@ TEST_F(MonitoringTest, StatusWarnsOfChangesThatChanceDoesNotExplain) {
                   R"(absent values of field "customer" in score requests went from 0% to 40%)"));
 }
 
+TEST_F(MonitoringTest, AFewEarlyRowsAreNoBaseline) {
+  options.topology = MakeTopology();
+  wire::ClusterReport report = MakeReport({});
+  runtime::TrafficCounters traffic(options.settings);
+  traffic.AddScores(std::array{0.F});
+  traffic.scored_fields().AddTransactions(1, std::array{1U, 1U, 1U});
+  *report.mutable_traffic()->mutable_earlier() = traffic.ReadCounts();
+  traffic.AddScores(std::vector<float>(1000, -4));
+  traffic.scored_fields().AddTransactions(1000, std::array{1000U, 500U, 1000U});
+  *report.mutable_traffic()->mutable_total() = traffic.ReadCounts();
+  service.SetStatus({.report = report});
+  EXPECT_THAT(SocketClient(GetEndpoint()).Exchange(FormatGet("/v1/status")).body,
+              HasSubstr(R"("data_warnings":[])"));
+}
+
 TEST_F(MonitoringTest, StatusCountsScoreLatencies) {
   SocketClient client(GetEndpoint());
   client.Exchange(FormatScore(1));

@@ -115,6 +115,11 @@ tests:
     input_series:
       - series: 'neurocut_training_is_paused{job="neurocut"}'
         values: 0x60
+      # A few trial scores precede the traffic.
+      - series: 'neurocut_score_count{job="neurocut"}'
+        values: 0 2x20 10000+10000x40
+      - series: 'neurocut_score_sum{job="neurocut"}'
+        values: 0 1x20 100+100x40
       # A change of coordinator restarts the counters.
       - series: 'neurocut_producer_rows_total{job="neurocut", kind="feed", producer="restarted"}'
         values: 0+10000x39 stale 0+10000x19
