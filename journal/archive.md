@@ -19,6 +19,11 @@ Each read carries the limit, so an existing cluster needs no new cluster file an
 Controllers send raw blocks, and the client joins records with segments. One controller's log can have holes, but a majority has every step, so the client
 asks the next controller only for what is still missing.
 
+With `examples/small.toml` on 10 cores, at 3,000 scores and 15,000 training rows a second, alternating runs of 9 s had a p99 of 6.0, 5.4 and 4.2 ms
+without `--follow`, and 5.1, 3.8 and 5.2 ms with it. Catching up on 14 MB took 0.25 to 0.46 s. Then each controller in turn was killed, one of them losing its log,
+and so was the archiver: the archive had no gap. But the first version started a whole snapshot for a step that only an unreachable controller had, and that
+arrived seconds later. A step now counts as lost only after every controller was searched, or after 20 s.
+
 ## Snapshots
 
 The cluster's own snapshots are checkpoints, which are smaller than exports. But their cell indices depend on the placement, and

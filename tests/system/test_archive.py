@@ -8,6 +8,8 @@ import re
 import signal
 import struct
 import subprocess
+import tarfile
+from pathlib import Path
 
 from harness.processes import (
     TIMEOUT_SECONDS,
@@ -200,3 +202,14 @@ def test_a_cluster_from_an_export_of_raw_inputs_gets_its_own_archive(start_clust
     [result] = score_offline(path, tmp_path / "second", reply["version"])
     assert list(result) == ["score", "version", "logit"]
     assert round_to_float32([result["logit"]]) == round_to_float32(reply["logits"])
+
+
+def test_a_stored_archive_of_format_1_reproduces_its_scores(tmp_path):
+    """It has a rate change and a rollback. Never replace it."""
+    with tarfile.open(Path(__file__).parent / "stored/audit/format-1.tar.xz") as stored:
+        stored.extractall(tmp_path)
+    audited = AuditedCluster(None, tmp_path)
+    replies = json.loads((tmp_path / "replies.json").read_text())
+    assert len(replies) == 3
+    for reply in replies:
+        audited.assert_reproduces(reply)

@@ -21,10 +21,13 @@ constexpr Duration kPollInterval = 500ms;
 // Also the delay before a failed snapshot is repeated, and between equal notes.
 constexpr Duration kPublishInterval = 60s;
 constexpr Duration kProgressTimeout = 60s;  // Of a run that does not follow.
+// A missing step counts as lost once every controller has been searched, or after this long.
+constexpr Duration kSearchTimeout = kProgressTimeout / 3;
 constexpr std::string_view kIncompleteSnapshotName = "incomplete-snapshot";
 
 struct ClusterPosition {
   uint64_t version = 0;
+  uint32_t controller_count = 0;
   std::vector<uint32_t> controller_indices;  // Of those that are up, with the coordinator last.
 };
 
@@ -33,7 +36,8 @@ StatusOr<ClusterPosition> FetchPosition(BlockingClient& client) {
     if (json.at("version").is_null() || !json.contains("coordinator")) return std::nullopt;
     ClusterPosition position{json.at("version").get<uint64_t>()};
     std::vector<uint32_t>& indices = position.controller_indices;
-    for (uint32_t index = 0; const nlohmann::json& node : json.at("nodes")) {
+    for (uint32_t& index = position.controller_count;
+         const nlohmann::json& node : json.at("nodes")) {
       if (node.at("role") != "controller") continue;
       const bool is_coordinator = node.at("name") == json.at("coordinator");
       if (node.at("health") != "down")
@@ -61,15 +65,20 @@ StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterI
   return manifest;
 }
 
-// Returns the settings of the snapshot. It reads only the path of `archive`.
-StatusOr<model::ModelSettings> WriteSnapshot(const std::vector<Endpoint>& endpoints,
-                                             const Archive& archive) {
-  std::error_code ignored;  // The export reports a directory that could not be removed.
-  for (const auto& entry : fs::directory_iterator(archive.path, ignored)) {
+// An export reports a directory that could not be removed.
+void RemoveIncompleteSnapshots(const fs::path& archive_path) {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(archive_path, ignored)) {
     if (entry.path().filename().string().starts_with(kIncompleteSnapshotName)) {
       fs::remove_all(entry, ignored);
     }
   }
+}
+
+// Returns the settings of the snapshot. It reads only the path of `archive`.
+StatusOr<model::ModelSettings> WriteSnapshot(const std::vector<Endpoint>& endpoints,
+                                             const Archive& archive) {
+  RemoveIncompleteSnapshots(archive.path);
   const fs::path export_path = archive.path / kIncompleteSnapshotName;
   ASSIGN_OR_RETURN(model::ModelFile model, ExportNetwork(endpoints, export_path));
   const fs::path path = archive.GetSnapshotPath(model.settings.initial_version.value());
@@ -90,6 +99,7 @@ class Archiver {
         copier_(archive, std::bind_front(&Archiver::ReadLog, this)) {}
 
   StatusOr<ArchiverResult> Run() {
+    RemoveIncompleteSnapshots(archive_.path);
     RETURN_IF_ERROR(copier_.ReadNewestRecord());
     RETURN_IF_ERROR(ReadSnapshotRowCount());
     while (true) {
@@ -111,7 +121,7 @@ class Archiver {
   }
 
   bool IsUpToDate() const {
-    return start_version_ && !snapshot_.valid() &&
+    return start_version_ && is_search_finished_ && !snapshot_.valid() &&
            GetNewestStepVersion() >= std::max(*start_version_, archive_.GetNewestVersion());
   }
 
@@ -165,6 +175,9 @@ class Archiver {
       if (GetNewestStepVersion() > previous_version) progress_time_ = BootClock::now();
       if (!outcome.read_status.ok()) RETURN_IF_ERROR(TolerateError(outcome.read_status));
     }
+    const bool has_searched = copier_.HasSearchedControllers(position->controller_count);
+    if (has_searched) search_start_time_ = BootClock::now();
+    is_search_finished_ = has_searched || BootClock::now() >= search_start_time_ + kSearchTimeout;
     if (BootClock::now() < progress_time_ + kProgressTimeout) return OkStatus();
     return TolerateError(MakeError(StatusCode::kUnavailable,
                                    "no controller has a step after version {}",
@@ -172,6 +185,7 @@ class Archiver {
   }
 
   bool IsSnapshotDue() const {
+    if (!is_search_finished_) return false;
     return !ContainsVersion(archive_.index.ListReproducibleVersions(),
                             archive_.GetNewestVersion()) ||
            copier_.newest_record().applied_rows() >=
@@ -205,7 +219,7 @@ class Archiver {
 
   Status PublishSteps() {
     publish_time_ = BootClock::now();
-    ReportNewGaps();
+    if (is_search_finished_) ReportNewGaps();
     return copier_.PublishSteps();
   }
 
@@ -234,9 +248,11 @@ class Archiver {
   std::optional<uint64_t> start_version_;
   std::optional<uint64_t> reported_version_;  // Gaps up to it are not new.
   bool has_new_gap_ = false;
+  bool is_search_finished_ = false;
   uint64_t snapshot_applied_rows_ = 0;  // Of the newest snapshot.
   TimePoint progress_time_ = BootClock::now();
   TimePoint publish_time_ = progress_time_;
+  TimePoint search_start_time_ = progress_time_;
   TimePoint note_time_ = kDistantPast;
   TimePoint snapshot_failure_time_ = kDistantPast;
   std::future<StatusOr<model::ModelSettings>> snapshot_;

@@ -31,6 +31,15 @@ VersionRanges LogCopier::ListMissingSteps(const Source& source, uint64_t last_ve
                   last_version);
 }
 
+bool LogCopier::HasSearchedControllers(uint32_t controller_count) const {
+  const Source unread_source;
+  for (uint32_t index = 0; index < controller_count; ++index) {
+    const Source& source = sources_.contains(index) ? sources_.at(index) : unread_source;
+    if (!ListMissingSteps(source, newest_record_.version()).empty()) return false;
+  }
+  return true;
+}
+
 StatusOr<LogCopier::Outcome> LogCopier::CopySteps(uint32_t controller_index,
                                                   uint64_t current_version) {
   // A majority has each version before the next one commits.
@@ -44,7 +53,7 @@ StatusOr<LogCopier::Outcome> LogCopier::CopySteps(uint32_t controller_index,
   // A log lists a segment under the end of its lifetime.
   const uint64_t max_lifetime =
       training::kMaxSegmentLifetimeScale * runtime::Tuning().segment_lifetime_versions;
-  while (true) {
+  while (!ListMissingSteps(source, current_version).empty()) {
     *read.mutable_cursor() = source.cursor;
     read.clear_versions();
     // The missing steps only become fewer, so no block that the cursor has passed is needed later.
@@ -62,8 +71,9 @@ StatusOr<LogCopier::Outcome> LogCopier::CopySteps(uint32_t controller_index,
     }
     if (!reply->is_at_end()) continue;
     source.searched_version = std::max(source.searched_version, reply->durable_version());
-    return Outcome();
+    break;
   }
+  return Outcome();
 }
 
 Status LogCopier::AppendStep(archive::Step step) {

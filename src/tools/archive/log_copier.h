@@ -27,10 +27,12 @@ class LogCopier {
 
   // Call first.
   Status ReadNewestRecord();
-  // Sends at least one read. It reads the controller's whole log only if the archive lacks a step
+  // Sends at least one read. It goes on through the controller's log while the archive lacks a step
   // up to `current_version` that this controller has not been searched for.
   // An error is final: the archive cannot be written, or has another history than the cluster.
   StatusOr<Outcome> CopySteps(uint32_t controller_index, uint64_t current_version);
+  // Whether each controller has been searched for every step that is missing before the newest.
+  bool HasSearchedControllers(uint32_t controller_count) const;
   Status PublishSteps() { return writer_.PublishFile(); }
 
   // Has version 0 while the archive has no step.

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "api/data_metrics.h"
+#include "base/files.h"
 #include "tools/archive/archived_scores.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
@@ -47,6 +48,8 @@ Status ScoreOnCluster(const ScoreOptions& command) {
 
 Status ScoreFromArchive(const ScoreOptions& command) {
   const FileOptions& file = command.file;
+  // The file is read only after the replay, which may take minutes.
+  if (file.path != "-" && !PathExists(file.path)) return MakeSystemError("read", file.path);
   ASSIGN_OR_RETURN(const Archive archive, Archive::Open(*command.archive_path));
   ASSIGN_OR_RETURN(const auto version, ArchivedVersion::Replay(archive, command.version));
   PrintNote(fmt::format("Reproduced version {} of cluster {}, with digest {:016x}", command.version,

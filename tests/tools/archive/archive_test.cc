@@ -82,6 +82,7 @@ class ArchiveTest : public testing::Test {
     for (uint32_t index = 0; index < controller_count; ++index) {
       RETURN_IF_ERROR(copier.CopySteps(index, last_version).status());
     }
+    has_searched_two_controllers_ = copier.HasSearchedControllers(2);
     return copier.PublishSteps();
   }
 
@@ -115,6 +116,7 @@ class ArchiveTest : public testing::Test {
   std::map<uint64_t, wire::Segment> segments_;
   std::map<uint32_t, uint64_t> missing_records_;
   std::map<uint32_t, uint64_t> missing_segments_;
+  bool has_searched_two_controllers_ = false;
 };
 
 TEST_F(ArchiveTest, AnotherControllerFillsTheHolesOfTheFirst) {
@@ -122,7 +124,9 @@ TEST_F(ArchiveTest, AnotherControllerFillsTheHolesOfTheFirst) {
   missing_segments_ = {{0, 6}, {1, 2}};
   ASSERT_EQ(CopyLog(12), OkStatus());
   EXPECT_THAT(DescribeIntactVersions(), EndsWith("0-2\nMissing versions: 3-12"));
+  EXPECT_FALSE(has_searched_two_controllers_);
   ASSERT_EQ(CopyLog(12, 2), OkStatus());
+  EXPECT_TRUE(has_searched_two_controllers_);
   for (uint64_t version = 1; version <= 12; ++version)
     EXPECT_EQ(ReplayVersion(version), OkStatus());
 }
