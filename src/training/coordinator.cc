@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/lineage.h"
 #include "runtime/gateway_service.h"
 
 namespace neurocut::training {
@@ -15,16 +14,6 @@ constexpr Duration kScarceVersionInterval = Duration(runtime::kMaxVersionAge) * 
 constexpr uint32_t kMaxTimeoutScale = 16;
 
 using Phase = AttemptDriver::Phase;
-
-void NotifyGateways(runtime::Environment& environment, const wire::Record& record) {
-  std::vector<NodeId> gateways(environment.topology().gateway_count);
-  for (uint32_t index = 0; index < gateways.size(); ++index) {
-    gateways[index] = environment.topology().GetGateway(index);
-  }
-  wire::Envelope message;
-  *message.mutable_commit_notice() = record;
-  environment.Multicast(gateways, message);
-}
 
 }  // namespace
 
@@ -142,27 +131,6 @@ void Coordinator::Supervise() {
   if (membership_.is_every_partition_covered() && !recovery_.is_active()) {
     checkpoints_.Advance(*head_);
   }
-}
-
-void Coordinator::CommitFirstRecordIfReady() {
-  const runtime::Topology& topology = environment_.topology();
-  const TimePoint now = environment_.GetTime();
-  if (!membership_.is_every_partition_covered()) {
-    last_uncovered_time_ = now;
-    return;
-  }
-  if (membership_.view().ListServers().size() < topology.server_count() &&
-      now - last_uncovered_time_ < environment_.tuning().startup_timeout) {
-    return;
-  }
-  model::Digest digest = 0;
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    const wire::ServerStatus* status = membership_.FindStatus(
-        membership_.view().ListGroupMembers(topology, PartitionId(index)).front());
-    if (status == nullptr || !status->has_state()) return;
-    digest += status->digest();
-  }
-  Commit(MakeFirstRecord(settings_, digest));
 }
 
 // Ends an attempt that cannot succeed.
@@ -295,52 +263,6 @@ bool Coordinator::IsStepLarge() const {
          !std::ranges::all_of(step_, &std::string::empty, &LoggedBatch::rejection);
 }
 
-// A coordinator that can only send finds every server outside its own zone silent. Its write would
-// still reach etcd, and commit a state that only the cut-off servers hold.
-bool Coordinator::MayCommit() const {
-  return peers_.IsPublished(Version(head_->version())) &&
-         peers_.HasHeardMajorityAfter(last_exclusion_time_);
-}
-
-// An attempt without batches gives the next version to parameters that no step from the head has
-// computed: those of a rollback, or of a replay that has not reached the head's state.
-TimePoint Coordinator::AdvanceReplacement() {
-  if (!attempt_) {
-    StartAttempt(recovery_.is_active() ? recovery_.position() : *head_, {});
-    StartPreparing(nullptr);
-    return environment_.GetTime();
-  }
-  if (attempt_->phase() != Phase::kPrepared || !MayCommit()) return kDistantFuture;
-  // A waiting step's rejections refer to the state that is replaced.
-  queue_.ReturnBatches(std::exchange(step_, {}));
-  checkpoints_.Reset();
-  wire::Record record = MakeNextRecord();
-  *record.mutable_state() = attempt_->result_state();
-  NEUROCUT_CHECK(record.state().version() == record.version());
-  if (admin_.FindReadyRollback() == nullptr) {
-    recovery_.FillCorrection(record);
-  } else if (Status status = admin_.FillRollbackRecord(attempt_->result().digest, record);
-             !status.ok()) {
-    environment_.Halt(std::move(status));
-    return kDistantFuture;
-  }
-  Commit(std::move(record));
-  return kDistantFuture;
-}
-
-std::optional<TimePoint> Coordinator::AdvanceAdminAction() {
-  if (admin_.FindReadyRollback() != nullptr) return AdvanceReplacement();
-  attempt_.reset();  // Its rollback is no longer ready.
-  if (recovery_.is_active()) return kDistantFuture;
-  const auto request = admin_.ChooseRequest(*head_, [this] { return AllocateAttemptId(); });
-  if (!request) return std::nullopt;
-  if (!MayCommit()) return kDistantFuture;
-  wire::Record record = MakeNextRecord();
-  admin_.FillRecord(*request, *head_, record);
-  Commit(std::move(record));
-  return kDistantFuture;
-}
-
 TimePoint Coordinator::AdvanceReplay() {
   if (recovery_.is_rolling_back()) return AdvanceAdminAction().value();
   if (recovery_.NeedsCorrection(*head_)) return AdvanceReplacement();
@@ -424,76 +346,6 @@ TimePoint Coordinator::KeepVersionFresh() {
   }
   Commit(MakeNextRecord());
   return kDistantFuture;
-}
-
-wire::Record Coordinator::MakeNextRecord() {
-  wire::Record record = *head_;
-  record.set_version(head_->version() + 1);
-  record.set_previous_record_hash(replication::HashRecord(*head_));
-  record.clear_segments();
-  record.clear_admin_state();
-  checkpoints_.FillRecord(record);
-  return record;
-}
-
-void Coordinator::CommitStep() {
-  wire::Record record = MakeNextRecord();
-  *record.mutable_state() = attempt_->result_state();
-  NEUROCUT_CHECK(record.state().version() == record.version());
-  const Status status = FillRecord(settings_, *head_, step_, attempt_->result(), record);
-  if (!status.ok()) return environment_.Halt(status);
-  uint64_t byte_count = 0;
-  uint64_t limited_size = 0;
-  for (const LoggedBatch& batch : step_) {
-    NEUROCUT_CHECK(batch.last_version >= Version(record.version()));
-    byte_count += batch.header.row_byte_count();
-    if (batch.max_step_rows != 0) limited_size += batch.size;
-  }
-  estimator_.ObserveWork(byte_count, attempt_->passes().work());
-  weights_.ObserveStep(attempt_->preparation().CollectPassDurations());
-  sizer_.ObserveAttempt(SumSizes(step_), attempt_->duration(), limited_size);
-  failure_classifier_.ObservePreparedStep();
-  failed_attempt_count_ = 0;
-  timeout_scale_ = std::max(1U, timeout_scale_ / 2);
-  Commit(std::move(record));
-}
-
-void Coordinator::Commit(wire::Record record) {
-  record.set_epoch(epoch_.value());
-  if (!head_ || head_->epoch() != record.epoch()) {
-    replication::AppendEpochStart(environment_.DrawRandomBits(), record);
-  }
-  record.set_coordinator(environment_.self().value());
-  record.set_arithmetic_version(model::kArithmeticVersion);
-  record.set_view(membership_.GetNextView().bytes());
-  record.clear_format_1_roster();
-  record.set_step_row_limit(sizer_.capacity());
-  record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
-  peers_.CopyTimestamps(record);
-  queue_.AssignAnswers(Version(record.version()));
-  admin_.requests().ObserveCommitStart();
-  reporter_.ObserveCommitStart(attempt_ && attempt_->phase() == Phase::kPrepared ? &*attempt_
-                                                                                 : nullptr);
-  election_.Commit(record);
-  committing_ = std::move(record);
-}
-
-void Coordinator::FinishCommit() {
-  head_ = std::exchange(committing_, std::nullopt);
-  last_commit_time_ = environment_.GetTime();
-  membership_.StartAdmissionDelays();
-  reporter_.ObserveCommitEnd(Version(head_->version()));
-  admin_.ObserveCommitEnd(*head_);
-  if (attempt_) attempt_->set_last_commit_time(last_commit_time_);
-  if (head_->state() == membership_.state()) return;
-  if (recovery_.is_active()) recovery_.FinishCorrection(*head_);
-  NotifyGateways(environment_, *head_);
-  membership_.FinishAttempt(head_->state());
-  if (step_.empty()) return attempt_.reset();
-  for (const LoggedBatch& batch : step_) queue_.AnswerBatch(batch);
-  reporter_.ObserveStep(attempt_->result().summary, last_commit_time_ - step_start_time_);
-  attempt_.reset();
-  step_.clear();
 }
 
 }  // namespace neurocut::training

@@ -49,7 +49,6 @@ class Coordinator {
   void HandleStatus(NodeId server, wire::ServerStatus status);
   void SendReport(NodeId gateway, uint64_t request_id);
   void Supervise();
-  void CommitFirstRecordIfReady();
 
   TimePoint AdvanceAttempt();
   void ExcludeSuspects(const AttemptFailure& failure);
@@ -60,13 +59,16 @@ class Coordinator {
   // The result is `replayed_state` if there is one, and otherwise the state of the next version.
   void StartPreparing(const wire::StateId* replayed_state);
   bool IsStepLarge() const;
-  bool MayCommit() const;
   TimePoint AdvanceReplay();
+  TimePoint AdvanceStep();
+  TimePoint KeepVersionFresh();
+
+  // These build and commit each kind of record, in coordinator_commits.cc.
+  void CommitFirstRecordIfReady();
+  bool MayCommit() const;
   TimePoint AdvanceReplacement();
   // Returns nothing if no admin action is ready.
   std::optional<TimePoint> AdvanceAdminAction();
-  TimePoint AdvanceStep();
-  TimePoint KeepVersionFresh();
   void CommitStep();
   wire::Record MakeNextRecord();
   void Commit(wire::Record record);

@@ -60,7 +60,7 @@ MUTATIONS = [
     ),
     (
         "commit before the previous record is published",
-        "training/coordinator.cc",
+        "training/coordinator_commits.cc",
         "peers_.IsPublished(Version(head_->version())) &&",
         "",
     ),

@@ -1,11 +1,11 @@
 """An operator notices a feed of inverted labels, stops it and undoes it."""
 
 import random
-import re
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.load import REFUSAL_CODES
 from harness.processes import wait_until
+from harness.prometheus import fetch_metrics
 
 CATEGORY_COUNT = 20
 # Only the first category is fraudulent.
@@ -22,14 +22,10 @@ def write_rows(path):
 
 def fetch_label_counts(gateway):
     """Returns the rows and the positives of all producers, or None without a coordinator."""
-    text = gateway.send_request("/metrics").text
+    metrics = fetch_metrics(gateway)
     counts = [
-        sum(
-            map(
-                float, re.findall(rf"^neurocut_producer_{name}_total\S* (\S+)$", text, re.MULTILINE)
-            )
-        )
-        for name in ("rows", "positives")
+        sum(value for series, value in metrics.items() if series.startswith(name))
+        for name in ("neurocut_producer_rows_total", "neurocut_producer_positives_total")
     ]
     return counts if counts[0] else None
 
