@@ -13,6 +13,10 @@ constexpr uint64_t kMaxToMinPassSizeRatio = 8;
 // More passes overlap the stages better, but each costs messages. Beyond this count, or half of the
 // routers, passes grow in size as fast as in number.
 constexpr uint64_t kMinSizePassCount = 16;
+// A small step would leave most servers idle. It gets even smaller passes, up to one for each
+// router, while passes times partitions stay within the request count (journal/file-steps.md).
+constexpr uint64_t kMaxToSmallPassSizeRatio = 32;
+constexpr uint64_t kMaxSmallPassRequestCount = 48;
 
 uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -20,14 +24,18 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 
 }  // namespace
 
-size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count) {
+size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count,
+                       uint32_t partition_count) {
   const uint64_t min_count = DivideRoundingUp(total_size, tuning.max_training_pass_size);
   const uint64_t usual_size_count = DivideRoundingUp(total_size, tuning.training_pass_size);
   const uint64_t min_size_count =
       total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
   const auto balanced_count = static_cast<uint64_t>(
       std::sqrt(min_size_count * std::max(kMinSizePassCount, router_count / 2)));
-  return std::max({uint64_t{1}, min_count,
+  const uint64_t small_count =
+      std::min({router_count, kMaxSmallPassRequestCount / partition_count,
+                total_size * kMaxToSmallPassSizeRatio / tuning.max_training_pass_size});
+  return std::max({uint64_t{1}, min_count, small_count,
                    std::min({DivideRoundingUp(usual_size_count, router_count) * router_count,
                              min_size_count, balanced_count})});
 }

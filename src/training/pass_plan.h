@@ -22,7 +22,8 @@ using PassPlan = std::vector<BatchSlice>;
 
 // The fewest passes of at most half the maximum size that keep `router_count` routers equally busy.
 // They are fewer and larger where their messages would cost more than their rows.
-size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count);
+size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count,
+                       uint32_t partition_count);
 
 // Returns about `pass_count` passes of about equal size. Only a slice that is much larger than such
 // a pass is split, since a split batch with a row over the work limit costs another attempt.

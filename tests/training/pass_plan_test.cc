@@ -60,14 +60,21 @@ TEST(PassPlanTest, PositionsAreEvenlySpacedInTheOrderOfTheRouters) {
 }
 
 TEST(PassPlanTest, StepWithoutRowsHasNoPass) {
-  EXPECT_TRUE(PlanPasses({}, ChoosePassCount({}, 0, 4)).empty());
+  EXPECT_TRUE(PlanPasses({}, ChoosePassCount({}, 0, 4, 1)).empty());
+}
+
+TEST(PassPlanTest, SmallStepIsSharedOnlyWherePassesTakeFewRequests) {
+  EXPECT_EQ(ChoosePassCount({}, 100, /*router_count=*/3, /*partition_count=*/1), 3);
+  EXPECT_EQ(ChoosePassCount({}, 20, /*router_count=*/3, /*partition_count=*/1), 1);
+  EXPECT_EQ(ChoosePassCount({}, 100, /*router_count=*/1, /*partition_count=*/1), 1);
+  EXPECT_EQ(ChoosePassCount({}, 100, /*router_count=*/120, /*partition_count=*/40), 1);
 }
 
 TEST(PassPlanTest, PassesAreNeitherOverTheirSizeLimitNorFarBelowIt) {
   const runtime::Tuning tuning;
   for (const size_t router_count : {1, 5, 64}) {
     for (uint64_t size = 1; size < 200'000; size += 1 + size / 10) {
-      const size_t count = ChoosePassCount(tuning, size, router_count);
+      const size_t count = ChoosePassCount(tuning, size, router_count, /*partition_count=*/40);
       EXPECT_LE(size, count * tuning.max_training_pass_size);
       EXPECT_TRUE(count == 1 || size / count >= tuning.max_training_pass_size / 16) << size;
     }
