@@ -72,7 +72,13 @@ other jobs at a load average of up to 70, so its latencies mean nothing and its 
 | Stand-in, 3 x 1 | 1,000 and 10,000 | 41 million | Delta | 44 s | 0.7 to 1.1 GB |
 | Stand-in, 3 x 2 | 1,000 and 6,000 | Over 50 million | Half of each group | 51 s, of which 24 s to reach the memory limit; all replicas back after 90 s more | Up to 0.8 GB, from the failed delta |
 
-In the first run the p99 rose from 14 ms to between 20 and 38 ms, and to 94 ms in the first second. The worst 10 seconds had 0.8% of late scores.
+`verify` passed on the history with the second and the fourth rollback. In the first, the p99 rose from 14 ms to between 20 and 38 ms, and to
+94 ms while the servers read the snapshot, a whole chunk in each slice. They now take 2,000 values in a slice. A repeat, which also had a faster
+kernel, took 2.8 s, and its p99 rose from 6 ms to at most 14 ms, with no late score.
+
+Without admin actions, a step only gains a few tests of empty containers. On the tenth of the stand-in at 0.4 times the base load, six alternating
+runs of 12 s gave a median p99 of 15 ms before the change (11 to 21) and 17 ms after it (11 to 23), and a median acknowledgement of 215 and 238 ms. Whichever
+program ran second in a pair usually had the higher p99, so these runs cannot resolve a difference of that size.
 
 At 2 billion neurons, which has not been run, a partition has 3.9 billion cells and may use 10 GB, so the delta covers about 120 million
 differing parameters in each. At the stand-in's rate that is roughly 150 million rows, or an hour of the base load. At about 1 us for each it takes two minutes.
@@ -87,4 +93,4 @@ Beyond that, the trainers, which are idle during a rollback, restore the snapsho
 ## Tests
 
 The simulation's reference and `verify` follow a rollback by training a new model on the steps that led to its version, so they share no logic
-with it.
+with it. `simulate --admin` passed seeds 1 to 400 on 9a13821. An earlier seed had found that a rollback to the present state could exceed the memory limit.

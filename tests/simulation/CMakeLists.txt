@@ -7,9 +7,13 @@ set(NEUROCUT_SHARDS_TESTS ON)
 neurocut_add_test(simulation neurocut_simulation)
 
 if(NEUROCUT_SANITIZER)
-  # scripts/sanitize runs these 48 seeds instead of the hundreds of RandomFaultsTest.
+  # scripts/sanitize runs these 60 seeds instead of the hundreds of RandomFaultsTest.
   add_dependencies(simulation_test simulate)
   foreach(seed RANGE 1 48 3)
     add_test(NAME simulation.seed${seed} COMMAND simulate --seed ${seed} --count 3 --threads 1)
+  endforeach()
+  foreach(seed RANGE 1 12 3)
+    add_test(NAME simulation.admin_seed${seed}
+             COMMAND simulate --admin --seed ${seed} --count 3 --threads 1)
   endforeach()
 endif()

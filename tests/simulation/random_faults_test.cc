@@ -31,7 +31,7 @@ TEST(RandomFaultsTest, FixedSeedsKeepThePromisesAndReachEveryRareBranch) {
   }
 }
 
-TEST(RandomFaultsTest, AdminActionsKeepThePromisesAndReachEveryRareBranch) {
+TEST(RandomFaultsTest, FixedSeedsWithAdminActionsKeepThePromises) {
   constexpr uint64_t kMaxSeedCount = 1000;
   ThreadPool threads(CountAvailableCores());
   std::vector<RunResult> results(100);
