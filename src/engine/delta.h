@@ -15,6 +15,7 @@
 #include <string>
 
 #include "engine/sorted_list.h"
+#include "model/update_rules.h"
 
 namespace neurocut::engine {
 
@@ -26,10 +27,12 @@ inline float AddBits(float base, uint32_t difference) {
   return std::bit_cast<float>(std::bit_cast<uint32_t>(base) + difference);
 }
 
-// Solves model::ApplyAdagrad for the new square sum. The result has about as many correct bits as
-// the weight's difference has, so a delta need not repeat them. Any arguments are allowed.
-inline float PredictSquareSum(model::AdagradParameter old_parameter, float new_weight, float rate) {
-  const float step = (new_weight - old_parameter.value) / rate;
+// Solves model::UpdateOutputWeight for the new square sum. The result has about as many correct
+// bits as the weight's difference has, so a delta need not repeat them. Any arguments are allowed.
+inline float PredictSquareSum(model::AdagradParameter old_parameter, float new_weight,
+                              const model::LayerSettings& layer) {
+  old_parameter = model::DecaySquareSum(old_parameter, layer.square_sum_decay);
+  const float step = (new_weight - old_parameter.value) / layer.output_rate;
   const float ratio = step * step;
   if (!(ratio < 1)) return old_parameter.square_sum;
   return old_parameter.square_sum + (old_parameter.square_sum + 1) * ratio / (1 - ratio);

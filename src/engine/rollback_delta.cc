@@ -119,7 +119,7 @@ CellDifference RollbackDelta::EncodeNeuron(const ParameterReader& reader, LocalI
   }
   old_values[kSquareSumField] = PredictSquareSum(
       {old_values[kOutputWeightField], old_values[kSquareSumField]}, new_values[kOutputWeightField],
-      partition_.settings().layers[store.FindLayer(neuron)].output_rate);
+      partition_.settings().layers[store.FindLayer(neuron)]);
   CellDifference record{.index = store.connection_count + neuron};
   std::ranges::transform(new_values, old_values, record.differences.begin(), SubtractBits);
   return record;

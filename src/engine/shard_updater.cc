@@ -154,7 +154,7 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
     while (neuron >= store.layer_offsets[layer_index + 1]) ++layer_index;
     const model::LayerSettings& layer = layers[layer_index];
     // The encoding of a delta does not depend on later changes of the rates.
-    const float initial_rate = partition->settings().layers[layer_index].output_rate;
+    const model::LayerSettings& initial_layer = partition->settings().layers[layer_index];
     const ParameterIndex index = store.GetNeuronCell(neuron);
     const Cell bias = reader.ReadCell(index + kBiasField);
     const Cell weight = reader.ReadCell(index + kOutputWeightField);
@@ -178,7 +178,7 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
                       SubtractBits(new_bias, bias.value),
                       SubtractBits(new_output.value, weight.value),
                       SubtractBits(new_output.square_sum,
-                                   PredictSquareSum(output, new_output.value, initial_rate)));
+                                   PredictSquareSum(output, new_output.value, initial_layer)));
   }
 }
 

@@ -113,13 +113,13 @@ void StepWriter::WriteChunk(Chunk& chunk) const {
   }
   const ParameterIndex first_neuron_cell = store_.connection_count;
   LocalIndex layer_end = 0;
-  float rate = 0;
+  const model::LayerSettings* layer = nullptr;
   for (const auto& [record_index, differences] : chunk.records.subspan(connection_count)) {
     const LocalIndex neuron = record_index - first_neuron_cell;
     if (neuron >= layer_end) [[unlikely]] {
       const uint32_t layer_index = store_.FindLayer(neuron);
       layer_end = store_.layer_offsets[layer_index + 1];
-      rate = settings_.layers[layer_index].output_rate;
+      layer = &settings_.layers[layer_index];
     }
     const ParameterIndex index = first_neuron_cell + neuron * kNeuronFieldCount;
     const Cell* const fields = cells + index;
@@ -128,7 +128,7 @@ void StepWriter::WriteChunk(Chunk& chunk) const {
     const float bias = AddBits(fields[kBiasField].value, differences[kBiasField]);
     const float weight = AddBits(output.value, differences[kOutputWeightField]);
     const float square_sum =
-        AddBits(PredictSquareSum(output, weight, rate), differences[kSquareSumField]);
+        AddBits(PredictSquareSum(output, weight, *layer), differences[kSquareSumField]);
     write_cell(index + kBiasField, bias);
     write_cell(index + kOutputWeightField, weight);
     write_cell(index + kSquareSumField, square_sum);

@@ -15,10 +15,9 @@ CellDifference MakeNeuronRecord(const Partition& partition, LocalIndex neuron,
       .ReadCells(store.GetNeuronCell(neuron), old_cells);
   std::array new_cells = old_cells;
   for (const auto [index, value] : changes) new_cells[store.GetField(index)].value = value;
-  old_cells[kSquareSumField].value =
-      PredictSquareSum({old_cells[kOutputWeightField].value, old_cells[kSquareSumField].value},
-                       new_cells[kOutputWeightField].value,
-                       partition.settings().layers[store.FindLayer(neuron)].output_rate);
+  old_cells[kSquareSumField].value = PredictSquareSum(
+      {old_cells[kOutputWeightField].value, old_cells[kSquareSumField].value},
+      new_cells[kOutputWeightField].value, partition.settings().layers[store.FindLayer(neuron)]);
   CellDifference record = {store.connection_count + neuron};
   for (size_t field = 0; field < kNeuronFieldCount; ++field) {
     record.differences[field] = SubtractBits(new_cells[field].value, old_cells[field].value);
