@@ -22,7 +22,7 @@ void RequestBuilder::Reset() {
   rows_ = kEmptyBatch;
   std::ranges::fill(present_counts_, 0);
   has_raw_inputs_ = false;
-  inputs_.clear();
+  row_.Clear();
   ++row_serial_;
 }
 
@@ -53,7 +53,7 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
                      "field {} is numeric, but its value is not a finite float64 number",
                      QuoteExcerpt(field.name));
   }
-  inputs_.push_back({encoder_.EncodeNumeric(field, *value), 1});
+  encoder_.AddNumber(field, *value, row_);
   ++present_counts_[field.index];
   return OkStatus();
 }
@@ -65,24 +65,37 @@ Status RequestBuilder::AppendInputs(std::span<const uint64_t> indices,
     return MakeError(StatusCode::kInvalidArgument, "there are {} indices but {} values",
                      indices.size(), values.size());
   }
+  raw_inputs_.clear();
   for (size_t position = 0; position < indices.size(); ++position) {
     if (indices[position] >= input_count_) {
       return MakeError(StatusCode::kInvalidArgument,
                        "input index {} is out of range; the model has {} inputs", indices[position],
                        input_count_);
     }
-    inputs_.push_back({static_cast<model::NeuronId>(indices[position]), values[position]});
+    raw_inputs_.push_back({static_cast<model::NeuronId>(indices[position]), values[position]});
   }
-  return FinishRow();
+  RETURN_IF_ERROR(CheckAcceptsRow());
+  return rows_.AppendRow(raw_inputs_, input_count_);
 }
 
-Status RequestBuilder::FinishRow() {
+Status RequestBuilder::CheckAcceptsRow() const {
+  // A field can have many inputs, so the body's size does not keep the rows within a frame.
+  constexpr size_t kMaxInputsPerRequest = 1 << 25;
+  if (rows_.input_count() > kMaxInputsPerRequest) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "the request exceeds the limit of {} inputs; send fewer rows",
+                     kMaxInputsPerRequest);
+  }
   if (row_count() == model::kMaxRowsPerRequest) {
     return MakeError(StatusCode::kOutOfRange, "the request exceeds the limit of {} rows",
                      model::kMaxRowsPerRequest);
   }
-  RETURN_IF_ERROR(rows_.AppendRow(inputs_, input_count_));
-  inputs_.clear();
+  return OkStatus();
+}
+
+Status RequestBuilder::FinishRow() {
+  RETURN_IF_ERROR(CheckAcceptsRow());
+  encoder_.FinishRow(row_, rows_);
   ++row_serial_;
   return OkStatus();
 }

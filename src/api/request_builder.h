@@ -59,9 +59,9 @@ class RequestBuilder {
     }
     if (text.empty()) return OkStatus();
     if (field.is_numeric) return SetNumericField(field, text);
-    const size_t input_count = inputs_.size();
-    const Status status = encoder_.AppendCategory(field, text, inputs_);
-    present_counts_[field.index] += inputs_.size() - input_count;
+    const size_t input_count = row_.input_count();
+    const Status status = encoder_.AddText(field, text, row_);
+    present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
     return status.ok() ? OkStatus() : AddFieldContext(status, field);
   }
   Status FinishRow();
@@ -75,13 +75,15 @@ class RequestBuilder {
   static Status MakeRepeatedFieldError(const model::Field& field);
   Status SetNumericField(const model::Field& field, std::string_view text);
   Status CheckHasRows() const;
+  Status CheckAcceptsRow() const;
   bool CountsFields() const { return traffic_ != nullptr && !has_raw_inputs_; }
 
   const bool has_features_;
   const uint32_t input_count_;
   const model::FeatureEncoder encoder_;
   model::RowBatch rows_;
-  std::vector<model::Input> inputs_;  // Of the present row.
+  model::PartialRow row_;
+  std::vector<model::Input> raw_inputs_;  // A buffer for AppendInputs.
   // A field is set in the present row if its entry equals row_serial_.
   std::vector<uint64_t> field_row_serials_;
   uint64_t row_serial_ = 1;

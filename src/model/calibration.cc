@@ -35,7 +35,7 @@ void CalibrateThresholds(const ConnectionReader& read_connections, uint32_t row_
 
   Random random(0);
   for (uint32_t index = 0; index < row_count * inputs_per_row; ++index) {
-    propagate(index / inputs_per_row, random.DrawBelow(model.input_count()), 1);
+    propagate(index / inputs_per_row, random.DrawBelow(model.connected_input_count()), 1);
   }
   for (size_t index = 1; index < model.layers.size(); ++index) {
     LayerSettings& layer = model.layers[index];

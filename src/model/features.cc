@@ -1,29 +1,62 @@
 #include "model/features.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "base/bytes.h"
+#include "model/timestamps.h"
 
 namespace neurocut::model {
 namespace {
 
 // A numeric bucket keeps this many leading mantissa bits: 4 buckets for each power of two.
 constexpr int kBucketMantissaBits = 2;
+// journal/field-encoding.md has the measurements behind these two.
+constexpr double kQuantileInputScale = 0.625;
+constexpr double kFineBucketsPerPosition = 4;
+
+// Tells apart the inputs of a field that has several. Stored models depend on the values.
+enum class Part : uint8_t { kDeviation, kQuantile, kFineBucket, kCrossKey, kWeekday, kHour };
+
+uint64_t HashPart(const Field& field, Part part, uint32_t index) {
+  const std::array<uint32_t, 2> key = {std::to_underlying(part), index};
+  return HashBytes(ViewBytes(key), field.seed);
+}
+
+uint64_t HashBucket(const Field& field, double value) {
+  // Adding 0 maps -0 to +0.
+  const std::array bucket = {std::bit_cast<uint64_t>(value + 0.0) >> (52 - kBucketMantissaBits)};
+  return HashBytes(ViewBytes(bucket), field.seed);
+}
 
 }  // namespace
 
 FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_count)
-    : input_count_(input_count), has_canonical_categories_(features.has_canonical_categories) {
+    : connected_input_count_(input_count - features.linear_input_count),
+      linear_input_count_(features.linear_input_count),
+      has_canonical_categories_(features.has_canonical_categories) {
   const auto add_fields = [this](const std::vector<std::string>& names, bool is_numeric) {
     for (const std::string& name : names) {
       const auto index = static_cast<uint32_t>(fields_.size());
       field_indices_.emplace(name, index);
-      fields_.push_back({name, index, is_numeric, HashBytes(name)});
+      fields_.push_back(
+          {.name = name, .index = index, .is_numeric = is_numeric, .seed = HashBytes(name)});
     }
   };
   add_fields(features.categorical, false);
+  for (Field& field : std::span(fields_).last(features.timestamp_count)) field.is_timestamp = true;
   add_fields(features.numeric, true);
+  for (const auto& [name, weight, quantiles] : features.encodings) {
+    Field& field = fields_[field_indices_.at(name)];
+    field.weight = weight;
+    if (!quantiles.empty()) field.scale.emplace(quantiles);
+  }
+  for (const auto& [names, weight] : features.crosses) {
+    Cross& cross = crosses_.emplace_back(Cross{.weight = weight});
+    for (const std::string& name : names) cross.field_indices.push_back(field_indices_.at(name));
+  }
 }
 
 const Field* FeatureEncoder::FindField(std::string_view name) const {
@@ -31,24 +64,96 @@ const Field* FeatureEncoder::FindField(std::string_view name) const {
   return found == field_indices_.end() ? nullptr : &fields_[found->second];
 }
 
-Status FeatureEncoder::CanonicalizeAndAppend(const Field& field, std::string_view text,
-                                             std::vector<Input>& inputs) const {
+inline void FeatureEncoder::AddConnectedInput(uint64_t hash, double value, PartialRow& row) const {
+  row.inputs_.emplace_back(hash % connected_input_count_, value);
+}
+
+inline void FeatureEncoder::AddLinearInput(uint64_t hash, float value, PartialRow& row) const {
+  if (linear_input_count_ == 0) return AddConnectedInput(hash, value, row);
+  row.inputs_.emplace_back(connected_input_count_ + hash % linear_input_count_, value);
+}
+
+inline void FeatureEncoder::SetCrossKey(const Field& field, uint64_t hash, PartialRow& row) const {
+  if (crosses_.empty()) return;
+  row.cross_keys_.resize(fields_.size());
+  row.cross_keys_[field.index] = hash;
+}
+
+void FeatureEncoder::AddCanonicalCategory(const Field& field, std::string_view text,
+                                          PartialRow& row) const {
+  const uint64_t hash = HashBytes(text, field.seed);
+  AddConnectedInput(hash, field.weight, row);
+  SetCrossKey(field, hash, row);
+}
+
+Status FeatureEncoder::ParseAndAddText(const Field& field, std::string_view text,
+                                       PartialRow& row) const {
   std::string buffer;
   if (has_canonical_categories_) {
     ASSIGN_OR_RETURN(text, CanonicalizeCategory(text, buffer));
   }
-  if (!text.empty()) inputs.push_back({EncodeCategorical(field, text), 1});
+  if (text.empty()) return OkStatus();
+  if (!field.is_timestamp) {
+    AddCanonicalCategory(field, text, row);
+    return OkStatus();
+  }
+  ASSIGN_OR_RETURN(const TimeOfWeek time, ParseTimeOfWeek(text));
+  uint64_t hash = HashPart(field, Part::kWeekday, time.weekday);
+  AddConnectedInput(hash, field.weight, row);
+  if (time.hour) {
+    hash = HashPart(field, Part::kHour, *time.hour);
+    AddConnectedInput(hash, field.weight, row);
+  }
+  SetCrossKey(field, hash, row);
   return OkStatus();
 }
 
+void FeatureEncoder::AddNumber(const Field& field, double value, PartialRow& row) const {
+  if (!field.scale) {
+    const uint64_t hash = HashBucket(field, value);
+    AddConnectedInput(hash, field.weight, row);
+    return SetCrossKey(field, hash, row);
+  }
+  const auto [position, tied_share] = field.scale->FindPoint(value);
+  const auto hash_part = [&](Part part, double index) {
+    return HashPart(field, part, static_cast<uint32_t>(index));
+  };
+  AddConnectedInput(hash_part(Part::kDeviation, 0),
+                    field.weight * ((position - kMedianPosition) / kPositionsPerDeviation), row);
+  // An input that nearly every row has acts like a bias, and many such inputs together overshoot.
+  const double magnitude = field.weight * (1 - tied_share);
+  const double fraction = position - std::floor(position);
+  AddConnectedInput(hash_part(Part::kQuantile, position),
+                    magnitude * kQuantileInputScale * (1 - fraction), row);
+  AddConnectedInput(hash_part(Part::kQuantile, std::floor(position) + 1),
+                    magnitude * kQuantileInputScale * fraction, row);
+  AddLinearInput(hash_part(Part::kFineBucket, position * kFineBucketsPerPosition),
+                 static_cast<float>(magnitude), row);
+  SetCrossKey(field, hash_part(Part::kCrossKey, position / kPositionsPerCrossKey), row);
+}
+
+void FeatureEncoder::FinishRow(PartialRow& row, RowBatch& rows) const {
+  for (const auto& [field_indices, weight] : crosses_) {
+    if (row.cross_keys_.empty()) break;
+    uint64_t hash = 0;
+    bool is_complete = true;
+    for (const uint32_t index : field_indices) {
+      is_complete &= row.cross_keys_[index] != 0;
+      hash = MixBits(hash + row.cross_keys_[index]);
+    }
+    if (is_complete) AddLinearInput(hash, weight, row);
+  }
+  // The limits on fields, crosses and weights keep every row within those on inputs.
+  NEUROCUT_CHECK(rows.AppendRow(row.inputs_, connected_input_count_ + linear_input_count_).ok());
+  row.Clear();
+}
+
 NeuronId FeatureEncoder::EncodeCategorical(const Field& field, std::string_view text) const {
-  return HashBytes(text, field.seed) % input_count_;
+  return HashBytes(text, field.seed) % connected_input_count_;
 }
 
 NeuronId FeatureEncoder::EncodeNumeric(const Field& field, double value) const {
-  // Adding 0 maps -0 to +0.
-  const std::array bucket = {std::bit_cast<uint64_t>(value + 0.0) >> (52 - kBucketMantissaBits)};
-  return HashBytes(ViewBytes(bucket), field.seed) % input_count_;
+  return HashBucket(field, value) % connected_input_count_;
 }
 
 }  // namespace neurocut::model

@@ -1,9 +1,10 @@
-// Encoding of a transaction's fields as input neurons.
+// Encoding of a transaction's fields as input neurons. docs/features.md defines it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,21 +12,45 @@
 #include "base/status.h"
 #include "model/arithmetic.h"
 #include "model/categories.h"
+#include "model/quantile_scale.h"
 #include "model/rows.h"
 #include "model/settings.h"
 
 namespace neurocut::model {
 
+// A cross takes a field with quantiles in intervals of this many positions.
+inline constexpr double kPositionsPerCrossKey = 2;
+
 struct Field {
   std::string name;
   uint32_t index = 0;  // Position in FeatureEncoder::fields().
   bool is_numeric = false;
+  bool is_timestamp = false;
   uint64_t seed = 0;  // XXH3_64 of the name.
+  float weight = 1;
+  std::optional<QuantileScale> scale;
 };
 
-// Immutable, and so thread-safe.
+// The fields of one row that have been encoded so far.
+class PartialRow {
+ public:
+  size_t input_count() const { return inputs_.size(); }
+  void Clear() {
+    inputs_.clear();
+    cross_keys_.clear();
+  }
+
+ private:
+  friend class FeatureEncoder;
+
+  std::vector<Input> inputs_;
+  std::vector<uint64_t> cross_keys_;  // Empty, or one for each field. 0 stands for an absent one.
+};
+
+// Immutable, and so thread-safe. A row may get each field at most once.
 class FeatureEncoder {
  public:
+  // `features` must be empty, or pass ValidateFeatureSettings.
   FeatureEncoder(const FeatureSettings& features, uint32_t input_count);
 
   // The categorical fields, then the numeric fields, each in the order of the settings.
@@ -35,26 +60,40 @@ class FeatureEncoder {
 
   bool has_canonical_categories() const { return has_canonical_categories_; }
 
-  // Appends the input for a client's spelling of a category, or none for a missing value. Fails
-  // like CanonicalizeCategory.
-  Status AppendCategory(const Field& field, std::string_view text,
-                        std::vector<Input>& inputs) const {
-    if (!IsTriviallyCanonical(text)) return CanonicalizeAndAppend(field, text, inputs);
-    inputs.push_back({EncodeCategorical(field, text), 1});
+  // Adds a client's spelling of a category or a timestamp, or nothing for a missing value. Fails
+  // like CanonicalizeCategory and ParseTimeOfWeek.
+  Status AddText(const Field& field, std::string_view text, PartialRow& row) const {
+    if (field.is_timestamp || !IsTriviallyCanonical(text)) return ParseAndAddText(field, text, row);
+    AddCanonicalCategory(field, text, row);
     return OkStatus();
   }
+  // `value` must be finite.
+  void AddNumber(const Field& field, double value, PartialRow& row) const;
+  // Adds the crosses, appends the row to `rows` and clears it.
+  void FinishRow(PartialRow& row, RowBatch& rows) const;
+
   // `text` is hashed as it is. It must be canonical, like an integer, and must not be empty.
   NeuronId EncodeCategorical(const Field& field, std::string_view text) const;
-  // `value` must be finite.
+  // For a field without quantiles. `value` must be finite.
   NeuronId EncodeNumeric(const Field& field, double value) const;
 
  private:
-  Status CanonicalizeAndAppend(const Field& field, std::string_view text,
-                               std::vector<Input>& inputs) const;
+  struct Cross {
+    std::vector<uint32_t> field_indices;
+    float weight = 1;
+  };
+
+  Status ParseAndAddText(const Field& field, std::string_view text, PartialRow& row) const;
+  void AddCanonicalCategory(const Field& field, std::string_view text, PartialRow& row) const;
+  void AddConnectedInput(uint64_t hash, double value, PartialRow& row) const;
+  void AddLinearInput(uint64_t hash, float value, PartialRow& row) const;
+  void SetCrossKey(const Field& field, uint64_t hash, PartialRow& row) const;
 
   std::vector<Field> fields_;
   absl::flat_hash_map<std::string, uint32_t> field_indices_;
-  uint32_t input_count_;
+  std::vector<Cross> crosses_;
+  uint32_t connected_input_count_;
+  uint32_t linear_input_count_;
   bool has_canonical_categories_;
 };
 

@@ -4,10 +4,13 @@
 #include <numeric>
 #include <utility>
 
+#include "model/update_rules.h"
+
 namespace neurocut::model {
 namespace {
 
 constexpr float kDenseWeightDeviation = 0.05F;
+constexpr float kAdagradWeightDeviation = 0.03F;
 constexpr float kDenseOutputWeight = 0.3F;
 
 // The sum of four uniform variables, with mean 0 and standard deviation `deviation`.
@@ -63,6 +66,8 @@ Generator::SourceGroup Generator::FindSourceGroup(NeuronId source,
   const auto get_selected = [&](size_t index) {
     return selected.empty() ? GetLayerPart(model_.layers[index], 0, 1) : selected[index];
   };
+  const NeuronRange linear_inputs = {model_.connected_input_count(), model_.input_count()};
+  if (linear_inputs.Contains(source)) return {.sources = linear_inputs};
   const uint32_t layer_index = FindLayerIndex(model_, source);
   const LayerSettings& layer = model_.layers[layer_index];
   const uint32_t community = FindLayerPart(layer, source, settings_.community_count);
@@ -70,6 +75,7 @@ Generator::SourceGroup Generator::FindSourceGroup(NeuronId source,
       .sources = GetLayerPart(layer, community, settings_.community_count),
       .weight_deviation = static_cast<float>(layer_index == 0 ? settings_.input_weight_deviation
                                                               : settings_.hidden_weight_deviation)};
+  if (layer_index == 0) group.sources.end = std::min(group.sources.end, linear_inputs.begin);
   for (uint32_t index = layer_index + 1; index < std::min(layer_index + 3, sparse_layer_count_);
        ++index) {
     const LayerSettings& targets = model_.layers[index];
@@ -125,11 +131,16 @@ void Generator::AppendBlock(const SourceGroup& group, NeuronId first_source,
   std::ranges::fill(connection_counts, 0);
   connections.resize(connections.size() + keys.size());
   Connection* output = connections.data() + connections.size() - keys.size();
+  const bool has_packed_adagrad = model_.layers.back().has_packed_adagrad;
+  const auto draw_weight = [&](uint64_t hash, NeuronId target) {
+    if (!dense_targets.Contains(target)) return DrawWeight(hash, target, group.weight_deviation);
+    return has_packed_adagrad
+               ? ClearPackedSquareSum(DrawWeight(hash, target, kAdagradWeightDeviation))
+               : DrawWeight(hash, target, kDenseWeightDeviation);
+  };
   for (const uint64_t key : keys) {
     const auto target = static_cast<NeuronId>(key);
-    const float deviation =
-        dense_targets.Contains(target) ? kDenseWeightDeviation : group.weight_deviation;
-    *output++ = {target, DrawWeight(hashes[key >> 32], target, deviation)};
+    *output++ = {target, draw_weight(hashes[key >> 32], target)};
     ++connection_counts[key >> 32];
   }
 }
@@ -165,14 +176,18 @@ void Generator::AppendRows(const SourceGroup& group, NeuronRange sources, Source
 }
 
 uint64_t Generator::EstimateConnectionCount() const {
-  const uint64_t dense_count = uint64_t{model_.input_count()} * settings_.dense_neuron_count;
-  const uint64_t source_count = sparse_source_count();
+  const uint64_t dense_count =
+      uint64_t{model_.connected_input_count()} * settings_.dense_neuron_count;
+  if (sparse_source_count() == 0) return dense_count;
+  const uint32_t linear_input_count = model_.input_count() - model_.connected_input_count();
+  const uint64_t source_count = sparse_source_count() - linear_input_count;
   const uint64_t sample_count = std::min<uint64_t>(source_count, 1 << 15);
   uint64_t draw_count = 0;
   uint64_t distinct_count = 0;
   std::vector<Connection> connections;
   for (uint64_t index = 0; index < sample_count; ++index) {
-    const NeuronId source = index * source_count / sample_count;
+    NeuronId source = index * source_count / sample_count;
+    if (source >= model_.connected_input_count()) source += linear_input_count;
     SourceGroup group = FindSourceGroup(source, {});
     group.dense_targets = {};
     connections.clear();

@@ -50,7 +50,8 @@ class Generator {
   // Uses only the layers' id ranges of `model`. If there are dense neurons they are its last layer.
   Generator(const GeneratorSettings& settings, ModelSettings model);
 
-  // The neurons below this id have at least one connection into a sparse layer.
+  // Except for linear inputs, the neurons below this id have at least one connection into a sparse
+  // layer.
   NeuronId sparse_source_count() const { return model_.layers[sparse_layer_count_ - 1].begin; }
 
   NeuronParameters GetNeuron(NeuronId neuron) const;

@@ -135,7 +135,10 @@ StatusOr<std::unique_ptr<Network>> ParseGeneratedNetwork(std::string_view toml_t
     model.layers.push_back({.begin = begin, .end = begin + generator.dense_neuron_count});
   }
   const uint32_t inputs_per_row =
-      ReadCommonSettings(reader, generator.dense_neuron_count > 0, model);
+      ReadCommonSettings(reader,
+                         generator.dense_neuron_count > 0 ? NetworkKind::kGeneratedWithDenseLayer
+                                                          : NetworkKind::kGenerated,
+                         model);
   RETURN_IF_ERROR(reader.Finish());
 
   if (!neuron_count) return MakeError(StatusCode::kInvalidArgument, "network.neurons is missing");

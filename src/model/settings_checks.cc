@@ -1,30 +1,14 @@
 #include "model/settings_checks.h"
 
-#include <absl/container/flat_hash_set.h>
-
+#include <algorithm>
 #include <array>
 
 #include "base/bytes.h"
+#include "model/feature_settings.h"
 #include "model/rows.h"
 
 namespace neurocut::model {
 namespace {
-
-Status ValidateFeatures(const FeatureSettings& features) {
-  RETURN_IF_ERROR(CheckRange("the number of fields",
-                             features.categorical.size() + features.numeric.size(), 1,
-                             kMaxFieldCount));
-  absl::flat_hash_set<std::string> names;
-  for (const auto* list : {&features.categorical, &features.numeric}) {
-    for (const std::string& name : *list) {
-      if (name.empty()) return MakeError(StatusCode::kInvalidArgument, "a field name is empty");
-      if (!names.insert(name).second) {
-        return MakeError(StatusCode::kInvalidArgument, "field \"{}\" is listed twice", name);
-      }
-    }
-  }
-  return OkStatus();
-}
 
 Status ValidateLayer(const LayerSettings& layer, NeuronId expected_begin) {
   if (layer.begin != expected_begin || layer.end <= layer.begin) {
@@ -53,8 +37,10 @@ Status CheckRange(std::string_view name, double value, double minimum, double ma
 }
 
 Status ValidateSettings(const ModelSettings& settings) {
-  if (settings.features) RETURN_IF_ERROR(ValidateFeatures(*settings.features));
   RETURN_IF_ERROR(CheckRange("the number of layers", settings.layers.size(), 1, kMaxLayerCount));
+  if (settings.features) {
+    RETURN_IF_ERROR(ValidateFeatureSettings(*settings.features, settings.input_count()));
+  }
   NeuronId begin = 0;
   for (size_t index = 0; index < settings.layers.size(); ++index) {
     const LayerSettings& layer = settings.layers[index];
@@ -107,6 +93,13 @@ uint64_t HashSettings(const ModelSettings& settings) {
   if (std::ranges::any_of(settings.layers, &LayerSettings::max_active)) {
     bytes += "max_active";
     for (const LayerSettings& layer : settings.layers) AppendValue(bytes, layer.max_active);
+  }
+  if (settings.features) AppendEncodingFingerprint(*settings.features, bytes);
+  if (settings.has_base_rate_bias) bytes += "base_rate_bias";
+  if (settings.layers.back().has_packed_adagrad) bytes += "dense_adagrad";
+  if (settings.layers.front().square_sum_decay > 0) {
+    bytes += "square_sum_decay";
+    AppendValue(bytes, settings.layers.front().square_sum_decay);
   }
   return HashBytes(bytes);
 }

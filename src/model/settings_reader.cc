@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "model/feature_settings.h"
 #include "model/rows.h"
 #include "model/settings_checks.h"
 
@@ -22,7 +23,8 @@ struct LearningRates {
   float output_rate;
 };
 
-// journal/default-rates.md has the measurements behind these defaults.
+// journal/default-rates.md and journal/update-rules.md have the measurements behind these defaults.
+constexpr float kDefaultSquareSumDecay = 0.001F;
 constexpr float kDefaultOutputBiasRate = 0.05F;
 constexpr LearningRates kDefaultHiddenRates = {
     .connection_rate = 0.3F, .bias_rate = 0.1F, .clip = 0.1F, .output_rate = 0.01F};
@@ -30,15 +32,24 @@ constexpr LearningRates kDefaultHiddenRates = {
 // A sum over a row's inputs moves by the rate times their number, so these defaults fall with it.
 constexpr uint32_t kMinScaledInputCount = 6;
 
-float GetDefaultInputOutputRate(uint32_t inputs_per_row) {
+float GetDefaultInputOutputRate(uint32_t inputs_per_row, bool has_dense_adagrad) {
+  if (has_dense_adagrad) return static_cast<float>(0.14 / std::sqrt(inputs_per_row + 2.0));
   return static_cast<float>(2.4 / std::max(inputs_per_row, kMinScaledInputCount));
 }
 
-LearningRates GetDefaultDenseRates(uint32_t inputs_per_row) {
+LearningRates GetDefaultDenseRates(uint32_t inputs_per_row, bool has_dense_adagrad) {
   const double input_count = std::max(inputs_per_row, kMinScaledInputCount);
+  const auto clip = static_cast<float>(0.125 / std::sqrt(input_count));
+  if (has_dense_adagrad) {
+    // Biases of 0 keep the layer inactive for a row without inputs, which so scores the base rate.
+    return {.connection_rate = static_cast<float>(1.7 / (inputs_per_row + 2.0)),
+            .bias_rate = 0,
+            .clip = clip,
+            .output_rate = 0.15F};
+  }
   return {.connection_rate = static_cast<float>(1.2 / input_count),
           .bias_rate = 0.01F,
-          .clip = static_cast<float>(0.125 / std::sqrt(input_count)),
+          .clip = clip,
           .output_rate = 0.05F};
 }
 
@@ -75,21 +86,27 @@ void ReadRates(TomlReader& reader, const std::string& table, const LearningRates
                   &LayerSettings::output_rate, layers);
 }
 
+void ReadUpdateRules(TomlReader& reader, NetworkKind kind, ModelSettings& settings) {
+  // These defaults were tuned on fields, and would overwrite a stored network's output_bias.
+  const bool is_default =
+      settings.defaults_version >= 3 && settings.features && kind != NetworkKind::kStored;
+  settings.has_base_rate_bias = reader.ReadBoolean("training.base_rate_bias").value_or(is_default);
+  settings.layers.back().has_packed_adagrad =
+      reader.ReadBoolean("training.dense_adagrad").value_or(is_default) &&
+      kind != NetworkKind::kGenerated && settings.layers.size() > 1;
+  const float decay = reader.ReadNumber("training.square_sum_decay", 0, 1)
+                          .value_or(is_default ? kDefaultSquareSumDecay : 0);
+  for (LayerSettings& layer : settings.layers) layer.square_sum_decay = decay;
+}
+
 }  // namespace
 
-uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSettings& settings) {
-  if (reader.HasKey("features")) {
-    const std::vector<std::string> no_fields;
-    settings.features = {
-        .categorical = reader.ReadStrings("features.categorical").value_or(no_fields),
-        .numeric = reader.ReadStrings("features.numeric").value_or(no_fields),
-        .has_canonical_categories = reader.ReadBoolean("features.canonical_categories")
-                                        .value_or(settings.defaults_version >= 2)};
-  }
+uint32_t ReadCommonSettings(TomlReader& reader, NetworkKind kind, ModelSettings& settings) {
+  settings.features = ReadFeatureSettings(reader, settings.defaults_version);
   const uint32_t inputs_per_row =
       reader.ReadInteger("network.inputs_per_row", 1, kMaxInputsPerRow)
           .value_or(settings.features
-                        ? settings.features->categorical.size() + settings.features->numeric.size()
+                        ? std::max(std::lround(SumFieldWeights(*settings.features)), 1L)
                         : kInputsPerRowWithoutFeatures);
   settings.inputs_per_row = inputs_per_row;
   settings.has_weighted_regulation =
@@ -103,15 +120,18 @@ uint32_t ReadCommonSettings(TomlReader& reader, bool has_dense_layer, ModelSetti
       reader.ReadNumber("training.output_bias_rate", 0, kMaxRate).value_or(kDefaultOutputBiasRate);
 
   const std::span layers(settings.layers);
-  const size_t dense_count = has_dense_layer ? 1 : 0;
+  const size_t dense_count = kind == NetworkKind::kGeneratedWithDenseLayer ? 1 : 0;
+  ReadUpdateRules(reader, kind, settings);
+  const bool has_dense_adagrad = layers.back().has_packed_adagrad;
   const std::span hidden_layers = layers.subspan(1, layers.size() - 1 - dense_count);
-  layers[0].output_rate = reader.ReadNumber("training.input.output_rate", 0, kMaxRate)
-                              .value_or(GetDefaultInputOutputRate(inputs_per_row));
+  layers[0].output_rate =
+      reader.ReadNumber("training.input.output_rate", 0, kMaxRate)
+          .value_or(GetDefaultInputOutputRate(inputs_per_row, has_dense_adagrad));
   ReadRates(reader, "training.hidden", kDefaultHiddenRates, hidden_layers);
   ReadLayerValues(reader, "training.hidden.target_active", kMaxHiddenMass, std::nullopt,
                   &LayerSettings::target_active, hidden_layers);
   ReadMaxActive(reader, settings.defaults_version, hidden_layers);
-  ReadRates(reader, "training.dense", GetDefaultDenseRates(inputs_per_row),
+  ReadRates(reader, "training.dense", GetDefaultDenseRates(inputs_per_row, has_dense_adagrad),
             layers.last(dense_count));
   return inputs_per_row;
 }

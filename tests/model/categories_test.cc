@@ -110,9 +110,12 @@ TEST(CategoriesTest, FirstDefaultsVersionHashesTheSpelling) {
         ParseModelFile(FormatModelFile({parse_network(version)->settings()})).value();
     const FeatureEncoder encoder(exported.settings.features.value(), 1 << 30);
     const Field& field = encoder.fields().front();
-    std::vector<Input> inputs;
-    ASSERT_TRUE(encoder.AppendCategory(field, "1002.0", inputs).ok());
-    EXPECT_THAT(inputs, testing::ElementsAre(Input{encoder.EncodeCategorical(field, key), 1}));
+    PartialRow row;
+    ASSERT_TRUE(encoder.AddText(field, "1002.0", row).ok());
+    RowBatch rows;
+    encoder.FinishRow(row, rows);
+    EXPECT_THAT(rows.GetRow(0),
+                testing::ElementsAre(Input{encoder.EncodeCategorical(field, key), 1}));
   }
 }
 

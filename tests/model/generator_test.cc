@@ -18,11 +18,14 @@ std::unique_ptr<Network> Generate(const std::string& network_keys) {
 }
 
 TEST(GeneratorTest, SlicesCoverTheNetwork) {
-  for (const char* keys : {"neurons = 1000\ncommunities = 6\nfan_out = 20",
-                           "neurons = 100\nfan_out = 5000\ndense_neurons = 0",
-                           "neurons = 300\nlayer_shares = [1, 1, 1, 1, 1, 1]\nfan_out = 1",
-                           "neurons = 50\nlayer_shares = [1]",
-                           "neurons = 50\nlayer_shares = [1]\ndense_neurons = 0"}) {
+  for (const char* keys :
+       {"neurons = 1000\ncommunities = 6\nfan_out = 20",
+        "neurons = 100\nfan_out = 5000\ndense_neurons = 0",
+        "neurons = 300\nlayer_shares = [1, 1, 1, 1, 1, 1]\nfan_out = 1",
+        "neurons = 1000\ncommunities = 6\n[features]\nnumeric = ['a']\nlinear_inputs = 250",
+        "neurons = 50\nlayer_shares = [1]\n[features]\nnumeric = ['a']\nlinear_inputs = 49",
+        "neurons = 50\nlayer_shares = [1]",
+        "neurons = 50\nlayer_shares = [1]\ndense_neurons = 0"}) {
     SCOPED_TRACE(keys);
     const auto network = Generate(keys);
     EXPECT_EQ(network->EstimateConnectionCount(), ListEdges(*network).size());

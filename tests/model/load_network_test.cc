@@ -35,8 +35,11 @@ TEST(LoadNetworkTest, DefaultInputRateFallsWithTheFieldCount) {
   const auto get_rate = [](const auto& network) {
     return network.value()->settings().layers[0].output_rate;
   };
-  EXPECT_FLOAT_EQ(get_rate(ParseGeneratedNetwork(kShortestFile)), 0.4F);
-  EXPECT_FLOAT_EQ(get_rate(LoadNetwork(EXAMPLES_DIRECTORY "/small.toml")), 0.05F);
+  EXPECT_FLOAT_EQ(get_rate(ParseGeneratedNetwork(kShortestFile, 2)), 0.4F);
+  EXPECT_FLOAT_EQ(get_rate(LoadNetwork(EXAMPLES_DIRECTORY "/stand-in.toml")), 0.05F);
+  // With dense_adagrad, the dense layer does most of the learning.
+  EXPECT_NEAR(get_rate(ParseGeneratedNetwork(kShortestFile)), 0.0626, 1e-4);
+  EXPECT_NEAR(get_rate(LoadNetwork(EXAMPLES_DIRECTORY "/small.toml")), 0.0198, 1e-4);
 }
 
 TEST(LoadNetworkTest, ReadsRatesForEachLayer) {

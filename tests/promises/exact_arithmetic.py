@@ -25,6 +25,10 @@ def get_float32_bits(value):
     return int.from_bytes(FLOAT32.pack(value), "little")
 
 
+def convert_bits_to_float32(bits):
+    return FLOAT32.unpack(bits.to_bytes(4, "little"))[0]
+
+
 def convert_to_fixed(value):
     return round(value * FIXED_SCALE)
 
@@ -38,14 +42,18 @@ def clamp_magnitude(value, limit):
     return -limit if value < -limit else min(value, limit)
 
 
-def compute_sigmoid(logit):
-    argument = clamp_magnitude(-logit, 700.0)
+def compute_exponential(argument):
+    argument = clamp_magnitude(argument, 700.0)
     exponent = round(argument * (1 / (LN2_HIGH + LN2_LOW)))
     remainder = (argument - exponent * LN2_HIGH) - exponent * LN2_LOW
     series = 1.0
     for degree in range(13, 0, -1):
         series = 1 + series * (remainder * (1 / degree))
-    return round_to_float32(1 / (1 + math.ldexp(series, exponent)))
+    return math.ldexp(series, exponent)
+
+
+def compute_sigmoid(logit):
+    return round_to_float32(1 / (1 + compute_exponential(-logit)))
 
 
 def apply_clipped_sgd(value, fixed_gradient, rate, clip):
@@ -55,12 +63,45 @@ def apply_clipped_sgd(value, fixed_gradient, rate, clip):
     return clamp_magnitude(round_to_float32(value - change), MAX_PARAMETER)
 
 
-def apply_adagrad(value, square_sum, fixed_gradient, rate):
+def add_square(square_sum, gradient, decay):
+    decayed_sum = round_to_float32(square_sum * round_to_float32(1 - decay))
+    return round_to_float32(min(decayed_sum + round_to_float32(gradient * gradient), 1e30))
+
+
+def apply_packed_adagrad(weight, fixed_gradient, rate, decay):
+    if fixed_gradient == 0 or rate == 0:
+        return weight
+    bits, min_bits = get_float32_bits(weight), get_float32_bits(0.125)
+    gradient = convert_to_float32(fixed_gradient)
+    square_sum = convert_bits_to_float32(min_bits + (bits % 256 << 20))
+    square_sum = max(add_square(square_sum, gradient, decay), 0.125)
+    divisor = round_to_float32(math.sqrt(square_sum))
+    change = round_to_float32(round_to_float32(rate * gradient) / divisor)
+    value = clamp_magnitude(round_to_float32(convert_bits_to_float32(bits & ~255) - change), 127.0)
+    dither = ((fixed_gradient + bits) * 0x9E3779B97F4A7C15 & UINT64_MASK) >> 44
+    packed_sum = min((get_float32_bits(square_sum) - min_bits + dither) >> 20, 255)
+    return convert_bits_to_float32((get_float32_bits(value) + 128) & ~255 | packed_sum)
+
+
+def update_base_rate(bias, old_row_count, fixed_gradient, row_count):
+    """Returns the new output bias and the new row count."""
+    rate = compute_sigmoid(bias)
+    if old_row_count * (variance := rate * (1 - rate)) > 10_000:
+        old_row_count = 10_000 / variance
+    new_row_count = old_row_count + row_count
+    rate -= fixed_gradient / FIXED_SCALE / (new_row_count + 1)
+    logit = 0.0
+    for exponent in range(3, -29, -1):
+        logit += math.ldexp(1 if rate * (1 + compute_exponential(-logit)) > 1 else -1, exponent)
+    return round_to_float32(logit), round_to_float32(new_row_count)
+
+
+def apply_adagrad(value, square_sum, fixed_gradient, rate, decay):
     """Returns the new value and the new square sum."""
     if fixed_gradient == 0:
         return value, square_sum
     gradient = convert_to_float32(fixed_gradient)
-    square_sum = round_to_float32(min(square_sum + round_to_float32(gradient * gradient), 1e30))
+    square_sum = add_square(square_sum, gradient, decay)
     divisor = round_to_float32(math.sqrt(round_to_float32(square_sum + 1)))
     change = round_to_float32(round_to_float32(rate * gradient) / divisor)
     return clamp_magnitude(round_to_float32(value - change), MAX_PARAMETER), square_sum

@@ -3,7 +3,6 @@
 import array
 import json
 import math
-import struct
 import tomllib
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -13,17 +12,19 @@ from exact_arithmetic import (
     UINT64_MASK,
     apply_adagrad,
     apply_clipped_sgd,
+    apply_packed_adagrad,
     clamp_magnitude,
     compute_row_weights,
     compute_sigmoid,
     convert_to_fixed,
     convert_to_float32,
     get_float32_bits,
-    hash_bytes,
     hash_parameter,
     regulate_threshold,
     round_to_float32,
+    update_base_rate,
 )
+from exact_features import ExactEncoder
 
 # A parameter's digest key is (source, target) for a connection, and otherwise (kind, index).
 BIAS, OUTPUT_WEIGHT, OUTPUT_SQUARE_SUM, THRESHOLD, OUTPUT_BIAS = range(0xFFFFFF00, 0xFFFFFF05)
@@ -66,8 +67,9 @@ class ExactModel:
         )
         self._network = settings["network"]
         self._training = settings["training"]
-        self._numeric_fields = settings["features"]["numeric"]
+        self._decay = self._training.get("square_sum_decay", 0)
         self._layer_sizes = self._network["layer_sizes"]
+        self._encoder = ExactEncoder(settings["features"], self._layer_sizes[0])
         self._layer_by_neuron = [
             layer for layer, size in enumerate(self._layer_sizes) for _ in range(size)
         ]
@@ -89,8 +91,7 @@ class ExactModel:
             if is_raw:
                 pairs = zip(row["indices"], map(round_to_float32, row["values"]), strict=True)
             else:
-                fields = [field for field in row.items() if field[1] not in (None, "")]
-                pairs = [(self._hash_field(*field), 1.0) for field in fields]
+                pairs = self._encoder.encode_row(row)
             inputs = {}
             for neuron, value in sorted(pairs, key=lambda pair: get_float32_bits(pair[1])):
                 inputs[neuron] = round_to_float32(inputs.get(neuron, 0.0) + value)
@@ -152,11 +153,12 @@ class ExactModel:
         for evaluation, label in zip(evaluations, labels, strict=True):
             self._add_gradients(evaluation, label, gradients)
             active_counts.update(evaluation.active_counts)
+        self._update_output_bias(gradients.pop((OUTPUT_BIAS, 0), 0), labels)
         for key, gradient in gradients.items():
             self._apply_gradient(key, gradient)
         row_weights = self._compute_row_weights(evaluations)
-        for layer, target_active in enumerate(self._training["hidden"]["target_active"], 1):
-            if target_active > 0:
+        for layer in range(1, len(self._layer_sizes)):
+            if (target_active := self._get_layer_setting("target_active", layer)) > 0:
                 old_value = self._parameters[THRESHOLD][layer]
                 self._set_parameter(
                     (THRESHOLD, layer),
@@ -190,6 +192,9 @@ class ExactModel:
     def _add_gradients(self, evaluation, label, gradients):
         output_error = round_to_float32(evaluation.score - label)
         gradients[OUTPUT_BIAS, 0] += convert_to_fixed(output_error)
+        if self._training.get("base_rate_bias") and self._training["output_bias_rate"] > 0:
+            scale = min(max(self._parameters[OUTPUT_BIAS][1] / 64, 2**-12), 1)
+            output_error = round_to_float32(output_error * scale)
         errors = {}
         for neuron, activation in reversed(evaluation.activations.items()):
             edges = [((OUTPUT_WEIGHT, neuron), output_error)]
@@ -204,13 +209,35 @@ class ExactModel:
                 errors[neuron] = clamp_magnitude(convert_to_float32(error_sum), MAX_ERROR)
                 gradients[BIAS, neuron] += convert_to_fixed(errors[neuron])
 
+    def _update_output_bias(self, gradient, labels):
+        bias, square_sum = self._parameters[OUTPUT_BIAS][0], self._parameters[OUTPUT_BIAS][1]
+        rate = self._training["output_bias_rate"]
+        if not self._training.get("base_rate_bias"):
+            bias, square_sum = apply_adagrad(bias, square_sum, gradient, rate, decay=0)
+        elif labels and rate > 0:
+            base_rate = compute_sigmoid(bias)
+            gradient = sum(
+                convert_to_fixed(round_to_float32(base_rate - label)) for label in labels
+            )
+            bias, square_sum = update_base_rate(bias, square_sum, gradient, len(labels))
+        self._set_parameter((OUTPUT_BIAS, 0), bias)
+        self._set_parameter((OUTPUT_BIAS, 1), square_sum)
+
     def _apply_gradient(self, key, gradient):
         kind, neuron = key
-        if kind == OUTPUT_BIAS:
-            self._apply_adagrad(key, (OUTPUT_BIAS, 1), gradient, self._training["output_bias_rate"])
-        elif kind == OUTPUT_WEIGHT:
+        is_last_layer = self._layer_by_neuron[neuron] == len(self._layer_sizes) - 1
+        if kind == OUTPUT_WEIGHT:
             rate = self._get_setting("output_rate", neuron)
-            self._apply_adagrad(key, (OUTPUT_SQUARE_SUM, neuron), gradient, rate)
+            square_sum = self._parameters[OUTPUT_SQUARE_SUM][neuron]
+            value, square_sum = apply_adagrad(
+                self._get_parameter(key), square_sum, gradient, rate, self._decay
+            )
+            self._set_parameter(key, value)
+            self._set_parameter((OUTPUT_SQUARE_SUM, neuron), square_sum)
+        elif kind != BIAS and is_last_layer and self._training.get("dense_adagrad"):
+            rate = self._get_setting("connection_rate", neuron)
+            weight = apply_packed_adagrad(self._get_parameter(key), gradient, rate, self._decay)
+            self._set_parameter(key, weight)
         else:
             rate = self._get_setting("bias_rate" if kind == BIAS else "connection_rate", neuron)
             clip = self._get_setting("clip", neuron)
@@ -219,16 +246,12 @@ class ExactModel:
                 value = min(value, 0.0)
             self._set_parameter(key, value)
 
-    def _apply_adagrad(self, value_key, square_sum_key, gradient, rate):
-        value, square_sum = apply_adagrad(
-            self._get_parameter(value_key), self._get_parameter(square_sum_key), gradient, rate
-        )
-        self._set_parameter(value_key, value)
-        self._set_parameter(square_sum_key, square_sum)
+    def _get_layer_setting(self, name, layer):
+        setting = self._training["hidden" if layer else "input"][name]
+        return setting[layer - 1] if isinstance(setting, list) else setting
 
     def _get_setting(self, name, neuron):
-        layer = self._layer_by_neuron[neuron]
-        return self._training["hidden"][name][layer - 1] if layer else self._training["input"][name]
+        return self._get_layer_setting(name, self._layer_by_neuron[neuron])
 
     def _get_parameter(self, key):
         return self._parameters[key[0]][key[1]]
@@ -266,11 +289,3 @@ class ExactModel:
             self._offsets[neuron] = offset
             if offset > 0:
                 self._positive_neurons[layer].append(neuron)
-
-    def _hash_field(self, name, value):
-        if name in self._numeric_fields:
-            (bits,) = struct.unpack("<Q", struct.pack("<d", value + 0.0))  # Maps -0 to 0.
-            key = struct.pack("<Q", bits >> 50)
-        else:
-            key = str(value).encode()
-        return hash_bytes(key, seed=hash_bytes(name.encode())) % self._layer_sizes[0]

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/files.h"
+#include "model/feature_settings.h"
 #include "model/global_parameters.h"
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
@@ -96,46 +97,17 @@ StatusOr<DirectoryContents> ReadContents(TomlReader& reader, ModelSettings& sett
   return contents;
 }
 
-// TOML numbers are float64, so the text must give `value` after both roundings.
-std::string FormatFloat(float value) {
-  std::string text = fmt::format("{}", value);
-  double parsed = 0;
-  std::from_chars(text.data(), text.data() + text.size(), parsed);
-  if (static_cast<float>(parsed) != value) text = fmt::format("{}", static_cast<double>(value));
-  return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
-}
-
-std::string FormatArray(const std::vector<std::string>& elements) {
-  constexpr size_t kLineWidth = 90;
-  std::string text = "[";
-  size_t line_offset = 0;
-  for (const std::string& element : elements) {
-    if (text.size() > 1) {
-      const bool is_line_full = text.size() - line_offset + element.size() > kLineWidth;
-      if (is_line_full) line_offset = text.size();
-      text += is_line_full ? ",\n  " : ", ";
-    }
-    text += element;
-  }
-  return text + "]";
-}
-
-template <typename Range, typename Function>
-std::string FormatArray(const Range& values, Function format_value) {
-  std::vector<std::string> elements;
-  elements.reserve(values.size());
-  for (const auto& value : values) elements.push_back(format_value(value));
-  return FormatArray(elements);
-}
-
 std::string FormatDigest(Digest digest) { return fmt::format("\"{:016x}\"", digest); }
 
 std::string FormatTraining(const ModelSettings& settings) {
   std::string text = fmt::format(
-      "\n[training]\noutput_bias_rate = {}\nweighted_regulation = {}\n\n"
+      "\n[training]\noutput_bias_rate = {}\nweighted_regulation = {}\n"
+      "base_rate_bias = {}\ndense_adagrad = {}\nsquare_sum_decay = {}\n\n"
       "[training.input]\noutput_rate = {}\n",
-      FormatFloat(settings.output_bias_rate), settings.has_weighted_regulation,
-      FormatFloat(settings.layers.front().output_rate));
+      FormatTomlFloat(settings.output_bias_rate), settings.has_weighted_regulation,
+      settings.has_base_rate_bias, settings.layers.back().has_packed_adagrad,
+      FormatTomlFloat(settings.layers.front().square_sum_decay),
+      FormatTomlFloat(settings.layers.front().output_rate));
   const std::span hidden_layers = std::span(settings.layers).subspan(1);
   if (hidden_layers.empty()) return text;
   text += "\n[training.hidden]\n";
@@ -143,14 +115,14 @@ std::string FormatTraining(const ModelSettings& settings) {
     std::vector<std::string> values;
     for (const LayerSettings& layer : hidden_layers) values.push_back(format_value(layer));
     const bool is_uniform = std::ranges::count(values, values.front()) == std::ssize(values);
-    text += fmt::format("{} = {}\n", key, is_uniform ? values.front() : FormatArray(values));
+    text += fmt::format("{} = {}\n", key, is_uniform ? values.front() : JoinTomlElements(values));
   };
   for (const auto& [key, member] :
        {std::pair("connection_rate", &LayerSettings::connection_rate),
         std::pair("bias_rate", &LayerSettings::bias_rate), std::pair("clip", &LayerSettings::clip),
         std::pair("output_rate", &LayerSettings::output_rate),
         std::pair("target_active", &LayerSettings::target_active)}) {
-    append_key(key, [&](const LayerSettings& layer) { return FormatFloat(layer.*member); });
+    append_key(key, [&](const LayerSettings& layer) { return FormatTomlFloat(layer.*member); });
   }
   append_key("max_active",
              [](const LayerSettings& layer) { return std::to_string(layer.max_active); });
@@ -165,7 +137,7 @@ std::string FormatConnectedLayers(const ModelSettings& settings) {
     if (!sources) return "";
     for (const uint32_t source : *sources) pairs.push_back(fmt::format("{},{}", source, index));
   }
-  return fmt::format("connected_layers = {}\n", FormatArray(pairs));
+  return fmt::format("connected_layers = {}\n", JoinTomlElements(pairs));
 }
 
 std::string FormatContents(const DirectoryContents& contents, const ModelSettings& settings) {
@@ -178,8 +150,8 @@ std::string FormatContents(const DirectoryContents& contents, const ModelSetting
   std::string text = fmt::format(
       "\n# Describes the part files. Delete this table if you change them.\n"
       "[contents]\nformat = {}\nconnections = {}\nsink_layers = {}\npart_digests = {}\n",
-      kContentsFormat, contents.connection_count, FormatArray(sink_layers),
-      FormatArray(contents.part_digests, FormatDigest));
+      kContentsFormat, contents.connection_count, JoinTomlElements(sink_layers),
+      FormatTomlArray(contents.part_digests, FormatDigest));
   text += FormatConnectedLayers(settings);
   if (contents.is_partitioned) {
     text += fmt::format("partitions = {}\n", contents.part_digests.size());
@@ -199,7 +171,7 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   ModelSettings& settings = model.settings;
   ASSIGN_OR_RETURN(settings.layers, ReadLayers(reader));
   settings.defaults_version = ReadDefaultsVersion(reader, kFirstDefaultsVersion);
-  ReadCommonSettings(reader, /*has_dense_layer=*/false, settings);
+  ReadCommonSettings(reader, NetworkKind::kStored, settings);
   settings.initial_output_bias.value =
       reader.ReadNumber("network.output_bias", -kMaxParameter, kMaxParameter).value_or(0);
   settings.initial_output_bias.square_sum =
@@ -227,20 +199,16 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
 std::string FormatModelFile(const ModelFile& model) {
   const ModelSettings& settings = model.settings;
   std::string text = fmt::format("[defaults]\nversion = {}\n\n", settings.defaults_version);
-  if (settings.features) {
-    text += fmt::format("[features]\ncategorical = {}\nnumeric = {}\ncanonical_categories = {}\n\n",
-                        FormatArray(settings.features->categorical, QuoteTomlString),
-                        FormatArray(settings.features->numeric, QuoteTomlString),
-                        settings.features->has_canonical_categories);
-  }
+  if (settings.features) text += FormatFeatureSettings(*settings.features) + "\n";
   text += fmt::format(
       "[network]\nlayer_sizes = {}\nthresholds = {}\nactivation_cap = {}\noutput_bias = {}\n"
       "output_bias_square_sum = {}\nmax_visits_per_row = {}\ninputs_per_row = {}\n",
-      FormatArray(settings.layers, [](const auto& layer) { return std::to_string(layer.size()); }),
-      FormatArray(settings.layers,
-                  [](const auto& layer) { return FormatFloat(layer.initial_threshold); }),
-      FormatFloat(settings.activation_cap), FormatFloat(settings.initial_output_bias.value),
-      FormatFloat(settings.initial_output_bias.square_sum), settings.max_visits_per_row,
+      FormatTomlArray(settings.layers,
+                      [](const auto& layer) { return std::to_string(layer.size()); }),
+      FormatTomlArray(settings.layers,
+                      [](const auto& layer) { return FormatTomlFloat(layer.initial_threshold); }),
+      FormatTomlFloat(settings.activation_cap), FormatTomlFloat(settings.initial_output_bias.value),
+      FormatTomlFloat(settings.initial_output_bias.square_sum), settings.max_visits_per_row,
       settings.inputs_per_row);
   if (model.digest || settings.initial_version != Version()) {
     text += fmt::format("version = {}\n", settings.initial_version.value());

@@ -46,9 +46,8 @@ class FileRows final : public RowSource {
   std::string labels_;
 };
 
-StatusOr<std::vector<model::Input>> EncodeRow(const model::FeatureEncoder& encoder,
-                                              const TableRow& row) {
-  std::vector<model::Input> inputs;
+StatusOr<model::RowBatch> EncodeRow(const model::FeatureEncoder& encoder, const TableRow& row) {
+  model::PartialRow partial_row;
   for (const model::Field& field : encoder.fields()) {
     const std::string& text = row.values[field.index];
     if (text.empty()) continue;
@@ -56,12 +55,14 @@ StatusOr<std::vector<model::Input>> EncodeRow(const model::FeatureEncoder& encod
       double value = 0;
       NEUROCUT_CHECK(std::from_chars(text.data(), text.data() + text.size(), value).ec ==
                      std::errc());
-      inputs.push_back({encoder.EncodeNumeric(field, value), 1});
-    } else if (const Status status = encoder.AppendCategory(field, text, inputs); !status.ok()) {
+      encoder.AddNumber(field, value, partial_row);
+    } else if (const Status status = encoder.AddText(field, text, partial_row); !status.ok()) {
       return AddContext(status, fmt::format("line {}: field \"{}\"", row.line_number, field.name));
     }
   }
-  return inputs;
+  model::RowBatch encoded;
+  encoder.FinishRow(partial_row, encoded);
+  return encoded;
 }
 
 }  // namespace
@@ -86,9 +87,7 @@ StatusOr<std::unique_ptr<RowSource>> LoadFileRows(TableReader& table,
     ASSIGN_OR_RETURN(const bool has_row, table.ReadRow(row));
     if (!has_row) break;
     writer.AppendTransaction(row, transactions.emplace_back());
-    ASSIGN_OR_RETURN(std::vector<model::Input> inputs, EncodeRow(encoder, row));
-    model::RowBatch encoded;
-    RETURN_IF_ERROR(encoded.AppendRow(inputs, input_count));
+    ASSIGN_OR_RETURN(const model::RowBatch encoded, EncodeRow(encoder, row));
     file.mutable_encoded_rows()->append(encoded.Encode());
     file.mutable_labels()->push_back(row.label ? 1 : 0);
     if (file.encoded_rows().size() > kMaxEncodedSize) {

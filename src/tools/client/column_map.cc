@@ -7,6 +7,7 @@
 
 #include "api/http/json_text.h"
 #include "model/categories.h"
+#include "model/timestamps.h"
 #include "tools/client/cell_text.h"
 
 namespace neurocut::tools {
@@ -156,6 +157,11 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
     ASSIGN_OR_RETURN(const std::optional<double> value,
                      ParseNumericCell(text, options_.has_decimal_comma));
     row.values[slot] = value ? fmt::to_string(*value) : "";
+  } else if (slot + options_.features.timestamp_count >= options_.features.categorical.size()) {
+    if (IsAbsentCell(text)) return OkStatus();
+    std::string buffer;
+    ASSIGN_OR_RETURN(row.values[slot], model::CanonicalizeCategory(text, buffer));
+    RETURN_IF_ERROR(model::ParseTimeOfWeek(row.values[slot]).status());
   } else {
     // A gateway would reject the category too, but only after earlier rows were applied.
     if (options_.features.has_canonical_categories && !model::IsTriviallyCanonical(text)) {

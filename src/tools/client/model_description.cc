@@ -1,10 +1,12 @@
 #include "tools/client/model_description.h"
 
+#include "model/feature_settings.h"
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
+namespace {
 
-StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
+StatusOr<ModelDescription> FetchModelReply(BlockingClient& client) {
   return ConvertResponse(client.Get("/v1/model"), [](const nlohmann::json& json) {
     ModelDescription description;
     json.at("toml").get_to(description.toml_text);
@@ -18,6 +20,21 @@ StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
     }
     return description;
   });
+}
+
+}  // namespace
+
+StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
+  ASSIGN_OR_RETURN(ModelDescription description, FetchModelReply(client));
+  // Only the model's text says how the fields are encoded.
+  ASSIGN_OR_RETURN(model::TomlReader reader, model::TomlReader::Parse(description.toml_text));
+  auto features = model::ReadFeatureSettings(reader, model::kLatestDefaultsVersion);
+  if (features && description.features) {
+    RETURN_IF_ERROR(model::ValidateFeatureSettings(*features, description.input_count));
+    features->has_canonical_categories = description.features->has_canonical_categories;
+    description.features = std::move(features);
+  }
+  return description;
 }
 
 }  // namespace neurocut::tools

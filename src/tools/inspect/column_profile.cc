@@ -12,6 +12,7 @@
 #include "model/categories.h"
 #include "model/features.h"
 #include "model/settings_checks.h"
+#include "model/timestamps.h"
 #include "tools/client/cell_text.h"
 #include "tools/client/prediction_metrics.h"
 #include "tools/inspect/column_type.h"
@@ -23,13 +24,6 @@ constexpr size_t kMaxSampleRows = 200'000;
 constexpr size_t kMaxSampleCells = 20'000'000;
 // With fewer rows of either label, a column can separate them by chance.
 constexpr uint64_t kMinRowsOfEachLabel = 10;
-constexpr uint32_t kAbsentKey = UINT32_MAX;
-
-struct CellKeys {
-  uint32_t exact = kAbsentKey;
-  uint32_t bucketed = kAbsentKey;
-  double number = 0;  // Valid unless `bucketed` is absent.
-};
 
 struct SampleRow {
   uint64_t priority = 0;  // Random. The sample is the rows with the lowest ones.
@@ -53,6 +47,13 @@ bool IsFormattedNumber(std::string_view text) {
                                       std::string_view("0123456789.+- ").contains(byte);
                              }) &&
          text.find_first_of(kMarks) != std::string_view::npos;
+}
+
+uint32_t EncodeTime(std::string_view text) {
+  std::string buffer;
+  const StatusOr<model::TimeOfWeek> time =
+      model::ParseTimeOfWeek(model::CanonicalizeCategory(text, buffer).value_or(""));
+  return time.ok() ? time->hour.value_or(24 + time->weekday) : kAbsentKey;
 }
 
 std::vector<SampleCell> ExtractColumn(const std::vector<SampleRow>& sample, size_t column_index) {
@@ -131,9 +132,12 @@ class Profiler {
         column.has_only_dates = IsDateText(text);
       }
       CountCell(index, text, number, row.line_number);
+      const uint32_t time_key = column.has_only_timestamps ? EncodeTime(text) : kAbsentKey;
+      column.has_only_timestamps = time_key != kAbsentKey;
       if (!is_sampled) continue;
       sample_row.cells.resize(states_.size());
       sample_row.cells[index] = EncodeCell(text, number);
+      sample_row.cells[index].time = time_key;
     }
     if (is_sampled) {
       sample_.push_back(std::move(sample_row));
@@ -153,10 +157,13 @@ class Profiler {
       std::vector<SampleCell> cells = ExtractColumn(sample_, index);
       column.exact = ComputeKeyStatistics(cells, &CellKeys::exact);
       column.bucketed = ComputeKeyStatistics(cells, &CellKeys::bucketed);
+      column.sample.resize(cells.size());
+      std::ranges::transform(cells, column.sample.begin(), &SampleCell::keys);
       if (column.has_only_integers) {
         column.integers = ComputeIntegerStatistics(CountLabelsByValue(std::move(cells)));
       }
     });
+    for (const SampleRow& row : sample_) profile_.sample_labels.push_back(row.label);
     return std::move(profile_);
   }
 

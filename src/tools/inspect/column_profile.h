@@ -13,6 +13,16 @@
 
 namespace neurocut::tools {
 
+inline constexpr uint32_t kAbsentKey = UINT32_MAX;
+
+// A cell under each encoding.
+struct CellKeys {
+  uint32_t exact = kAbsentKey;
+  uint32_t bucketed = kAbsentKey;
+  uint32_t time = kAbsentKey;  // A timestamp's hour, or 24 plus the weekday of a date.
+  double number = 0;           // Valid unless `bucketed` is absent.
+};
+
 // How the cells of a column behave under one encoding, in a uniform sample of the rows.
 struct KeyStatistics {
   uint64_t present_count = 0;
@@ -31,7 +41,8 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  bool has_only_dates = true;  // Checked for the first value and those of the sample.
+  bool has_only_dates = true;       // Checked for the first value and those of the sample.
+  bool has_only_timestamps = true;  // A timestamp field accepts every cell.
   bool has_only_multiples_of_60 = true;
   bool has_only_integers = true;  // In any spelling, such as 1002.0.
   bool has_leading_zero = false;  // Such as 01234.
@@ -39,15 +50,17 @@ struct ColumnProfile {
   bool has_fall = false;
   double min_number = std::numeric_limits<double>::infinity();
   double max_number = -std::numeric_limits<double>::infinity();
-  IntegerStatistics integers;  // Of the sample, if has_only_integers.
-  KeyStatistics exact;         // As a categorical field.
-  KeyStatistics bucketed;      // As a numeric field.
+  IntegerStatistics integers;    // Of the sample, if has_only_integers.
+  KeyStatistics exact;           // As a categorical field.
+  KeyStatistics bucketed;        // As a numeric field.
+  std::vector<CellKeys> sample;  // One cell for each of TableProfile::sample_labels.
 };
 
 struct TableProfile {
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
   std::vector<ColumnProfile> columns;  // Without the label, in the order of first appearance.
+  std::vector<uint8_t> sample_labels;  // Of a uniform sample of the rows.
   std::vector<std::string> notes;      // From TableReader::ReportSummary.
 };
 

@@ -30,6 +30,10 @@ bool HasFrequentValues(const ColumnProfile& column) {
   return column.exact.present_count >= 4 * column.exact.distinct_count;
 }
 
+bool IsContinuous(const ColumnProfile& column) {
+  return std::abs(column.integers.label_continuity.value_or(0) - 1) < kContinuityTolerance;
+}
+
 }  // namespace
 
 bool HasMostlyNumbers(const ColumnProfile& column) {
@@ -54,15 +58,18 @@ ColumnType ChooseColumnType(const ColumnProfile& column) {
                           (!column.has_only_integers || column.formatted_number_count > 0)};
   }
   if (!column.has_only_integers) return {.is_numeric = true};
-  if (column.has_leading_zero || IsSmallCodeSet(column) || IsPredictiveId(column) ||
-      column.min_number >= kMinLongCode) {
+  if (column.has_leading_zero || IsPredictiveId(column) || column.min_number >= kMinLongCode) {
     return {.is_numeric = false};
   }
-  // Within a factor of 2, such as years or ids from 100000, buckets would merge nearly all values.
-  if (column.max_number < 2 * column.min_number) return {.is_numeric = false, .is_uncertain = true};
   const IntegerStatistics& integers = column.integers;
-  if (!HasRepeatedValues(column) ||
-      std::abs(integers.label_continuity.value_or(0) - 1) < kContinuityTolerance) {
+  // Quantiles keep few values apart, so ordering them loses nothing if they are codes after all.
+  if (IsSmallCodeSet(column))
+    return {.is_numeric = integers.label_continuity.has_value() && column.text_count == 0};
+  // Within a factor of 2, such as ids from 100000, only the labels can show a quantity.
+  if (column.max_number < 2 * column.min_number && !IsContinuous(column)) {
+    return {.is_numeric = false, .is_uncertain = true};
+  }
+  if (!HasRepeatedValues(column) || IsContinuous(column)) {
     return {.is_numeric = true};
   }
   return {.is_numeric = integers.round_share >= kMinQuantityRoundShare ||

@@ -3,10 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 
 #include "api/http/json_text.h"
+#include "model/feature_settings.h"
+#include "model/quantile_scale.h"
 #include "model/toml_string.h"
 #include "tools/inspect/column_type.h"
+#include "tools/inspect/encoding_draft.h"
 
 namespace neurocut::tools {
 namespace {
@@ -15,9 +19,17 @@ constexpr double kMinLeakAuc = 0.99;
 constexpr double kMinRowIdDistinctShare = 0.95;
 // In fewer rows, repeats and disorder can be absent by chance.
 constexpr uint64_t kMinRowIdRowCount = 100;
-constexpr uint64_t kMinDraftNeuronCount = 200'000;
-constexpr uint64_t kMaxDraftNeuronCount = 1'000'000;
-constexpr uint64_t kNeuronsPerValue = 5;
+constexpr uint64_t kMinConnectedInputCount = 100'000;
+constexpr uint64_t kMaxConnectedInputCount = 2'000'000;
+constexpr uint64_t kInputsPerValue = 20;
+constexpr uint64_t kLinearInputCount = 1'000'000;
+
+FieldKind ChooseFieldKind(const ColumnProfile& column) {
+  if (column.exact.present_count > 0 && column.has_only_timestamps && IsTimestampColumn(column)) {
+    return FieldKind::kTimestamp;
+  }
+  return ChooseColumnType(column).is_numeric ? FieldKind::kNumeric : FieldKind::kCategorical;
+}
 
 // Returns an empty text for a usable column.
 std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
@@ -33,7 +45,9 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
     return fmt::format("it alone predicts the label (AUC {:.3f}), so it is probably a label leak",
                        auc);
   }
-  if (IsTimestampColumn(column)) return "it holds timestamps, which later rows do not repeat";
+  if (ChooseFieldKind(column) == FieldKind::kTimestamp) return "";
+  if (IsTimestampColumn(column))
+    return "it holds timestamps that are not all ISO 8601 or Unix times";
   if (exact.present_count < kMinRowIdRowCount) return "";
   const bool is_numeric = ChooseColumnType(column).is_numeric;
   if (!is_numeric && exact.distinct_count >= kMinRowIdDistinctShare * exact.present_count) {
@@ -80,12 +94,13 @@ Status CheckProfile(const TableProfile& profile) {
 StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
   RETURN_IF_ERROR(CheckProfile(profile));
   ModelDraft draft;
-  std::string categorical_lines;
-  std::string numeric_lines;
+  std::map<FieldKind, std::string> lines_by_kind;
+  std::vector<DraftedField> fields;
   uint64_t value_count = 0;
   for (const ColumnProfile& column : profile.columns) {
     const auto [is_numeric, is_uncertain] = ChooseColumnType(column);
-    std::string& lines = is_numeric ? numeric_lines : categorical_lines;
+    const FieldKind kind = ChooseFieldKind(column);
+    std::string& lines = lines_by_kind[kind];
     const std::string name = model::QuoteTomlString(column.name);
     if (column.text_count > 0 && HasMostlyNumbers(column)) {
       draft.warnings.push_back(fmt::format(
@@ -99,29 +114,34 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
       draft.warnings.push_back(fmt::format("leaving out {}: {}", name, reason));
       continue;
     }
-    if (is_uncertain) {
+    if (is_uncertain && kind != FieldKind::kTimestamp) {
       draft.warnings.push_back(
           fmt::format("{} has integers that look like {}; if they are {}", name,
                       is_numeric ? "quantities" : "ids",
                       is_numeric ? "ids, make it categorical" : "quantities, make it numeric"));
     }
-    const uint64_t distinct_count = (is_numeric ? column.bucketed : column.exact).distinct_count;
-    value_count += std::max<uint64_t>(1, distinct_count);
-    lines +=
-        fmt::format("  {},  # {} {}\n", name, distinct_count, is_numeric ? "buckets" : "values");
+    fields.push_back({&column, kind});
+    value_count +=
+        kind == FieldKind::kCategorical ? column.exact.distinct_count : model::kQuantileCount;
+    lines += fmt::format("  {},  # {} values\n", name, column.exact.distinct_count);
   }
-  if (value_count == 0) {
+  if (fields.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the file has no usable column{}{}",
                      draft.warnings.empty() ? "" : "; ", fmt::join(draft.warnings, "; "));
   }
+  model::FeatureSettings encodings = DraftEncodings(fields, profile.sample_labels);
+  encodings.linear_input_count = kLinearInputCount;
+  const uint64_t connected_input_count =
+      std::clamp(kInputsPerValue * value_count / 100'000 * 100'000, kMinConnectedInputCount,
+                 kMaxConnectedInputCount);
   draft.toml_text = fmt::format(
       "# Drafted from {} rows, {} of them positive. Keep only fields that are known when a\n"
-      "# transaction is scored.\n\n"
-      "[features]\ncategorical = [\n{}]\nnumeric = [\n{}]\n\n"
-      "[network]\nneurons = {}\nseed = 1\n",
-      profile.row_count, profile.positive_count, categorical_lines, numeric_lines,
-      std::clamp(kNeuronsPerValue * value_count / 100'000 * 100'000, kMinDraftNeuronCount,
-                 kMaxDraftNeuronCount));
+      "# transaction is scored. To remove a field, delete each line that names it.\n\n"
+      "[features]\ncategorical = [\n{}]\nnumeric = [\n{}]\ntimestamps = [\n{}]\n{}\n"
+      "[network]\nneurons = {}\nlayer_shares = [1]  # No sparse hidden layers.\nseed = 1\n",
+      profile.row_count, profile.positive_count, lines_by_kind[FieldKind::kCategorical],
+      lines_by_kind[FieldKind::kNumeric], lines_by_kind[FieldKind::kTimestamp],
+      model::FormatEncodingKeys(encodings), connected_input_count + kLinearInputCount);
   return draft;
 }
 

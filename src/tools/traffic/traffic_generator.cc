@@ -73,6 +73,12 @@ inline char* FormatInteger(uint32_t value, char* output) {
   return output + sizeof(text) - leading_zero_count;
 }
 
+// Writes up to 10 bytes. A timestamp's `value` selects an hour of one week, in Unix seconds.
+inline char* FormatCategory(uint32_t value, bool is_timestamp, char* output) {
+  if (!is_timestamp) return FormatInteger(value, output);
+  return fmt::format_to(output, "{}", 1'700'000'000 + value % (7 * 24) * 3600);
+}
+
 // Copies whole words, so both buffers need room up to a multiple of 8 bytes.
 char* CopyWords(const char* source, size_t size, char* output) {
   size_t offset = 0;
@@ -87,7 +93,7 @@ char* CopyWords(const char* source, size_t size, char* output) {
 
 TrafficGenerator::TrafficGenerator(const model::FeatureSettings& features, uint32_t input_count,
                                    uint64_t seed)
-    : encoder_(features, input_count), input_count_(input_count), seed_(MixBits(seed)) {
+    : encoder_(features, input_count), seed_(MixBits(seed)) {
   NEUROCUT_CHECK(!encoder_.fields().empty());
   const size_t small_count = features.categorical.size() / 3;
   const size_t large_count = features.categorical.size() - small_count;
@@ -101,6 +107,7 @@ TrafficGenerator::TrafficGenerator(const model::FeatureSettings& features, uint3
                            ? kAmountCount
                            : GetCategoricalValueCount(field.index, small_count, large_count),
         .is_numeric = field.is_numeric,
+        .is_timestamp = field.is_timestamp,
         .has_drift = !field.is_numeric && field.index >= small_count,
         .seed = CombineHashes(seed_, field.index),
     });
@@ -194,7 +201,7 @@ void TrafficGenerator::FormatValues(std::span<const uint32_t> values, std::strin
       *output++ = static_cast<char>('0' + value % 10);
     } else {
       *output++ = '"';
-      output = FormatInteger(value, output);
+      output = FormatCategory(value, field.is_timestamp, output);
       *output++ = '"';
     }
   }
@@ -203,19 +210,20 @@ void TrafficGenerator::FormatValues(std::span<const uint32_t> values, std::strin
 }
 
 void TrafficGenerator::EncodeValues(std::span<const uint32_t> values, model::RowBatch& rows) const {
-  absl::InlinedVector<model::Input, 512> inputs;
+  thread_local model::PartialRow row;
   for (const model::Field& field : encoder_.fields()) {
     const uint32_t value = values[field.index];
     if (field.is_numeric) {
       // The correctly rounded quotient is also the result of parsing the decimal text.
-      inputs.push_back({encoder_.EncodeNumeric(field, value / 100.0), 1});
+      encoder_.AddNumber(field, value / 100.0, row);
     } else {
       std::array<char, kMaxValueTextSize> buffer;
-      const std::string_view text(buffer.data(), FormatInteger(value, buffer.data()));
-      inputs.push_back({encoder_.EncodeCategorical(field, text), 1});
+      const std::string_view text(buffer.data(),
+                                  FormatCategory(value, field.is_timestamp, buffer.data()));
+      NEUROCUT_CHECK(encoder_.AddText(field, text, row).ok());
     }
   }
-  NEUROCUT_CHECK(rows.AppendRow(inputs, input_count_).ok());
+  encoder_.FinishRow(row, rows);
 }
 
 void TrafficGenerator::AppendJson(TrafficStream stream, uint64_t row_index,

@@ -47,6 +47,7 @@ class TrafficGenerator {
     size_t json_prefix_size = 0;  // Without the padding.
     uint32_t value_count = 0;
     bool is_numeric = false;
+    bool is_timestamp = false;
     bool has_drift = false;
     uint64_t seed = 0;
   };
@@ -60,7 +61,6 @@ class TrafficGenerator {
   void EncodeValues(std::span<const uint32_t> values, model::RowBatch& rows) const;
 
   model::FeatureEncoder encoder_;
-  uint32_t input_count_;
   uint64_t seed_;
   std::vector<FieldDistribution> fields_;  // Parallel to encoder_.fields().
   size_t max_json_size_ = 0;

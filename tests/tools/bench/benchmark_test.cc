@@ -102,7 +102,7 @@ TEST_F(BenchmarkTest, HistoryReproducesEverythingThatWasSentAndReceived) {
   EXPECT_EQ(report_["scoring"]["request_count"], CheckScoreChecksums());
   CheckBatchesWereApplied();
   EXPECT_GE(history_.producer_ids_size(), 16);
-  EXPECT_EQ(history_.model_toml(), "model text");
+  EXPECT_EQ(history_.model_toml(), "# model text");
   EXPECT_EQ(history_.model_fingerprint(), "0000000000000abc");
   EXPECT_EQ(history_.connection_regression_count(), 0);
   EXPECT_FALSE(report_["training"]["last_quarter_log_loss"].is_null());

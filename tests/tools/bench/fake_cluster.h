@@ -44,7 +44,7 @@ class FakeCluster final : public runtime::GatewayService {
     auto server = api::HttpServer::Start({.address = {"127.0.0.1", 0},
                                           .thread_count = thread_count,
                                           .settings = settings_,
-                                          .model_text = "model text",
+                                          .model_text = "# model text",
                                           .model_fingerprint = 0xabc},
                                          *this);
     NEUROCUT_CHECK(server.ok());

@@ -83,7 +83,7 @@ TEST(ModelDraftTest, ChoosesTheTypeOfIntegersFromTheDataAlone) {
   }
 }
 
-TEST(ModelDraftTest, LeavesOutUnsortedTimestamps) {
+TEST(ModelDraftTest, KeepsOnlyTimestampsThatAModelCanParse) {
   const std::string rows = MakeRows([](int index, uint32_t random) {
     const uint64_t seconds = 1'700'000'000 + random;
     return fmt::format("2024-03-{0:02},{0}/3/2024 10:00,202403{0:02},{1},{2},{3},{4},{5:d}",
@@ -91,9 +91,44 @@ TEST(ModelDraftTest, LeavesOutUnsortedTimestamps) {
                        1'500'000'000 + random % 97 * 1001, IsPositive(index));
   });
   const ModelDraft draft = DraftFromText("a,b,c,d,e,f,account,y\n" + rows).value();
-  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("account"));
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("account", "a", "d", "e", "f"));
+  EXPECT_EQ(GetFeatures(draft).timestamp_count, 4);
   EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre());
-  EXPECT_THAT(draft.warnings, testing::Each(HasSubstr("holds timestamps")));
+  EXPECT_THAT(draft.warnings, ElementsAre(HasSubstr("\"b\": it holds timestamps"),
+                                          HasSubstr("\"c\": it holds timestamps")));
+}
+
+TEST(ModelDraftTest, WeighsFieldsByTheirEffectAndCrossesThoseThatInteract) {
+  size_t false_cross_count = 0;
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    std::string text = "noise,device,shop,amount,y\n";
+    for (int index = 0; index < 3000; ++index) {
+      const uint64_t noise = random.DrawBelow(300);
+      const uint64_t device = random.DrawBelow(10);
+      const uint64_t shop = random.DrawBelow(10);
+      const double amount = 1000 + random.DrawFraction();
+      const double logit = (device < 3 ? 1 : -2) + ((shop < 5) == (amount < 1000.5) ? 1 : -1);
+      text += fmt::format("n{},d{},s{},{},{:d}\n", noise, device, shop, amount,
+                          random.DrawBool(1 / (1 + std::exp(-logit))));
+    }
+    const model::FeatureSettings features = GetFeatures(DraftFromText(text).value());
+    EXPECT_GT(features.encodings[1].weight, 2 * features.encodings[0].weight) << seed;
+    EXPECT_NEAR(features.encodings[3].quantiles.at(14), 1000.5, 0.05) << seed;
+    ASSERT_FALSE(features.crosses.empty()) << seed;
+    EXPECT_THAT(features.crosses[0].fields, ElementsAre("shop", "amount")) << seed;
+    false_cross_count += features.crosses.size() - 1;
+  }
+  EXPECT_LE(false_cross_count, 3);  // Of 50 pairs that do not interact.
+}
+
+TEST(ModelDraftTest, QuantilesOfExtremeNumbersAreValid) {
+  const std::string rows = MakeRows([](int index, uint32_t random) {
+    return fmt::format("{}1.5e{},{:d}", random % 2 == 0 ? "-" : "",
+                       static_cast<int>(random % 601) - 300, IsPositive(index));
+  });
+  const model::FeatureSettings features = GetFeatures(DraftFromText("a,y\n" + rows).value());
+  EXPECT_EQ(features.encodings[0].quantiles.at(0), std::numeric_limits<float>::lowest());
 }
 
 TEST(ModelDraftTest, OneAbsentOrDamagedCellKeepsAColumnNumeric) {

@@ -1,0 +1,186 @@
+#include "model/feature_settings.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/bytes.h"
+#include "model/quantile_scale.h"
+#include "model/settings_checks.h"
+#include "model/toml_string.h"
+
+namespace neurocut::model {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+constexpr double kMaxFieldWeight = 16;
+constexpr size_t kMaxCrossCount = 4096;
+constexpr size_t kMaxFieldsPerCross = 4;
+
+float ReadWeight(TomlReader& reader, const std::string& table) {
+  return reader.ReadNumber(table + ".weight", 0, kMaxFieldWeight).value_or(1);
+}
+
+FieldEncoding ReadFieldEncoding(TomlReader& reader, const std::string& table) {
+  // The shortest decimal text of the largest float32 is slightly above it.
+  constexpr double kMaxQuantile = 3.4028235e38;
+  reader.RequireKey(table + ".field");
+  FieldEncoding encoding{reader.ReadString(table + ".field").value_or(""),
+                         ReadWeight(reader, table)};
+  if (const auto numbers = reader.ReadNumbers(table + ".quantiles", -kMaxQuantile, kMaxQuantile)) {
+    encoding.quantiles.assign(numbers->begin(), numbers->end());
+  }
+  return encoding;
+}
+
+Status ValidateQuantiles(const std::vector<float>& quantiles, bool is_numeric) {
+  if (quantiles.empty()) return OkStatus();
+  if (!is_numeric) return MakeError(kInvalid, "it is not numeric; remove its quantiles");
+  if (quantiles.size() != kQuantileCount || !std::ranges::is_sorted(quantiles)) {
+    return MakeError(kInvalid, "quantiles must be {} numbers in ascending order", kQuantileCount);
+  }
+  if (quantiles.front() == quantiles.back()) return MakeError(kInvalid, "all quantiles are equal");
+  return OkStatus();
+}
+
+}  // namespace
+
+std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t defaults_version) {
+  if (!reader.HasKey("features")) return std::nullopt;
+  const auto read_names = [&](const std::string& path) {
+    return reader.ReadStrings(path).value_or(std::vector<std::string>());
+  };
+  FeatureSettings features{
+      .categorical = read_names("features.categorical"),
+      .numeric = read_names("features.numeric"),
+      .has_canonical_categories =
+          reader.ReadBoolean("features.canonical_categories").value_or(defaults_version >= 2)};
+  const std::vector<std::string> timestamps = read_names("features.timestamps");
+  features.categorical.insert(features.categorical.end(), timestamps.begin(), timestamps.end());
+  features.timestamp_count = timestamps.size();
+  features.linear_input_count =
+      reader.ReadInteger("features.linear_inputs", 0, kMaxNeuronCount).value_or(0);
+  features.encodings.resize(reader.CountTables("features.encodings"));
+  for (size_t index = 0; FieldEncoding & encoding : features.encodings) {
+    encoding = ReadFieldEncoding(reader, fmt::format("features.encodings[{}]", index++));
+  }
+  features.crosses.resize(reader.CountTables("features.crosses"));
+  for (size_t index = 0; FieldCross & cross : features.crosses) {
+    const std::string table = fmt::format("features.crosses[{}]", index++);
+    cross = {read_names(table + ".fields"), ReadWeight(reader, table)};
+  }
+  return features;
+}
+
+Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_count) {
+  RETURN_IF_ERROR(CheckRange("the number of fields",
+                             features.categorical.size() + features.numeric.size(), 1,
+                             kMaxFieldCount));
+  absl::flat_hash_map<std::string, bool> is_numeric_by_name;
+  for (const auto* list : {&features.categorical, &features.numeric}) {
+    for (const std::string& name : *list) {
+      if (name.empty()) return MakeError(kInvalid, "a field name is empty");
+      if (!is_numeric_by_name.emplace(name, list == &features.numeric).second) {
+        return MakeError(kInvalid, "field \"{}\" is listed twice", name);
+      }
+    }
+  }
+  if (features.linear_input_count > 0 && features.linear_input_count >= input_count) {
+    return MakeError(
+        kInvalid, "features.linear_inputs is {}; expected less than the input layer's {} neurons",
+        features.linear_input_count, input_count);
+  }
+  absl::flat_hash_set<std::string> used_names;
+  const auto use_name = [&](std::string_view key, const std::string& name) -> Status {
+    if (!is_numeric_by_name.contains(name)) {
+      return MakeError(kInvalid, "{} names \"{}\", which is no field; remove that entry", key,
+                       name);
+    }
+    if (used_names.insert(name).second) return OkStatus();
+    return MakeError(kInvalid, "{} names \"{}\" twice", key, name);
+  };
+  for (const auto& [name, weight, quantiles] : features.encodings) {
+    RETURN_IF_ERROR(use_name("features.encodings", name));
+    RETURN_IF_ERROR(AddContext(ValidateQuantiles(quantiles, is_numeric_by_name[name]),
+                               fmt::format("features.encodings, field \"{}\"", name)));
+  }
+  RETURN_IF_ERROR(CheckRange("the number of crosses", features.crosses.size(), 0, kMaxCrossCount));
+  for (size_t index = 0; const FieldCross& cross : features.crosses) {
+    const std::string key = fmt::format("features.crosses[{}].fields", index++);
+    RETURN_IF_ERROR(CheckRange("the length of " + key, cross.fields.size(), 2, kMaxFieldsPerCross));
+    used_names.clear();
+    for (const std::string& name : cross.fields) RETURN_IF_ERROR(use_name(key, name));
+  }
+  return OkStatus();
+}
+
+double SumFieldWeights(const FeatureSettings& features) {
+  double sum = features.categorical.size() + features.numeric.size();
+  for (const FieldEncoding& encoding : features.encodings) sum += encoding.weight - 1.0;
+  return sum;
+}
+
+std::string FormatEncodingKeys(const FeatureSettings& features) {
+  std::string text;
+  if (features.linear_input_count > 0) {
+    text += fmt::format("linear_inputs = {}\n", features.linear_input_count);
+  }
+  if (!features.encodings.empty()) {
+    text += "encodings = [\n";
+    for (const auto& [name, weight, quantiles] : features.encodings) {
+      text += fmt::format(
+          "  {{field = {}, weight = {}{}}},\n", QuoteTomlString(name), FormatTomlFloat(weight),
+          quantiles.empty()
+              ? ""
+              : ", quantiles = " + FormatTomlArray(quantiles, FormatTomlFloat, SIZE_MAX));
+    }
+    text += "]\n";
+  }
+  if (!features.crosses.empty()) {
+    text += "crosses = [\n";
+    for (const auto& [names, weight] : features.crosses) {
+      text +=
+          fmt::format("  {{fields = {}, weight = {}}},\n",
+                      FormatTomlArray(names, QuoteTomlString, SIZE_MAX), FormatTomlFloat(weight));
+    }
+    text += "]\n";
+  }
+  return text;
+}
+
+std::string FormatFeatureSettings(const FeatureSettings& features) {
+  const std::span names(features.categorical);
+  std::string text = fmt::format(
+      "[features]\ncategorical = {}\nnumeric = {}\ncanonical_categories = {}\n",
+      FormatTomlArray(names.first(names.size() - features.timestamp_count), QuoteTomlString),
+      FormatTomlArray(features.numeric, QuoteTomlString), features.has_canonical_categories);
+  if (features.timestamp_count > 0) {
+    text += fmt::format("timestamps = {}\n",
+                        FormatTomlArray(names.last(features.timestamp_count), QuoteTomlString));
+  }
+  return text + FormatEncodingKeys(features);
+}
+
+void AppendEncodingFingerprint(const FeatureSettings& features, std::string& bytes) {
+  const std::array<uint64_t, 4> counts = {features.timestamp_count, features.linear_input_count,
+                                          features.encodings.size(), features.crosses.size()};
+  if (std::ranges::max(counts) == 0) return;
+  bytes += "encodings";
+  AppendValue(bytes, counts);
+  for (const auto& [name, weight, quantiles] : features.encodings) {
+    AppendValue(bytes, HashBytes(ViewBytes(quantiles), HashBytes(name)));
+    AppendValue(bytes, weight);
+  }
+  for (const auto& [names, weight] : features.crosses) {
+    uint64_t hash = 0;
+    for (const std::string& name : names) hash = HashBytes(name, hash);
+    AppendValue(bytes, hash);
+    AppendValue(bytes, weight);
+  }
+}
+
+}  // namespace neurocut::model

@@ -1,0 +1,75 @@
+#include "model/timestamps.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <charconv>
+#include <chrono>
+
+namespace neurocut::model {
+namespace {
+
+// The ranges of the units do not overlap, and exclude dates such as 20240331 or 202403311015.
+constexpr double kMinUnixSeconds = 5e8;
+constexpr double kMaxUnixSeconds = 5e9;
+
+uint32_t ComputeWeekday(std::chrono::sys_days day) {
+  return std::chrono::weekday(day).iso_encoding() - 1;
+}
+
+// A 0 in `pattern` matches any digit, and a T also matches a space.
+bool StartsWithPattern(std::string_view text, std::string_view pattern) {
+  return std::ranges::equal(text.substr(0, pattern.size()), pattern, [](char byte, char expected) {
+    return byte == expected || (expected == '0' && absl::ascii_isdigit(byte)) ||
+           (expected == 'T' && byte == ' ');
+  });
+}
+
+std::optional<TimeOfWeek> ParseIsoTime(std::string_view text) {
+  constexpr std::string_view kDatePattern = "0000-00-00";
+  constexpr std::string_view kTimePattern = "0000-00-00T00:00";
+  const bool has_time = text.size() > kDatePattern.size();
+  if (!StartsWithPattern(text, has_time ? kTimePattern : kDatePattern)) return std::nullopt;
+  if (text.ends_with(" UTC")) text.remove_suffix(4);
+  // Seconds and an offset may follow, but not a suffix such as PM, which would change the hour.
+  if (text.find_first_not_of("0123456789:.,+- Z", kTimePattern.size()) != std::string_view::npos) {
+    return std::nullopt;
+  }
+  const auto read_digits = [&](size_t offset, size_t count) {
+    uint32_t value = 0;
+    for (const char digit : text.substr(offset, count)) value = 10 * value + (digit - '0');
+    return value;
+  };
+  const std::chrono::year_month_day date(std::chrono::year(static_cast<int>(read_digits(0, 4))),
+                                         std::chrono::month(read_digits(5, 2)),
+                                         std::chrono::day(read_digits(8, 2)));
+  const std::optional hour = has_time ? std::optional(read_digits(11, 2)) : std::nullopt;
+  if (!date.ok() || hour > 23U) return std::nullopt;
+  return TimeOfWeek{ComputeWeekday(date), hour};
+}
+
+std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
+  double ticks = 0;
+  if (std::from_chars(text.begin(), text.end(), ticks).ptr != text.end()) return std::nullopt;
+  for (const double ticks_per_second : {1.0, 1e3, 1e6, 1e9}) {
+    const double seconds = ticks / ticks_per_second;
+    if (seconds >= kMinUnixSeconds && seconds < kMaxUnixSeconds) {
+      const auto hours = static_cast<uint32_t>(seconds / 3600);
+      return TimeOfWeek{ComputeWeekday(std::chrono::sys_days(std::chrono::days(hours / 24))),
+                        hours % 24};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text) {
+  if (const std::optional<TimeOfWeek> time = ParseIsoTime(text)) return *time;
+  if (const std::optional<TimeOfWeek> time = ParseUnixTime(text)) return *time;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "a timestamp must be a date such as 2024-03-31, a time such as "
+                   "2024-03-31T10:15:00, or a Unix time from 1985 to 2128");
+}
+
+}  // namespace neurocut::model

@@ -1,0 +1,24 @@
+// The parts of a timestamp that a model learns from.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace neurocut::model {
+
+struct TimeOfWeek {
+  uint32_t weekday = 0;          // 0 is Monday.
+  std::optional<uint32_t> hour;  // Absent for a date without a time.
+
+  bool operator==(const TimeOfWeek&) const = default;
+};
+
+// Accepts an ISO 8601 date or date-time, which is read as written, whatever its UTC offset. Also
+// accepts a Unix time from 1985 to 2128 in seconds, milliseconds, microseconds or nanoseconds,
+// which is read in UTC. Fails with kInvalidArgument for any other text.
+StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text);
+
+}  // namespace neurocut::model

@@ -1,0 +1,23 @@
+// Proposes the quantiles, weights and crosses of a model's fields from a sample of rows.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "model/settings.h"
+#include "tools/inspect/column_profile.h"
+
+namespace neurocut::tools {
+
+enum class FieldKind : uint8_t { kCategorical, kNumeric, kTimestamp };
+
+struct DraftedField {
+  const ColumnProfile* column = nullptr;
+  FieldKind kind = FieldKind::kCategorical;
+};
+
+// Sets `encodings` and `crosses` of the result. `labels` is TableProfile::sample_labels.
+model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
+                                      std::span<const uint8_t> labels);
+
+}  // namespace neurocut::tools

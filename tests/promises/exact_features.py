@@ -1,0 +1,97 @@
+"""The field encoding of docs/features.md, bit for bit, for canonical categories and ISO times."""
+
+import bisect
+import itertools
+import struct
+from datetime import datetime
+
+from exact_arithmetic import (
+    UINT64_MASK,
+    compute_exponential,
+    hash_bytes,
+    mix_bits,
+    round_to_float32,
+)
+
+DEVIATION, QUANTILE, FINE_BUCKET, CROSS_KEY, WEEKDAY, HOUR = range(6)
+
+
+def sum_in_order(values):
+    """`sum` compensates for rounding errors from Python 3.12 on."""
+    return list(itertools.accumulate(values))[-1]
+
+
+DENSITIES = [compute_exponential(-(((index - 14) / 4) ** 2) / 2) for index in range(29)]
+ROW_SHARES = [density / sum_in_order(DENSITIES) for density in DENSITIES]
+
+
+def find_position(quantiles, value):
+    """Returns the position of `value`, and its tied share."""
+    value = min(max(round_to_float32(value), quantiles[0]), quantiles[-1])
+    begin, end = bisect.bisect_left(quantiles, value), bisect.bisect_right(quantiles, value)
+    if begin < end:
+        shares = ROW_SHARES[begin:end]
+        total_share = sum_in_order(shares)
+        offset = sum_in_order(share * index for index, share in enumerate(shares)) / total_share
+        return begin + offset, total_share if len(shares) > 1 else 0
+    lower, upper = quantiles[begin - 1 : begin + 1]
+    lower_position = find_position(quantiles, lower)[0]
+    width = find_position(quantiles, upper)[0] - lower_position
+    return lower_position + (value - lower) / (upper - lower) * width, 0
+
+
+class ExactEncoder:
+    def __init__(self, features, input_count):
+        """The real numbers in `features` must be rounded to float32."""
+        self._features = features
+        self._encodings = {entry["field"]: entry for entry in features.get("encodings", [])}
+        connected_count = input_count - features.get("linear_inputs", 0)
+        self._connected_inputs = range(connected_count)
+        self._linear_inputs = range(connected_count, input_count) or self._connected_inputs
+
+    def encode_row(self, row):
+        """Returns pairs of an input neuron and its value."""
+        inputs, cross_keys = [], {}
+        for name, value in row.items():
+            if value not in (None, ""):
+                cross_keys[name] = self._append_field(name, value, inputs)
+        for cross in self._features.get("crosses", []):
+            if all(name in cross_keys for name in cross["fields"]):
+                key = 0
+                for name in cross["fields"]:
+                    key = mix_bits(key + cross_keys[name] & UINT64_MASK)
+                inputs.append((self._linear_inputs, key, cross["weight"]))
+        return [(ids[key % len(ids)], round_to_float32(value)) for ids, key, value in inputs]
+
+    def _append_field(self, name, value, inputs):
+        """Appends triples of an id range, a hash and a value. Returns the field's cross key."""
+        seed = hash_bytes(name.encode())
+        encoding = self._encodings.get(name, {})
+        weight = encoding.get("weight", 1.0)
+
+        def hash_part(part, index):
+            return hash_bytes(struct.pack("<II", part, int(index)), seed)
+
+        if "quantiles" in encoding:
+            position, tied_share = find_position(encoding["quantiles"], value)
+            magnitude, fraction = weight * (1 - tied_share), position % 1
+            connected = self._connected_inputs
+            inputs += [
+                (connected, hash_part(DEVIATION, 0), weight * ((position - 14) / 4)),
+                (connected, hash_part(QUANTILE, position), magnitude * 0.625 * (1 - fraction)),
+                (connected, hash_part(QUANTILE, int(position) + 1), magnitude * 0.625 * fraction),
+                (self._linear_inputs, hash_part(FINE_BUCKET, position * 4), magnitude),
+            ]
+            return hash_part(CROSS_KEY, position / 2)
+        if name in self._features.get("timestamps", []):
+            time = datetime.fromisoformat(value)
+            keys = [hash_part(WEEKDAY, time.weekday())]
+            if ":" in value:
+                keys.append(hash_part(HOUR, time.hour))
+        elif name in self._features["numeric"]:
+            (bits,) = struct.unpack("<Q", struct.pack("<d", value + 0.0))  # Maps -0 to 0.
+            keys = [hash_bytes(struct.pack("<Q", bits >> 50), seed)]
+        else:
+            keys = [hash_bytes(str(value).encode(), seed)]
+        inputs += [(self._connected_inputs, key, weight) for key in keys]
+        return keys[-1]
