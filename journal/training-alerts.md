@@ -31,3 +31,21 @@ The sum needs each gateway's counts at the coordinator. One version read a secon
 The factors 10, 4 and 3 are judgements: they leave room for fraud rates that differ between day and night, and have not been tuned on a production feed.
 
 `test_training_alerts.py` scrapes a real cluster after each round of requests, dates the scrapes 30 s apart, and gives them to promtool.
+
+## Measurements
+
+Four clusters learned 400,000 rows of the Fraud Detection Handbook's data, with 0.7% frauds. Each then scored and trained on 200 rows a second,
+under a real Prometheus with the shipped rules. After 12 minutes three got a fault; the fourth ran a second `train` midway. One run:
+
+| Fault | Warning in the status | Alerts |
+|---|---|---|
+| All-zero labels | 30 s | `LabelsAllZero` after 222 s, `ScoresShifted` after 242 s |
+| Inverted labels | Under 1 s | `LabelsInverted` and `ScoresShifted` after 82 s |
+| A field is absent from score requests | 12 s | `FieldMissing` after 122 s |
+| The feed stops, on that same cluster | None; it shows the idle time | `FeedStopped` after 242 s |
+
+No other alert fired. The status did warn falsely at the start: its whole baseline was the one score with which `up` checks readiness. A
+baseline now needs 1,000 rows. That rule at first compared a light feed of only positives with the cluster, so 20 positives suffice too.
+
+In 30 alternating runs of `http_benchmark`, a score of 48 fields took a median of 6.06 us of the HTTP thread before the counters and 6.04 us with them;
+single runs ranged from 3.4 to 7.4 us. The counting functions have 1.2% of that benchmark's profile.
