@@ -55,6 +55,12 @@ void RaiseOpenFileLimit() {
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
+    // Each later doubling of the kernel's descriptor table would stall an accept for tens of
+    // milliseconds, once the process has several threads.
+    constexpr rlim_t kTableSize = 16'384;
+    const FileDescriptor file(open("/", O_PATH | O_CLOEXEC));
+    const FileDescriptor last_file(
+        fcntl(file.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kTableSize) - 1));
   }
 }
 

@@ -45,7 +45,7 @@ StatusOr<std::string> ReadToEnd(const FileDescriptor& file, const std::string& n
 // Flushes a file or a directory to the disk.
 Status SyncPath(const std::filesystem::path& path);
 
-// Raises this process's limit on file descriptors to the hard limit.
+// Raises this process's limit on file descriptors to the hard limit, and grows its table of them.
 void RaiseOpenFileLimit();
 
 // Reads and writes at explicit offsets. Thread-safe.
