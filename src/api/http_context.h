@@ -13,6 +13,7 @@
 #include "api/body_parser.h"
 #include "api/http_server.h"
 #include "api/inference/inference.h"
+#include "api/parse_limiter.h"
 #include "api/reply_inbox.h"
 #include "api/shared_query.h"
 
@@ -64,6 +65,7 @@ struct ThreadContext {
   // Calls GatewayService::Score, at once or later on this thread. Keeps the order of the calls.
   std::move_only_function<void(runtime::ScoreRequest, runtime::ReplyHandler<runtime::ScoreReply>)>
       submit_score = std::bind_front(&runtime::GatewayService::Score, &server.service);
+  ParseLimiter parse_limiter{server.options.limits.score_latency_target, [] {}};
   BodyParser parser{server.options.settings, server.options.model_name, server.traffic.get()};
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
   absl::flat_hash_map<uint64_t, Recipient> recipients;

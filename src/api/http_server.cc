@@ -28,6 +28,12 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr int kMaxAcceptsPerEvent = 64;
 constexpr Duration kDrainCheckInterval = 10ms;
 
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 // Keeps file descriptors in reserve, so that clients cannot prevent links to other nodes.
 void FitLimitsToDescriptors(HttpServerOptions& options) {
   rlimit descriptor_limit{};
@@ -59,7 +65,13 @@ class Worker {
                    asio::post(background_thread_,
                               [this, job = std::move(job)]() mutable { job(background_parser_); });
                  },
-                 std::bind_front(&Worker::QueueScore, this)},
+                 std::bind_front(&Worker::QueueScore, this),
+                 {server.options.limits.score_latency_target,
+                  [this] {
+                    asio::post(io_context_, [this] {
+                      context_.parse_limiter.FinishIteration(BootClock::now(), GetThreadCpuTime());
+                    });
+                  }}},
         background_parser_(server.options.settings, server.options.model_name,
                            server.traffic.get()) {}
 

@@ -93,6 +93,13 @@ PendingRequest& RequestPipeline::AddRequest(Operation operation) {
 }
 
 void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_view header_length) {
+  if (PendingRequest& request = requests_.back();
+      IsScore(request.operation) &&
+      !thread_.parse_limiter.AdmitScore(request.received_at, reinterpret_cast<uintptr_t>(&session_),
+                                        body.size())) {
+    request.reply = absl::ResourceExhaustedError("the gateway cannot parse all scores in time");
+    return;
+  }
   const size_t request_index = requests_.size() - 1;
   if (body.size() <= server_.options.limits.max_inline_body_bytes) {
     return SubmitBody(request_index, thread_.parser.Parse(type, body, header_length),
