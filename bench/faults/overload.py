@@ -58,6 +58,7 @@ class Client:
     input_value: float | None = None
     connection_count: int = 8
     start_seconds: float = 0
+    query_path: str | None = None  # Sends GET requests in place of rows.
 
     def draw_rows(self) -> str:
         if self.input_value is None:
@@ -69,6 +70,8 @@ class Client:
         return '"inputs":' + json.dumps([{"indices": row, "values": values} for row in indices])
 
     def make_requests(self) -> Iterator[bytes]:
+        if self.query_path:
+            return itertools.repeat(format_request(self.query_path, "", method="GET"))
         pool = [self.draw_rows() for _ in range(ROW_POOL_SIZE // self.row_count)]
         if not self.is_producer:
             timeout = f',"timeout_ms":{self.timeout_ms}' if self.timeout_ms else ""
@@ -185,6 +188,11 @@ def list_cases(score_rate: float, train_rate: float) -> dict[str, list[Client]]:
         "backfill": [
             *others,
             Client("backfill", 40_000, 100, is_producer=True, connection_count=400),
+        ],
+        "queries": [
+            *others,
+            Client("metrics", 4000, connection_count=1, query_path="/metrics"),
+            Client("queries", 4000, connection_count=1, query_path="/v1/producers/unknown"),
         ],
     }
 

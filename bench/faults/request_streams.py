@@ -42,8 +42,8 @@ class Connection:
         self.input_tail = data[1 - STATUS_PATTERN_BYTES :]
 
 
-def format_request(path: str, body: str) -> bytes:
-    header = f"POST {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n"
+def format_request(path: str, body: str, method: str = "POST") -> bytes:
+    header = f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n"
     return (header + body).encode()
 
 
