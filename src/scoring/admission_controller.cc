@@ -18,6 +18,8 @@ constexpr double kMinQueueLatencyShare = 0.4;
 constexpr double kBurstRequestCount = 16;
 // The rest of the latency target is for the part of a request's path that the gateway cannot see.
 constexpr double kLateLatencyShare = 0.9;
+// In an overload, no client waits for longer than twice this share of the latency target.
+constexpr double kRefusalLatencyShare = 0.8;
 // A queue must add this much to the base latency to keep the cluster busy.
 constexpr double kMinLatencyToBaseRatio = 1.375;
 // An answer that takes less shows the network's jitter, and no queue.
@@ -82,9 +84,16 @@ bool AdmissionController::IsExcess(const Ticket& ticket) const {
          connections_.at(ticket.connection_id).size >= GetMeanConnectionSize() / 2;
 }
 
+TimePoint AdmissionController::GetRefusalTime(const Ticket& ticket) const {
+  if (!is_overloaded_ || ticket.size > GetMinQueueSize()) return kDistantFuture;
+  const double seconds = 2 * GetAllowedLatency(kRefusalLatencyShare, Duration::max());
+  return ticket.admission_time + std::chrono::round<Duration>(seconds * 1s);
+}
+
 double AdmissionController::GetTimelySize(bool is_dominant) const {
   return drain_rate_ *
-         GetAllowedLatency(kLateLatencyShare / (is_dominant ? 2 : 1), Duration::max());
+         GetAllowedLatency(kLateLatencyShare / (is_dominant || is_overloaded_ ? 2 : 1),
+                           Duration::max());
 }
 
 std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint now,
@@ -153,8 +162,12 @@ TimePoint AdmissionController::GetNextUpdateTime() const {
 
 bool AdmissionController::UpdateEstimates(TimePoint now) {
   if (now < GetNextUpdateTime()) return false;
-  const bool is_late = interval_.late_count > interval_.sample_count / 4;
-  const bool stays_late = is_late && late_duration_ != Duration();
+  const bool has_late_answers = interval_.late_count > interval_.sample_count / 4;
+  const bool was_late = late_duration_ != Duration();
+  const bool stays_late = has_late_answers && was_late;
+  // Answers that overtake a long queue do not show that it is gone.
+  const bool is_late =
+      has_late_answers || (was_late && size_ > 2 * GetTimelySize(/*is_dominant=*/false));
   late_duration_ =
       is_late ? late_duration_ + std::min(now - interval_.start_time, tuning_.pause_timeout)
               : Duration();
@@ -195,6 +208,7 @@ void AdmissionController::UpdateLatencies(Duration duration) {
   // Answers from behind a queue can only show that it is too high.
   base_latency_ -=
       GetSampleWeight(duration, kCapacityWindow) * std::max(0.0, base_latency_ - latency_);
+  base_latency_ = std::min(base_latency_, kLateLatencyToBaseRatio * latency_);
 }
 
 void AdmissionController::UpdateCapacity(Duration duration, bool is_late) {

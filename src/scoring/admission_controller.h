@@ -53,10 +53,12 @@ class AdmissionController {
   bool UpdateEstimates(TimePoint now);
   TimePoint GetNextUpdateTime() const;
   bool IsExcess(const Ticket& ticket) const;
+  // When to refuse an admitted request that is still unanswered.
+  TimePoint GetRefusalTime(const Ticket& ticket) const;
   // On the size in flight, for a request with `timeout`.
   double GetLimit(Duration timeout = Duration::max()) const;
   // The size that the cluster has lately been able to score within the latency target, or within
-  // half of it for a dominant connection.
+  // half of it for a dominant connection or in an overload.
   double GetTimelySize(bool is_dominant) const;
 
  private:

@@ -109,7 +109,7 @@ TimePoint Batcher::Advance() {
     next_time =
         std::min({next_time, GetNextCutTime(*queue), queue->context.admission.GetNextUpdateTime()});
     for (const MicroBatch& batch : queue->batches) {
-      next_time = std::min(next_time, batch.next_deadline());
+      next_time = std::min(next_time, batch.GetNextDeadline());
     }
   }
   return next_time;

@@ -46,6 +46,24 @@ void MicroBatch::ShedRequests() {
   }
 }
 
+TimePoint MicroBatch::GetRefusalTime() const {
+  return is_refused_ ? kDistantFuture : context_.admission.GetRefusalTime(first_ticket_);
+}
+
+// A late request delays all later ones of its connection. The servers still compute the passes that
+// have started, so their tickets are released only when those end.
+void MicroBatch::RefuseLateRequests() {
+  is_refused_ = true;
+  for (PendingScore& request : requests_) {
+    if (!request.on_reply) continue;
+    if (job_) {
+      std::exchange(request.on_reply, [](const auto&) {})(MakeOverloadError());
+    } else {
+      Answer(request, context_.environment.GetTime(), Outcome::kDropped, MakeOverloadError());
+    }
+  }
+}
+
 void MicroBatch::DropCancelledRequests() {
   for (PendingScore& request : requests_) {
     if (request.on_reply && request.content.cancellation.stop_requested()) {
@@ -99,6 +117,7 @@ void MicroBatch::Advance(TimePoint now) {
   }
   if (job_) AdvanceJob(now);
   if (now >= next_deadline_) ExpireRequests(now);
+  if (now >= GetRefusalTime()) RefuseLateRequests();
 }
 
 runtime::CurrentVersion MicroBatch::GetReplyVersion() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -43,7 +44,7 @@ class MicroBatch {
 
   bool is_finished() const { return unanswered_count_ == 0; }
   const AdmissionController::Ticket& first_ticket() const { return first_ticket_; }
-  TimePoint next_deadline() const { return next_deadline_; }
+  TimePoint GetNextDeadline() const { return std::min(next_deadline_, GetRefusalTime()); }
 
   // Returns false if no pass can start now. Router::Advance must follow.
   bool StartPass(uint64_t max_size);
@@ -55,6 +56,8 @@ class MicroBatch {
  private:
   using Outcome = AdmissionController::Outcome;
 
+  TimePoint GetRefusalTime() const;
+  void RefuseLateRequests();
   void DropCancelledRequests();
   // Returns whether there is a job.
   bool CreateJob();
@@ -71,6 +74,7 @@ class MicroBatch {
   size_t unanswered_count_ = requests_.size();
   const AdmissionController::Ticket first_ticket_ = requests_.front().ticket;
   TimePoint next_deadline_ = kDistantFuture;
+  bool is_refused_ = false;
   const replication::ReadId read_id_;
   std::optional<runtime::CurrentVersion> read_result_;
   std::unique_ptr<ScoringJob> job_;
