@@ -52,24 +52,67 @@ void ThreadPool::RunTasks(size_t task_count, Task task) {
   }
 }
 
-void ThreadPool::RunWorker(size_t thread_index) {
-  for (uint32_t generation = 0;;) {
-    WaitForChange(generation_, generation);
-    generation = generation_;
-    if (is_stopping_) return;
-    uint32_t state = participants_;
-    while (state < kClosed && !participants_.compare_exchange_weak(state, state + 1)) {
-    }
-    if (state >= kClosed) continue;
-    ClaimTasks(thread_index);
-    if (--participants_ == kClosed) participants_.notify_one();
+void ThreadPool::SetBackgroundWork(BackgroundWork work) {
+  const BackgroundPause pause(*this);
+  background_work_ = std::move(work);
+}
+
+void ThreadPool::WakeWorkers(size_t worker_count) {
+  for (size_t index = 0; index < std::min(worker_count, workers_.size()); ++index) {
+    ++generation_;
+    generation_.notify_one();
   }
 }
 
-void ThreadPool::ClaimTasks(size_t thread_index) {
+ThreadPool::BackgroundPause::BackgroundPause(ThreadPool& threads) : threads_(threads) {
+  ++threads_.pause_count_;
+  while (const uint32_t count = threads_.background_worker_count_) {
+    WaitForChange(threads_.background_worker_count_, count);
+  }
+}
+
+ThreadPool::BackgroundPause::~BackgroundPause() {
+  if (--threads_.pause_count_ == 0 && threads_.has_paused_worker_.exchange(false)) {
+    threads_.WakeWorkers(threads_.workers_.size());
+  }
+}
+
+void ThreadPool::RunWorker(size_t thread_index) {
+  for (uint32_t generation = generation_; !is_stopping_; generation = generation_) {
+    if (!RunBackgroundSlice(thread_index) && !JoinTasks(thread_index)) {
+      WaitForChange(generation_, generation);
+    }
+  }
+}
+
+bool ThreadPool::JoinTasks(size_t thread_index) {
+  uint32_t state = participants_;
+  while (state < kClosed && !participants_.compare_exchange_weak(state, state + 1)) {
+  }
+  if (state >= kClosed) return false;
+  const bool has_run = ClaimTasks(thread_index);
+  if (--participants_ == kClosed) participants_.notify_one();
+  return has_run;
+}
+
+bool ThreadPool::RunBackgroundSlice(size_t thread_index) {
+  ++background_worker_count_;
+  const bool is_paused = pause_count_ != 0;
+  if (is_paused) has_paused_worker_ = true;
+  const bool has_run = !is_paused && background_work_ && background_work_(thread_index);
+  const bool is_last = --background_worker_count_ == 0;
+  if (pause_count_ == 0) return has_run || is_paused;  // That pause may have missed this worker.
+  if (is_last) background_worker_count_.notify_one();
+  return has_run;
+}
+
+bool ThreadPool::ClaimTasks(size_t thread_index) {
+  bool has_run = false;
   for (size_t index = next_task_index_++; index < task_count_; index = next_task_index_++) {
     (*task_)(index, thread_index);
+    has_run = true;
   }
+  return has_run;
 }
 
 Status RunFallibleTasks(ThreadPool& threads, size_t task_count,

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <thread>
 #include <vector>
 
@@ -13,10 +14,26 @@
 namespace neurocut {
 
 // Fork-join parallelism. The calling thread is one of the `thread_count` threads, so a pool of one
-// starts no thread. One thread at a time may call RunTasks, and calls may not nest.
+// starts no thread. Between tasks, the other threads, the workers, can do background work. One
+// thread at a time may call the methods, and calls of RunTasks may not nest.
 class ThreadPool {
  public:
   using Task = absl::FunctionRef<void(size_t task_index, size_t thread_index)>;
+
+  // Does a short slice of work on a worker, or returns false if there is none.
+  using BackgroundWork = std::function<bool(size_t thread_index)>;
+
+  // No background work runs while an instance exists. The constructor waits for running slices.
+  class BackgroundPause {
+   public:
+    explicit BackgroundPause(ThreadPool& threads);
+    BackgroundPause(const BackgroundPause&) = delete;
+    BackgroundPause& operator=(const BackgroundPause&) = delete;
+    ~BackgroundPause();
+
+   private:
+    ThreadPool& threads_;
+  };
 
   explicit ThreadPool(size_t thread_count);
   ~ThreadPool();
@@ -27,9 +44,18 @@ class ThreadPool {
   // It does not wait for a worker that wakes too late to get a task.
   void RunTasks(size_t task_count, Task task);
 
+  // `work` may be empty. The previous function has returned from its last call afterwards.
+  void SetBackgroundWork(BackgroundWork work);
+  // Makes `worker_count` idle workers, if there are as many, look for background work.
+  void WakeWorkers(size_t worker_count);
+  // For background work, which otherwise goes before the tasks: runs those of the present RunTasks
+  // on the calling worker, and returns false if none was left.
+  bool JoinTasks(size_t thread_index);
+
  private:
   void RunWorker(size_t thread_index);
-  void ClaimTasks(size_t thread_index);
+  bool RunBackgroundSlice(size_t thread_index);
+  bool ClaimTasks(size_t thread_index);
 
   // Set in `participants_` while workers may not join.
   static constexpr uint32_t kClosed = 1U << 31;
@@ -42,6 +68,12 @@ class ThreadPool {
   std::atomic<size_t> next_task_index_ = 0;
   std::atomic<uint32_t> generation_ = 0;
   std::atomic<uint32_t> participants_ = kClosed;  // The number of workers that have joined.
+
+  BackgroundWork background_work_;  // Written only during a BackgroundPause.
+  std::atomic<uint32_t> pause_count_ = 0;
+  std::atomic<uint32_t> background_worker_count_ = 0;
+  std::atomic<bool> has_paused_worker_ = false;
+
   std::vector<std::jthread> workers_;
 };
 

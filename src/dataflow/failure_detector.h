@@ -57,6 +57,7 @@ class FailureDetector final : public runtime::Environment {
   TimePoint GetTime() const override { return base_.GetTime(); }
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
   void FlushMessages() override { base_.FlushMessages(); }
+  void RequestAdvance() override { base_.RequestAdvance(); }
   void KeepConnected(std::span<const NodeId> peers) override { base_.KeepConnected(peers); }
   int64_t GetUnixTimeMs() const override { return base_.GetUnixTimeMs(); }
   uint64_t GetSentByteCount() const override { return base_.GetSentByteCount(); }

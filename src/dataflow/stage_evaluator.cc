@@ -1,6 +1,7 @@
 #include "dataflow/stage_evaluator.h"
 
 #include <algorithm>
+#include <atomic>
 #include <numeric>
 #include <ranges>
 #include <utility>
@@ -40,11 +41,13 @@ struct StageEvaluator::State {
   bool AreRangesComplete() const {
     return std::ranges::all_of(ranges, &RangeEvaluator::is_complete);
   }
-  uint64_t SumWork() const {
-    uint64_t work = 0;
-    for (const RangeEvaluator& range : ranges) work += range.work();
-    return work;
+  bool IsOverBudget() const { return work > stage.header.work_budget; }
+  bool HasPendingRanges() const {
+    return (phase == Phase::kForward || phase == Phase::kBackward) && split_count > 1 &&
+           ranges.size() > 1 && !AreRangesComplete() && !IsOverBudget();
   }
+  void ComputeRangeSlice(RangeEvaluator& range, int64_t budget, engine::Workspace& workspace,
+                         size_t thread_index);
 
   // Each of these does a part of its phase, lowers time_budget, and starts the next phase if the
   // present one is complete.
@@ -72,6 +75,8 @@ struct StageEvaluator::State {
   ScratchVector<uint32_t> row_cursors = ScratchVector<uint32_t>(stage.header.row_count);
   ScratchVector<RangeEvaluator> ranges;
   bool has_backward_hop = false;  // Set from the end of the forward hop until TakeReply.
+  size_t split_count = 1;
+  std::atomic<uint64_t> work = 0;  // Of all ranges.
   engine::GradientAccumulator* gradients = nullptr;
   std::string reply;
 };
@@ -144,17 +149,29 @@ void StageEvaluator::State::CreateRanges(size_t thread_count) {
   }
 }
 
+void StageEvaluator::State::ComputeRangeSlice(RangeEvaluator& range, int64_t budget,
+                                              engine::Workspace& workspace, size_t thread_index) {
+  if (phase == Phase::kBackward) {
+    range.ComputeBackwardSlice(
+        budget, gradients->AcquireTable(workspace.first_thread_index() + thread_index));
+  } else if (!IsOverBudget()) {
+    const uint64_t previous_work = range.work();
+    range.ComputeForwardSlice(budget, workspace.GetScratch(thread_index));
+    work += range.work() - previous_work;
+  }
+}
+
 void StageEvaluator::State::ComputeForward(engine::Workspace& workspace) {
   workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t thread_index) {
-    ranges[index].ComputeForwardSlice(time_budget, workspace.GetScratch(thread_index));
+    ComputeRangeSlice(ranges[index], time_budget, workspace, thread_index);
   });
   workspace.CollectVisitCounts();
   time_budget = 0;
-  if (!AreRangesComplete() && SumWork() <= stage.header.work_budget) return;
+  if (!AreRangesComplete() && !IsOverBudget()) return;
   EncodeForwardReply();
   // The next request can reuse this memory while it is in the CPU's cache.
   stage.sources.items = {};
-  has_backward_hop = stage.header.is_training() && SumWork() <= stage.header.work_budget;
+  has_backward_hop = stage.header.is_training() && !IsOverBudget();
   if (!has_backward_hop) ranges.clear();
   phase = Phase::kForwardComplete;
 }
@@ -163,8 +180,8 @@ void StageEvaluator::State::EncodeForwardReply() {
   if (!ranges.empty()) reply = ranges.front().TakeReturnedLists();
   for (RangeEvaluator& range : ranges | std::views::drop(1)) reply += range.TakeReturnedLists();
   AppendVarint(reply, 0);
-  AppendVarint(reply, SumWork());
-  if (SumWork() > stage.header.work_budget) return;
+  AppendVarint(reply, work);
+  if (IsOverBudget()) return;
   std::ranges::transform(stage.progress, stage.totals.visit_counts.begin(),
                          &engine::RowProgress::visit_count);
   stage.totals.AppendTo(reply);
@@ -225,8 +242,7 @@ bool StageEvaluator::State::ReadLayerErrors(ByteReader& reader, size_t layer) {
 
 void StageEvaluator::State::ComputeBackward(engine::Workspace& workspace) {
   workspace.threads().RunTasks(ranges.size(), [&](size_t index, size_t thread_index) {
-    ranges[index].ComputeBackwardSlice(
-        time_budget, gradients->AcquireTable(workspace.first_thread_index() + thread_index));
+    ComputeRangeSlice(ranges[index], time_budget, workspace, thread_index);
   });
   if (!AreRangesComplete()) {
     time_budget = 0;
@@ -296,12 +312,26 @@ StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
                      state.stage.partition.id().value(), stage_index());
   }
   while (state.phase == Phase::kTransposing && state.time_budget > 0) {
-    state.TransposeList(workspace.threads().thread_count());
+    state.TransposeList(std::max(state.split_count, workspace.threads().thread_count()));
   }
+  if (state.HasPendingRanges()) return false;
   if (state.phase == Phase::kForward) state.ComputeForward(workspace);
   if (state.phase == Phase::kBackward) state.ComputeBackward(workspace);
   while (state.phase == Phase::kEncodingErrors && state.time_budget > 0) state.EncodeErrors();
   return state.phase == Phase::kForwardComplete || state.phase == Phase::kBackwardComplete;
+}
+
+void StageEvaluator::SplitRows(size_t range_count) { state_->split_count = range_count; }
+
+size_t StageEvaluator::GetPendingRangeCount() const {
+  return state_->HasPendingRanges() ? state_->ranges.size() : 0;
+}
+
+bool StageEvaluator::ComputeRangeSlice(size_t range_index, engine::Workspace& workspace) {
+  RangeEvaluator& range = state_->ranges[range_index];
+  state_->ComputeRangeSlice(range, engine::kSliceWork, workspace, /*thread_index=*/0);
+  workspace.CollectVisitCounts();
+  return range.is_complete() || state_->IsOverBudget();
 }
 
 std::string StageEvaluator::TakeReply() {

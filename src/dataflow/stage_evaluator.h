@@ -32,6 +32,16 @@ class StageEvaluator {
   // Computes about 0.3 ms of the present hop on each thread, and returns true once it is complete.
   // Fails with kDataLoss on a request that turns out to be malformed.
   StatusOr<bool> ComputeSlice(engine::Workspace& workspace);
+
+  // Call it before the first slice. With a `range_count` above 1, ComputeSlice divides the rows into
+  // up to that many ranges and leaves them to the caller, whose threads need not wait for each other.
+  void SplitRows(size_t range_count);
+  // After ComputeSlice: the number of ranges that must be complete before its next call.
+  size_t GetPendingRangeCount() const;
+  // Computes about 0.3 ms of a pending range on the first thread of `workspace`, and returns true
+  // once it is complete. Calls for different ranges may run concurrently.
+  bool ComputeRangeSlice(size_t range_index, engine::Workspace& workspace);
+
   // Call once after each complete hop.
   std::string TakeReply();
 

@@ -87,6 +87,7 @@ StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {
   StatusOr<bool> is_complete = step_writer_->ComputeSlice(threads);
   if (!is_complete.ok()) {
     if (!step_writer_->has_written_all()) overwritten_hashes_.clear();
+    const ThreadPool::BackgroundPause pause(threads);
     DiscardPreparedVersion();
   } else if (*is_complete) {
     step_writer_.reset();

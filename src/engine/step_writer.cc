@@ -76,6 +76,7 @@ Status StepWriter::WriteRecords(std::span<const CellDifference> records, ThreadP
                      "a delta has index {}, but the partition has {} connections and neurons",
                      records.back().index, limit);
   }
+  const ThreadPool::BackgroundPause pause(threads);
   std::vector<Chunk> chunks = PlanChunks(records);
   threads.RunTasks(chunks.size(), [&](size_t index, size_t) {
     Chunk& chunk = chunks[index];

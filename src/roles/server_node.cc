@@ -17,7 +17,7 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
     : environment_(environment),
       clock_(environment_),
       threads_(thread_count),
-      replica_(environment_),
+      replica_(environment_, threads_),
       graph_(network.settings(), environment_.topology().assignment),
       roles_(environment_.topology(), environment_.tuning()),
       stalls_(environment_),
@@ -170,6 +170,7 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
 
 TimePoint ServerNode::Advance() {
   const TimePoint now = environment_.GetTime();
+  compute_time_ += now - std::exchange(worker_start_time_, std::nullopt).value_or(now);
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kCleanupInterval;
     stages_.DiscardExpiredTraces();
@@ -189,14 +190,17 @@ TimePoint ServerNode::Advance() {
     compute_time_ += environment_.GetTime() - now;
     return now;
   }
+  if (stages_.HasRequests()) worker_start_time_ = now;
   return std::min({next_status_time_, detector_time, synchronizer_time, checkpoint_time, scrub_time,
                    training_time});
 }
 
 bool ServerNode::ComputeSlice() {
   const TimePoint start_time = environment_.GetTime();
+  const bool is_step_overdue = slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay());
+  stages_.SetStepOverdue(is_step_overdue);
   const bool has_computed = slice_scheduler_.ComputeSlice(
-      slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay()),
+      is_step_overdue,
       [this](wire::PassClass pass_class) {
         return (pass_class == wire::TRAINING &&
                 (attempts_.ComputeSlice() || rollback_.ComputeSlice())) ||

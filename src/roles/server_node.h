@@ -92,6 +92,7 @@ class ServerNode final : public runtime::Node {
   TimePoint next_cleanup_time_ = kDistantPast;
   dataflow::SliceScheduler slice_scheduler_;
   Duration compute_time_{};
+  std::optional<TimePoint> worker_start_time_;  // Since when only the workers have been computing.
   LoadSample load_;
 };
 

@@ -66,6 +66,7 @@ StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
 }
 
 void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
+  const ThreadPool::BackgroundPause pause(threads_);
   partition_->PrepareDeltas(state.version(), std::move(deltas));
   state.range_digests = newest()->range_digests;
   std::ranges::transform(state.range_digests, state.range_changes.digest_changes(),
@@ -73,11 +74,11 @@ void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
   prepared_ = std::move(state);
 }
 
-StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
+StatusOr<bool> Replica::ComputePreparationSlice() {
   // CommitThrough discards the prepared state if it cannot complete it.
   if (!prepared_) return MakeError(StatusCode::kAborted, "the prepared state has been discarded");
   const size_t previous_change_count = partition_->GetLastChangeCount();
-  StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads);
+  StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads_);
   if (is_complete.ok()) change_count_ += partition_->GetLastChangeCount() - previous_change_count;
   if (is_complete.ok() && !*is_complete) return false;
   const std::span hashes = partition_->overwritten_hashes();
@@ -96,11 +97,13 @@ StatusOr<bool> Replica::ComputePreparationSlice(ThreadPool& threads) {
 void Replica::RenamePreparedState(const wire::StateId& id) {
   NEUROCUT_CHECK(prepared_);
   prepared_->id = id;
+  const ThreadPool::BackgroundPause pause(threads_);
   partition_->RenamePreparedVersion(prepared_->version());
 }
 
 void Replica::DiscardPreparedState() {
   prepared_.reset();
+  const ThreadPool::BackgroundPause pause(threads_);
   partition_->DiscardPreparedVersion();
 }
 
@@ -110,9 +113,9 @@ Status Replica::Append(ReplicaState state, std::vector<std::string> deltas) {
 }
 
 Status Replica::PromotePreparedState() {
-  ThreadPool calling_thread(1);
+  const ThreadPool::BackgroundPause pause(threads_);
   for (bool is_complete = false; !is_complete;) {
-    ASSIGN_OR_RETURN(is_complete, ComputePreparationSlice(calling_thread));
+    ASSIGN_OR_RETURN(is_complete, ComputePreparationSlice());
   }
   RETURN_IF_ERROR(partition_->PromotePreparedVersion());
   history_.push_back({std::make_shared<ReplicaState>(*std::exchange(prepared_, std::nullopt)),
@@ -125,6 +128,7 @@ void Replica::TrimHistory() {
   while (history_.size() > 1 && history_[1].creation_time < horizon &&
          history_.front().state.use_count() == 1) {
     history_.pop_front();
+  const ThreadPool::BackgroundPause pause(threads_);
     partition_->DropVersionsBefore(history_.front().state->version());
   }
 }

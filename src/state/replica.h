@@ -50,7 +50,10 @@ using StateHandle = std::shared_ptr<const ReplicaState>;
 // A server's copy of its partition: the last few committed states, and at most one prepared state.
 class Replica {
  public:
-  explicit Replica(runtime::Environment& environment) : environment_(environment) {}
+  // The arguments must outlive it. The background work of `threads` may read the committed states
+  // for which it has handles, and is paused while the partition changes.
+  Replica(runtime::Environment& environment, ThreadPool& threads)
+      : environment_(environment), threads_(threads) {}
 
   bool is_open() const { return partition_ != nullptr; }
   // The cells that deltas have overwritten since construction.
@@ -82,7 +85,7 @@ class Replica {
   // Writes a part of the prepared changes, so that promoting them takes no time, and returns true
   // once all are written. Discards the prepared state and fails if the changes are malformed, or
   // with kAborted if they were computed from other values than this replica holds.
-  StatusOr<bool> ComputePreparationSlice(ThreadPool& threads);
+  StatusOr<bool> ComputePreparationSlice();
   // The range of cells in which such values were last found.
   uint32_t mismatched_range() const { return mismatched_range_; }
   // Requires a prepared state. `id` must be of a later attempt on the same base.
@@ -104,6 +107,7 @@ class Replica {
   Status PromotePreparedState();
 
   runtime::Environment& environment_;
+  ThreadPool& threads_;
   std::unique_ptr<engine::Partition> partition_;
   std::deque<HistoryEntry> history_;      // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> prepared_;  // Always based on the newest state.

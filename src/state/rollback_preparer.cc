@@ -181,7 +181,7 @@ void RollbackPreparer::StartPreparing() {
 }
 
 void RollbackPreparer::PrepareDelta() {
-  const StatusOr<bool> is_complete = replica_.ComputePreparationSlice(threads_);
+  const StatusOr<bool> is_complete = replica_.ComputePreparationSlice();
   if (!is_complete.ok() || *is_complete) Finish(is_complete.status());
 }
 

@@ -17,7 +17,7 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
 
 uint64_t AttemptParticipant::GetGradientCount() const {
   return past_gradient_count_ +
-         (attempt_ && attempt_->gradients ? attempt_->gradients->sums.GetTableSize() : 0);
+         (attempt_ && attempt_->gradients ? attempt_->gradients->sums->GetTableSize() : 0);
 }
 
 void AttemptParticipant::Abandon() {
@@ -176,8 +176,8 @@ bool AttemptParticipant::ComputeSlice() {
 }
 
 void AttemptParticipant::SendGradients() {
-  if (!attempt_->gradients->sums.EncodeShards(attempt_->outgoing_gradients, threads_)) return;
-  gradient_table_size_ = std::exchange(attempt_->gradients, nullptr)->sums.GetTableSize();
+  if (!attempt_->gradients->sums->EncodeShards(attempt_->outgoing_gradients, threads_)) return;
+  gradient_table_size_ = std::exchange(attempt_->gradients, nullptr)->sums->GetTableSize();
   past_gradient_count_ += gradient_table_size_;
   for (size_t shard = 0; const NodeId owner : attempt_->owners()) {
     wire::Envelope message;
@@ -204,7 +204,7 @@ void AttemptParticipant::UpdateShard() {
 
 void AttemptParticipant::PrepareDeltas() {
   const StatusOr<bool> is_prepared =
-      HasPromotedResult() ? true : replica_.ComputePreparationSlice(threads_);
+      HasPromotedResult() ? true : replica_.ComputePreparationSlice();
   wire::Envelope message;
   if (absl::IsAborted(is_prepared.status())) {
     message.mutable_scrub_request()->set_range_index(replica_.mismatched_range());

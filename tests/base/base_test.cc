@@ -26,6 +26,36 @@ TEST(ByteReaderTest, FailsPastTheEnd) {
   EXPECT_FALSE(reader.ok());
 }
 
+TEST(ThreadPoolTest, BackgroundWorkNeverOverlapsAPauseAndResumesAfterIt) {
+  ThreadPool threads(4);
+  std::atomic<int> running_count = 0;
+  std::atomic<int> slice_count = 0;
+  threads.SetBackgroundWork([&](size_t thread_index) {
+    EXPECT_NE(thread_index, 0);
+    ++running_count;
+    threads.JoinTasks(thread_index);
+    ++slice_count;
+    slice_count.notify_one();
+    --running_count;
+    return true;
+  });
+  threads.WakeWorkers(3);
+  for (int round = 0; round < 50; ++round) {
+    int paused_slice_count = 0;
+    {
+      const ThreadPool::BackgroundPause pause(threads);
+      paused_slice_count = slice_count;
+      threads.RunTasks(20, [&](size_t, size_t) { EXPECT_EQ(running_count, 0); });
+      EXPECT_EQ(slice_count, paused_slice_count);
+    }
+    slice_count.wait(paused_slice_count);
+    std::atomic<int> task_count = 0;
+    threads.RunTasks(20, [&](size_t, size_t) { ++task_count; });
+    EXPECT_EQ(task_count, 20);
+  }
+  threads.SetBackgroundWork(nullptr);
+}
+
 TEST(ThreadPoolTest, RunsEachTaskOnce) {
   for (const size_t thread_count : {1, 2, 5}) {
     ThreadPool threads(thread_count);

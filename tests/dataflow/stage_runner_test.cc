@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <thread>
+
 #include "dataflow/pass.h"
 #include "tests/simulation/fake_environment.h"
 #include "tests/simulation/models.h"
@@ -10,8 +13,10 @@ namespace neurocut::dataflow {
 namespace {
 
 // One partition, so that a pass has one stage.
-class StageRunnerTest : public testing::Test {
+class RunnerFixture {
  protected:
+  explicit RunnerFixture(size_t thread_count = 1) : threads_(thread_count) {}
+
   Pass MakePass(bool is_training) const {
     PassInput input{simulation::MakeHeavyRow(graph_.settings()),
                     model::GetInitialGlobalParameters(graph_.settings())};
@@ -58,7 +63,7 @@ class StageRunnerTest : public testing::Test {
   }
 
   FakeEnvironment environment_{{}, NodeId(0)};
-  ThreadPool threads_{1};
+  ThreadPool threads_;
   const std::unique_ptr<model::Network> network_ = simulation::MakeDenseModel(3, 8);
   const plan::StageGraph graph_{network_->settings(), model::LayerAssignment::MakeUniform(3, 1)};
   const std::unique_ptr<engine::Partition> partition_ =
@@ -68,6 +73,8 @@ class StageRunnerTest : public testing::Test {
       std::make_shared<AttemptGradients>(engine::GradientAccumulator(*partition_));
   StageRunner runner_{environment_, graph_, threads_};
 };
+
+class StageRunnerTest : public RunnerFixture, public testing::Test {};
 
 TEST_F(StageRunnerTest, AnswersAQueuedScoringRequestOnceAndKeepsNothing) {
   Pass pass = MakePass(/*is_training=*/false);
@@ -155,6 +162,107 @@ TEST_F(StageRunnerTest, AnyOrderOfRequestsCountsEachBackwardReplyAndEndsWithTheA
   runner_.DiscardExpiredTraces();
   EXPECT_TRUE(ComputeReplies().empty());
   EXPECT_EQ(version_handle_.use_count(), 1);
+}
+
+// Runs a seeded sequence of passes, in groups that are queued at the same time.
+class PassSequence : RunnerFixture {
+ public:
+  explicit PassSequence(size_t thread_count) : RunnerFixture(thread_count) {
+    Random random(1);
+    for (int group = 0; group < 30; ++group) {
+      for (uint64_t count = 1 + random.DrawBelow(6); count > 0; --count) StartPass(random);
+      FinishPasses();
+    }
+  }
+
+  std::vector<float> ListLogits() const {
+    std::vector<float> logits;
+    for (const auto& [pass_id, entry] : passes_) {
+      for (const RowResult& row : entry.pass.result().rows) logits.push_back(row.logit);
+    }
+    return logits;
+  }
+
+  std::map<engine::ParameterIndex, model::Fixed> ListGradientSums() {
+    std::vector<std::string> shards(1);
+    while (!gradients_->sums->EncodeShards(shards, threads_)) {
+    }
+    std::map<engine::ParameterIndex, model::Fixed> sums;
+    const engine::ParsedLists parsed = engine::ParsedLists::Parse(shards).value();
+    for (const engine::ListBlock& block : parsed.lists.front()) {
+      std::vector<engine::Gradient> gradients(block.record_count);
+      NEUROCUT_CHECK(engine::DecodeBlock<engine::Gradient>(block, gradients).ok());
+      for (const engine::Gradient& gradient : gradients) sums[gradient.index] = gradient.sum;
+    }
+    return sums;
+  }
+
+  // Returns the number of version handles that remain after DiscardAll during a computation.
+  int64_t DiscardRunningPasses() {
+    Random random(2);
+    for (int count = 0; count < 20; ++count) StartPass(random);
+    runner_.DiscardAll();
+    return version_handle_.use_count() - 1;
+  }
+
+ private:
+  struct Entry {
+    wire::PassClass pass_class;
+    Pass pass;
+  };
+
+  void StartPass(Random& random) {
+    const auto pass_class =
+        static_cast<wire::PassClass>(random.DrawBelow(wire::PassClass_ARRAYSIZE));
+    const model::ModelSettings& settings = graph_.settings();
+    PassInput input{.parameters = model::GetInitialGlobalParameters(settings)};
+    const uint32_t row_count = 1 + random.DrawBelow(200);
+    const std::string row = simulation::MakeHeavyRow(settings).Encode();
+    for (uint32_t index = 0; index < row_count; ++index) {
+      NEUROCUT_CHECK(input.rows.AppendEncoded(row, settings.input_count()).ok());
+      if (pass_class == wire::TRAINING) input.labels.push_back(random.DrawBelow(2));
+    }
+    if (pass_class == wire::TRAINING) input.slice_row_counts = {row_count};
+    const uint64_t pass_id = passes_.size();
+    passes_.emplace(pass_id, Entry{pass_class, Pass(graph_, std::move(input))});
+    SubmitHop(pass_id);
+  }
+
+  void SubmitHop(uint64_t pass_id) {
+    const Entry& entry = passes_.at(pass_id);
+    wire::StageRequest request = MakeRequest(entry.pass, entry.pass_class);
+    request.set_pass_id(pass_id);
+    SubmitRequest(std::move(request));
+    ++unanswered_count_;
+  }
+
+  void FinishPasses() {
+    while (unanswered_count_ != 0) {
+      for (const wire::StageReply& reply : ComputeReplies()) {
+        --unanswered_count_;
+        Pass& pass = passes_.at(reply.pass_id()).pass;
+        NEUROCUT_CHECK(pass.AddReply(PartitionId(0), reply.payload()).ok());
+        pass.FinishHop();
+        if (!pass.is_finished()) SubmitHop(reply.pass_id());
+      }
+      std::this_thread::yield();
+    }
+  }
+
+  std::map<uint64_t, Entry> passes_;
+  size_t unanswered_count_ = 0;
+};
+
+TEST(StageRunnerThreadsTest, WorkersGiveTheResultsOfOneThreadAndKeepNothingAfterDiscardAll) {
+  PassSequence expected(1);
+  const auto expected_sums = expected.ListGradientSums();
+  ASSERT_FALSE(expected_sums.empty());
+  for (const size_t thread_count : {2, 5}) {
+    PassSequence actual(thread_count);
+    EXPECT_EQ(actual.ListLogits(), expected.ListLogits());
+    EXPECT_EQ(actual.ListGradientSums(), expected_sums);
+    EXPECT_EQ(actual.DiscardRunningPasses(), 0);
+  }
 }
 
 }  // namespace

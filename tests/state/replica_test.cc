@@ -13,7 +13,7 @@ TEST(ReplicaTest, AppendsOnlyDeltasThatWereComputedFromItsOwnValues) {
   FakeEnvironment environment(runtime::Topology{.groups = {1, 1}}, NodeId(0));
   ThreadPool threads(1);
   const auto network = MakeRandomNetwork(1);
-  Replica replica(environment);
+  Replica replica(environment, threads);
   replica.Open(
       engine::Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
           .value(),

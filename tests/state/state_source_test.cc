@@ -15,7 +15,7 @@ bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
   const std::unique_ptr<model::Network> network = simulation::MakeDenseModel(2, 100);
   FakeEnvironment environment(runtime::Topology{.groups = {1, 2}}, NodeId(0));
   ThreadPool threads(1);
-  Replica replica(environment);
+  Replica replica(environment, threads);
   replica.Open(
       engine::Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
           .value(),

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "dataflow/slice_scheduler.h"
+#include "dataflow/stage_task.h"
+
+namespace neurocut::dataflow {
+
+// The stage requests that a server's threads compute. Each thread takes one slice at a time, of a
+// request or of a range of its rows, and waits for no other thread. The node's thread takes only
+// what the workers cannot, since it also has the messages to handle (journal/worker-threads.md).
+//
+// Only the node's thread may call the methods.
+class TaskQueue {
+ public:
+  // The references must outlive this object. A worker calls `on_finished` after each task that it
+  // has finished.
+  TaskQueue(const plan::StageGraph& graph, engine::Workspace& workspace,
+            std::function<void()> on_finished);
+  ~TaskQueue();
+
+  bool IsEmpty() const;
+  // Also looks among the finished tasks.
+  bool Contains(wire::PassClass pass_class, const StageTask::Key& key) const;
+  // Of the first task of the class.
+  std::optional<TimePoint> GetArrivalTime(wire::PassClass pass_class) const;
+
+  void Insert(wire::PassClass pass_class, StageTask task);
+  // See SliceScheduler.
+  void SetStepOverdue(bool is_overdue);
+  // Returns false if the class has no work for the node's thread. All threads drop the tasks that
+  // have expired at `now`.
+  bool ComputeSlice(wire::PassClass pass_class, TimePoint now);
+  std::vector<StageTask> TakeFinishedTasks();
+  // No worker reads the partition afterwards.
+  void DiscardAll();
+
+ private:
+  // A part is the index of a range of rows, or this value for the work before and after the ranges.
+  static constexpr size_t kSerialPart = SIZE_MAX;
+
+  struct Entry {
+    StageTask task;
+    std::vector<size_t> ready_parts = {kSerialPart};
+    size_t running_count = 0;  // The entry may be removed only while this is 0.
+    size_t slice_count = 0;
+  };
+  using Entries = std::list<Entry>;
+
+  size_t CountParts() const;
+  Entries::iterator FindReadyEntry(wire::PassClass pass_class);
+  bool ComputeWorkerSlice(size_t thread_index);
+  // Unlocks `lock`.
+  void ComputePart(wire::PassClass pass_class, Entries::iterator entry, size_t thread_index,
+                   std::unique_lock<std::mutex>& lock);
+
+  const plan::StageGraph& graph_;
+  engine::Workspace& workspace_;
+  ThreadPool& threads_;
+  bool is_delegating_;
+  std::function<void()> on_finished_;
+  std::vector<SliceScheduler> schedulers_;  // By thread index.
+  std::atomic<bool> is_step_overdue_ = false;
+
+  mutable std::mutex mutex_;                                // Guards the members below.
+  std::array<Entries, wire::PassClass_ARRAYSIZE> entries_;  // By class, and then by priority.
+  std::vector<StageTask> finished_tasks_;
+  TimePoint now_ = kDistantPast;
+};
+
+}  // namespace neurocut::dataflow
