@@ -33,8 +33,9 @@ class StageEvaluator {
   // Fails with kDataLoss on a request that turns out to be malformed.
   StatusOr<bool> ComputeSlice(engine::Workspace& workspace);
 
-  // Call it before the first slice. With a `range_count` above 1, ComputeSlice divides the rows into
-  // up to that many ranges and leaves them to the caller, whose threads need not wait for each other.
+  // Call it before the first slice. With a `range_count` above 1, ComputeSlice divides the rows
+  // into up to that many ranges and leaves them to the caller, whose threads need not wait for each
+  // other.
   void SplitRows(size_t range_count);
   // After ComputeSlice: the number of ranges that must be complete before its next call.
   size_t GetPendingRangeCount() const;

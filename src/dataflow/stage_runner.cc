@@ -81,7 +81,8 @@ void StageRunner::FinishTask(StageTask task) {
   }
 }
 
-void StageRunner::SendReply(const StageTask::Key& key, bool is_backward, StatusOr<std::string> payload) {
+void StageRunner::SendReply(const StageTask::Key& key, bool is_backward,
+                            StatusOr<std::string> payload) {
   const auto [router, pass_id, stage_index] = key;
   wire::Envelope message;
   wire::StageReply& reply = *message.mutable_stage_reply();

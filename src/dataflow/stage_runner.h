@@ -45,7 +45,7 @@ class StageRunner {
   engine::Workspace workspace_;
   TaskQueue queue_{graph_, workspace_, [this] { environment_.RequestAdvance(); }};
   std::map<StageTask::Key, StageTask> traces_;  // The answered forward requests of training passes.
-  TimePoint busy_start_time_;       // Of the interval that is not yet in a busy_duration.
+  TimePoint busy_start_time_;  // Of the interval that is not yet in a busy_duration.
   double scored_row_count_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "engine/gradient_accumulator.h"
 
 #include <algorithm>
+#include <atomic>
 #include <ranges>
 #include <utility>
 
@@ -10,8 +11,7 @@ namespace neurocut::engine {
 
 GradientTable& GradientAccumulator::AcquireTable(size_t thread_index) {
   const std::lock_guard lock(*table_mutex_);
-  return tables_.try_emplace(thread_index, store_->cell_count(), expected_table_size_)
-      .first->second;
+  return tables_.try_emplace(thread_index, bins_, expected_table_size_).first->second;
 }
 
 size_t GradientAccumulator::GetTableSize() const {
@@ -25,13 +25,7 @@ bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadP
   NEUROCUT_CHECK(!shards.empty());
   if (tables_.empty()) return true;
   if (ranges_.empty()) {
-    std::vector<GradientTable*> tables;
-    for (GradientTable& table : std::views::values(tables_)) {
-      if (!table.is_sorted()) tables.push_back(&table);
-    }
-    threads.RunTasks(tables.size(),
-                     [&](size_t index, size_t) { tables[index]->ComputeSortingSlice(); });
-    if (!std::ranges::all_of(tables, &GradientTable::is_sorted)) return false;
+    if (!FlushTables(threads)) return false;
     CreateRanges(shards.size(), threads);
   }
   if (!ComputeRangeSlices(ranges_, threads).value()) return false;
@@ -42,58 +36,95 @@ bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadP
   return true;
 }
 
-void GradientAccumulator::CreateRanges(size_t shard_count, const ThreadPool& threads) {
-  std::vector<std::span<Gradient>> remainders;
-  remainders.reserve(tables_.size());
-  for (GradientTable& table : std::views::values(tables_)) {
-    remainders.push_back(table.sorted_gradients());
-  }
-  const std::span largest = std::ranges::max(remainders, {}, std::ranges::size);
-  const size_t range_count = ChooseRangeCount(largest.size(), threads);
-  for (size_t range = 1; range < range_count; ++range) {
-    const ParameterIndex end_index = largest[largest.size() * range / range_count].index;
-    std::vector<std::span<Gradient>> inputs;
-    for (std::span<Gradient>& remainder : remainders) {
-      const auto end = std::ranges::lower_bound(remainder, end_index, {}, &Gradient::index);
-      inputs.emplace_back(remainder.begin(), end);
-      remainder = {end, remainder.end()};
+bool GradientAccumulator::FlushTables(ThreadPool& threads) {
+  constexpr int kFlushSliceCount = 4;
+  std::vector<GradientTable*> tables;
+  for (GradientTable& table : std::views::values(tables_)) tables.push_back(&table);
+  std::atomic<bool> is_complete = true;
+  threads.RunTasks(tables.size(), [&](size_t index, size_t) {
+    for (int count = 0; count < kFlushSliceCount; ++count) {
+      if (tables[index]->ComputeFlushSlice()) return;
     }
-    ranges_.emplace_back(*store_, std::move(inputs), shard_count);
-  }
-  ranges_.emplace_back(*store_, std::move(remainders), shard_count);
+    is_complete = false;
+  });
+  return is_complete;
 }
 
-GradientAccumulator::Range::Range(const CellStore& store, std::vector<std::span<Gradient>> inputs,
+void GradientAccumulator::CreateRanges(size_t shard_count, const ThreadPool& threads) {
+  bin_offsets_.resize(IndexBins::kCount + 1);
+  for (const GradientTable& table : std::views::values(tables_)) {
+    for (const GradientRun& run : table.runs()) {
+      std::ranges::transform(bin_offsets_, run.bin_offsets, bin_offsets_.begin(), std::plus());
+    }
+  }
+  const size_t range_count = ChooseRangeCount(bin_offsets_.back(), threads);
+  for (size_t range = 1, begin = 0; range <= range_count; ++range) {
+    const size_t end =
+        std::ranges::lower_bound(bin_offsets_, bin_offsets_.back() * range / range_count) -
+        bin_offsets_.begin();
+    ranges_.emplace_back(*this, std::exchange(begin, end), end, shard_count);
+  }
+}
+
+GradientAccumulator::Range::Range(const GradientAccumulator& sums, size_t begin, size_t end,
                                   size_t shard_count)
-    : store_(&store),
-      inputs_(std::move(inputs)),
+    : sums_(&sums),
+      next_bin_(begin),
+      end_bin_(end),
       blocks_(shard_count * kMaxRecordsPerBlock),
       block_sizes_(shard_count),
       encoded_shards_(shard_count) {
   constexpr size_t kBytesPerGradient = 6;
-  size_t gradient_count = 0;
-  for (const std::span<Gradient> input : inputs_) gradient_count += input.size();
+  const size_t gradient_count = sums.bin_offsets_[end] - sums.bin_offsets_[begin];
   for (std::string& shard : encoded_shards_) {
     shard.reserve(gradient_count * kBytesPerGradient / shard_count);
   }
 }
 
 Status GradientAccumulator::Range::ComputeSlice() {
-  constexpr size_t kGradientsPerSlice = 8'000;
-  constexpr size_t kMaxRunSize = 1'000;
-  for (size_t count = 0; count < kGradientsPerSlice && !is_complete_;) {
-    ParameterIndex last_index = kNoParameterIndex;
-    for (const std::span<Gradient> input : inputs_) {
-      if (input.size() > kMaxRunSize)
-        last_index = std::min(last_index, input[kMaxRunSize - 1].index);
+  // In moves of a gradient by the sorter.
+  constexpr size_t kWorkPerSlice = 150'000;
+  constexpr size_t kSplittingWork = 6;
+  constexpr size_t kMaxSplitCount = 2'000;
+  for (size_t work = 0; work < kWorkPerSlice && !is_complete_;) {
+    if (!sorter_.is_sorted()) {
+      work += sorter_.ComputeSlice(kWorkPerSlice - work);
+    } else if (const std::span remainder = sorter_.sorted_gradients().subspan(split_count_);
+               !remainder.empty()) {
+      size_t count = std::min(kMaxSplitCount, remainder.size());
+      while (count < remainder.size() && remainder[count].index == remainder[count - 1].index) {
+        ++count;
+      }
+      SplitGradients(SumByIndex(remainder.first(count)));
+      split_count_ += count;
+      work += kSplittingWork * count;
+    } else if (next_bin_ < end_bin_) {
+      SortNextBins();
+    } else {
+      for (size_t shard = 0; shard < block_sizes_.size(); ++shard) EncodeBlock(shard);
+      sorter_ = {};
+      is_complete_ = true;
     }
-    is_complete_ = last_index == kNoParameterIndex;
-    const std::span<Gradient> gradients = merger_.MergePrefixes(inputs_, last_index);
-    count += gradients.size();
-    SplitGradients(inputs_.size() > 1 ? SumByIndex(gradients) : gradients);
   }
-  for (size_t shard = 0; is_complete_ && shard < block_sizes_.size(); ++shard) EncodeBlock(shard);
   return OkStatus();
+}
+
+void GradientAccumulator::Range::SortNextBins() {
+  // The sorter's two arrays then stay in the second-level cache.
+  constexpr size_t kMaxSortedCount = 8'000;
+  const std::vector<size_t>& offsets = sums_->bin_offsets_;
+  const size_t begin = next_bin_++;
+  while (next_bin_ < end_bin_ && offsets[next_bin_ + 1] - offsets[begin] <= kMaxSortedCount) {
+    ++next_bin_;
+  }
+  if (offsets[next_bin_] == offsets[begin]) return;
+  std::vector<std::span<const Gradient>> inputs;
+  for (const GradientTable& table : std::views::values(sums_->tables_)) {
+    for (const GradientRun& run : table.runs()) inputs.push_back(run.GetBins(begin, next_bin_));
+  }
+  sorter_.Start(std::move(inputs), sums_->bins_.GetFirstIndex(begin),
+                sums_->bins_.GetFirstIndex(next_bin_));
+  split_count_ = 0;
 }
 
 void GradientAccumulator::Range::SplitGradients(std::span<const Gradient> gradients) {
@@ -105,8 +136,8 @@ void GradientAccumulator::Range::SplitGradients(std::span<const Gradient> gradie
     blocks[shard * kMaxRecordsPerBlock + size] = gradient;
     if (size + 1 == kMaxRecordsPerBlock) EncodeBlock(shard);
   };
-  const Cell* const cells = store_->cells.data();
-  const size_t connection_count = store_->CountConnections(gradients);
+  const Cell* const cells = sums_->store_->cells.data();
+  const size_t connection_count = sums_->store_->CountConnections(gradients);
   constexpr size_t kPrefetchDistance = 48;
   for (size_t position = 0; position < connection_count + kPrefetchDistance; ++position) {
     if (position < connection_count) PrefetchLine(cells + gradients[position].index);
@@ -115,7 +146,7 @@ void GradientAccumulator::Range::SplitGradients(std::span<const Gradient> gradie
     append_gradient(gradient, cells[gradient.index].key);
   }
   for (const Gradient& gradient : gradients.subspan(connection_count)) {
-    append_gradient(gradient, store_->GetNeuron(gradient.index));
+    append_gradient(gradient, sums_->store_->GetNeuron(gradient.index));
   }
 }
 

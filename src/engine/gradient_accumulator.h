@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "engine/gradient_sorter.h"
 #include "engine/gradient_table.h"
 #include "engine/partition.h"
-#include "engine/run_merger.h"
 
 namespace neurocut::engine {
 
@@ -24,7 +24,7 @@ class GradientAccumulator {
   // The table to which the thread `thread_index` adds gradients. Must not be called after
   // EncodeShards.
   GradientTable& AcquireTable(size_t thread_index);
-  // The number of sums in the largest table.
+  // The number of partial sums in the largest table.
   size_t GetTableSize() const;
 
   // Splits the sums by the shard of the neuron that each parameter belongs to (for a connection,
@@ -34,35 +34,42 @@ class GradientAccumulator {
   bool EncodeShards(std::vector<std::string>& shards, ThreadPool& threads);
 
  private:
-  // Merges, splits and encodes one range of indices.
+  // Sorts, sums, splits and encodes the bins [begin, end), a few at a time.
   class alignas(kCacheLineBytes) Range {
    public:
-    Range(const CellStore& store, std::vector<std::span<Gradient>> inputs, size_t shard_count);
+    Range(const GradientAccumulator& sums, size_t begin, size_t end, size_t shard_count);
 
     bool is_complete() const { return is_complete_; }
     Status ComputeSlice();
     std::string TakeShard(size_t shard) { return std::move(encoded_shards_[shard]); }
 
    private:
+    void SortNextBins();
     void SplitGradients(std::span<const Gradient> gradients);
     void EncodeBlock(size_t shard);
 
-    const CellStore* store_;
-    std::vector<std::span<Gradient>> inputs_;  // The remaining sums of each table.
-    RunMerger<Gradient> merger_;
+    const GradientAccumulator* sums_;
+    size_t next_bin_;
+    size_t end_bin_;
+    GradientSorter sorter_;
+    size_t split_count_ = 0;           // Of the sorted gradients.
     ScratchArray<Gradient> blocks_;    // One block of unencoded gradients for each shard.
     std::vector<size_t> block_sizes_;  // By shard.
     std::vector<std::string> encoded_shards_;
     bool is_complete_ = false;
   };
 
+  bool FlushTables(ThreadPool& threads);
   void CreateRanges(size_t shard_count, const ThreadPool& threads);
 
   const CellStore* store_;
+  IndexBins bins_{store_->connection_count, static_cast<uint32_t>(store_->cell_count())};
   size_t expected_table_size_;
   std::unique_ptr<std::mutex> table_mutex_ = std::make_unique<std::mutex>();
   std::map<size_t, GradientTable> tables_;  // By thread index.
-  std::vector<Range> ranges_;               // Empty until the tables are sorted.
+  // Both are empty until the tables are flushed. This object must not be moved afterwards.
+  std::vector<size_t> bin_offsets_;  // Summed over all runs.
+  std::vector<Range> ranges_;
 };
 
 }  // namespace neurocut::engine

@@ -7,7 +7,9 @@
 namespace neurocut::engine {
 namespace {
 
-constexpr size_t kSlotsPerSlice = 1 << 15;
+constexpr size_t kBucketsPerSlice = 2048;
+constexpr size_t kCachedBucketCount = 8192;
+constexpr size_t kMaxFlushedCount = 2 << 20;
 
 void AppendUsedSlots(std::span<const GradientBucket> buckets, ScratchArray<Gradient>& gradients) {
   Appender appender(gradients, buckets.size() * GradientBucket::kSlotCount);
@@ -80,20 +82,28 @@ std::span<Gradient> SumByIndex(std::span<Gradient> gradients) {
 }
 
 bool GradientTable::TryAddGradients(std::span<const Gradient> gradients) {
-  NEUROCUT_CHECK(pass_ == 0 && read_count_ == 0);
-  if (const size_t max_size = gradient_count_ + gradients.size();
-      !is_growing() && 3 * max_size > 2 * buckets_.size() * GradientBucket::kSlotCount) {
-    target_bucket_count_ =
-        std::max(expected_count_ * 9 / 4, 4 * max_size) / GradientBucket::kSlotCount + 1;
-    std::swap(buckets_, old_buckets_);
-    buckets_.reserve(target_bucket_count_);
-  }
-  if (is_growing()) {
-    ComputeGrowthSlice();
+  constexpr size_t kSlotCount = GradientBucket::kSlotCount;
+  if (is_growing() || flushed_bucket_count_ != 0) {
+    ComputeFlushSlice();
     return false;
   }
-  gradient_count_ += InsertAll(gradients);
-  return true;
+  const size_t max_count = used_slot_count_ + gradients.size();
+  if (3 * max_count <= 2 * buckets_.size() * kSlotCount) {
+    used_slot_count_ += InsertAll(gradients);
+    return true;
+  }
+  size_t bucket_count = 4 * max_count / kSlotCount;
+  if (flushed_count_ < kMaxFlushedCount) {
+    bucket_count = std::min(std::max(bucket_count, 2 * expected_count_ / kSlotCount),
+                            std::max(kCachedBucketCount, 4 * gradients.size() / kSlotCount));
+  }
+  if (bucket_count > buckets_.size()) {
+    target_bucket_count_ = bucket_count;
+    std::swap(buckets_, old_buckets_);
+    buckets_.reserve(bucket_count);
+  }
+  ComputeFlushSlice();
+  return false;
 }
 
 size_t GradientTable::InsertAll(std::span<const Gradient> gradients) {
@@ -106,7 +116,6 @@ size_t GradientTable::InsertAll(std::span<const Gradient> gradients) {
 }
 
 void GradientTable::ComputeGrowthSlice() {
-  constexpr size_t kBucketsPerSlice = 2048;
   if (const size_t count = std::min(kBucketsPerSlice, target_bucket_count_ - buckets_.size())) {
     buckets_.resize(buckets_.size() + count);
     std::ranges::fill(std::span(buckets_).last(count), GradientBucket());
@@ -123,62 +132,42 @@ void GradientTable::ComputeGrowthSlice() {
   target_bucket_count_ = 0;
 }
 
-void GradientTable::ComputeSortingSlice() {
-  // The request that started the growth may have continued on another thread's table.
-  if (is_growing()) return ComputeGrowthSlice();
-  if (is_sorted()) return;
-  // A small table takes all its passes in one slice.
-  do {
-    pass_ == 0 ? CollectGradients() : SortByDigit();
-  } while (!is_sorted() && read_count_ == 0 && gradient_count_ < kSlotsPerSlice / 4);
+bool GradientTable::ComputeFlushSlice() {
+  // A growth in progress goes first.
+  if (is_growing()) {
+    ComputeGrowthSlice();
+    return false;
+  }
+  if (used_slot_count_ == 0) return true;
+  std::span buckets = std::span(buckets_).subspan(flushed_bucket_count_);
+  buckets = buckets.first(std::min(2 * kBucketsPerSlice, buckets.size()));
+  ScratchArray<Gradient> gradients;
+  AppendUsedSlots(buckets, gradients);
+  std::ranges::fill(buckets, GradientBucket());
+  AppendRun(gradients);
+  used_slot_count_ -= gradients.size();
+  flushed_count_ += gradients.size();
+  flushed_bucket_count_ = used_slot_count_ == 0 ? 0 : flushed_bucket_count_ + buckets.size();
+  return used_slot_count_ == 0;
 }
 
-void GradientTable::CollectGradients() {
-  const uint32_t digit_bits = digit_bits_;
-  const uint32_t digit_mask = (1U << digit_bits) - 1;
-  digit_offsets_.resize(kDigitCount << digit_bits);
-  const size_t count =
-      std::min(kSlotsPerSlice / GradientBucket::kSlotCount, buckets_.size() - read_count_);
-  const size_t old_size = gradients_.size();
-  gradients_.reserve(gradient_count_ + count * GradientBucket::kSlotCount);
-  AppendUsedSlots(std::span(buckets_).subspan(read_count_, count), gradients_);
-  for (uint32_t digit = 0; digit < kDigitCount; ++digit) {
-    uint32_t* const counts = &digit_offsets_[digit << digit_bits];
+void GradientTable::AppendRun(std::span<const Gradient> gradients) {
+  const IndexBins bins = bins_;
+  GradientRun& run = runs_.emplace_back();
+  run.gradients.reserve(gradients.size());
+  run.gradients.resize(gradients.size());
+  uint32_t* const offsets = run.bin_offsets.data();
+  Gradient* const output = run.gradients.data();
 #pragma GCC unroll 4
-    for (const Gradient& gradient : std::span(gradients_).subspan(old_size)) {
-      ++counts[gradient.index >> digit * digit_bits & digit_mask];
-    }
+  for (size_t position = 0; position < gradients.size(); ++position) {
+    PrefetchLine(output + position);
+    ++offsets[bins.FindBin(gradients[position].index)];
   }
-  read_count_ += count;
-  if (read_count_ < buckets_.size()) return;
-  buckets_ = {};
-  read_count_ = 0;
-  ++pass_;
-}
-
-void GradientTable::SortByDigit() {
-  const uint32_t digit = pass_ - 1;
-  const uint32_t shift = digit * digit_bits_;
-  const uint32_t digit_mask = (1U << digit_bits_) - 1;
-  uint32_t* const offsets = &digit_offsets_[digit << digit_bits_];
-  if (read_count_ == 0) {
-    std::exclusive_scan(offsets, offsets + digit_mask + 1, offsets, 0U);
-    pass_output_.resize(gradient_count_);
-  }
-  const size_t count = std::min(kSlotsPerSlice, gradient_count_ - read_count_);
-  Gradient* const output = pass_output_.data();
+  std::inclusive_scan(run.bin_offsets.begin(), run.bin_offsets.end(), offsets);
 #pragma GCC unroll 4
-  for (const Gradient& gradient : std::span(gradients_).subspan(read_count_, count)) {
-    Gradient* const slot = output + offsets[gradient.index >> shift & digit_mask]++;
-    *slot = gradient;
-    // The hardware cannot follow so many streams.
-    PrefetchAhead(slot, kCacheLineBytes);
+  for (const Gradient& gradient : gradients) {
+    output[--offsets[bins.FindBin(gradient.index)]] = gradient;
   }
-  read_count_ += count;
-  if (read_count_ < gradient_count_) return;
-  std::swap(gradients_, pass_output_);
-  read_count_ = 0;
-  ++pass_;
 }
 
 }  // namespace neurocut::engine

@@ -197,11 +197,11 @@ TimePoint ServerNode::Advance() {
 
 bool ServerNode::ComputeSlice() {
   const TimePoint start_time = environment_.GetTime();
-  const bool is_step_overdue = slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay());
+  const bool is_step_overdue =
+      slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay());
   stages_.SetStepOverdue(is_step_overdue);
-  const bool has_computed = slice_scheduler_.ComputeSlice(
-      is_step_overdue,
-      [this](wire::PassClass pass_class) {
+  const bool has_computed =
+      slice_scheduler_.ComputeSlice(is_step_overdue, [this](wire::PassClass pass_class) {
         return (pass_class == wire::TRAINING &&
                 (attempts_.ComputeSlice() || rollback_.ComputeSlice())) ||
                stages_.ComputeSlice(pass_class);

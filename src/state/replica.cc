@@ -128,7 +128,7 @@ void Replica::TrimHistory() {
   while (history_.size() > 1 && history_[1].creation_time < horizon &&
          history_.front().state.use_count() == 1) {
     history_.pop_front();
-  const ThreadPool::BackgroundPause pause(threads_);
+    const ThreadPool::BackgroundPause pause(threads_);
     partition_->DropVersionsBefore(history_.front().state->version());
   }
 }

@@ -4,22 +4,56 @@
 
 #include <map>
 
-#include "engine/gradient_table.h"
+#include "engine/gradient_sorter.h"
 #include "engine/list_merger.h"
 
 namespace neurocut::engine {
 namespace {
 
-TEST(SortedListTest, TableGrowsInSlicesAndCanBeSortedDuringItsGrowth) {
-  std::vector<Gradient> gradients;
-  for (ParameterIndex index = 0; index < 100'000; ++index) gradients.push_back({index, 0, 1});
-  GradientTable table(gradients.size(), 0);
+std::vector<Gradient> SortSums(GradientTable& table, const IndexBins& bins, Random& random) {
+  while (!table.ComputeFlushSlice()) {
+  }
+  std::vector<Gradient> sums;
+  GradientSorter sorter;
+  for (size_t begin = 0, end = 0; begin < IndexBins::kCount; begin = end) {
+    end = begin + 1 + random.DrawBelow(IndexBins::kCount - begin);
+    if (bins.GetFirstIndex(begin) == bins.GetFirstIndex(end)) continue;
+    std::vector<std::span<const Gradient>> inputs;
+    for (const GradientRun& run : table.runs()) inputs.push_back(run.GetBins(begin, end));
+    sorter.Start(std::move(inputs), bins.GetFirstIndex(begin), bins.GetFirstIndex(end));
+    while (!sorter.is_sorted()) sorter.ComputeSlice(1 + random.DrawBelow(5000));
+    std::ranges::copy(SumByIndex(sorter.sorted_gradients()), std::back_inserter(sums));
+  }
+  return sums;
+}
+
+TEST(SortedListTest, TableGrowsInSlicesAndCanBeFlushedDuringItsGrowth) {
+  Random random(1);
+  std::vector<Gradient> gradients(100'000);
+  for (ParameterIndex index = 0; Gradient & gradient : gradients) gradient = {index++, 0, 1};
+  const IndexBins bins(1000, gradients.size());
+  GradientTable table(bins, 0);
   int slice_count = 0;
   while (!table.TryAddGradients(std::span(gradients).first(30'000))) ++slice_count;
   EXPECT_GT(slice_count, 10);
   EXPECT_FALSE(table.TryAddGradients(gradients));
-  while (!table.is_sorted()) table.ComputeSortingSlice();
-  EXPECT_EQ(table.sorted_gradients().size(), 30'000);
+  EXPECT_EQ(SortSums(table, bins, random).size(), 30'000);
+}
+
+TEST(SortedListTest, PartialSumsOfRepeatedParametersAreBounded) {
+  Random random(1);
+  const IndexBins bins(20'000, 50'000);
+  GradientTable table(bins, 0);
+  std::vector<Gradient> gradients(500);
+  for (uint32_t count = 0; count < 5'000'000;) {
+    for (Gradient& gradient : gradients) gradient = {count++ % 50'000, 0, 1};
+    while (!table.TryAddGradients(gradients)) {
+    }
+  }
+  EXPECT_LT(table.size(), 2'500'000);
+  const std::vector<Gradient> sums = SortSums(table, bins, random);
+  EXPECT_EQ(sums.size(), 50'000);
+  EXPECT_EQ(std::ranges::count(sums, 100, &Gradient::sum), 50'000);
 }
 
 TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
@@ -35,13 +69,13 @@ TEST(SortedListTest, MergesTheSortedSumsOfAnyNumberOfTablesInRanges) {
         gradient = {index, index % 1000, static_cast<model::Fixed>(random.DrawBits()) >> trial * 2};
         expected_sums[index] = model::AddFixed(expected_sums[index], gradient.sum);
       }
-      GradientTable table(index_count, random.DrawBelow(1000));
+      const IndexBins bins(random.DrawBelow(index_count), index_count);
+      GradientTable table(bins, random.DrawBelow(1000));
       for (std::span<const Gradient> remainder = gradients; !remainder.empty();) {
         const size_t count = std::min<size_t>(remainder.size(), random.DrawBelow(3000));
         if (table.TryAddGradients(remainder.first(count))) remainder = remainder.subspan(count);
       }
-      while (!table.is_sorted()) table.ComputeSortingSlice();
-      AppendRecords<Gradient>(list, table.sorted_gradients());
+      AppendRecords<Gradient>(list, SortSums(table, bins, random));
     }
 
     std::map<ParameterIndex, model::Fixed> sums;
