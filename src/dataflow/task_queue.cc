@@ -65,7 +65,7 @@ void TaskQueue::Insert(wire::PassClass pass_class, StageTask task) {
   }
   entries.insert(position, {std::move(task)});
   lock.unlock();
-  if (other_count != 0) threads_.WakeWorkers(1);
+  threads_.WakeWorkers(1);
 }
 
 void TaskQueue::SetStepOverdue(bool is_overdue) {

@@ -90,6 +90,7 @@ StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {
     const ThreadPool::BackgroundPause pause(threads);
     DiscardPreparedVersion();
   } else if (*is_complete) {
+    const ThreadPool::BackgroundPause pause(threads);
     step_writer_.reset();
   }
   return is_complete;
@@ -196,14 +197,20 @@ void Partition::FinishRestore(Version version) {
 }
 
 ParameterReader Partition::OpenVersion(Version version) const {
-  return {store_, GetStepsAfter(version)};
+  return {store_, GetStoredStepsAfter(version)};
 }
 
 CellLineReader Partition::OpenLines(Version version) const {
+  const std::span steps = GetStoredStepsAfter(version);
+  const std::span lines = std::span(old_lines_).first(old_lines_.size() - CountUnstoredSteps());
+  const size_t copied_count = std::min(steps.size(), lines.size());
+  return {{store_, steps.first(steps.size() - copied_count)}, lines.last(copied_count)};
+}
+
+std::span<const Partition::Steps::value_type> Partition::GetStoredStepsAfter(
+    Version version) const {
   const std::span steps = GetStepsAfter(version);
-  const size_t copied_count = std::min(steps.size(), old_lines_.size());
-  return {{store_, steps.first(steps.size() - copied_count)},
-          std::span(old_lines_).last(copied_count)};
+  return steps.first(steps.size() - CountUnstoredSteps());
 }
 
 std::span<const Partition::Steps::value_type> Partition::GetStepsAfter(Version version) const {

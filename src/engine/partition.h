@@ -118,6 +118,11 @@ class Partition {
 
   // The steps after the readable `version`, a prepared one included.
   std::span<const Steps::value_type> GetStepsAfter(Version version) const;
+  // The same, without a prepared one that has not yet changed any cell.
+  std::span<const Steps::value_type> GetStoredStepsAfter(Version version) const;
+  size_t CountUnstoredSteps() const {
+    return step_writer_ && !step_writer_->has_started_storing() ? 1 : 0;
+  }
   bool HasPreparedVersion() const {
     return !steps_.empty() && steps_.back()->version() > newest_version_;
   }

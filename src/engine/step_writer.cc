@@ -9,7 +9,8 @@ namespace neurocut::engine {
 namespace {
 
 constexpr size_t kRecordsPerSlice = 6'000;
-// A chunk's lines stay in the first-level cache between their copying and their writing.
+constexpr size_t kStoresPerSlice = 30'000;
+// A chunk's lines stay in the first-level cache between their copying and their last use.
 constexpr size_t kRecordsPerChunk = 250;
 
 static_assert(DirtyCells::kCellsPerBlock % (size_t{RankBitmap::kIdsPerWord} * kCellsPerLine) == 0);
@@ -32,17 +33,15 @@ StatusOr<bool> StepWriter::ComputeSlice(ThreadPool& threads) {
     // A small step is merged and written in one slice.
     if (merger_->difference_count() > kRecordsPerSlice) return false;
   }
-  RETURN_IF_ERROR(
-      WriteRecords(merger_->TakeDifferences(kRecordsPerSlice * threads.thread_count()), threads));
+  const std::span records = merger_->TakeDifferences(kRecordsPerSlice * threads.thread_count());
+  RETURN_IF_ERROR(ComputeRecords(records, threads));
+  if (has_computed_all()) StoreChunks(kStoresPerSlice * threads.thread_count(), threads);
   if (!has_written_all()) return false;
   RETURN_IF_ERROR(value_status_);
   return true;
 }
 
-std::vector<StepWriter::Chunk> StepWriter::PlanChunks(std::span<const CellDifference> records) {
-  std::vector<Chunk> chunks;
-  new_values_.resize(CountCells(records, store_));
-  Change* new_values = new_values_.data();
+void StepWriter::PlanChunks(std::span<const CellDifference> records) {
   for (size_t begin = 0, end = 0; begin < records.size(); begin = end) {
     end = std::min(begin + kRecordsPerChunk, records.size());
     while (end < records.size() &&
@@ -55,19 +54,14 @@ std::vector<StepWriter::Chunk> StepWriter::PlanChunks(std::span<const CellDiffer
     old_lines_.AppendLines(part, store_);
     const size_t cell_count = CountCells(part, store_);
     const ParameterIndex last_index = part.back().GetLastCell(store_);
-    chunks.push_back({part,
-                      step_.AppendOldValues(cell_count, last_index),
-                      std::exchange(last_index_, last_index),
-                      line_begin,
-                      old_lines_.line_count(),
-                      {new_values, cell_count}});
-    new_values += cell_count;
+    chunks_.push_back({part, step_.AppendOldValues(cell_count, last_index),
+                       std::exchange(last_index_, last_index), line_begin,
+                       old_lines_.line_count()});
   }
-  written_record_count_ += records.size();
-  return chunks;
+  computed_record_count_ += records.size();
 }
 
-Status StepWriter::WriteRecords(std::span<const CellDifference> records, ThreadPool& threads) {
+Status StepWriter::ComputeRecords(std::span<const CellDifference> records, ThreadPool& threads) {
   if (records.empty()) return OkStatus();
   // The last index is the highest.
   if (const size_t limit = size_t{store_.connection_count} + store_.layer_offsets.back();
@@ -76,30 +70,51 @@ Status StepWriter::WriteRecords(std::span<const CellDifference> records, ThreadP
                      "a delta has index {}, but the partition has {} connections and neurons",
                      records.back().index, limit);
   }
-  const ThreadPool::BackgroundPause pause(threads);
-  std::vector<Chunk> chunks = PlanChunks(records);
-  threads.RunTasks(chunks.size(), [&](size_t index, size_t) {
-    Chunk& chunk = chunks[index];
+  const size_t first_chunk = chunks_.size();
+  PlanChunks(records);
+  threads.RunTasks(chunks_.size() - first_chunk, [&](size_t index, size_t) {
+    Chunk& chunk = chunks_[first_chunk + index];
     old_lines_.CopyLines(chunk.line_begin, chunk.line_end, store_);
     AddOverwrittenHashes({store_, {}}, chunk.records, overwritten_hashes_);
-    WriteChunk(chunk);
+    ComputeValues(chunk);
     step_.IndexOldValues(chunk.old_values, chunk.previous_index);
     dirty_cells_.MarkCells(chunk.new_values);
+    if (threads.thread_count() == 1) StoreChunks(/*min_change_count=*/0, threads);
   });
-  for (const Chunk& chunk : chunks) {
-    if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
-    if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
-  }
   return OkStatus();
 }
 
-// Sets the cells, chunk.old_values, chunk.new_values and chunk.is_valid.
-void StepWriter::WriteChunk(Chunk& chunk) const {
-  Cell* const cells = store_.cells.data();
+void StepWriter::StoreChunks(size_t min_change_count, ThreadPool& threads) {
+  const size_t begin = stored_chunk_count_;
+  for (size_t count = 0; count <= min_change_count && stored_chunk_count_ < chunks_.size();) {
+    count += chunks_[stored_chunk_count_++].old_values.size();
+  }
+  const std::span chunks = std::span(chunks_).first(stored_chunk_count_).subspan(begin);
+  const ThreadPool::BackgroundPause pause(threads);
+  has_started_storing_ = true;
+  threads.RunTasks(chunks.size(), [&, cells = store_.cells.data()](size_t index, size_t) {
+    const std::span<const Change> changes = chunks[index].new_values;
+    if (chunks.size() > 1) {
+      for (const Change& change : changes) PrefetchLine(cells + change.index);
+    }
+#pragma GCC unroll 4
+    for (const Change& change : changes) cells[change.index].value = change.value;
+  });
+  for (Chunk& chunk : chunks) {
+    if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
+    if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
+    chunk.new_values = {};
+  }
+}
+
+// Sets chunk.old_values, chunk.new_values and chunk.is_valid.
+void StepWriter::ComputeValues(Chunk& chunk) const {
+  const Cell* const cells = store_.cells.data();
+  chunk.new_values.resize(chunk.old_values.size());
   Change* old_value = chunk.old_values.data();
   Change* new_value = chunk.new_values.data();
-  const auto write_cell = [&](ParameterIndex index, float value) __attribute__((always_inline)) {
-    const float previous_value = std::exchange(cells[index].value, value);
+  const auto record_value = [&](ParameterIndex index, float value) __attribute__((always_inline)) {
+    const float previous_value = cells[index].value;
     *old_value++ = {index, previous_value};
     *new_value = {index, value};
     new_value += SubtractBits(value, previous_value) != 0 ? 1 : 0;
@@ -107,7 +122,7 @@ void StepWriter::WriteChunk(Chunk& chunk) const {
   const size_t connection_count = store_.CountConnections(chunk.records);
   for (const auto& [index, differences] : chunk.records.first(connection_count)) {
     const float weight = AddBits(cells[index].value, differences[0]);
-    write_cell(index, weight);
+    record_value(index, weight);
     if (!IsValidParameter(weight)) [[unlikely]] {
       chunk.is_valid = false;
     }
@@ -130,15 +145,15 @@ void StepWriter::WriteChunk(Chunk& chunk) const {
     const float weight = AddBits(output.value, differences[kOutputWeightField]);
     const float square_sum =
         AddBits(PredictSquareSum(output, weight, *layer), differences[kSquareSumField]);
-    write_cell(index + kBiasField, bias);
-    write_cell(index + kOutputWeightField, weight);
-    write_cell(index + kSquareSumField, square_sum);
+    record_value(index + kBiasField, bias);
+    record_value(index + kOutputWeightField, weight);
+    record_value(index + kSquareSumField, square_sum);
     if (!IsValidParameter(bias) || !IsValidParameter(weight) || !IsValidSquareSum(square_sum))
         [[unlikely]] {
       chunk.is_valid = false;
     }
   }
-  chunk.new_values = {chunk.new_values.data(), new_value};
+  chunk.new_values.resize(new_value - chunk.new_values.data());
 }
 
 }  // namespace neurocut::engine

@@ -14,6 +14,9 @@ namespace neurocut::engine {
 
 // Writes the deltas of a step into the cells by ascending index, in slices. After every slice, a
 // failed one included, `step` and `old_lines` hold all that was overwritten. Not thread-safe.
+//
+// Background work must pause while cells change. So with several threads, all old values are saved
+// and all new values computed first, and only the stores remain for the pauses.
 class StepWriter {
  public:
   // The arguments must outlive this object. `overwritten_hashes` is for AddOverwrittenHashes.
@@ -33,8 +36,10 @@ class StepWriter {
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
   // A value out of range fails only the last slice, so that the hashes can show its cause.
   bool has_written_all() const {
-    return is_merged_ && written_record_count_ == merger_->difference_count();
+    return has_computed_all() && stored_chunk_count_ == chunks_.size();
   }
+  // Until then no cell has changed, and other threads must read neither `step` nor `old_lines`.
+  bool has_started_storing() const { return has_started_storing_; }
 
  private:
   // The work of one task. No two chunks of a slice share a block of DirtyCells.
@@ -44,13 +49,18 @@ class StepWriter {
     ParameterIndex previous_index;  // Of the old value before those.
     size_t line_begin;              // Positions in old_lines_.
     size_t line_end;
-    std::span<Change> new_values;  // In new_values_: one for each cell that changed.
+    ScratchArray<Change> new_values;  // One for each cell that changed.
     bool is_valid = true;
   };
 
-  std::vector<Chunk> PlanChunks(std::span<const CellDifference> records);
-  Status WriteRecords(std::span<const CellDifference> records, ThreadPool& threads);
-  void WriteChunk(Chunk& chunk) const;
+  bool has_computed_all() const {
+    return is_merged_ && computed_record_count_ == merger_->difference_count();
+  }
+  void PlanChunks(std::span<const CellDifference> records);
+  Status ComputeRecords(std::span<const CellDifference> records, ThreadPool& threads);
+  void ComputeValues(Chunk& chunk) const;
+  // Stores the next chunks, until they cover more than `min_change_count` cells.
+  void StoreChunks(size_t min_change_count, ThreadPool& threads);
 
   const model::ModelSettings& settings_;
   ChangeSet& step_;
@@ -61,10 +71,12 @@ class StepWriter {
   std::span<uint64_t> overwritten_hashes_;
   std::optional<DeltaMerger> merger_;
   bool is_merged_ = false;
-  size_t written_record_count_ = 0;
-  Status value_status_;              // The first value that was out of range.
-  ParameterIndex last_index_ = 0;    // Of the last planned chunk.
-  ScratchArray<Change> new_values_;  // Of one slice.
+  size_t computed_record_count_ = 0;
+  Status value_status_;            // The first value that was out of range.
+  ParameterIndex last_index_ = 0;  // Of the last planned chunk.
+  std::vector<Chunk> chunks_;
+  size_t stored_chunk_count_ = 0;
+  bool has_started_storing_ = false;
 };
 
 }  // namespace neurocut::engine

@@ -45,9 +45,12 @@ bool AttemptParticipant::IsMember(std::span<const NodeId> servers) const {
   return std::ranges::count(servers, environment_.self()) != 0;
 }
 
+bool AttemptParticipant::IsPreparing() const {
+  return attempt_ && attempt_->phase != Phase::kRunningPasses && attempt_->phase != Phase::kDone;
+}
+
 bool AttemptParticipant::OwesReport(const wire::AttemptId& attempt) const {
-  return attempt == newest_id_ && attempt_ && attempt_->phase != Phase::kRunningPasses &&
-         attempt_->phase != Phase::kDone;
+  return attempt == newest_id_ && IsPreparing();
 }
 
 void AttemptParticipant::EnterPhase(Phase phase) {

@@ -29,6 +29,8 @@ class AttemptParticipant {
 
   // The sum of GradientAccumulator::GetTableSize over all attempts, the present one included.
   uint64_t GetGradientCount() const;
+  // Whether this server has received Prepare, and has not finished its part.
+  bool IsPreparing() const;
   // Whether this server leads its group in `attempt`, and has not sent every member's report.
   bool OwesReport(const wire::AttemptId& attempt) const;
 
