@@ -107,10 +107,14 @@ StatusOr<pid_t> Supervisor::SpawnNode(const cluster::NodeConfig& node) const {
       node.role == runtime::Role::kGateway
           ? std::min(children_.size(), 10 * cluster_.config.ListUrls().size())
           : children_.size();
-  const size_t thread_count =
-      node.thread_count != 0
-          ? node.thread_count
-          : cluster::ChooseThreadCount(cluster_.config, node, CountAvailableCores() / share_count);
+  const size_t core_count = CountAvailableCores();
+  size_t thread_count = cluster::ChooseThreadCount(cluster_.config, node, core_count / share_count);
+  if (node.role == runtime::Role::kServer) {
+    // All servers prepare a step at the same time, and the other nodes then have little to do.
+    const size_t server_count = cluster_.config.CountNodes(runtime::Role::kServer);
+    thread_count = std::max(thread_count, (core_count + server_count / 2) / server_count);
+  }
+  if (node.thread_count != 0) thread_count = node.thread_count;
   std::vector<std::string> arguments = {executable_,  "node",
                                         "--cluster",  cluster_.paths.GetClusterFile(),
                                         "--name",     node.name,
