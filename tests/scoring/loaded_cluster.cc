@@ -22,7 +22,7 @@ std::unique_ptr<model::Network> MakeModel() {
   return model::ParseGeneratedNetwork(
              fmt::format("[features]\ncategorical = [{}]\n"
                          "[network]\nneurons = 30_000\nseed = 1\nfan_out = 80\ndense_neurons = 0\n"
-                         "[training.hidden]\nmax_active = 0\n",
+                         "[training.hidden]\nmax_active = 0\n[defaults]\nversion = 2\n",
                          fields))
       .value();
 }
