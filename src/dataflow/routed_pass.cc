@@ -99,6 +99,21 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   if (unanswered_count_ != 0) return;
   calls_.clear();
   pass_.FinishHop();
+  if (options_.pass_class == wire::TRAINING && is_finished() && result().is_over_budget) {
+    CancelTraces();
+  }
+}
+
+// The traces of such passes are the largest, and would otherwise stay until the attempt ends.
+void RoutedPass::CancelTraces() {
+  wire::StageRequest& request = *request_.mutable_stage_request();
+  request.set_is_cancellation(true);
+  request.clear_payload();
+  request.set_version_age_ms((router_.detector_.GetTime() - options_.last_commit_time) / 1ms);
+  for (uint32_t stage_index = 0; const std::vector<NodeId>& servers : stage_servers_) {
+    request.set_stage_index(stage_index++);
+    router_.detector_.Multicast(servers, request_);
+  }
 }
 
 void RoutedPass::HandleRefusal(NodeId server, std::string_view error) {

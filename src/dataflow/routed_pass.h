@@ -68,6 +68,7 @@ class RoutedPass {
   void StartHop();
   void SendRequest(size_t call_index, NodeId server);
   void HandleReply(NodeId server, const wire::StageReply& reply);
+  void CancelTraces();
   void HandleRefusal(NodeId server, std::string_view error);
   TimePoint Advance();
 

@@ -13,6 +13,10 @@ void StageRunner::HandleRequest(NodeId router, wire::StageRequest& request,
                                 std::optional<StageContext> context) {
   if (!wire::PassClass_IsValid(request.pass_class())) return;
   const StageTask::Key key(router, request.pass_id(), request.stage_index());
+  if (request.is_cancellation()) {
+    traces_.erase(key);
+    return;
+  }
   const auto trace = traces_.find(key);
   if (!context || (request.is_backward() && trace == traces_.end())) {
     return SendReply(key, request.is_backward(), absl::UnavailableError(""));

@@ -104,6 +104,15 @@ TEST_F(StageRunnerTest, ReportsAnErrorForAMalformedRequestButNotForAMissingState
   EXPECT_TRUE(replies[1].is_declined() && !replies[1].error().empty());
 }
 
+TEST_F(StageRunnerTest, CancellationReleasesATraceAndIsNotAnswered) {
+  auto [forward, backward] = RunForwardHop();
+  EXPECT_EQ(version_handle_.use_count(), 2);
+  forward.set_is_cancellation(true);
+  SubmitRequest(forward);
+  EXPECT_TRUE(ComputeReplies().empty());
+  EXPECT_EQ(version_handle_.use_count(), 1);
+}
+
 TEST_F(StageRunnerTest, AnswersAResentForwardRequestFromItsTrace) {
   const wire::StageRequest forward = MakeRequest(MakePass(/*is_training=*/true), wire::TRAINING);
   SubmitRequest(forward);

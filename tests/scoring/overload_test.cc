@@ -102,7 +102,6 @@ class IsolationTest : public testing::Test {
   const Client& producer_ = AddProducer(run_);
 };
 
-// The others miss for some 70 ms, until the overload is detected.
 TEST_F(IsolationTest, OneConnectionOffersTwiceTheCapacity) {
   const Client& client =
       RunWithClient({.rows_per_second = 2 * LoadedCluster::kCapacity, .connection_count = 1}, 10s);
@@ -146,6 +145,23 @@ TEST_F(IsolationTest, BackfillIsRefusedBeforeItReachesTheLog) {
       RunWithClient({.rows_per_second = 100'000, .row_count = 100, .producer_id = "backfill"});
   EXPECT_LT(written_count, client.CountAnswers(StatusCode::kResourceExhausted) / 10);
   EXPECT_EQ(producer_.GetShare([](const Exchange& exchange) { return exchange.latency > 2s; }), 0);
+}
+
+TEST(CostlyBatchTest, RouterCancelsTheTraceOfEachPassOverItsBudget) {
+  LoadedCluster run({.training_pass_size = 64});
+  int cancellation_count = 0;
+  int over_budget_count = 0;
+  run.cluster().set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    cancellation_count += message.stage_request().is_cancellation() ? 1 : 0;
+    over_budget_count += message.pass_report().outcome() == wire::PassReport::OVER_BUDGET ? 1 : 0;
+    return true;
+  });
+  const Client& client =
+      run.AddClient({.window = 1, .row_count = 100, .producer_id = "costly", .input_value = 1000});
+  run.FinishLoad(0s);
+  EXPECT_EQ(client.exchanges.front().code, StatusCode::kOk);
+  EXPECT_GT(over_budget_count, 0);
+  EXPECT_EQ(cancellation_count, over_budget_count);
 }
 
 TEST(BulkScoringTest, LargeRequestsFillAnIdleClusterAndLetSmallOnesPass) {
