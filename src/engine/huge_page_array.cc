@@ -14,7 +14,8 @@ namespace {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 
-bool IsMapped(size_t capacity) { return capacity >= kHugePageBytes; }
+// Rounding up to whole huge pages then at most doubles the memory.
+bool IsMapped(size_t capacity) { return capacity >= kHugePageBytes / 2; }
 
 // `byte_count` is a multiple of kHugePageBytes, and so is the returned address.
 void* MapAligned(size_t byte_count) {
@@ -31,6 +32,12 @@ void* MapAligned(size_t byte_count) {
   return aligned;
 }
 
+// With the alignment of calloc, a CellLine would lie in two cache lines.
+void* AllocateZeroedLines(size_t byte_count) {
+  void* const data = std::aligned_alloc(kCacheLineBytes, byte_count);
+  return data == nullptr ? nullptr : std::memset(data, 0, byte_count);
+}
+
 }  // namespace
 
 HugePageBuffer::~HugePageBuffer() {
@@ -45,7 +52,7 @@ void HugePageBuffer::Reallocate(size_t byte_count) {
   size_t capacity = std::max(byte_count, 2 * capacity_);
   capacity += -capacity % kCacheLineBytes;
   if (IsMapped(capacity)) capacity += -capacity % kHugePageBytes;
-  void* data = IsMapped(capacity) ? MapAligned(capacity) : std::calloc(capacity, 1);
+  void* data = IsMapped(capacity) ? MapAligned(capacity) : AllocateZeroedLines(capacity);
   bool is_memory_available = data != nullptr;
   if (IsMapped(capacity_)) {
     // Moving the page tables between aligned addresses keeps the huge pages whole.

@@ -19,7 +19,7 @@ inline constexpr size_t kCacheLineBytes = 64;
   PrefetchLine(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(address) + byte_count));
 }
 
-// Zero-initialized memory, in a multiple of kCacheLineBytes. Below one huge page it comes from the
+// Zero-initialized memory, in whole, aligned cache lines. Below half a huge page it comes from the
 // heap. Above, it is a mapping of transparent huge pages that grows without copying and is resident
 // only where it was written.
 class HugePageBuffer {
