@@ -10,6 +10,8 @@
 #include <random>
 #include <vector>
 
+#include "engine/dense_sums.h"
+
 namespace neurocut::engine {
 namespace {
 
@@ -71,8 +73,24 @@ class RandomTile {
     }
   }
 
+  // Gives each row `target_count` targets, and one source `activation` and the largest weights.
+  void MakeDense(uint32_t target_count, size_t source_position, float activation) {
+    tile_.target_count = target_count;
+    sources_[source_position].value = activation;
+    for (uint32_t line = 0; line < lines_.size(); ++line) {
+      key_offsets_[line] = key_offsets_[line] / kTargetCount * target_count;
+      for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
+        if (!IsInMask(line, offset)) continue;
+        auto& [target, weight] = lines_[line][offset];
+        target %= target_count;
+        weight = line == source_position ? model::kMaxParameter : std::clamp(weight, -9.0F, 9.0F);
+      }
+    }
+  }
+
   Tile GetTile() const {
     Tile tile = tile_;
+    tile.own_sources = sources_;
     for (const uint8_t mask : cell_masks_) tile.visit_count += std::popcount(mask);
     return tile;
   }
@@ -142,6 +160,41 @@ TEST(VisitFilterTest, SelectsEveryVisitToATargetOverTheBoundOnEveryInstructionSe
       RandomTile input(1, 128, 0.7F);
       input.ConcentrateTerms(term_count);
       CheckFilter(input, filter);
+    }
+  }
+}
+
+void CheckDenseSums(const RandomTile& input) {
+  const Tile tile = input.GetTile();
+  std::vector<model::Fixed> expected_sums(tile.key_count());
+  for (uint32_t visit = 0; visit < tile.line_count * kCellsPerLine; ++visit) {
+    if (!input.IsInMask(visit / kCellsPerLine, visit % kCellsPerLine)) continue;
+    expected_sums[tile.GetKey(visit)] += tile.ComputeTerm(visit);
+  }
+  std::vector<uint32_t> expected_keys;
+  for (uint32_t key = 0; key < tile.key_count(); ++key) {
+    if (expected_sums[key] > tile.sum_bound) expected_keys.push_back(key);
+  }
+  ScratchArray<model::Fixed> sums;
+  ScratchArray<uint32_t> keys;
+  SumAllVisits(tile, sums, keys);
+  EXPECT_EQ(std::vector(sums.begin(), sums.end()), expected_sums);
+  EXPECT_EQ(std::vector(keys.begin(), keys.end()), expected_keys);
+}
+
+TEST(DenseSumsTest, AreExactWithALargeInputAtAnyPositionOnEveryInstructionSet) {
+  constexpr uint32_t kLineCount = 68;
+  const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (uint32_t position = 0; position < kLineCount; ++position) {
+      for (const float activation : {2048.0F, 9000.5F, -4e6F}) {
+        SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", position " << position
+                                        << ", activation " << activation);
+        RandomTile input(3, kLineCount, 0.7F);
+        input.MakeDense(1 + position, position, activation);
+        CheckDenseSums(input);
+      }
     }
   }
 }
