@@ -26,12 +26,6 @@ void FreeBlock(void* block, size_t byte_count);
 // Like realloc, whose alignment the result has. `block` must be larger than kMaxCachedBlockBytes.
 void* GrowUncachedBlock(void* block, size_t byte_count);
 
-// A base class that makes `new` use AllocateBlock.
-struct BlockAllocated {
-  static void* operator new(size_t byte_count) { return AllocateBlock(byte_count); }
-  static void operator delete(void* block, size_t byte_count) { FreeBlock(block, byte_count); }
-};
-
 template <typename T>
 struct BlockAllocator {
   using value_type = T;

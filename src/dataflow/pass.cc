@@ -15,7 +15,7 @@ enum class Phase { kForward, kBackward, kFinished };
 
 }  // namespace
 
-struct Pass::State : BlockAllocated {
+struct Pass::State {
   uint32_t row_count() const { return input.rows.row_count(); }
   bool is_training() const { return !input.slice_row_counts.empty(); }
   // What the present forward stage may spend. A single row cannot be split, and so has no budget.
