@@ -1,10 +1,11 @@
 #include "dataflow/activation_list.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <numeric>
 
+#include "base/random.h"
 #include "dataflow/payload_columns.h"
 
 namespace neurocut::dataflow {
@@ -12,8 +13,31 @@ namespace {
 
 using engine::ScratchArray;
 
-// hwy::Sorter makes a system call, which fewer keys do not repay.
-constexpr size_t kMinVectorSortSize = 64;
+// Sorts by at least the bits [begin, end), above which all bits are 0.
+void SortKeys(ScratchArray<uint64_t>& keys, uint32_t begin, uint32_t end) {
+  constexpr size_t kMinRadixSortSize = 16;
+  constexpr uint32_t kMaxDigitBits = 11;
+  if (keys.size() < kMinRadixSortSize) return std::sort(keys.begin(), keys.end());
+  const uint32_t max_digit_bits = std::min<uint32_t>(std::bit_width(keys.size()), kMaxDigitBits);
+  ScratchArray<uint64_t> output(keys.size());
+  std::array<uint32_t, 1U << kMaxDigitBits> buffer;
+  for (uint32_t count = (end - begin + max_digit_bits - 1) / max_digit_bits; count > 0; --count) {
+    const uint32_t digit_bits = (end - begin) / count;
+    const std::span offsets = std::span(buffer).first(1U << digit_bits);
+    const auto get_offset = [offsets, begin](uint64_t key) -> uint32_t& {
+      return offsets[key >> begin & (offsets.size() - 1)];
+    };
+    std::ranges::fill(offsets, 0);
+#pragma GCC unroll 2
+    for (const uint64_t key : keys) ++get_offset(key);
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    uint64_t* const sorted_keys = output.data();
+#pragma GCC unroll 2
+    for (const uint64_t key : keys) sorted_keys[get_offset(key)++] = key;
+    std::swap(keys, output);
+    begin += digit_bits;
+  }
+}
 
 uint32_t GetOccurrenceWidth(uint32_t row_count) { return std::bit_width(row_count - 1) + 1; }
 
@@ -109,19 +133,25 @@ bool AreOccurrencesValid(std::span<const uint32_t> occurrences, size_t activatio
 
 void SortRecords(ScratchArray<ActivationRecord>& records) {
   NEUROCUT_CHECK(records.size() <= UINT32_MAX);
-  // A key has the neuron, as many bits of a hash of the value as fit, and the record's index.
-  const auto index_mask = static_cast<uint32_t>(std::bit_ceil(records.size()) - 1);
+  constexpr uint32_t kHashBits = 6;
+  // A key has the neuron, a hash of the value and the record's index.
+  const uint32_t index_bits = std::max<uint32_t>(std::bit_width(records.size()), 32 - kHashBits);
+  const auto index_mask = static_cast<uint32_t>((uint64_t{1} << index_bits) - 1);
+  model::NeuronId lowest_neuron = UINT32_MAX;
+  for (const ActivationRecord& record : records)
+    lowest_neuron = std::min(lowest_neuron, record.neuron);
   ScratchArray<uint64_t> keys(records.size());
+  uint64_t all_bits = 0;
   for (uint32_t index = 0; index < records.size(); ++index) {
-    const uint32_t hash = records[index].value_bits * 0x9e3779b1U;
-    keys[index] = uint64_t{records[index].neuron} << 32 | (hash & ~index_mask) | index;
+    const uint32_t difference = records[index].value_bits ^ records[0].value_bits;
+    const auto hash = static_cast<uint32_t>(difference * kGoldenRatio64 >> 32);
+    const uint64_t bits =
+        uint64_t{records[index].neuron - lowest_neuron} << 32 | (hash & ~index_mask);
+    all_bits |= bits;
+    keys[index] = bits | index;
   }
-  if (keys.size() < kMinVectorSortSize) {
-    std::ranges::sort(keys);
-  } else {
-    thread_local const hwy::Sorter sorter;
-    sorter(keys.data(), keys.size(), hwy::SortAscending());
-  }
+  if (all_bits == 0) return;
+  SortKeys(keys, std::countr_zero(all_bits), std::bit_width(all_bits));
   ScratchArray<ActivationRecord> sorted_records(records.size());
   std::ranges::transform(keys, sorted_records.begin(),
                          [&](uint64_t key) { return records[key & index_mask]; });

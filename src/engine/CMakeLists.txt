@@ -1,4 +1,4 @@
-neurocut_add_library(engine neurocut_model hwy::hwy hwy::hwy_contrib)
+neurocut_add_library(engine neurocut_model hwy::hwy)
 
 # Packing a record's fields into a vector register costs more than storing them one by one.
 target_compile_options(neurocut_engine PRIVATE -fno-tree-slp-vectorize -Wno-missing-braces)
