@@ -1,5 +1,7 @@
 #include "model/rows.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -7,6 +9,24 @@
 #include "model/unit_row_sort.h"
 
 namespace neurocut::model {
+namespace {
+
+// Ordering by value too makes the sum of equal neurons independent of the order given.
+void SortInputs(std::span<Input> inputs) {
+  thread_local const hwy::Sorter kSorter;
+  thread_local std::vector<uint64_t> keys;
+  keys.resize(inputs.size());
+  std::ranges::transform(inputs, keys.begin(), [](const Input& input) {
+    return uint64_t{input.neuron} << 32 | std::bit_cast<uint32_t>(input.value);
+  });
+  if (keys.size() > 1) kSorter(keys.data(), keys.size(), hwy::SortAscending());
+  std::ranges::transform(keys, inputs.begin(), [](uint64_t key) {
+    return Input{static_cast<NeuronId>(key >> 32),
+                 std::bit_cast<float>(static_cast<uint32_t>(key))};
+  });
+}
+
+}  // namespace
 
 float RowBatch::GetMaxMagnitude() const {
   float magnitude = 0;
@@ -46,10 +66,7 @@ Status RowBatch::AppendRow(std::span<Input> inputs, uint32_t input_neuron_count)
                        "the value of input index {} is not a finite float32", input.neuron);
     }
   }
-  // Ordering by value too makes the sum of equal neurons independent of the order given.
-  std::ranges::sort(inputs, {}, [](const Input& input) {
-    return uint64_t{input.neuron} << 32 | std::bit_cast<uint32_t>(input.value);
-  });
+  SortInputs(inputs);
   double mass = 0;
   for (size_t index = 0; index < inputs.size();) {
     Input merged = inputs[index];
