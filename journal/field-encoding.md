@@ -1,0 +1,52 @@
+# Quantiles, weights and crosses
+
+**Problem.** On tables that the defaults were not tuned on, the drafted model lost to Vowpal Wabbit. Four buckets for each power of two erase a field with a narrow range:
+on diamonds the loss was 0.572 against 0.309.
+
+**Method.** The tables were split before any tuning. The first 600,000 rows of the handbook's payments, the sales reports, flights, adult, letter, lending, insteval, tic, diamonds, spam
+and three generated tables with 3, 30 and 400 fields were for tuning, by coordinate search on the prototype of `update-rules.md`. The others in `docs/accuracy.md` were first scored after
+the defaults were frozen.
+
+Change in the second half's log loss without one part of the design, from single runs:
+
+| Without | Geometric mean | Median | Worst table |
+|---|---|---|---|
+| Everything, also the update rules | +25.8% | +5.5% | +80% (spam) |
+| Everything that `draft` adds | +17.4% | +4.6% | +62% (diamonds) |
+| Crosses | +1.9% | 0 | +14% (letter) |
+| Weights by a field's effect | +1.3% | +0.1% | +16% (handbook) |
+| The discount of frequent values | +0.5% | 0 | +7% (spam) |
+| Fine buckets | +0.3% | 0 | +2% (handbook) |
+| Hour and weekday (two tables have a time) | -0.1% | 0 | +0.4% (flights) |
+
+The rest of the second line is mostly the quantiles. Crossing numbers in intervals of 2 positions instead of 3 then gained another 0.7%.
+
+## What decided the design
+
+- **Steps are few.** A file of 10,000 rows is 100 steps, and inputs that most rows share all move the logit the same way in each. Spam has 57 fields that are mostly 0, and oscillated at any rate that
+  suited its rare values. Hence the centred deviation, and the discount of tied values and of nearly constant categories.
+- **No rate suits all ids.** Weighting fields by their number of values took the handbook from 0.0133 to 0.0099, and flights from 0.507 to 0.551. Terminals matter, and tail numbers do not. The weight
+  has to come from the labels, so `draft` estimates the variance of each field's effects.
+- **Crosses need no connections.** With their own range of inputs, 64 crosses cost 64 output weights.
+- **A draft sees labels.** Crosses chosen on all rows appeared to take tic from 0.2184 to 0.2136. Chosen on the first half with a stricter test, none was left. So the prototype drafted from
+  the first half only, and the comparison has that control.
+- Of the numeric bases, the deviation with interpolated quantiles beat either alone, plain quantile buckets, and 3 or 7 cosines of the rank, which overshot. A second level of buckets added nothing.
+- An hour and a weekday that do not matter cost a little: the handbook's loss is 2% higher with them. Before fields had weights it was 23%.
+
+Tuning the rates for each file in `draft` was not tried. It would multiply the draft's time, and fit the rows that `train` then reports on.
+
+## On a cluster
+
+Second-half loss of single runs:
+
+| Model | sales | adult | insteval |
+|---|---|---|---|
+| Version 2, fields only | 0.1875 | 0.3089 | 0.6350 |
+| Version 3, fields only | 0.1523 | 0.3056 | 0.6341 |
+| The draft | 0.0970 | 0.3024 | 0.6247 |
+| The draft with three sparse layers | 0.1001 | 0.3057 | 0.6279 |
+
+So a draft has no sparse layers.
+
+On the second half of the 16 held-out tables where both ran, the new draft beat the old one with version 2 every time. On all rows it lost once, on weather (0.147 against 0.135), and
+five tables lost to Vowpal Wabbit. The first steps are the weak part, and dna, with 180 binary fields and 32 steps, is the worst case. The defaults were left as they were, so that those figures stay held out.
