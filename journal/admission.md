@@ -8,6 +8,8 @@ small requests, and took half a second to react. With 65 rows in each request, a
 
 ## Design
 
+[overload.md](overload.md) records the later changes, which removed the adaptive latency share.
+
 Two questions are kept apart.
 
 - **Would this request be late?** Each answer pairs its latency with the work that was in flight when it arrived. Their

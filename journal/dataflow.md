@@ -67,10 +67,12 @@ Scoring on one machine is as fast or faster, except that the stand-in's median l
 deep network's batches is slower ([performance.md](../docs/performance.md#other-operations)). We have not profiled either. The likely cause is
 that each stage has its own servers, so few passes leave most of them idle: 8 to 10 of 32 cores were idle while training fell behind.
 
-## Open
+## Sweeps of the scenarios
 
-- A server that is 960 times slower than its peers can stay in the view, if no single wait for it is overdue. One run of
-  `ServerIsSlow` had a gap of 1.05 s. Summing a server's silences over the attempt did not help there, since its slices of 50 ms never made it
-  a suspect. That run passed after an unrelated change of timing, so the fault remains.
-- `PausedScorerDelaysNoScore` failed in 1 of 30 further seeds: a bulk request took 108 ms against a limit of 40 ms.
-- The traces of a pass that ran over its budget stay until the attempt ends.
+| Scenario | Failed runs | Cause | Change |
+|---|---|---|---|
+| `ServerIsSlow` | 3 of 400, with gaps of up to 1.3 s | The slow server was the router and the leader, for which no server waits. Its slices of 50 ms never made it a suspect. | Silences of 30 ms count for the last awaited server, unless its group shares them. A lower threshold for all servers would remove busy ones. |
+| `PausedScorerDelaysNoScore` | 3 of 100 | A bulk request was hedged after 50 ms, or 100 ms before the first reply. | Its hedge delay follows the latency of live requests. |
+
+Both then passed 100 seeds. The longest gap beside a slow server was 0.9 s, so its margin is small, and a build in which the new rule could not
+fire passed too, after an unrelated change of timing.
