@@ -86,6 +86,23 @@ TEST_F(StageRunnerTest, AnswersAQueuedScoringRequestOnceAndKeepsNothing) {
   EXPECT_EQ(version_handle_.use_count(), 1);
 }
 
+TEST_F(StageRunnerTest, SmallScoringRequestOvertakesAnOlderLargeOne) {
+  PassInput input{{}, model::GetInitialGlobalParameters(graph_.settings())};
+  const std::string row = simulation::MakeHeavyRow(graph_.settings()).Encode();
+  for (int count = 0; count < 10'000; ++count) {
+    ASSERT_TRUE(input.rows.AppendEncoded(row, graph_.settings().input_count()).ok());
+  }
+  SubmitRequest(MakeRequest(Pass(graph_, std::move(input)), wire::LIVE_SCORING));
+  wire::StageRequest small_request =
+      MakeRequest(MakePass(/*is_training=*/false), wire::LIVE_SCORING);
+  small_request.set_pass_id(1);
+  SubmitRequest(small_request);
+  const std::vector<wire::StageReply> replies = ComputeReplies();
+  ASSERT_EQ(replies.size(), 2);
+  EXPECT_EQ(replies[0].pass_id(), 1);
+  EXPECT_FALSE(replies[1].is_declined());
+}
+
 TEST_F(StageRunnerTest, ComputesNoExpiredRequest) {
   SubmitRequest(MakeRequest(MakePass(/*is_training=*/false), wire::LIVE_SCORING));
   environment_.AdvanceTime(101ms);
