@@ -64,10 +64,20 @@ def list_label_options(arguments: argparse.Namespace) -> list[str]:
     return [f"--label={arguments.label}", *positive_options]
 
 
-def time_neurocut(binary: str, arguments: argparse.Namespace, model: Path) -> str:
+def choose_model(binary: str, arguments: argparse.Namespace, directory: str) -> Path:
+    if arguments.model:
+        return Path(arguments.model)
+    model = Path(directory, "model.toml")
+    command = [binary, "draft", arguments.file, *list_label_options(arguments)]
+    model.write_bytes(subprocess.run(command, capture_output=True, check=True).stdout)
+    return model
+
+
+def time_neurocut(binary: str, arguments: argparse.Namespace) -> str:
     label_options = list_label_options(arguments)
     draft = time_command(binary, "draft", arguments.file, *label_options)
     with tempfile.TemporaryDirectory() as directory:
+        model = choose_model(binary, arguments, directory)
         cluster = Cluster(Path(directory), is_secure=False)
         data_option = f"--data-dir={directory}/cluster"
         up_options = [f"--model={model}", data_option, "--port=0", "--detach", *arguments.up_option]
@@ -112,7 +122,7 @@ def main() -> None:
     parser.add_argument("file", type=Path, help="CSV with commas, or JSON Lines named *.jsonl")
     parser.add_argument("label", help="the label's column")
     parser.add_argument("--positive", help="the label that means 1")
-    parser.add_argument("--model", type=Path, help="default: the last binary's draft")
+    parser.add_argument("--model", type=Path, help="default: each binary's own draft")
     parser.add_argument("--binary", action="append", help="may be repeated")
     parser.add_argument("--up-option", action="append", default=[], help="may be repeated")
     parser.add_argument("--vowpal-wabbit", metavar="PYTHON", help="a Python with that package")
@@ -121,16 +131,13 @@ def main() -> None:
     binaries = arguments.binary or [BINARY]
     print(f"CPU seconds are those of the client, {', '.join(f'{role}s' for role in ROLES)}")
     with tempfile.TemporaryDirectory() as directory:
-        model = arguments.model or Path(directory, "model.toml")
-        if not arguments.model:
-            command = [binaries[-1], "draft", arguments.file, *list_label_options(arguments)]
-            model.write_bytes(subprocess.run(command, capture_output=True, check=True).stdout)
         rows_path = Path(directory, "rows.vw")
         if arguments.vowpal_wabbit:
+            model = choose_model(binaries[0], arguments, directory)
             write_vowpal_wabbit_rows(arguments, model, rows_path)
         for _ in range(arguments.rounds):
             for binary in binaries:
-                print(f"{binary}: {time_neurocut(binary, arguments, model)}", flush=True)
+                print(f"{binary}: {time_neurocut(binary, arguments)}", flush=True)
             if arguments.vowpal_wabbit:
                 figures = time_vowpal_wabbit(arguments.vowpal_wabbit, rows_path)
                 print(f"Vowpal Wabbit: {figures}", flush=True)
