@@ -49,4 +49,22 @@ Second-half loss of single runs:
 So a draft has no sparse layers.
 
 On the second half of the 16 held-out tables where both ran, the new draft beat the old one with version 2 every time. On all rows it lost once, on weather (0.147 against 0.135), and
-five tables lost to Vowpal Wabbit. The first steps are the weak part, and dna, with 180 binary fields and 32 steps, is the worst case. The defaults were left as they were, so that those figures stay held out.
+five tables lost to Vowpal Wabbit. The first steps are the weak part, and dna, with 180 binary fields and 32 steps, is the worst case. Nothing was tuned for them, so that those figures stay held out.
+
+## Cost
+
+CPU seconds of a default local cluster on 10 cores, as the range of alternating runs:
+
+| Table | Runs | `train`, old draft | New | `score`, old draft | New |
+|---|---|---|---|---|---|
+| handbook, 200,000 rows | 1 | 40.9 | 11.0 | 5.5 | 0.8 |
+| letter, 16 fields | 3 | 2.5 to 3.3 | 1.4 to 1.9 | 0.41 to 0.51 | 0.29 to 0.37 |
+| 30 fields, 60,000 rows | 3 | 10.0 to 10.5 | 6.8 to 8.1 | 1.3 to 1.5 | 0.9 |
+| 400 fields, 10,000 rows, 32 dense neurons | 3 | 9.4 to 10.2 | 12.9 to 14.5 | 1.6 to 1.7 | 1.4 to 1.8 |
+| The same with 16 | 3 | 9.4 to 10.2 | 8.6 to 9.7 | 1.6 to 1.7 | 1.4 to 1.5 |
+
+With 400 fields, `score` still takes longer: 0.71 to 0.76 s against 0.53 to 0.61 s. An old draft under version 3 took from 13% less to 10% more CPU to train than under
+version 2, and from 13% less to 31% more to score, with a median of 15% more. The cause is not known; more dense neurons may stay active.
+
+The 16 dense neurons for wide tables are the only change after the freeze. They cost 0.3% on the tuning table. The one held-out table that they affect, seed 1003, had given 0.1262
+against Vowpal Wabbit's 0.1406 and LightGBM's 0.1299, and was replaced with a fresh seed.

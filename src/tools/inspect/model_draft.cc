@@ -70,6 +70,12 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   return "";
 }
 
+// Each numeric field has three connected inputs, so with many of them the dense layer dominates
+// the cost of a row.
+uint32_t ChooseDenseNeuronCount(std::span<const DraftedField> fields) {
+  return std::ranges::count(fields, FieldKind::kNumeric, &DraftedField::kind) > 64 ? 16 : 32;
+}
+
 Status CheckProfile(const TableProfile& profile) {
   if (profile.row_count == 0) return absl::InvalidArgumentError("the file has no rows");
   if (profile.positive_count == 0 || profile.positive_count == profile.row_count) {
@@ -138,10 +144,12 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
       "# Drafted from {} rows, {} of them positive. Keep only fields that are known when a\n"
       "# transaction is scored. To remove a field, delete each line that names it.\n\n"
       "[features]\ncategorical = [\n{}]\nnumeric = [\n{}]\ntimestamps = [\n{}]\n{}\n"
-      "[network]\nneurons = {}\nlayer_shares = [1]  # No sparse hidden layers.\nseed = 1\n",
+      "[network]\nneurons = {}\nlayer_shares = [1]  # No sparse hidden layers.\n"
+      "dense_neurons = {}\nseed = 1\n",
       profile.row_count, profile.positive_count, lines_by_kind[FieldKind::kCategorical],
       lines_by_kind[FieldKind::kNumeric], lines_by_kind[FieldKind::kTimestamp],
-      model::FormatEncodingKeys(encodings), connected_input_count + kLinearInputCount);
+      model::FormatEncodingKeys(encodings), connected_input_count + kLinearInputCount,
+      ChooseDenseNeuronCount(fields));
   return draft;
 }
 
