@@ -64,7 +64,7 @@ CPU seconds of a default local cluster on 10 cores, as the range of alternating 
 | The same with 16 | 3 | 9.4 to 10.2 | 8.6 to 9.7 | 1.6 to 1.7 | 1.4 to 1.5 |
 
 With 400 fields, `score` still takes longer: 0.71 to 0.76 s against 0.53 to 0.61 s. An old draft under version 3 took from 13% less to 10% more CPU to train than under
-version 2, and from 13% less to 31% more to score, with a median of 15% more. The cause is not known; more dense neurons may stay active.
+version 2, and from 13% less to 31% more to score, with a median of 12% more. The cause is not known; more dense neurons may stay active.
 
 The 16 dense neurons for wide tables are the only change after the freeze. They cost 0.3% on the tuning table. The one held-out table that they affect, seed 1003, had given 0.1262
 against Vowpal Wabbit's 0.1406 and LightGBM's 0.1299, and was replaced with a fresh seed.
