@@ -169,7 +169,8 @@ void CheckDenseSums(const RandomTile& input) {
   std::vector<model::Fixed> expected_sums(tile.key_count());
   for (uint32_t visit = 0; visit < tile.line_count * kCellsPerLine; ++visit) {
     if (!input.IsInMask(visit / kCellsPerLine, visit % kCellsPerLine)) continue;
-    expected_sums[tile.GetKey(visit)] += tile.ComputeTerm(visit);
+    model::Fixed& sum = expected_sums[tile.GetKey(visit)];
+    sum = model::AddFixed(sum, tile.ComputeTerm(visit));
   }
   std::vector<uint32_t> expected_keys;
   for (uint32_t key = 0; key < tile.key_count(); ++key) {
