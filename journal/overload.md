@@ -40,6 +40,18 @@ The refused share of a load at 70% of the capacity, in `NoisyNetworkTest`'s queu
 | A lower bound of the limit above the bound for measuring the base latency | The base latency was never measured, and most of a passing load was refused. |
 | Starting an overload after one late interval, or by the queue's length | Refusals behind stalls. |
 
+## Gateways that share a queue
+
+With that change, 16 gateways on 400 servers fell from about 100,000 on-time scores a second to 3,000 within 7 s of overload. The queue
+model reproduced it: a gateway at its lower bound takes the others' queue for the base latency, allows 1.375 times as much, and so pushes the
+others to their bound. No local measurement tells that queue from a slow network.
+
+So in an overload of over 2 s, all gateways drop to their bound for 200 ms every 2 s, by the clock of the committed records, and measure the base
+latency only then. A rise needs two probes, because a stall in one caused seconds of late answers.
+
+In the model, at 300,000 offered and a capacity of 110,000, on-time scores after 10 s rose from under 6,000 a second to about 105,000. **This has not run on many machines.**
+The cost falls on a base latency near the target: at a mean delay of 40 ms, 1% of the passing load before and after an overload is refused, in place of under 0.3%.
+
 ## One flooding connection
 
 The others missed during the 70 ms until the overload was detected, and no earlier detection kept stalls free of refusals. So the flood is

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/status.h"
 #include "runtime/gateway_service.h"
@@ -32,8 +33,13 @@ constexpr double kMinSpareShare = 0.2;
 // long as it has lasted, so that brief spare capacity does not end an overload.
 constexpr double kMinExcessShare = 0.02;
 constexpr Duration kMaxSaturationMemory = 5s;
-// Answers that stay late for longer show the capacity, and not a brief loss of it.
+// Answers that stay late for longer show the capacity, and not a brief loss of it. Bulk scoring
+// gets no such time, because its throughput varies too much for a maximum to be reliable.
 constexpr Duration kMaxFailoverDuration = 2500ms;
+// One gateway cannot tell the others' queue from the base latency. So in a lasting overload they
+// measure that only in a probe, during which all of them admit too little to form a queue.
+constexpr Duration kProbeInterval = 2s;
+constexpr Duration kProbeDuration = 200ms;
 // The time constants of the moving averages.
 constexpr Duration kBaseLatencyWindow = 100ms;
 constexpr Duration kThroughputWindow = 200ms;
@@ -46,8 +52,17 @@ double GetSampleWeight(Duration duration, Duration window) {
 }  // namespace
 
 double AdmissionController::GetAllowedLatency(double share, Duration timeout) const {
-  return std::max(share * ToSeconds(std::min(timeout, tuning_.score_latency_target)),
-                  kMinLatencyToBaseRatio * base_latency_);
+  double busy_latency = kMinLatencyToBaseRatio * base_latency_;
+  if (uses_probes_) {
+    // Near the target, a shorter queue costs less throughput than late answers would.
+    const double target = ToSeconds(tuning_.score_latency_target);
+    const double base = std::min(base_latency_, max_base_latency_);
+    busy_latency =
+        std::min(kMinLatencyToBaseRatio * base,
+                 std::max(kMinLatencyToBaseRatio * tuning_.overload_latency_share * target,
+                          2 * base - target / 2));
+  }
+  return std::max(share * ToSeconds(std::min(timeout, tuning_.score_latency_target)), busy_latency);
 }
 
 double AdmissionController::GetLimit(Duration timeout) const {
@@ -66,7 +81,7 @@ double AdmissionController::GetMinQueueSize() const {
 
 bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
   if (size_ < kMinQueueSize) return false;
-  double limit = GetLimit(ticket.timeout);
+  double limit = IsProbing(ticket.admission_time) ? GetMinQueueSize() : GetLimit(ticket.timeout);
   if (const double timeout = ToSeconds(ticket.timeout); is_serving_ && latency_ > timeout) {
     limit = std::min(limit, drain_rate_ * timeout);
   }
@@ -117,6 +132,7 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
   ticket.is_dominant = size_ > GetTimelySize(/*is_dominant=*/true) &&
                        (connection.size - tuning_.max_scoring_pass_size) * other_count >
                            2 * (size_ - connection.size);
+  ticket.measures_base_latency = !uses_probes_ || IsProbing(now);
   return ticket;
 }
 
@@ -148,10 +164,18 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
                            kLateLatencyToBaseRatio * base_latency_)) {
       ++interval_.late_count;
     }
-  } else if (outcome == Outcome::kServed) {
+  } else if (outcome == Outcome::kServed && ticket.measures_base_latency) {
     ++interval_.unqueued_count;
     interval_.unqueued_latency_sum += latency;
   }
+}
+
+void AdmissionController::ObserveClusterTime(TimePoint now, Duration cluster_time) {
+  const int64_t number = cluster_time / kProbeInterval;
+  if (std::exchange(probe_number_, number) == number) return;
+  probe_end_time_ = now + kProbeDuration;
+  max_base_latency_ = std::max(
+      base_latency_, tuning_.overload_latency_share * ToSeconds(tuning_.score_latency_target));
 }
 
 // While nothing is answered, the cluster is stalled or idle, and the interval goes on.
@@ -220,10 +244,11 @@ void AdmissionController::UpdateCapacity(Duration duration, bool is_late) {
                                                                      ToSeconds(kThroughputWindow);
   saturation_memory_ = std::clamp(saturation_memory_ + (is_saturated ? busy_duration : -duration),
                                   Duration(), kMaxSaturationMemory);
+  uses_probes_ = is_saturated && saturation_memory_ >= kProbeInterval;
   // The drain rate follows a rising load sooner than the throughput does.
   const double headroom_factor = is_late || saturation_memory_ != Duration() ? 1 : kHeadroomFactor;
   const double min_capacity = std::max(headroom_factor * throughput_, drain_rate_);
-  const double weight = late_duration_ > kMaxFailoverDuration
+  const double weight = late_duration_ > (is_live_ ? kMaxFailoverDuration : Duration())
                             ? fast_weight
                             : GetSampleWeight(busy_duration, kCapacityWindow);
   capacity_ = std::max(min_capacity, capacity_ + weight * (min_capacity - capacity_));

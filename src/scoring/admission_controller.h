@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -32,6 +33,7 @@ class AdmissionController {
     double virtual_finish_time = 0;
     // There is a queue, and this connection has over twice as much in it as the others' mean.
     bool is_dominant = false;
+    bool measures_base_latency = false;  // Unless it waits behind this gateway's own work.
   };
   enum class Outcome {
     kServed,
@@ -40,7 +42,8 @@ class AdmissionController {
   };
 
   // `tuning` must outlive this object.
-  explicit AdmissionController(const runtime::Tuning& tuning) : tuning_(tuning) {}
+  explicit AdmissionController(const runtime::Tuning& tuning, bool is_live = true)
+      : tuning_(tuning), is_live_(is_live) {}
 
   // The latency of a request that finds no queue.
   Duration GetBaseLatency() const { return std::chrono::round<Duration>(base_latency_ * 1s); }
@@ -48,6 +51,9 @@ class AdmissionController {
   // Each ticket must be passed to Release.
   std::optional<Ticket> Admit(TimePoint now, uint64_t connection_id, double size, Duration timeout);
   void Release(TimePoint now, const Ticket& ticket, Outcome outcome);
+  // All gateways must see the same `cluster_time` at about the same moment. It may advance in
+  // steps.
+  void ObserveClusterTime(TimePoint now, Duration cluster_time);
   // Updates the estimates, if that is due. Returns true when an overload starts; the caller should
   // then refuse the unstarted requests for which IsExcess holds.
   bool UpdateEstimates(TimePoint now);
@@ -87,11 +93,13 @@ class AdmissionController {
   double GetAllowedLatency(double share, Duration timeout) const;
   double GetMeanConnectionSize() const { return size_ / static_cast<double>(connections_.size()); }
   double GetMinQueueSize() const;
+  bool IsProbing(TimePoint now) const { return uses_probes_ && now < probe_end_time_; }
   bool IsOverLimit(const Ticket& ticket) const;
   void UpdateLatencies(Duration duration);
   void UpdateCapacity(Duration duration, bool is_late);
 
   const runtime::Tuning& tuning_;
+  const bool is_live_;
   // The requests in flight.
   double request_count_ = 0;
   double size_ = 0;
@@ -114,6 +122,10 @@ class AdmissionController {
   Duration late_duration_{};  // Of the consecutive late intervals.
   bool is_serving_ = false;   // In the last interval.
   bool is_overloaded_ = false;
+  bool uses_probes_ = false;
+  double max_base_latency_ = INFINITY;  // A stall may hit one probe, so a rise needs two.
+  int64_t probe_number_ = 0;
+  TimePoint probe_end_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::scoring

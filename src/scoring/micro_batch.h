@@ -26,7 +26,7 @@ struct PendingScore {
 struct BatchContext : ScoringContext {
   const replication::VersionReader& versions;
   const PartitionMonitor& partitions;
-  AdmissionController admission{environment.tuning()};
+  AdmissionController admission{environment.tuning(), pass_class == wire::LIVE_SCORING};
 };
 
 // Fails unless `current` may still be used for a score at `now`.
