@@ -16,8 +16,10 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
 }
 
 uint64_t AttemptParticipant::GetGradientCount() const {
-  return past_gradient_count_ +
-         (attempt_ && attempt_->gradients ? attempt_->gradients->sums->GetTableSize() : 0);
+  if (!attempt_ || !attempt_->gradients) return past_gradient_count_;
+  // Backward requests may be adding tables and sums on the workers.
+  const ThreadPool::BackgroundPause pause(threads_);
+  return past_gradient_count_ + attempt_->gradients->sums->GetTableSize();
 }
 
 void AttemptParticipant::Abandon() {
