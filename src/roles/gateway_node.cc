@@ -25,6 +25,11 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kStageReply:
       return router_.HandleReply(sender, message.stage_reply());
+    case wire::Envelope::kForwardedRequests:
+      if (!versions_.history_status().ok()) return;
+      return forwarder_.HandleRequests(sender, *message.mutable_forwarded_requests());
+    case wire::Envelope::kForwardedReplies:
+      return forwarder_.HandleReplies(sender, message.forwarded_replies());
     case wire::Envelope::kSegmentStored:
       return batches_.HandleSegmentStored(sender, message.segment_stored());
     case wire::Envelope::kVersionReply:
@@ -88,8 +93,9 @@ TimePoint GatewayNode::Advance() {
     routed_record_ = std::move(record);
   }
   // In this order, what one part starts is sent by a later part in the same call.
-  return std::min({scores_.Advance(), queries_.Advance(), exports_.Advance(), versions_.Advance(),
-                   router_.Advance(), batches_.Advance(), next_detection_time_});
+  return std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), exports_.Advance(),
+                   versions_.Advance(), router_.Advance(), batches_.Advance(),
+                   next_detection_time_});
 }
 
 }  // namespace neurocut::roles

@@ -13,6 +13,7 @@
 #include "runtime/windowed_counts.h"
 #include "scoring/batcher.h"
 #include "scoring/partition_monitor.h"
+#include "scoring/score_forwarder.h"
 #include "state/export_relay.h"
 #include "training/batch_forwarder.h"
 
@@ -35,7 +36,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   void Score(runtime::ScoreRequest request,
              runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
-    scores_.Score(std::move(request), std::move(on_reply));
+    forwarder_.Score(std::move(request), std::move(on_reply));
   }
   void Train(runtime::TrainRequest request,
              runtime::ReplyHandler<runtime::TrainReply> on_reply) override {
@@ -71,6 +72,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   dataflow::Router router_;
   scoring::PartitionMonitor partitions_;
   scoring::Batcher scores_;
+  scoring::ScoreForwarder forwarder_{environment_, scores_};
   training::BatchForwarder batches_;
   replication::QueryRunner queries_;
   state::ExportRelay exports_;

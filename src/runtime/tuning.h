@@ -111,6 +111,14 @@ struct Tuning {
   double live_hedge_factor = 1.25;
   double background_hedge_factor = 2.5;
   double max_hedge_share = 0.1;  // Of all requests.
+  // A gateway whose passes take this many times as long as half of its peers' forwards its
+  // requests.
+  double forwarding_slowdown_factor = 1.3;
+  // Passes within this share of the latency target are fast enough, whatever the peers' take.
+  double forwarding_latency_share = 0.3;
+  Duration GetMinForwardingPassDuration() const {
+    return std::chrono::round<Duration>(forwarding_latency_share * score_latency_target);
+  }
 
   // Steps.
 

@@ -45,6 +45,7 @@ class AdmissionController {
   explicit AdmissionController(const runtime::Tuning& tuning, bool is_live = true)
       : tuning_(tuning), is_live_(is_live) {}
 
+  bool is_overloaded() const { return is_overloaded_; }
   // The latency of a request that finds no queue.
   Duration GetBaseLatency() const { return std::chrono::round<Duration>(base_latency_ * 1s); }
 

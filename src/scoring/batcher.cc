@@ -42,14 +42,23 @@ void Batcher::Score(runtime::ScoreRequest request,
   }
 }
 
+bool Batcher::IsBulk(const runtime::ScoreRequest& request) const {
+  const bool is_large = request.row_count > 1 &&
+                        live_.context.estimator.EstimateSize(
+                            request.row_count, request.rows.size()) > tuning_.max_live_request_size;
+  return is_large || request.max_input_magnitude >= kCostlyMagnitudeRatio * median_input_magnitude_;
+}
+
+std::optional<Duration> Batcher::GetPassDuration() const {
+  if (live_.context.admission.is_overloaded()) return std::nullopt;
+  return live_.context.median_pass_duration.value();
+}
+
 Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request) {
   float& median = median_input_magnitude_;
   median = std::clamp(std::max(1.0F, request.max_input_magnitude), median / kMedianStepFactor,
                       median * kMedianStepFactor);
-  const bool is_large = request.row_count > 1 &&
-                        live_.context.estimator.EstimateSize(
-                            request.row_count, request.rows.size()) > tuning_.max_live_request_size;
-  return is_large || request.max_input_magnitude >= kCostlyMagnitudeRatio * median ? bulk_ : live_;
+  return IsBulk(request) ? bulk_ : live_;
 }
 
 void Batcher::AdmitRequest(PendingScore request, TimePoint now) {

@@ -21,6 +21,9 @@ class Batcher {
           const PartitionMonitor& partitions, dataflow::Router& router);
 
   void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
+  bool IsBulk(const runtime::ScoreRequest& request) const;
+  // The median of live passes. Absent before the first, and during an overload.
+  std::optional<Duration> GetPassDuration() const;
   // VersionReader::Advance and Router::Advance must follow.
   TimePoint Advance();
 

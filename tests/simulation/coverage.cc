@@ -10,6 +10,8 @@ namespace {
 
 constexpr auto kBranchNames = std::to_array<std::string_view>({
     "hedged pass",
+    "forwarded score",
+    "failed forwarded score",
     "declined pass",
     "declined prepare",
     "prepare with a joiner",
@@ -71,6 +73,12 @@ std::string_view GetBranchName(size_t branch_index) { return kBranchNames[branch
 void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
                               const wire::Envelope& message) {
   switch (message.body_case()) {
+    case wire::Envelope::kForwardedReplies:
+      for (const wire::ForwardedReplies::Reply& reply : message.forwarded_replies().replies()) {
+        Count(reply.logits().empty() ? Branch::kFailedForwardedScore : Branch::kForwardedScore,
+              true);
+      }
+      return;
     case wire::Envelope::kStageRequest:
       return ObserveStageRequest(sender, receivers.front(), message.stage_request());
     case wire::Envelope::kStageReply:

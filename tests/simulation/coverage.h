@@ -14,6 +14,8 @@ namespace neurocut::simulation {
 // The rare branches of the protocol that a message, a decision or a log line shows.
 enum class Branch {
   kHedgedPass,
+  kForwardedScore,
+  kFailedForwardedScore,
   kDeclinedPass,
   kDeclinedPrepare,
   kPrepareWithJoiner,

@@ -190,6 +190,10 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   }
   if (source.random().DrawBool(0.6)) DrawTuning(source, cluster.tuning);
   if (options.has_admin_actions) DrawAdminLimits(source, cluster);
+  if (source.random().DrawBool(0.2)) {
+    // Every gateway then forwards most of its requests.
+    cluster.tuning.forwarding_slowdown_factor = cluster.tuning.forwarding_latency_share = 0;
+  }
   Simulation simulation(seed, std::move(model), cluster, options.trace_file);
   Scheduler& scheduler = simulation.scheduler;
   const std::string description = fmt::format(

@@ -51,6 +51,52 @@ TEST(RoutingTest, PausedScorerDelaysNoScore) {
   });
 }
 
+// Returns the share of the scores of the next two seconds that were forwarded.
+double MeasureForwardedShare(Simulation& simulation) {
+  simulation.clients.TakeCounters();
+  const uint64_t initial_count = simulation.coverage.GetCount(Branch::kForwardedScore);
+  simulation.scheduler.RunFor(2s);
+  const ClientCounters counters = simulation.clients.TakeCounters();
+  EXPECT_EQ(counters.refused_score_count, 0);
+  return static_cast<double>(simulation.coverage.GetCount(Branch::kForwardedScore) -
+                             initial_count) /
+         static_cast<double>(counters.served_score_count);
+}
+
+TEST(RoutingTest, GatewayForwardsOnlyWhileItIsSlowerThanPeersThatAnswer) {
+  RunScenario({.gateway_count = 3}, [](Simulation& simulation) {
+    const runtime::Topology& topology = simulation.cluster.topology();
+    uint32_t slow_gateway_count = 0;
+    bool drops_forwarded_requests = false;
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (message.has_forwarded_requests()) return !drops_forwarded_requests;
+          return !IsScoringReply(simulation, receiver, message) ||
+                 topology.GetGatewayIndex(receiver) >= slow_gateway_count ||
+                 DelayMessage(simulation, 30ms, sender, receiver, message);
+        });
+    simulation.clients.AddScorer(2ms);
+    EXPECT_EQ(MeasureForwardedShare(simulation), 0);
+
+    slow_gateway_count = 1;
+    simulation.scheduler.RunFor(3s);
+    EXPECT_NEAR(MeasureForwardedShare(simulation), 1.0 / 3, 0.1);
+
+    drops_forwarded_requests = true;
+    EXPECT_LT(MeasureForwardedShare(simulation), 0.01);
+
+    drops_forwarded_requests = false;
+    slow_gateway_count = 0;
+    simulation.scheduler.RunFor(6s);
+    EXPECT_EQ(MeasureForwardedShare(simulation), 0);
+
+    slow_gateway_count = 3;
+    simulation.scheduler.RunFor(6s);
+    EXPECT_EQ(MeasureForwardedShare(simulation), 0);
+    simulation.cluster.set_interceptor(nullptr);
+  });
+}
+
 TEST(RoutingTest, StageOfOverASecondCompletes) {
   const auto run_scenario = [](Simulation& simulation) {
     simulation.cluster.set_interceptor(

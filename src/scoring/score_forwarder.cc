@@ -1,0 +1,151 @@
+#include "scoring/score_forwarder.h"
+
+#include <algorithm>
+#include <memory>
+#include <ranges>
+
+#include "base/random.h"
+
+namespace neurocut::scoring {
+
+void ScoreForwarder::Score(runtime::ScoreRequest request,
+                           runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
+  const TimePoint now = environment_.GetTime();
+  if (now >= next_query_time_) QueryPeersIfSlow(now);
+  // A call must end before the request's deadline.
+  if (!targets_.empty() && request.timeout > 2 * tuning_.pause_timeout &&
+      request.min_version == Version() && !batcher_.IsBulk(request)) {
+    if (now < next_local_pass_time_) {
+      return waiting_.push_back({std::move(request), std::move(on_reply), now});
+    }
+    // Only its own passes can show that this gateway has recovered.
+    next_local_pass_time_ = now + tuning_.GetPollInterval();
+  }
+  batcher_.Score(std::move(request), std::move(on_reply));
+}
+
+void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
+  if (batcher_.GetPassDuration() < tuning_.GetMinForwardingPassDuration()) return;
+  const runtime::Topology& topology = environment_.topology();
+  next_query_time_ = now + tuning_.GetStatusInterval(topology);
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    if (topology.GetGateway(index) != environment_.self()) SendCall(topology.GetGateway(index), {});
+  }
+}
+
+// The faster half of the peers share the requests, so that slow gateways do not all load one.
+void ScoreForwarder::ChooseTargets() {
+  targets_.clear();
+  const std::optional<Duration> own_duration = batcher_.GetPassDuration();
+  if (own_duration < tuning_.GetMinForwardingPassDuration()) return;
+  for (const auto& [peer, duration] : peer_pass_durations_) {
+    if (duration * tuning_.forwarding_slowdown_factor < own_duration) targets_.push_back(peer);
+  }
+  const size_t target_count = environment_.topology().gateway_count / 2;
+  std::ranges::sort(targets_, {}, [this](NodeId peer) { return peer_pass_durations_.at(peer); });
+  targets_.resize(targets_.size() < target_count ? 0 : target_count);
+}
+
+void ScoreForwarder::SendCall(NodeId peer, std::vector<PendingScore> requests) {
+  // A reply to an earlier process must not match a call of this one.
+  if (!next_call_id_) next_call_id_ = environment_.DrawRandomBits() >> 1;
+  const TimePoint now = environment_.GetTime();
+  wire::Envelope message;
+  message.mutable_forwarded_requests()->set_call_id(*next_call_id_);
+  for (const PendingScore& request : requests) {
+    wire::ForwardedRequests::Request& entry = *message.mutable_forwarded_requests()->add_requests();
+    entry.set_rows(request.content.rows);
+    entry.set_row_count(request.content.row_count);
+    entry.set_connection_id(request.content.connection_id);
+    entry.set_max_input_magnitude(request.content.max_input_magnitude);
+  }
+  calls_[(*next_call_id_)++] = {peer, now, std::move(requests)};
+  environment_.Send(peer, message);
+}
+
+void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& message) {
+  struct Replies {
+    wire::Envelope message;
+    int missing_count = 0;
+  };
+  const auto replies = std::make_shared<Replies>(Replies{.missing_count = message.requests_size()});
+  replies->message.mutable_forwarded_replies()->set_call_id(message.call_id());
+  if (message.requests().empty()) return SendReplies(peer, replies->message);
+  for (wire::ForwardedRequests::Request& request : *message.mutable_requests()) {
+    auto on_reply = [this, peer, replies,
+                     entry = replies->message.mutable_forwarded_replies()->add_replies()](
+                        const StatusOr<runtime::ScoreReply>& reply) {
+      if (reply.ok()) {
+        entry->set_version(reply->current.version.value());
+        entry->set_age_ns((environment_.GetTime() - reply->current.committed_after).count());
+        entry->mutable_logits()->Assign(reply->logits.begin(), reply->logits.end());
+      }
+      if (--replies->missing_count == 0) SendReplies(peer, replies->message);
+    };
+    batcher_.Score({.rows = std::move(*request.mutable_rows()),
+                    .row_count = request.row_count(),
+                    .timeout = tuning_.pause_timeout,
+                    .connection_id = CombineHashes(peer.value(), request.connection_id()),
+                    .max_input_magnitude = request.max_input_magnitude()},
+                   std::move(on_reply));
+  }
+}
+
+void ScoreForwarder::SendReplies(NodeId peer, wire::Envelope& message) {
+  if (const std::optional<Duration> duration = batcher_.GetPassDuration()) {
+    message.mutable_forwarded_replies()->set_pass_duration_ns(duration->count());
+  }
+  environment_.Send(peer, message);
+}
+
+void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& message) {
+  auto entry = calls_.extract(message.call_id());
+  if (entry.empty()) return;
+  Call& call = entry.mapped();
+  NEUROCUT_CHECK(call.peer == peer && message.replies_size() == std::ssize(call.requests));
+  peer_pass_durations_[peer] = Duration(message.pass_duration_ns());
+  if (!message.has_pass_duration_ns()) peer_pass_durations_.erase(peer);
+  const TimePoint now = environment_.GetTime();
+  for (int index = 0; PendingScore & request : call.requests) {
+    const wire::ForwardedReplies::Reply& reply = message.replies(index++);
+    // The peer measured the age after send_time.
+    const runtime::CurrentVersion current{Version(reply.version()),
+                                          call.send_time - Duration(reply.age_ns())};
+    if (reply.logits().empty() || !CheckFreshness(current, now).ok()) {
+      peer_pass_durations_.erase(peer);
+      ScoreLocally(std::move(request));
+    } else {
+      request.on_reply(runtime::ScoreReply{current,
+                                           {reply.logits().begin(), reply.logits().end()},
+                                           {request.arrival_time, call.send_time, now, now}});
+    }
+  }
+}
+
+void ScoreForwarder::ScoreLocally(PendingScore request) {
+  request.content.timeout = std::max<Duration>(request.GetDeadline() - environment_.GetTime(), 0ms);
+  batcher_.Score(std::move(request.content), std::move(request.on_reply));
+}
+
+TimePoint ScoreForwarder::Advance() {
+  const TimePoint now = environment_.GetTime();
+  const auto get_expiry_time = [this] {
+    return calls_.empty() ? kDistantFuture
+                          : calls_.begin()->second.send_time + tuning_.pause_timeout;
+  };
+  while (now >= get_expiry_time()) {
+    Call call = std::move(calls_.extract(calls_.begin()).mapped());
+    peer_pass_durations_.erase(call.peer);
+    for (PendingScore& request : call.requests) ScoreLocally(std::move(request));
+  }
+  ChooseTargets();
+  if (targets_.empty()) {
+    for (PendingScore& request : std::exchange(waiting_, {})) ScoreLocally(std::move(request));
+  } else if (!waiting_.empty() && now >= next_send_time_) {
+    next_send_time_ = now + tuning_.min_pass_interval;
+    SendCall(targets_[*next_call_id_ % targets_.size()], std::exchange(waiting_, {}));
+  }
+  return std::min(get_expiry_time(), waiting_.empty() ? kDistantFuture : next_send_time_);
+}
+
+}  // namespace neurocut::scoring
