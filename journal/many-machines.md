@@ -71,7 +71,63 @@ The release on the same machines, without pauses, had a p50 / p99 of 25 / 58 ms 
 Not tried: fewer and larger gateways, which would also send fewer packets in all; and clients that prefer the faster gateways.
 `bench` spreads requests evenly, and we left that alone because it defines the benchmark.
 
+The 30-second runs of that code, with both pauses, had worst windows of 2.6%, 3.6% and 6.0% at 1x, 2x and 4x. On 120 servers with four four-core
+gateways, 0.5x ran for 5 minutes with 20 / 47 ms, 0.6% misses and a worst window of 4.0%.
+
+## Open links cost CPU
+
+Single short runs could not separate variants from the hosts' drift. From here on, variants alternated every 2 or 4 s within one run, and every pass
+was traced. The first trace, on 137 machines, showed late scores exactly every 2 s. That was the tunnel's keepalives, which
+[slow-machines.md](slow-machines.md) had found before and we had forgotten: the new routers kept a link to every server, so each server had over 200.
+An idle trainer with about 100 links uses 14% of its core, and a scorer with 30 uses 8%.
+
+A pass now has a position that selects its replicas, and a router keeps links to three trainers of each group (b80fb46). On other machines than
+before, 1x then had 0.4% misses, against a worst window of 2.6%, and no period was visible. The hosts differed, so that is no measure of the gain.
+
+| Tried with it | Result |
+|---|---|
+| Gateways keep four links for each partition | No less CPU on gateways. With a fifth of the servers cut off, 92% of one second's scores were late, while new links opened. Gateways keep all links. |
+| Routers keep two links for each partition, and open others on first use | We blamed five evictions in two minutes on new links. But with three links and none opened later, they were as frequent; see the link stalls below. |
+| Trainers become candidates when scorers fail | With all links as well, the worst second of that cut had 4% misses. |
+| A slow replica is measured again after 2 s instead of about 0.25 s | 3.1% misses against 3.0%. Not kept. |
+| A pass every 14 ms, or every 7; four candidates for each partition; hedges 30% sooner; polling | 3.2%, 3.8%, 2.9%, 3.7% and 2.6%, against 3.1%. None was kept. |
+
+## Forwarding between gateways
+
+At 100,000 scores a second, the eight fastest of 16 gateways had under 1% misses, and four had 6% to 14%. On the next machines even 1x failed. A load
+generator that prefers fast gateways would ease the benchmark, so the gateways have to move the work themselves.
+
+We first estimated from the traces that this would only take 3.1% to about 2%, and ran 400 machines without it. That was wrong, and cost a run. We had also
+taken the release's delegation as evidence against it. But that sent whole passes, which doubled the packets of the receiver. Forwarded requests join the
+receiver's micro-batches and add no pass, and the slow gateway's machine is crossed twice instead of four times.
+
+| Scores a second on each of 12 gateways | No forwarding | When 1.3 times slower than half of the peers | When 1.15 times slower |
+|---|---|---|---|
+| 3,125 | 3.3% misses, p99 63 ms | **0.13%, 40 ms** | 0.25%, 41 ms |
+| 6,250 | 3.7%, 65 ms | **0.34%, 44 ms** | 0.79%, 48 ms |
+
+The figures leave out the keepalive bursts, which did not show above 256 machines. The slowest gateway's steal time stayed near 60%, and its p50 fell from 48 to 31 ms.
+This adds two thresholds and no timeout. The replica selector could not do the job: it compares replicas for one request, and this compares a gateway's
+own passes with its peers'.
+
+## What limits training
+
+With 6 trainers in each group and 240 routers, a step of 47,000 rows took 312 ms for its passes and 71 ms to prepare. The median pass ended after 162 ms and the last after 280.
+The last stage's trainers had 184 ms of CPU time in each step, and received their first request after about 50 ms. The planner's placement gives that stage 8 trainers,
+and applied 136,000 rows a second against 117,000, with a faster kernel and on other machines. Trainers are then 40% busy, so their CPU would allow about 340,000.
+Scorers are 34% busy at 4x, and a gateway uses half of its three cores. The distance is waiting: for the stage before, for the slowest machine, and for single links.
+
+**Link stalls.** About 4 of 1,000 steps wait 200 to 380 ms for one delta or gradient message in a given group, which with 40 groups is every seventh step. The longest
+exceed `link_timeout`, evict a healthy server and shrink the next step. We suspected BBR's pacing, the receive window and our own retransmission timeout. On 80 servers,
+groups with Reno, a 1 MB window or a 50 ms timeout stalled as often as the others. The tunnel's own connections retransmit, so the loss is probably there. Not tried: fetching a late
+delta from another member, and pacing an owner's burst.
+
+**After a power loss on half of the servers**, one attempt took 2 s, and scores were refused as stale. Two partitions had two replicas left. We suppose that those were busy with
+all scores, all passes and the handshakes of every router at once. Not tried: fewer routers while a group is small.
+
 ## Operations
 
 Wiping and restarting all machines within a few seconds of each other stopped the cluster: new controllers heard old servers, and
 reported lost commits, as designed. Stop every node before wiping any.
+
+`init` numbers servers in the order of their host names. A range of hosts is therefore no random draw: the first half held nearly all scorers.
