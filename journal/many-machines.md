@@ -88,7 +88,7 @@ before, 1x then had 0.4% misses, against a worst window of 2.6%, and no period w
 |---|---|
 | Gateways keep four links for each partition | No less CPU on gateways. With a fifth of the servers cut off, 92% of one second's scores were late, while new links opened. Gateways keep all links. |
 | Routers keep two links for each partition, and open others on first use | We blamed five evictions in two minutes on new links. But with three links and none opened later, they were as frequent; see the link stalls below. |
-| Trainers become candidates when scorers fail | With all links as well, the worst second of that cut had 4% misses. |
+| Trainers become candidates when scorers fail | With all links as well, the worst second of another such cut had 4% misses. |
 | A slow replica is measured again after 2 s instead of about 0.25 s | 3.1% misses against 3.0%. Not kept. |
 | A pass every 14 ms, or every 7; four candidates for each partition; hedges 30% sooner; polling | 3.2%, 3.8%, 2.9%, 3.7% and 2.6%, against 3.1%. None was kept. |
 
