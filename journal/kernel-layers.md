@@ -52,7 +52,7 @@ Both binaries shared one core, and all 40 partitions took turns. Microseconds a 
 | Training step | 260 to 337; 222 to 296 | 176 to 218; 138 to 172 | 0.67; 0.59 |
 
 **The aim of a half is missed.** On one partition three comparisons gave 2.31, 2.33 and 2.34 times MKL's level 1, which is the aim
-with no margin, on a busy machine.
+with no margin, on a busy machine. [pass-cpu.md](pass-cpu.md) continues from here.
 
 Other shapes on one partition, as ratios to `69dee94` of the mean of three rounds on a shared core:
 

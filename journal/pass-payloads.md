@@ -56,7 +56,7 @@ made it a quarter slower, and computing its positions while counting gained noth
 
 Rows are coded in fixed width, 8 bits at 100 rows with the flag that ends an activation. Their entropy is 5.5 bits, and
 bitmaps for frequent activations would reach 7.4. A Golomb column costs 1 to 2 ns a value, about what the saved bits are
-worth, so neither was built. Values take 26.6 bits, 23 of them mantissa.
+worth, so neither was built. Values take 26.6 bits, 23 of them mantissa. [pass-cpu.md](pass-cpu.md) has the later, faster coding.
 
 ## More than 64 partitions
 
