@@ -64,7 +64,7 @@ changes the log format and was not tried.
 ## Against the release
 
 Scoring on one machine is as fast or faster, except that the stand-in's median latency at 1x rose by 44%. Training on wide rows and on the
-deep network's batches is slower ([performance.md](../docs/performance.md#other-operations)). We have not profiled either. The likely cause is
+deep network's batches is slower. [worker-threads.md](worker-threads.md) has the later profile. Our first guess was
 that each stage has its own servers, so few passes leave most of them idle: 8 to 10 of 32 cores were idle while training fell behind.
 
 ## Sweeps of the scenarios
