@@ -75,7 +75,11 @@ The drafts of these files, and the output of `draft` and `score` for 95 damaged 
 
 ## The remaining gap
 
-A step of one row takes 5.5 ms at best, most of it in etcd. About 4 ms of that stay between two steps, so 158 steps for the
-sales reports cannot take less than 0.6 s, where Vowpal Wabbit takes 0.3 s and syncs nothing. The rest is the model. For 100 rows of
-three fields, Vowpal Wabbit changes at most 301 weights, and the network has 195 kB of gradients and a delta of 145 kB, which each replica
+With rows sent ahead, about 4 ms remain between two steps, mostly in etcd. The sales reports' 158 steps take 0.7 s even with a
+drafted model that has no sparse hidden layer, where Vowpal Wabbit takes 0.25 s and syncs nothing. Only an overlap of a step with its
+predecessor's commit, or larger steps, can shorten that. The stand-in at 4 x 1 takes 15 ms for a step of 100 rows, as in the release;
+that was not traced after these changes.
+
+The rest is the model. For 100 rows of
+three fields, Vowpal Wabbit changes at most 301 weights, and the README's network has 195 kB of gradients and a delta of 145 kB, which each replica
 writes at random addresses.
