@@ -32,7 +32,7 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
       snapshot_copier_(environment_, checkpoint_store_),
-      rollback_(environment_, network, replica_, threads_, [this] { RequestStatus(); }),
+      rollback_(environment_, network, replica_, [this] { RequestStatus(); }),
       scrubber_(environment_, replica_, checkpoint_store_,
                 [this] { synchronizer_.LoadInitialNetwork(); }),
       locator_(environment_.topology()),

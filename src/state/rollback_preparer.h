@@ -19,11 +19,10 @@ class RollbackPreparer {
  public:
   // The reference arguments must outlive this object. `report_result` asks for a status message.
   RollbackPreparer(runtime::Environment& environment, const model::Network& network,
-                   Replica& replica, ThreadPool& threads, std::function<void()> report_result)
+                   Replica& replica, std::function<void()> report_result)
       : environment_(environment),
         network_(network),
         replica_(replica),
-        threads_(threads),
         report_result_(std::move(report_result)) {}
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
@@ -79,7 +78,6 @@ class RollbackPreparer {
   runtime::Environment& environment_;
   const model::Network& network_;
   Replica& replica_;
-  ThreadPool& threads_;
   std::function<void()> report_result_;
   std::optional<Rollback> rollback_;
 };
