@@ -38,4 +38,4 @@ def test_three_times_the_capacity(create_scenario, model_text):
 
     cluster.wait_until_healthy()
     scenario.start_load(score_rate=10, train_rate=100)
-    scenario.finish()
+    scenario.finish(threads=len(os.sched_getaffinity(0)))
