@@ -55,8 +55,9 @@ std::optional<TimePoint> TaskQueue::GetArrivalTime(wire::PassClass pass_class) c
 void TaskQueue::Insert(wire::PassClass pass_class, StageTask task) {
   std::unique_lock lock(mutex_);
   Entries& entries = entries_[pass_class];
-  const size_t other_count = entries.size();
-  // Each range costs CPU time and reply bytes, so requests are split only to use idle threads.
+  // Each range costs CPU time and reply bytes. A live request is split for all threads to lower its
+  // latency, and the others only for the idle threads.
+  const size_t other_count = pass_class == wire::LIVE_SCORING ? 0 : entries.size();
   const size_t thread_count = threads_.thread_count() - (is_delegating_ ? 1 : 0);
   task.range_count = std::max<size_t>(1, thread_count / (other_count + 1));
   auto position = entries.end();

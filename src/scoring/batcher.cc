@@ -14,6 +14,9 @@ constexpr float kMedianStepFactor = 1.01F;
 // is full, it grows by kBulkWindowGrowth of the size of each pass.
 constexpr double kBulkBackoffLatencyShare = 0.6;
 constexpr double kBulkWindowGrowth = 1.0 / 16;
+// Below this many requests in a pass, the interval between passes shrinks in proportion. Smaller
+// passes finish sooner, and the message rate stays bounded (journal/pass-interval.md).
+constexpr double kFullIntervalRequestCount = 40;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& 
                  const PartitionMonitor& partitions, dataflow::Router& router)
     : environment_(environment),
       versions_(versions),
+      interval_factor_(std::min(1.0, router.graph().request_count() / kFullIntervalRequestCount)),
       live_{{{environment, router, wire::LIVE_SCORING}, versions, partitions},
             static_cast<double>(tuning_.max_scoring_pass_size)},
       bulk_{{{environment, router, wire::BULK_SCORING}, versions, partitions},
@@ -158,7 +162,12 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
                                    tuning_.pass_interval_share),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
-  if (queue.batches.empty()) return queue.cut_time + interval;
+  // An overload needs throughput, and larger passes take less CPU time for each row.
+  const double factor = queue.context.admission.is_overloaded() ? 1 : interval_factor_;
+  const auto get_cut_time = [&](Duration full_interval) {
+    return queue.cut_time + std::chrono::round<Duration>(full_interval * factor);
+  };
+  if (queue.batches.empty()) return get_cut_time(interval);
   if (!queue.context.median_pass_duration.value()) {
     // Until the first pass has shown how long one takes, the interval doubles.
     return queue.cut_time +
@@ -166,8 +175,8 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
                       tuning_.min_pass_interval, tuning_.pause_timeout);
   }
   // Passes that pile up would only make each other slower.
-  return queue.cut_time + std::max(interval, tuning_.min_pass_interval) *
-                              std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount);
+  return get_cut_time(std::max(interval, tuning_.min_pass_interval) *
+                      std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount));
 }
 
 void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {

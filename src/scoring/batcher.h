@@ -56,6 +56,7 @@ class Batcher {
   runtime::Environment& environment_;
   const runtime::Tuning& tuning_ = environment_.tuning();
   replication::VersionReader& versions_;
+  const double interval_factor_;  // Scales the time between cuts. At most 1.
   ClassQueue live_;
   ClassQueue bulk_;
   double bulk_window_ = tuning_.max_live_request_size;  // While there is live traffic.
