@@ -71,5 +71,6 @@ With every core busy the same CPU time would give about 2.5x; 1.8x holds. Forwar
 The node's thread is still the limit of preparation. Saving old values had only 25 to 46 ms of parallel work in 39 to 69 ms; between
 those slices the thread handles messages, scores and checkpoints. Preparation as ranges that workers take by themselves was not built.
 
-The score p50 at 1x is still half as much again as the release's. A pass visits three stages in turn, each on a few threads, and the
+The score p50 at 1x was then half as much again as the release's. A pass visits three stages in turn, each on a few threads, and the
 next pass starts after a share of that time. Seven threads gave 9 ms, four 10 ms, and three 11 to 13 ms.
+A [shorter interval](pass-interval.md) halved it.
