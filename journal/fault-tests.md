@@ -85,6 +85,11 @@ Checks that were missing, or could not fail:
 
 Four light clusters on 4 cores that other programs also used refused scores in 7 of 81 case runs.
 
+`test_200_of_400_owners` once failed because the commit write that it holds back no longer took effect. The logs were lost. We suppose that
+the redials to 200 killed servers delayed the proxy's heartbeats, and that a new coordinator correctly fenced off the write: dropping the heartbeats
+for 0.5 s fails the same assertion. The test now also holds back successors' claims (7673102), and passes with that drop. This changes its message
+schedule and none of its assertions. A second reader found it as strict.
+
 ## Gateway memory
 
 It rose from 29 to 44 MB in the first 30-minute run, which looked like a leak. In a later run, a preloaded

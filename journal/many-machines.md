@@ -83,6 +83,8 @@ An idle trainer with about 100 links uses 14% of its core, and a scorer with 30 
 
 A pass now has a position that selects its replicas, and a router keeps links to three trainers of each group (b80fb46). On other machines than
 before, 1x then had 0.4% misses, against a worst window of 2.6%, and no period was visible. The hosts differed, so that is no measure of the gain.
+The same commit lets three fifths of a group train instead of half, and gives large steps more passes, on up to 256 routers. Their own gains were not
+measured, and `overflow` has not been compared with them.
 
 | Tried with it | Result |
 |---|---|
