@@ -11,6 +11,7 @@ from harness.processes import get_error_output
 
 ARCHIVES = sorted((Path(__file__).parent / "stored").glob("*.tar.xz"))
 assert ARCHIVES
+FIRST_RELEASE_ARCHIVE = Path(__file__).parent / "stored/format-1.tar.xz"
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
@@ -52,7 +53,11 @@ def test_stored_cluster_is_rolled_back(stored_directory, manage_cluster, name):
     check_model(cluster, stored_directory / f"{name}.json")
 
 
+@pytest.mark.parametrize(
+    "stored_directory", [FIRST_RELEASE_ARCHIVE], indirect=True, ids=["format-1"]
+)
 def test_stored_cluster_is_replanned_on_request_only(stored_directory, manage_cluster):
+    """Only the first release gave every partition a slice of every layer."""
     cluster = manage_cluster(Cluster(stored_directory / "generated"))
     cluster.start(partitions=2, replicas=1)
     (uniform,) = cluster.get_gateway().get_status()["placement"]
