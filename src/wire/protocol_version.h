@@ -5,6 +5,6 @@
 namespace neurocut {
 
 // Nodes refuse a peer with another value. Increase it with any incompatible change of a message.
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 }  // namespace neurocut
