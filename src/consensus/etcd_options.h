@@ -25,6 +25,9 @@ struct EtcdOptions {
   std::string listen_host = "127.0.0.1";
   // If set, both ports require a certificate signed by tls->authority.
   std::optional<transport::TlsFiles> tls;
+  // If set, both ports refuse the certificates that this file lists. etcd reads it for each
+  // connection, so it may be replaced while the member runs. Requires `tls`.
+  std::filesystem::path revocation_list;
   // Data of a cluster with another id is refused.
   std::string cluster_id;
   // Lets a cold start proceed with a bare majority of controllers and a single copy, until this

@@ -61,6 +61,10 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, const Member
       arguments.push_back(prefix + "cert-file=" + options.tls->certificate.string());
       arguments.push_back(prefix + "key-file=" + options.tls->key.string());
     }
+    if (!options.revocation_list.empty()) {
+      arguments.push_back("--client-crl-file=" + options.revocation_list.string());
+      arguments.push_back("--peer-crl-file=" + options.revocation_list.string());
+    }
     // The authority's signature identifies a peer; its source address may be translated.
     arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
   } else {
