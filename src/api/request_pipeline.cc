@@ -143,7 +143,7 @@ void RequestPipeline::StartExport(wire::ExportRequest request) {
 }
 
 void RequestPipeline::StartAdminRequest(wire::AdminRequest request) {
-  server_.service.Administer(std::move(request),
+  server_.service.Administer({std::move(request)},
                              MakeHandler<wire::AdminReply>(requests_.size() - 1));
 }
 

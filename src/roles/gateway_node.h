@@ -54,10 +54,10 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     exports_.Export(std::move(request), std::move(on_reply));
   }
-  void Administer(wire::AdminRequest request,
+  void Administer(runtime::AdminCall call,
                   runtime::ReplyHandler<wire::AdminReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
-    queries_.Administer(std::move(request), std::move(on_reply));
+    queries_.Administer(std::move(call.request), std::move(on_reply));
   }
 
  private:

@@ -38,9 +38,9 @@ class PostingGatewayService final : public runtime::GatewayService {
               runtime::ReplyHandler<wire::ExportReply> on_reply) override {
     PostCall(&runtime::GatewayService::Export, std::move(request), std::move(on_reply));
   }
-  void Administer(wire::AdminRequest request,
+  void Administer(runtime::AdminCall call,
                   runtime::ReplyHandler<wire::AdminReply> on_reply) override {
-    PostCall(&runtime::GatewayService::Administer, std::move(request), std::move(on_reply));
+    PostCall(&runtime::GatewayService::Administer, std::move(call), std::move(on_reply));
   }
 
  private:

@@ -110,6 +110,14 @@ struct ScoreCall {
   ReplyHandler<ScoreReply> on_reply;
 };
 
+struct AdminCall {
+  wire::AdminRequest request;
+  // The newest version that the sender has seen. The action starts only while that is recent.
+  // Without it, the service attests with its own versions that the sender waits.
+  std::optional<Version> seen_version;
+  std::stop_token cancellation;  // As in ScoreRequest.
+};
+
 // Each handler is called exactly once, possibly before the method returns. Errors use the status
 // codes of base/status.h. An implementation states which threads may call it and run the handlers.
 class GatewayService {
@@ -130,7 +138,7 @@ class GatewayService {
   }
   // A refused action is an error. After kDeadlineExceeded, resend the same `request`.
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the request.
-  virtual void Administer(wire::AdminRequest /*request*/, ReplyHandler<wire::AdminReply> on_reply) {
+  virtual void Administer(AdminCall /*call*/, ReplyHandler<wire::AdminReply> on_reply) {
     on_reply(absl::UnavailableError("this service has no cluster to administer"));
   }
 };

@@ -58,7 +58,7 @@ void AdminClient::Send(const std::shared_ptr<OpenRequest>& open_request) {
   run_.cluster.CallGateway(
       topology.GetGateway(run_.scheduler.random().DrawBelow(topology.gateway_count)),
       [open_request, on_reply](runtime::GatewayService& gateway) {
-        gateway.Administer(open_request->request, on_reply);
+        gateway.Administer({open_request->request}, on_reply);
       });
 }
 

@@ -235,7 +235,7 @@ TEST(AdminTest, RollbackThatIsNoLongerRequestedChangesNothing) {
     });
     run.cluster.CallGateway(
         run.cluster.topology().GetGateway(0), [&](runtime::GatewayService& gateway) {
-          gateway.Administer(request, [](const StatusOr<wire::AdminReply>& reply) {
+          gateway.Administer({request}, [](const StatusOr<wire::AdminReply>& reply) {
             EXPECT_TRUE(absl::IsDeadlineExceeded(reply.status()));
           });
         });
