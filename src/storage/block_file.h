@@ -27,6 +27,8 @@ enum class BlockType : uint32_t {
   kArchiveManifest = 9,
   kStepFileHeader = 10,
   kArchivedStep = 11,
+  kRecordId = 20,
+  kLostCommit = 21,
 };
 
 struct Block {
