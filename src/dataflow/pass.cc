@@ -213,7 +213,8 @@ void Pass::State::ComputeOutputErrors() {
   model::StepTotals& step = result.totals;
   step.active_counts.resize(tables.size());
   output_errors.resize(row_count());
-  const model::OutputErrorRule error_rule(graph.settings(), input.parameters.output_bias);
+  const model::OutputErrorRule error_rule(graph.settings(), input.parameters.output_bias,
+                                          input.output_bias_rate);
   for (size_t slice = 0; slice < is_rejected.size(); ++slice) {
     if (is_rejected[slice] != 0) continue;
     const uint32_t begin = header.slice_offsets[slice];

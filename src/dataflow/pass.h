@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,6 +27,7 @@ struct PassInput {
   // over the work limit is rejected, and adds nothing to any gradient.
   std::vector<uint8_t> labels;
   std::vector<uint32_t> slice_row_counts;
+  std::optional<float> output_bias_rate;  // Of the step. If absent, that of the model.
 };
 
 struct RowResult {

@@ -13,7 +13,14 @@
 
 namespace neurocut::model {
 
-inline constexpr uint32_t kArithmeticVersion = 1;
+// Version 1 differs only in its OutputErrorRule, which kept the model's initial output_bias_rate
+// after a change of the rates. Its stored steps are still replayed.
+inline constexpr uint32_t kFirstArithmeticVersion = 1;
+inline constexpr uint32_t kArithmeticVersion = 2;
+
+constexpr bool IsKnownArithmeticVersion(uint32_t version) {
+  return kFirstArithmeticVersion <= version && version <= kArithmeticVersion;
+}
 
 using NeuronId = uint32_t;
 // The ids from this value up are reserved for digest keys.

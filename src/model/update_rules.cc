@@ -22,16 +22,17 @@ float ComputeLogOdds(double probability) {
   return static_cast<float>(logit);
 }
 
-bool IsBaseRateTracked(const ModelSettings& settings) {
-  return settings.has_base_rate_bias && settings.output_bias_rate > 0;
+bool IsBaseRateTracked(const ModelSettings& settings, float output_bias_rate) {
+  return settings.has_base_rate_bias && output_bias_rate > 0;
 }
 
 }  // namespace
 
-OutputErrorRule::OutputErrorRule(const ModelSettings& settings, AdagradParameter output_bias)
+OutputErrorRule::OutputErrorRule(const ModelSettings& settings, AdagradParameter output_bias,
+                                 std::optional<float> output_bias_rate)
     : has_base_rate_bias_(settings.has_base_rate_bias),
       base_rate_(ComputeScore(output_bias.value)),
-      error_scale_(IsBaseRateTracked(settings)
+      error_scale_(IsBaseRateTracked(settings, output_bias_rate.value_or(settings.output_bias_rate))
                        ? std::clamp(output_bias.square_sum / kWarmUpRowCount, kMinErrorScale, 1.0F)
                        : 1) {}
 
@@ -46,7 +47,7 @@ AdagradParameter UpdateOutputBias(const ModelSettings& settings, AdagradParamete
   if (!settings.has_base_rate_bias) {
     return ApplyAdagrad(output_bias, gradient, settings.output_bias_rate);
   }
-  if (!IsBaseRateTracked(settings)) return output_bias;
+  if (!IsBaseRateTracked(settings, settings.output_bias_rate)) return output_bias;
   const double old_rate = ComputeScore(output_bias.value);
   const double variance = old_rate * (1 - old_rate);
   const double old_row_count = output_bias.square_sum * variance > kBaseRateWindow

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <optional>
 
 #include "model/arithmetic.h"
 #include "model/settings.h"
@@ -76,8 +77,10 @@ class OutputErrorRule {
     Fixed output_bias_gradient = 0;
   };
 
-  // `output_bias` is that of the version that the step evaluates.
-  OutputErrorRule(const ModelSettings& settings, AdagradParameter output_bias);
+  // `output_bias` is that of the version that the step evaluates. The step's `output_bias_rate`, if
+  // given, replaces that of `settings`.
+  OutputErrorRule(const ModelSettings& settings, AdagradParameter output_bias,
+                  std::optional<float> output_bias_rate = std::nullopt);
 
   RowErrors ComputeErrors(float logit, bool label) const;
 

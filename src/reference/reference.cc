@@ -226,6 +226,8 @@ bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
   for (Worker& worker : workers_)
     worker.shards.resize(std::max(worker.shards.size(), shard_count_));
 
+  const model::OutputErrorRule error_rule(step_settings_, state_.global_parameters.output_bias,
+                                          initial_output_bias_rate_);
   RunOverRows(thread_pool_, rows.size(), [&](size_t task_index, size_t thread_index) {
     const auto [batch_index, row_index] = rows[task_index];
     const model::LabelledRows& batch = batches[batch_index];
@@ -233,7 +235,8 @@ bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
     const ReferenceRowResult row = worker.evaluator.RunForward(batch.rows.GetRow(row_index));
     result.batches[batch_index].rows[row_index] = row;
     if (row.is_over_work_limit) return;
-    worker.evaluator.RunBackward(batch.labels[row_index] != 0, worker.pending_terms, worker.totals);
+    worker.evaluator.RunBackward(error_rule, batch.labels[row_index] != 0, worker.pending_terms,
+                                 worker.totals);
     if (worker.pending_terms.neurons.size() + worker.pending_terms.connections.size() >=
         kMaxPendingTermCount) {
       MoveToShards(worker.pending_terms, std::span(worker.shards).first(shard_count_));

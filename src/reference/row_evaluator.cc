@@ -121,10 +121,9 @@ void RowEvaluator::LimitLayer(size_t layer_index, size_t active_begin) {
   active_neurons_.resize(active_begin + max_active);
 }
 
-void RowEvaluator::RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals) {
-  const auto [output_error, output_bias_gradient] =
-      model::OutputErrorRule(state_.settings, state_.global_parameters.output_bias)
-          .ComputeErrors(result_.logit, label);
+void RowEvaluator::RunBackward(const model::OutputErrorRule& error_rule, bool label,
+                               GradientTerms& terms, ReferenceTotals& totals) {
+  const auto [output_error, output_bias_gradient] = error_rule.ComputeErrors(result_.logit, label);
   ++totals.row_count;
   totals.output_bias_gradient += output_bias_gradient;
   totals.visit_count += result_.visit_count;

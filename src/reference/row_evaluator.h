@@ -10,6 +10,7 @@
 
 #include "model/global_parameters.h"
 #include "model/rows.h"
+#include "model/update_rules.h"
 #include "reference/parameter_store.h"
 #include "reference/sum_table.h"
 #include "reference/term_filter.h"
@@ -79,7 +80,8 @@ class RowEvaluator {
 
   // Backpropagates the row of the last RunForward, which must be within the work limit. Appends to
   // `terms` and adds to `totals`, whose active_counts must have one element for each layer.
-  void RunBackward(bool label, GradientTerms& terms, ReferenceTotals& totals);
+  void RunBackward(const model::OutputErrorRule& error_rule, bool label, GradientTerms& terms,
+                   ReferenceTotals& totals);
 
  private:
   struct ActiveNeuron {

@@ -12,7 +12,7 @@ constexpr int kMaxRequestedRecords = 512;
 constexpr int kMaxRequestedSegments = 32;
 
 Status CheckArithmeticVersion(const wire::Record& record) {
-  if (record.arithmetic_version() == model::kArithmeticVersion) return OkStatus();
+  if (model::IsKnownArithmeticVersion(record.arithmetic_version())) return OkStatus();
   return MakeError(StatusCode::kUnimplemented,
                    "version {} uses arithmetic version {}; this build has {}", record.version(),
                    record.arithmetic_version(), model::kArithmeticVersion);

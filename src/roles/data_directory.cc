@@ -23,7 +23,8 @@ std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
       "arithmetic_version = {}\nsnapshot_format_version = {}\n",
       kDataDirectoryVersion, config.cluster_id, config.nodes[self.value()].name,
       config.partition_count(), replica_count, config.CountNodes(runtime::Role::kController),
-      self.value(), model_fingerprint, model::kArithmeticVersion, engine::kSnapshotFormatVersion);
+      self.value(), model_fingerprint, model::kFirstArithmeticVersion,
+      engine::kSnapshotFormatVersion);
   if (const std::optional<uint64_t> hash = cluster::HashPlacement(config)) {
     identity += fmt::format("placement = \"{:016x}\"\n", *hash);
   }

@@ -47,6 +47,12 @@ wire::Envelope PassPhase::MakeRequest() const {
   *request.mutable_base()->mutable_state() = plan_.base.state();
   runtime::SetGlobalParameters(*request.mutable_base(), runtime::GetGlobalParameters(plan_.base));
   request.mutable_base()->set_view(plan_.view.bytes());
+  const bool replays_first_arithmetic =
+      plan_.is_replay && plan_.base.arithmetic_version() == model::kFirstArithmeticVersion;
+  if (plan_.base.has_rates() && !replays_first_arithmetic) {
+    request.mutable_base()->mutable_rates()->set_output_bias_rate(
+        plan_.base.rates().output_bias_rate());
+  }
   request.set_version_age_ms((environment_.GetTime() - plan_.last_commit_time) / 1ms);
   request.set_timeout_scale(plan_.timeout_scale);
   request.set_server_weights(plan_.server_weights);

@@ -195,7 +195,8 @@ Recovery::ReplayStep* Recovery::GetNextStep() {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());
     return nullptr;
   }
-  // An empty step since the position may have changed the rates.
+  // The position is the attempt's base, but the arithmetic and the rates may have changed since.
+  position_->set_arithmetic_version(next_step_->record.arithmetic_version());
   if (next_step_->record.has_rates()) *position_->mutable_rates() = next_step_->record.rates();
   if (diverged_version_ && next_step_->record.version() >= *diverged_version_ &&
       !std::exchange(next_step_->is_diverged, true)) {

@@ -131,6 +131,7 @@ Status TrainingRouter::StartPass(Job& job) {
   dataflow::PassInput input{
       .parameters = runtime::GetGlobalParameters(base_),
       .work_budget = dataflow::GetWorkBudget(tuning, tuning.training_pass_size)};
+  if (base_.has_rates()) input.output_bias_rate = base_.rates().output_bias_rate();
   for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {
     RETURN_IF_ERROR(input.rows.AppendEncoded(slice.rows(), settings.input_count()));
     input.labels.insert(input.labels.end(), slice.labels().begin(), slice.labels().end());

@@ -83,6 +83,13 @@ class ExactModel:
     def get_digest(self):
         return f"{self._digest & UINT64_MASK:016x}"
 
+    def set_rate(self, name, value, layer=None):
+        """Does what `neurocut training set-rates` does, for one rate."""
+        if name == "output_bias_rate":
+            self._training[name] = round_to_float32(value)
+        else:
+            self._training["input" if layer == 0 else "hidden"][name] = round_to_float32(value)
+
     def encode_rows(self, content):
         """Returns one dict from input neuron to nonzero value for each row of `content`."""
         is_raw = content.rows_key == "inputs"

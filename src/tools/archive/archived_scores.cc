@@ -84,30 +84,43 @@ StatusOr<std::unique_ptr<ArchivedVersion>> ArchivedVersion::Replay(const Archive
     return MakeError(StatusCode::kNotFound, "the archive cannot reproduce version {}\n{}", version,
                      archive.DescribeVersions(std::max(version, archive.GetNewestVersion())));
   }
-  ASSIGN_OR_RETURN(auto snapshot, archive.LoadSnapshot(plan->snapshot_version));
-  auto result = std::make_unique<ArchivedVersion>(std::move(snapshot));
-  if (plan->spans.empty()) return result;
+  // A step of arithmetic version 1 depends on whether the cluster's initial output_bias_rate was 0.
+  // A snapshot has only the rate of its own version, so the digest decides between the two cases.
+  for (bool is_first_case = true;; is_first_case = false) {
+    ASSIGN_OR_RETURN(auto snapshot, archive.LoadSnapshot(plan->snapshot_version));
+    auto result = std::make_unique<ArchivedVersion>(std::move(snapshot));
+    if (plan->spans.empty()) return result;
+    const bool is_initial_rate_zero = (result->settings().output_bias_rate == 0) == is_first_case;
+    ASSIGN_OR_RETURN(const model::Digest committed_digest,
+                     result->ApplySteps(archive, *plan, is_initial_rate_zero ? 0 : 1));
+    // Earlier digests are not compared, because a memory error that the cluster corrected later
+    // leaves wrong ones in the log.
+    const model::Digest digest = result->reference().GetDigest();
+    if (digest == committed_digest) return result;
+    if (is_first_case && result->has_used_first_arithmetic_) continue;
+    return MakeError(StatusCode::kDataLoss,
+                     "the replay from snapshot {} gives digest {:016x} for version {}, but {:016x} "
+                     "was committed",
+                     plan->snapshot_version, digest, version, committed_digest);
+  }
+}
+
+StatusOr<model::Digest> ArchivedVersion::ApplySteps(const Archive& archive, const ReplayPlan& plan,
+                                                    float initial_output_bias_rate) {
   model::Digest committed_digest = 0;
-  for (const ReplayPlan::Span& span : plan->spans) {
+  for (const ReplayPlan::Span& span : plan.spans) {
     RETURN_IF_ERROR(VisitSteps(*archive.directory, archive.manifest.cluster_id(), span.run,
                                span.versions.last, [&](const archive::Step& step) {
                                  committed_digest = step.record().digest();
                                  if (step.record().version() < span.versions.first)
                                    return OkStatus();
-                                 return result->ApplyStep(step);
+                                 return ApplyStep(step, initial_output_bias_rate);
                                }));
   }
-  // Earlier digests are not compared, because a memory error that the cluster corrected later
-  // leaves wrong ones in the log.
-  const model::Digest digest = result->reference().GetDigest();
-  if (digest == committed_digest) return result;
-  return MakeError(StatusCode::kDataLoss,
-                   "the replay from snapshot {} gives digest {:016x} for version {}, but {:016x} "
-                   "was committed",
-                   plan->snapshot_version, digest, version, committed_digest);
+  return committed_digest;
 }
 
-Status ArchivedVersion::ApplyStep(const archive::Step& step) {
+Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_output_bias_rate) {
   if (step.batches().empty()) return OkStatus();
   std::vector<model::LabelledRows> batches(step.batches_size());
   RETURN_IF_ERROR(RunFallibleTasks(thread_pool_, batches.size(), [&](size_t index, size_t) {
@@ -118,7 +131,13 @@ Status ArchivedVersion::ApplyStep(const archive::Step& step) {
     return absl::DataLossError("the rows and labels of a batch differ in number");
   }));
   // Only a record without batches changes the rates, so this one has those of its own step.
-  reference_.SetRates(runtime::ReplaceRates(settings(), step.record().rates()));
+  const bool has_first_arithmetic =
+      step.record().has_rates() &&
+      step.record().arithmetic_version() == model::kFirstArithmeticVersion;
+  has_used_first_arithmetic_ |= has_first_arithmetic;
+  reference_.SetRates(
+      runtime::ReplaceRates(settings(), step.record().rates()),
+      has_first_arithmetic ? std::optional(initial_output_bias_rate) : std::nullopt);
   reference_.ApplyStep(batches);
   return OkStatus();
 }

@@ -29,11 +29,15 @@ class ArchivedVersion {
   reference::Reference& reference() { return reference_; }
 
  private:
-  Status ApplyStep(const archive::Step& step);
+  // Returns the digest that the cluster committed for the plan's last version.
+  StatusOr<model::Digest> ApplySteps(const Archive& archive, const ReplayPlan& plan,
+                                     float initial_output_bias_rate);
+  Status ApplyStep(const archive::Step& step, float initial_output_bias_rate);
 
   const std::unique_ptr<model::Network> network_;
   ThreadPool thread_pool_{CountAvailableCores()};
   reference::Reference reference_{*network_, thread_pool_};
+  bool has_used_first_arithmetic_ = false;
 };
 
 struct ExplainedScore {

@@ -76,7 +76,7 @@ Status VisitSteps(runtime::Directory& directory, const std::string& cluster_id, 
     return MakeError(StatusCode::kDataLoss, "the first step of {} does not match its name", name);
   }
   while (step.record().version() <= last_version) {
-    if (step.record().arithmetic_version() != model::kArithmeticVersion) {
+    if (!model::IsKnownArithmeticVersion(step.record().arithmetic_version())) {
       return MakeError(StatusCode::kUnimplemented,
                        "{} uses arithmetic version {}; this build has {}", name,
                        step.record().arithmetic_version(), model::kArithmeticVersion);

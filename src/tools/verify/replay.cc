@@ -152,8 +152,10 @@ class Replayer {
   }
 
   void UseRatesAt(Version version) {
-    state_.reference->SetRates(runtime::ReplaceRates(
-        state_.network.settings(), std::prev(state_.rates.upper_bound(version))->second));
+    const model::ModelSettings& settings = state_.network.settings();
+    state_.reference->SetRates(
+        runtime::ReplaceRates(settings, std::prev(state_.rates.upper_bound(version))->second),
+        timeline_.has_first_arithmetic ? std::optional(settings.output_bias_rate) : std::nullopt);
   }
 
   // Trains new models on the steps that led to `version`, so no logic of a rollback is shared with
