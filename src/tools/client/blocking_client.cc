@@ -46,7 +46,7 @@ class BlockingClient::State {
     for (size_t attempt_count = 1;; ++attempt_count) {
       SendRequests();
       WaitForOutcome(requests_.front());
-      if (const Status status = CheckScoreAge(requests_.front()); !status.ok()) outcome = status;
+      if (const Status status = AcceptScores(requests_.front()); !status.ok()) outcome = status;
       if (outcome->ok() || !IsRetryable(outcome->status())) break;
       const TimePoint now = BootClock::now();
       retry_deadline = std::min(retry_deadline, now + policy_.retry_timeout);
@@ -65,6 +65,8 @@ class BlockingClient::State {
 
  private:
   struct Request {
+    bool HasScores() const { return path == "/v1/score" && outcome && outcome->ok(); }
+
     std::string path;
     std::optional<std::string> body;  // Absent for GET.
     bool is_sent = false;
@@ -73,15 +75,24 @@ class BlockingClient::State {
     TimePoint age_measured_after;
   };
 
-  Status CheckScoreAge(const Request& request) {
-    if (request.path != "/v1/score" || !request.outcome->ok()) return OkStatus();
+  // Fails for scores that are stale, or older than those returned before.
+  Status AcceptScores(const Request& request) {
+    if (!request.HasScores()) return OkStatus();
     const ParsedReply* reply = reply_parser_.ParseScoreReply(**request.outcome);
     if (reply == nullptr) return MakeResponseError("expected scores with a version and its age");
     const Duration age = std::min<uint64_t>(reply->version_age_ms, UINT32_MAX) * 1ms +
                          (BootClock::now() - request.age_measured_after);
-    if (age < kStaleScoreAge) return OkStatus();
-    return MakeError(StatusCode::kFailedPrecondition,
-                     "the response was delayed, so its version is up to {} ms old", age / 1ms);
+    if (age >= kStaleScoreAge) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "the response was delayed, so its version is up to {} ms old", age / 1ms);
+    }
+    if (reply->version < score_version_) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "the scores have version {}, but earlier ones had version {}",
+                       reply->version, score_version_);
+    }
+    score_version_ = reply->version;
+    return OkStatus();
   }
 
   void SendRequests() {
@@ -124,7 +135,8 @@ class BlockingClient::State {
     }
   }
 
-  // All requests that have failed or are unanswered go to the next endpoint, in their order.
+  // All requests that have failed or are unanswered go to the next endpoint, in their order. So do
+  // those with scores, whose versions would be lower than those of the resent requests before them.
   void PrepareRetry() {
     // After a refusal the connection still works, and later requests may yet succeed on it.
     for (Request& request : requests_) {
@@ -133,7 +145,9 @@ class BlockingClient::State {
     Disconnect();
     endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
     for (Request& request : requests_) {
-      if (request.outcome && IsRetryable(request.outcome->status())) request.outcome.reset();
+      if (request.HasScores() || (request.outcome && IsRetryable(request.outcome->status()))) {
+        request.outcome.reset();
+      }
     }
   }
 
@@ -147,6 +161,7 @@ class BlockingClient::State {
   size_t endpoint_index_ = 0;
   std::deque<Request> requests_;
   ReplyParser reply_parser_;
+  uint64_t score_version_ = 0;  // Of the scores that were returned last.
   boost::asio::io_context io_context_{1};
   std::unique_ptr<HttpConnection> connection_;
 };

@@ -28,8 +28,8 @@ struct RetryPolicy {
 };
 
 // Resends a request to the next endpoint after a lost connection, a timeout, 429, 503 or 504, and
-// if a score is stale by the time that it would be returned. Every request of the HTTP interface is
-// safe to resend. Not thread-safe.
+// if a score is stale by the time that it would be returned, or has a lower version than an earlier
+// one. Every request of the HTTP interface is safe to resend. Not thread-safe.
 class BlockingClient {
  public:
   // `endpoints` must not be empty.
