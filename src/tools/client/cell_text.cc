@@ -28,6 +28,14 @@ bool IsAbsentCell(std::string_view text) {
          std::ranges::find(kAbsentMarkers, normalized) != kAbsentMarkers.end();
 }
 
+std::optional<std::string> ReplaceDecimalComma(std::string_view text) {
+  if (!text.contains(',') || text.contains('.')) return std::nullopt;
+  std::string spelling(text);
+  std::ranges::replace(spelling, ',', '.');
+  if (!api::IsJsonNumber(NormalizeText(spelling))) return std::nullopt;
+  return spelling;
+}
+
 std::optional<double> ParseCellNumber(std::string_view text, bool has_decimal_comma) {
   const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
   text = {stripped.data(), stripped.size()};

@@ -15,6 +15,9 @@ std::string NormalizeText(std::string_view text);
 // True for an empty cell, and for a marker such as NA, NaN or None in any letter case.
 bool IsAbsentCell(std::string_view text);
 
+// Returns "-12.5" for "-12,5", and nullopt for text that is not a number with a decimal comma.
+std::optional<std::string> ReplaceDecimalComma(std::string_view text);
+
 // Returns nullopt for any text that is not a finite number.
 std::optional<double> ParseCellNumber(std::string_view text, bool has_decimal_comma);
 

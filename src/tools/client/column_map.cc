@@ -81,7 +81,7 @@ StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
     if (!id_occurrences_[index].AddLine(line_number_)) return MakeDuplicateError(column);
     use.id_index = index;
   }
-  if (!use.slot && !use.id_index && !options_.keeps_other_cells) AddIgnoredColumn(column);
+  if (!use.slot && !use.id_index && AreOtherColumnsIgnored()) AddIgnoredColumn(column);
   return use;
 }
 
@@ -142,6 +142,8 @@ void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
   for (std::string& value : row.values) value.clear();
   row.ids.assign(id_occurrences_.size(), "");
   row.other_cells.clear();
+  row.nested_keys.clear();
+  row.decimal_comma_slots.clear();
   row.line_number = line_number;
 }
 
@@ -151,6 +153,14 @@ Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
 }
 
 Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row) {
+  std::optional<std::string> number_text;
+  if (options_.has_decimal_comma && slot < options_.features.categorical.size()) {
+    number_text = ReplaceDecimalComma(text);
+  }
+  if (number_text) {
+    text = *number_text;
+    row.decimal_comma_slots.push_back(slot);
+  }
   if (slot == field_count_) {
     ASSIGN_OR_RETURN(row.label, labels_.ParseLabel(text, row.line_number));
   } else if (IsNumeric(slot)) {

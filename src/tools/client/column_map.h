@@ -33,6 +33,8 @@ class ColumnMap {
   bool IsNumeric(size_t slot) const {
     return slot >= options_.features.categorical.size() && slot < field_count_;
   }
+  // False if the caller chooses its fields from TableRow::other_cells.
+  bool AreOtherColumnsIgnored() const { return field_count_ > 0 || !options_.keeps_other_cells; }
 
   // Prefers an exact match to one that ignores letter case and surrounding white space.
   std::optional<size_t> FindSlot(std::string_view column) const;

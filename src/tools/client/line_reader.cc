@@ -1,6 +1,8 @@
 #include "tools/client/line_reader.h"
 
+#include <poll.h>
 #include <simdjson.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -11,7 +13,8 @@ namespace neurocut::tools {
 StatusOr<LineReader> LineReader::Open(const std::string& path) {
   LineReader reader;
   reader.name_ = path == "-" ? "standard input" : path;
-  reader.file_.open(path == "-" ? "/dev/stdin" : path, std::ios::binary);
+  // Opening /dev/stdin would ignore the offset, and fail for a socket or another user's pipe.
+  reader.file_.reset(path == "-" ? fdopen(dup(STDIN_FILENO), "r") : std::fopen(path.c_str(), "re"));
   if (!reader.file_) {
     return MakeError(StatusCode::kInvalidArgument, "cannot open {}: {}", reader.name_,
                      std::strerror(errno));
@@ -20,11 +23,25 @@ StatusOr<LineReader> LineReader::Open(const std::string& path) {
 }
 
 StatusOr<bool> LineReader::ReadLine() {
-  if (!std::getline(file_, line_)) {
-    if (!file_.bad()) return false;
-    return MakeError(StatusCode::kInvalidArgument, "cannot read {}: {}", name_,
-                     std::strerror(errno));
+  line_.clear();
+  while (true) {
+    char* buffer = buffer_.release();
+    const ssize_t size = getline(&buffer, &buffer_size_, file_.get());
+    buffer_.reset(buffer);
+    if (size > 0) line_.append(buffer, size);
+    if (line_.ends_with('\n') || std::feof(file_.get()) != 0) break;
+    if (errno != EAGAIN) {
+      return MakeError(StatusCode::kInvalidArgument, "cannot read {}: {}", name_,
+                       std::strerror(errno));
+    }
+    // The parent process has set O_NONBLOCK on standard input.
+    std::clearerr(file_.get());
+    pollfd readable = {.fd = fileno(file_.get()), .events = POLLIN};
+    poll(&readable, 1, /*timeout=*/-1);
   }
+  if (line_.empty()) return false;
+  has_line_feed_ = line_.ends_with('\n');
+  if (has_line_feed_) line_.pop_back();
   ++line_number_;
   if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
   if (!simdjson::validate_utf8(line_) || line_.contains('\0')) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <fstream>
+#include <cstdio>
+#include <cstdlib>
+#include <memory>
 #include <string>
 
 #include "base/status.h"
@@ -11,7 +13,7 @@ namespace neurocut::tools {
 // Reads the lines of a UTF-8 file or of standard input. Not thread-safe.
 class LineReader {
  public:
-  // `path` "-" is standard input.
+  // `path` "-" is standard input, from its present offset on.
   static StatusOr<LineReader> Open(const std::string& path);
 
   // Replaces line() and returns true, or returns false at the end of the input.
@@ -22,7 +24,7 @@ class LineReader {
   // Without the line feed and the byte order mark.
   std::string& line() { return line_; }
   // False for a last line that the input does not terminate.
-  bool has_line_feed() const { return !file_.eof(); }
+  bool has_line_feed() const { return has_line_feed_; }
   uint64_t line_number() const { return line_number_; }
   const std::string& name() const { return name_; }
 
@@ -33,8 +35,11 @@ class LineReader {
   LineReader() = default;
 
   std::string name_;
-  std::ifstream file_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
+  std::unique_ptr<char, void (*)(void*)> buffer_{nullptr, std::free};  // For getline.
+  size_t buffer_size_ = 0;
   std::string line_;
+  bool has_line_feed_ = false;
   uint64_t line_number_ = 0;
 };
 

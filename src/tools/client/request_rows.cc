@@ -11,8 +11,23 @@ StatusOr<RequestRowReader> RequestRowReader::Open(const std::string& path,
   options.features =
       model.features.value_or(model::FeatureSettings{.numeric = {"indices", "values"}});
   ASSIGN_OR_RETURN(auto table, TableReader::Open(path, options));
-  return RequestRowReader(std::move(table), options.features,
+  RequestRowReader reader(std::move(table), options.features,
                           model.features ? "transactions" : "inputs");
+  if (!model.features) {
+    reader.raw_input_parser_ =
+        api::JsonRequestParser::Create({.layers = {{.end = model.input_count}}});
+  }
+  return reader;
+}
+
+Status RequestRowReader::ValidateRawInputs(const RequestRow& row) {
+  std::string body = fmt::format(R"({{"inputs":[{}]}})", row.json);
+  const Status status = raw_input_parser_->ParseScoreRequest(body).status();
+  if (status.ok()) return status;
+  std::string_view message = GetMessage(status);
+  constexpr std::string_view kRowContext = "inputs[0]: ";
+  if (message.starts_with(kRowContext)) message.remove_prefix(kRowContext.size());
+  return MakeError(status.code(), "line {}: {}", row.line_number, message);
 }
 
 StatusOr<bool> RequestRowReader::ReadRow(RequestRow& row) {
@@ -23,6 +38,7 @@ StatusOr<bool> RequestRowReader::ReadRow(RequestRow& row) {
   valueless_row_count_ += row.json == "{}" ? 1 : 0;
   row.label = table_row_.label;
   row.line_number = table_row_.line_number;
+  if (raw_input_parser_) RETURN_IF_ERROR(ValidateRawInputs(row));
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "api/json_request_parser.h"
 #include "tools/client/model_description.h"
 #include "tools/client/table_reader.h"
 
@@ -43,9 +44,13 @@ class RequestRowReader {
                    std::string_view request_key)
       : table_(std::move(table)), writer_(features), request_key_(request_key) {}
 
+  Status ValidateRawInputs(const RequestRow& row);
+
   std::unique_ptr<TableReader> table_;
   TransactionWriter writer_;
   std::string_view request_key_;
+  // The gateway's parser. Only for raw inputs, because the table reader validates fields.
+  std::unique_ptr<api::JsonRequestParser> raw_input_parser_;
   TableRow table_row_;
   uint64_t valueless_row_count_ = 0;
 };

@@ -67,12 +67,8 @@ class JsonLinesReader final : public TableReader {
     ASSIGN_OR_RETURN(const ColumnUse use, columns_.AddColumn(key));
     std::string_view text;
     if (!use.slot && !use.id_index) {
-      const std::string_view token = api::GetToken(member.value());
-      if (columns_.options().keeps_other_cells && token != "{" && token != "[") {
-        RETURN_IF_ERROR(ReadCellText(member.value(), key, text));
-        row.other_cells.emplace_back(key, text);
-      }
-      return OkStatus();
+      return columns_.options().keeps_other_cells ? KeepOtherCell(member.value(), key, row)
+                                                  : OkStatus();
     }
     if (columns_.options().has_array_values && use.slot && columns_.IsNumeric(*use.slot)) {
       return ReadNumberArray(member.value(), key, row.values[*use.slot]);
@@ -80,6 +76,18 @@ class JsonLinesReader final : public TableReader {
     RETURN_IF_ERROR(ReadCellText(member.value(), key, text));
     if (use.id_index) row.ids[*use.id_index] = text;
     return use.slot ? columns_.SetCell(*use.slot, text, row) : OkStatus();
+  }
+
+  Status KeepOtherCell(api::JsonValue& value, std::string_view key, TableRow& row) const {
+    const std::string_view token = api::GetToken(value);
+    if (token == "{" || token == "[") {
+      row.nested_keys.push_back(key);
+      return OkStatus();
+    }
+    std::string_view text;
+    const Status status = ReadCellText(value, key, text);
+    row.other_cells.emplace_back(key, status.ok() ? text : token);
+    return columns_.AreOtherColumnsIgnored() ? OkStatus() : status;
   }
 
   LineReader lines_;

@@ -40,7 +40,7 @@ struct TableOptions {
   bool has_decimal_point = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
-  // Fill TableRow::other_cells.
+  // Fill TableRow::other_cells and nested_keys.
   bool keeps_other_cells = false;
   RowOrder row_order = RowOrder::kFile;
 };
@@ -49,12 +49,16 @@ struct TableRow {
   // One for each field: the categorical fields, then the numeric fields. Empty for an absent
   // value. A number is spelled as the shortest JSON text of its float64 value.
   std::vector<std::string> values;
+  // The categorical values that have a point where the file has a decimal comma.
+  std::vector<size_t> decimal_comma_slots;
   bool label = false;
   uint64_t line_number = 0;
   std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is neither a field nor the label.
   // Valid until the reader's next row.
   std::vector<std::pair<std::string_view, std::string_view>> other_cells;
+  // Likewise, the key of each JSON object or array.
+  std::vector<std::string_view> nested_keys;
 };
 
 // Reads UTF-8 text. A file whose first character is '{' is JSON Lines, and any other is CSV with a

@@ -13,7 +13,9 @@ StatusOr<std::vector<model::LabelledRows>> ReadBatches(const model::ModelSetting
                                                        const SampleOptions& options) {
   ASSIGN_OR_RETURN(
       RequestRowReader reader,
-      RequestRowReader::Open(options.path, {.features = settings.features}, options.table));
+      RequestRowReader::Open(options.path,
+                             {.features = settings.features, .input_count = settings.input_count()},
+                             options.table));
   const auto parser = api::JsonRequestParser::Create(settings);
   std::vector<model::LabelledRows> batches;
   for (RequestRow row; batches.size() < options.max_row_count;) {
