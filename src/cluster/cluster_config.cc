@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "consensus/etcd_options.h"
 #include "transport/credentials.h"
+#include "transport/revocation_list.h"
 
 namespace neurocut::cluster {
 namespace {
@@ -44,6 +45,10 @@ Status ValidateNode(const NodeConfig& node, bool is_secure) {
   }
   if (std::ranges::count(node.ListPorts(), 0) > 0) {
     return MakeError(kInvalid, "every port must be from 1 to 65535");
+  }
+  if (!std::ranges::all_of(node.replaced_certificates, transport::IsSerialNumber)) {
+    return MakeError(kInvalid,
+                     "replaced_certificates must list serial numbers in upper-case hexadecimal");
   }
   return OkStatus();
 }
@@ -307,6 +312,13 @@ std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config) {
     if (node.role == runtime::Role::kController) addresses.push_back({node.host, node.etcd_port});
   }
   return addresses;
+}
+
+transport::ReplacementCounts ListReplacementCounts(const ClusterConfig& config) {
+  transport::ReplacementCounts counts;
+  counts.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) counts.push_back(node.replacement_count());
+  return counts;
 }
 
 std::string GetLayoutId(const ClusterConfig& config) {

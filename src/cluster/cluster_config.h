@@ -13,6 +13,7 @@
 #include "runtime/topology.h"
 #include "runtime/tuning.h"
 #include "transport/address.h"
+#include "transport/replacements.h"
 
 namespace neurocut::cluster {
 
@@ -37,7 +38,10 @@ struct NodeConfig {
   uint16_t etcd_port = 0;     // Controllers only: the first of kEtcdPortCount ports.
   uint32_t thread_count = 0;  // 0 divides the available cores among the nodes of the host.
   PartitionId partition;      // Servers only.
+  // For each replacement of the node, the serial number of the certificate that it revoked.
+  std::vector<std::string> replaced_certificates;
 
+  uint32_t replacement_count() const { return replaced_certificates.size(); }
   // The ports that the node listens on.
   std::vector<uint16_t> ListPorts() const;
 
@@ -110,6 +114,7 @@ size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
                          size_t mean_thread_count);
 std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config);
 std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config);
+transport::ReplacementCounts ListReplacementCounts(const ClusterConfig& config);
 // The cluster id and a hash of the topology and the trainer mode. Nodes can work together only if
 // it is equal.
 std::string GetLayoutId(const ClusterConfig& config);

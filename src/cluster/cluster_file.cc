@@ -11,7 +11,7 @@
 namespace neurocut::cluster {
 namespace {
 
-constexpr uint32_t kClusterFileVersion = 2;
+constexpr uint32_t kClusterFileVersion = 3;
 
 // Leaves `value` unchanged if the key is absent or invalid.
 template <typename Value>
@@ -48,6 +48,10 @@ StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& pref
     reader.RequireKey(prefix + "partition");
     node.partition =
         PartitionId(reader.ReadInteger(prefix + "partition", 0, kMaxNodeCount).value_or(0));
+  }
+  if (format_version > 2) {
+    node.replaced_certificates =
+        reader.ReadStrings(prefix + "replaced_certificates").value_or(std::vector<std::string>());
   }
   return node;
 }
@@ -100,6 +104,9 @@ toml::table FormatNode(const NodeConfig& node) {
   if (node.http_port != 0) table.insert("http_port", node.http_port);
   if (node.etcd_port != 0) table.insert("etcd_port", node.etcd_port);
   if (node.thread_count != 0) table.insert("threads", node.thread_count);
+  toml::array serial_numbers;
+  for (const std::string& number : node.replaced_certificates) serial_numbers.push_back(number);
+  if (!serial_numbers.empty()) table.insert("replaced_certificates", std::move(serial_numbers));
   return table;
 }
 

@@ -50,6 +50,26 @@ bool IsTokenCharacter(char character) {
   return absl::ascii_isalnum(character) || std::string_view("-._~+/=").contains(character);
 }
 
+StatusOr<std::vector<std::string>> ReadTokenFile(const fs::path& path) {
+  constexpr size_t kMinTokenLength = 32;
+  ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(path));
+  std::vector<std::string> secrets =
+      absl::StrSplit(content, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  for (const std::string& secret : secrets) {
+    if (secret.size() < kMinTokenLength) {
+      return MakeError(StatusCode::kInvalidArgument, "{}: a token has fewer than {} characters",
+                       path.string(), kMinTokenLength);
+    }
+    if (!std::ranges::all_of(secret, IsTokenCharacter)) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "{}: a token may have only letters, digits and -._~+/=, and the file takes no comments",
+          path.string());
+    }
+  }
+  return secrets;
+}
+
 }  // namespace
 
 Status CreateAuthorityFiles(const fs::path& authority_directory, const std::string& cluster_id) {
@@ -68,19 +88,32 @@ Status CreateAuthorityFiles(const fs::path& authority_directory, const std::stri
 Status WriteNodeCredentials(const fs::path& authority_directory, const NodeConfig& node,
                             const fs::path& directory) {
   ASSIGN_OR_RETURN(const transport::Credential authority, ReadAuthority(authority_directory));
+  const std::string name = transport::GetCertificateName(node.name, node.replacement_count());
   ASSIGN_OR_RETURN(const transport::Credential credential,
-                   transport::IssueNodeCertificate(authority, node.name, {&node.host, 1}));
+                   transport::IssueNodeCertificate(authority, name, {&node.host, 1}));
   const transport::TlsFiles files = GetTlsFiles(directory, node.name);
   RETURN_IF_ERROR(WriteCredential(credential, files.certificate, files.key));
-  if (node.role == runtime::Role::kGateway)
-    return WriteClientCredentials(authority_directory, directory);
+  if (node.role == runtime::Role::kGateway) {
+    RETURN_IF_ERROR(WriteGatewayTokens(authority_directory, directory));
+  }
   return WriteFileAtomically(files.authority, authority.certificate_pem);
+}
+
+Status WriteGatewayTokens(const fs::path& authority_directory, const fs::path& directory) {
+  for (const TokenFile& file : kTokenFiles) {
+    RETURN_IF_ERROR(
+        CopyCredentialFile(authority_directory, file.name, directory, FileAccess::kOwnerOnly));
+  }
+  return OkStatus();
 }
 
 Status WriteClientCredentials(const fs::path& authority_directory, const fs::path& directory) {
   for (const TokenFile& file : kTokenFiles) {
-    RETURN_IF_ERROR(
-        CopyCredentialFile(authority_directory, file.name, directory, FileAccess::kOwnerOnly));
+    ASSIGN_OR_RETURN(const std::vector<std::string> secrets,
+                     ReadTokenFile(authority_directory / file.name));
+    RETURN_IF_ERROR(WriteFileAtomically(directory / file.name,
+                                        secrets.empty() ? "" : secrets.back() + "\n",
+                                        FileAccess::kOwnerOnly));
   }
   return CopyCredentialFile(authority_directory, kAuthorityFileName, directory,
                             FileAccess::kPublic);
@@ -105,24 +138,10 @@ transport::TlsFiles GetTlsFiles(const fs::path& directory, const std::string& no
 }
 
 StatusOr<std::vector<api::BearerToken>> ReadTokens(const fs::path& directory) {
-  constexpr size_t kMinTokenLength = 32;
   std::vector<api::BearerToken> tokens;
   for (const TokenFile& file : kTokenFiles) {
-    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory / file.name));
-    for (const absl::string_view secret :
-         absl::StrSplit(content, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty())) {
-      if (secret.size() < kMinTokenLength) {
-        return MakeError(StatusCode::kInvalidArgument, "{}: a token has fewer than {} characters",
-                         (directory / file.name).string(), kMinTokenLength);
-      }
-      if (!std::ranges::all_of(secret, IsTokenCharacter)) {
-        return MakeError(
-            StatusCode::kInvalidArgument,
-            "{}: a token may have only letters, digits and -._~+/=, and the file takes no comments",
-            (directory / file.name).string());
-      }
-      tokens.push_back({std::string(secret), file.rights});
-    }
+    ASSIGN_OR_RETURN(const std::vector<std::string> secrets, ReadTokenFile(directory / file.name));
+    for (const std::string& secret : secrets) tokens.push_back({secret, file.rights});
   }
   if (tokens.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the token files in {} are all empty",

@@ -29,7 +29,11 @@ Status CreateAuthorityFiles(const std::filesystem::path& authority_directory,
 Status WriteNodeCredentials(const std::filesystem::path& authority_directory,
                             const NodeConfig& node, const std::filesystem::path& directory);
 
-// Writes the authority's certificate and the tokens into `directory`.
+// Copies every token into `directory`.
+Status WriteGatewayTokens(const std::filesystem::path& authority_directory,
+                          const std::filesystem::path& directory);
+
+// Writes the authority's certificate, and the last token of each file, into `directory`.
 Status WriteClientCredentials(const std::filesystem::path& authority_directory,
                               const std::filesystem::path& directory);
 

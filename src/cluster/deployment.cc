@@ -1,6 +1,9 @@
 #include "cluster/deployment.h"
 
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -9,14 +12,28 @@
 #include "cluster/files.h"
 #include "cluster/hosts_file.h"
 #include "cluster/model_copy.h"
+#include "transport/revocation_list.h"
 
 namespace neurocut::cluster {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kMarkerFileName = "unfinished-replacement";
+
 fs::path GetHostDirectory(const fs::path& directory, const std::string& host) {
   return directory / "hosts" / host;
+}
+
+// `neurocut up` keeps the credentials of all nodes beside the cluster file, and has no hosts/.
+bool IsLocalCluster(const ClusterConfig& config, const fs::path& directory) {
+  return !PathExists(directory / "hosts") && PathExists(directory / config.credentials_path);
+}
+
+fs::path GetCredentialsDirectory(const ClusterConfig& config, const fs::path& directory,
+                                 const NodeConfig& node) {
+  return (IsLocalCluster(config, directory) ? directory : GetHostDirectory(directory, node.host)) /
+         config.credentials_path;
 }
 
 std::set<std::string> ListHosts(const ClusterConfig& config) {
@@ -33,6 +50,16 @@ Status RemoveHostDirectory(const fs::path& directory, const std::string& host) {
                    GetHostDirectory(directory, host).string(), error.message());
 }
 
+Status WriteHostCredentials(const ClusterConfig& config, const fs::path& directory,
+                            const std::string& host) {
+  for (const NodeConfig& node : config.nodes) {
+    if (node.host != host) continue;
+    RETURN_IF_ERROR(WriteNodeCredentials(directory / "authority", node,
+                                         GetCredentialsDirectory(config, directory, node)));
+  }
+  return OkStatus();
+}
+
 // Writes everything for `host` except its cluster file.
 Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory,
                           const std::string& host) {
@@ -44,27 +71,90 @@ Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory
       partitions.push_back(topology.GetPartition(NodeId(index)));
   }
   RETURN_IF_ERROR(LinkModel(directory / config.model_path, partitions, host_directory));
+  RETURN_IF_ERROR(WriteHostCredentials(config, directory, host));
   std::string names;
   for (const NodeConfig& node : config.nodes) {
-    if (node.host != host) continue;
-    RETURN_IF_ERROR(WriteNodeCredentials(directory / "authority", node,
-                                         host_directory / config.credentials_path));
-    names += node.name + "\n";
+    if (node.host == host) names += node.name + "\n";
   }
   return WriteFileAtomically(host_directory / "nodes", names);
 }
 
-// The operator's own copy comes last, so that an interrupted change can be repeated.
-Status WriteClusterFiles(const ClusterConfig& config, const fs::path& directory) {
+// Writes the files that follow from `config` and authority/ alone, except the nodes' certificates.
+Status WriteSharedFiles(const ClusterConfig& config, const fs::path& directory) {
+  const fs::path authority = directory / "authority";
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != runtime::Role::kGateway) continue;
+    RETURN_IF_ERROR(
+        WriteGatewayTokens(authority, GetCredentialsDirectory(config, directory, node)));
+  }
+  RETURN_IF_ERROR(WriteClientCredentials(authority, directory / "client"));
+  RETURN_IF_ERROR(WriteBrowserCertificate(authority, config, directory / "client"));
+  if (IsLocalCluster(config, directory)) return OkStatus();
   ASSIGN_OR_RETURN(const std::string text, FormatClusterFile(config));
   for (const std::string& host : ListHosts(config)) {
     RETURN_IF_ERROR(
         WriteFileAtomically(GetHostDirectory(directory, host) / kClusterFileName, text));
   }
-  RETURN_IF_ERROR(WriteFileAtomically(directory / "client" / "urls",
-                                      absl::StrJoin(config.ListUrls(), ",") + "\n"));
-  RETURN_IF_ERROR(WriteBrowserCertificate(directory / "authority", config, directory / "client"));
-  return WriteFileAtomically(directory / kClusterFileName, text);
+  return WriteFileAtomically(directory / "client" / "urls",
+                             absl::StrJoin(config.ListUrls(), ",") + "\n");
+}
+
+// No other command changes the directory while this exists.
+struct LockedDeployment {
+  FileDescriptor lock;
+  ClusterConfig config;
+};
+
+// Waits for the commands that hold the lock.
+StatusOr<LockedDeployment> LockDeployment(const fs::path& directory) {
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) return MakeSystemError("open", directory);
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) {
+    return MakeSystemError("lock", directory);
+  }
+  ASSIGN_OR_RETURN(ClusterConfig config, ReadClusterFile(directory / kClusterFileName));
+  if (!config.is_secure() || !PathExists(directory / "authority")) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has no authority/; expected a directory that `neurocut init` or "
+                     "`neurocut up --secure` wrote",
+                     directory.string());
+  }
+  return LockedDeployment{std::move(lock), std::move(config)};
+}
+
+Status RequireFinishedReplacement(const fs::path& directory) {
+  if (!PathExists(directory / kMarkerFileName)) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string options, ReadWholeFile(directory / kMarkerFileName));
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "`neurocut replace {} {}` was interrupted; run it again first",
+                   directory.string(), options);
+}
+
+// Moves the nodes of `old_host` in `config`, and revokes their certificates.
+Status MoveNodes(const fs::path& directory, const std::string& old_host,
+                 const std::string& new_host, ClusterConfig& config) {
+  const std::set<std::string> hosts = ListHosts(config);
+  if (!hosts.contains(old_host)) {
+    return MakeError(StatusCode::kNotFound, "the cluster has no node on host '{}'", old_host);
+  }
+  // Merging two hosts would change the failure domains, which running nodes cannot reload.
+  if (new_host != old_host && hosts.contains(new_host)) {
+    return MakeError(StatusCode::kAlreadyExists, "the cluster already uses host '{}'", new_host);
+  }
+  for (NodeConfig& node : config.nodes) {
+    if (node.host != old_host) continue;
+    const StatusOr<std::string> serial_number = transport::ReadSerialNumber(
+        GetTlsFiles(GetCredentialsDirectory(config, directory, node), node.name).certificate);
+    if (!serial_number.ok()) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "{}; restore that file, so that it can be revoked, or first run "
+                       "`neurocut credentials --new-authority`",
+                       GetMessage(serial_number.status()));
+    }
+    node.replaced_certificates.push_back(*serial_number);
+    node.host = new_host;
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -83,33 +173,63 @@ Status WriteDeployment(ClusterConfig& config, const fs::path& model, const model
   return CreateDirectoryAtomically(directory, [&](const fs::path& staging) -> Status {
     ASSIGN_OR_RETURN(config.model_path, InstallModel(model, network, layers, staging));
     RETURN_IF_ERROR(CreateAuthorityFiles(staging / "authority", config.cluster_id));
-    RETURN_IF_ERROR(WriteClientCredentials(staging / "authority", staging / "client"));
     for (const std::string& host : ListHosts(config)) {
       RETURN_IF_ERROR(WriteHostDirectory(config, staging, host));
     }
-    return WriteClusterFiles(config, staging);
+    RETURN_IF_ERROR(WriteSharedFiles(config, staging));
+    return WriteClusterFile(staging / kClusterFileName, config);
   });
 }
 
 Status ReplaceHost(const fs::path& directory, const std::string& old_host,
                    const std::string& new_host) {
   RETURN_IF_ERROR(ValidateDeploymentHost(new_host));
-  ASSIGN_OR_RETURN(ClusterConfig config, ReadClusterFile(directory / kClusterFileName));
-  const std::set<std::string> hosts = ListHosts(config);
-  if (!hosts.contains(old_host)) {
-    return MakeError(StatusCode::kNotFound, "the cluster has no node on host '{}'", old_host);
+  ASSIGN_OR_RETURN(LockedDeployment deployment, LockDeployment(directory));
+  ClusterConfig& config = deployment.config;
+  if (IsLocalCluster(config, directory)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has no hosts/; expected a directory that `neurocut init` wrote",
+                     directory.string());
   }
-  // Merging two hosts would change the failure domains, which running nodes cannot reload.
-  if (hosts.contains(new_host)) {
-    return MakeError(StatusCode::kAlreadyExists, "the cluster already uses host '{}'", new_host);
+  RETURN_IF_ERROR(ReadTokens(directory / "authority").status());
+  // The cluster file is the commit point, and comes first, because it keeps the serial numbers of
+  // the certificates that are then deleted. The marker names the command that has not finished.
+  const fs::path marker = directory / kMarkerFileName;
+  const std::string options = fmt::format("--old-host {} --new-host {}", old_host, new_host);
+  if (ReadWholeFile(marker).value_or("") != options) {
+    RETURN_IF_ERROR(RequireFinishedReplacement(directory));
   }
-  for (NodeConfig& node : config.nodes) {
-    if (node.host == old_host) node.host = new_host;
+  if (!PathExists(marker) || ListHosts(config).contains(old_host)) {
+    RETURN_IF_ERROR(MoveNodes(directory, old_host, new_host, config));
+    RETURN_IF_ERROR(ValidateClusterConfig(config));
+    RETURN_IF_ERROR(WriteFileAtomically(marker, options));
+    RETURN_IF_ERROR(WriteClusterFile(directory / kClusterFileName, config));
   }
-  RETURN_IF_ERROR(RemoveHostDirectory(directory, new_host));
-  RETURN_IF_ERROR(WriteHostDirectory(config, directory, new_host));
-  RETURN_IF_ERROR(WriteClusterFiles(config, directory));
-  return RemoveHostDirectory(directory, old_host);
+  if (new_host == old_host) {
+    RETURN_IF_ERROR(WriteHostCredentials(config, directory, new_host));
+  } else {
+    RETURN_IF_ERROR(RemoveHostDirectory(directory, new_host));
+    RETURN_IF_ERROR(WriteHostDirectory(config, directory, new_host));
+    RETURN_IF_ERROR(RemoveHostDirectory(directory, old_host));
+  }
+  RETURN_IF_ERROR(WriteSharedFiles(config, directory));
+  if (unlink(marker.c_str()) != 0) return MakeSystemError("remove", marker);
+  return SyncPath(directory);
+}
+
+Status UpdateCredentials(const fs::path& directory, bool creates_authority) {
+  ASSIGN_OR_RETURN(const LockedDeployment deployment, LockDeployment(directory));
+  RETURN_IF_ERROR(RequireFinishedReplacement(directory));
+  const ClusterConfig& config = deployment.config;
+  const fs::path authority = directory / "authority";
+  if (creates_authority) {
+    RETURN_IF_ERROR(CreateAuthorityFiles(authority, config.cluster_id));
+    for (const std::string& host : ListHosts(config)) {
+      RETURN_IF_ERROR(WriteHostCredentials(config, directory, host));
+    }
+  }
+  RETURN_IF_ERROR(ReadTokens(authority).status());
+  return WriteSharedFiles(config, directory);
 }
 
 }  // namespace neurocut::cluster

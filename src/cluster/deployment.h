@@ -21,9 +21,16 @@ namespace neurocut::cluster {
 Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
                        const model::Network& network, const std::filesystem::path& directory);
 
-// Moves the nodes of `old_host` to `new_host`, in the same zone and with new certificates, and
-// rewrites every cluster file. If it is interrupted, it can be repeated.
+// The next two functions wait for each other, also across processes. If one is interrupted, it can
+// be repeated. Both copy the tokens in authority/ to the gateways' hosts and to client/.
+
+// Gives the nodes of `old_host` their next replacement count and new certificates, moves them to
+// `new_host` in the same zone, and rewrites every cluster file. The two hosts may be equal.
 Status ReplaceHost(const std::filesystem::path& directory, const std::string& old_host,
                    const std::string& new_host);
+
+// With `creates_authority`, first replaces the authority, the tokens and every certificate.
+// `directory` may also be the cluster/ directory of `neurocut up --secure`.
+Status UpdateCredentials(const std::filesystem::path& directory, bool creates_authority);
 
 }  // namespace neurocut::cluster

@@ -21,9 +21,11 @@
 #include "roles/data_directory.h"
 #include "roles/gateway_node.h"
 #include "roles/posting_gateway_service.h"
+#include "roles/replacement_files.h"
 #include "roles/server_node.h"
 #include "transport/event_loop.h"
 #include "transport/posix_directory.h"
+#include "transport/revocation_list.h"
 
 namespace neurocut::roles {
 namespace {
@@ -82,14 +84,61 @@ std::string ChooseListenHost(const NodeOptions& options, const cluster::NodeConf
              : transport::GetWildcardHost();
 }
 
+// A controller whose etcd member would accept a revoked key does not go on.
+void UpdateRevocationList(const NodeContext& context, const cluster::ClusterConfig& config) {
+  if (!context.tls) return;
+  runtime::RunJobWithResult(
+      context.loop, runtime::JobQueue::kDiskWrite,
+      [&context, config] { return WriteRevocationList(context.options.data_directory, config); },
+      [&context](Status status) {
+        if (!status.ok()) context.loop.Halt(std::move(status));
+      });
+}
+
+// After a failure the node goes on, because its peers repeat the counts in every handshake.
+void StoreCountsInBackground(runtime::Environment& environment, const fs::path& data_directory,
+                             const transport::ReplacementCounts& counts) {
+  runtime::RunJobWithResult(
+      environment, runtime::JobQueue::kDiskWrite,
+      [data_directory, counts] { return StoreReplacementCounts(data_directory, counts); },
+      [&environment](const Status& status) {
+        if (!status.ok()) environment.Log(runtime::Severity::kWarning, GetMessage(status));
+      });
+}
+
+// Fails if the data directory knows of a later replacement than the cluster file, or if the cluster
+// file revokes this node's certificate.
+Status CheckNotReplaced(const cluster::NodeConfig& node, uint32_t known_count,
+                        const std::optional<transport::TlsFiles>& tls) {
+  bool is_replaced = known_count > node.replacement_count();
+  if (!is_replaced && tls) {
+    ASSIGN_OR_RETURN(const std::string serial_number,
+                     transport::ReadSerialNumber(tls->certificate));
+    is_replaced = std::ranges::count(node.replaced_certificates, serial_number) > 0;
+  }
+  return is_replaced ? transport::MakeReplacedError(node.name, known_count) : OkStatus();
+}
+
+// Returns `result`. If the node was replaced, its data directory first records that.
+Status RecordIfReplaced(Status result, const fs::path& data_directory,
+                        const transport::ReplacementCounts& counts) {
+  if (!transport::IsReplacedError(result)) return result;
+  if (const Status status = StoreReplacementCounts(data_directory, counts); !status.ok()) {
+    fmt::print(stderr, "{}\n", GetMessage(status));
+  }
+  return result;
+}
+
 Status RunLoop(const NodeContext& context, runtime::Node& node,
                consensus::EtcdConsensus* consensus = nullptr) {
   const ClusterFileWatcher watcher(
       context.loop, context.options.cluster_file, context.config,
       [&](const cluster::ClusterConfig& config) {
+        context.loop.AddReplacementCounts(cluster::ListReplacementCounts(config));
         context.loop.UpdateAddresses(cluster::ListNodeAddresses(config));
         if (consensus != nullptr) {
           consensus->UpdateAddresses(cluster::ListEtcdAddresses(config));
+          UpdateRevocationList(context, config);
         }
       });
   context.loop.Log(
@@ -140,6 +189,10 @@ Status RunController(const NodeContext& context) {
       .tls = context.tls,
       .cluster_id = context.config.cluster_id,
       .accept_bare_majority = context.options.accept_bare_majority};
+  if (context.tls) {
+    RETURN_IF_ERROR(WriteRevocationList(data_directory, context.config));
+    etcd_options.revocation_list = GetRevocationListPath(data_directory);
+  }
   ASSIGN_OR_RETURN(const auto consensus,
                    consensus::EtcdConsensus::Create(context.loop, std::move(etcd_options)));
   ControllerNode controller(
@@ -212,6 +265,12 @@ Status RunGateway(const NodeContext& context) {
   return RunLoop(context, gateway);
 }
 
+Status RunRole(const NodeContext& context) {
+  if (context.node.role == runtime::Role::kServer) return RunServer(context);
+  return context.node.role == runtime::Role::kController ? RunController(context)
+                                                         : RunGateway(context);
+}
+
 }  // namespace
 
 Status RunNode(const NodeOptions& options) {
@@ -233,6 +292,10 @@ Status RunNode(const NodeOptions& options) {
   std::optional<transport::TlsFiles> tls;
   if (config.is_secure())
     tls = cluster::GetTlsFiles(config_directory / config.credentials_path, node.name);
+  transport::ReplacementCounts counts = LoadReplacementCounts(options.data_directory, config);
+  RETURN_IF_ERROR(RecordIfReplaced(CheckNotReplaced(node, counts[self.value()], tls),
+                                   options.data_directory, counts));
+  std::unique_ptr<transport::EventLoop> loop;
   transport::EventLoopOptions loop_options{
       .self = self,
       .topology = cluster::BuildTopology(config),
@@ -241,10 +304,16 @@ Status RunNode(const NodeOptions& options) {
       .tls = tls,
       .cluster_id = cluster::GetLayoutId(config),
       .model_fingerprint = network->GetFingerprint(),
-      .stop_on_signals = node.role != runtime::Role::kGateway};
+      .stop_on_signals = node.role != runtime::Role::kGateway,
+      .replacement_counts = counts,
+      .on_replacement = [&](const transport::ReplacementCounts& new_counts) {
+        counts = new_counts;
+        StoreCountsInBackground(*loop, options.data_directory, counts);
+      }};
   loop_options.tuning = cluster::BuildTuning(config);
   loop_options.topology.assignment = *assignment;
-  ASSIGN_OR_RETURN(const auto loop, transport::EventLoop::Create(std::move(loop_options)));
+  ASSIGN_OR_RETURN(loop, transport::EventLoop::Create(std::move(loop_options)));
+  StoreCountsInBackground(*loop, options.data_directory, counts);
 
   size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
   if (thread_count == 0) {
@@ -255,8 +324,7 @@ Status RunNode(const NodeOptions& options) {
   }
   const NodeContext context{options, config,           node, *network,
                             *loop,   config_directory, tls,  thread_count};
-  if (node.role == runtime::Role::kServer) return RunServer(context);
-  return node.role == runtime::Role::kController ? RunController(context) : RunGateway(context);
+  return RecordIfReplaced(RunRole(context), options.data_directory, counts);
 }
 
 }  // namespace neurocut::roles

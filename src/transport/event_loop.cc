@@ -36,6 +36,7 @@ class AsioEventLoop final : public EventLoop {
     context_.on_message = [this](NodeId sender, wire::Envelope& message) {
       if (!is_halted_) node_->HandleMessage(sender, message);
     };
+    context_.on_replacement_counts = std::bind_front(&AsioEventLoop::HandleReplacementCounts, this);
   }
 
   ~AsioEventLoop() override { Shutdown(); }
@@ -88,6 +89,10 @@ class AsioEventLoop final : public EventLoop {
 
   void UpdateAddresses(std::vector<Address> addresses) override {
     Post([this, addresses = std::move(addresses)] { links_->UpdateAddresses(addresses); });
+  }
+
+  void AddReplacementCounts(ReplacementCounts counts) override {
+    Post([this, counts = std::move(counts)] { HandleReplacementCounts(counts); });
   }
 
   asio::io_context& io_context() override { return io_context_; }
@@ -156,6 +161,16 @@ class AsioEventLoop final : public EventLoop {
   }
 
  private:
+  void HandleReplacementCounts(const ReplacementCounts& reported_counts) {
+    ReplacementCounts& counts = context_.options.replacement_counts;
+    if (!MergeReplacementCounts(reported_counts, counts)) return;
+    if (context_.options.on_replacement) context_.options.on_replacement(counts);
+    if (context_.is_replaced()) {
+      return Halt(MakeReplacedError(topology().GetName(self()), counts[self().value()]));
+    }
+    links_->ApplyReplacementCounts();
+  }
+
   // Waits until `deadline` at most, and not at all if there is local work.
   void HandleIoEvents(TimePoint deadline) {
     const Duration timeout = deadline - GetTime();
@@ -256,6 +271,7 @@ StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(EventLoopOptions options)
     return MakeError(StatusCode::kInvalidArgument, "cluster_id exceeds {} bytes",
                      kMaxClusterIdBytes);
   }
+  options.replacement_counts.resize(node_count);
   std::optional<TlsContext> tls;
   if (options.tls) {
     ASSIGN_OR_RETURN(tls, TlsContext::CreateMutual(*options.tls));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 #include "runtime/environment.h"
 #include "transport/address.h"
 #include "transport/credentials.h"
+#include "transport/replacements.h"
 #include "transport/stream.h"
 
 namespace neurocut::transport {
@@ -25,6 +27,12 @@ struct EventLoopOptions {
   std::string cluster_id;
   uint64_t model_fingerprint = 0;
   bool stop_on_signals = true;  // SIGTERM and SIGINT, while Run runs.
+  // The replacements that are known at the start; a missing count is 0. Peers add to them. A peer
+  // with a lower count of its own is refused, and a higher count for `self` ends Run with
+  // MakeReplacedError.
+  ReplacementCounts replacement_counts;
+  // Runs on the node's thread whenever a count has risen, and gets all of them. May be null.
+  std::function<void(const ReplacementCounts&)> on_replacement;
 };
 
 // Totals over the links to other nodes.
@@ -58,6 +66,9 @@ class EventLoop : public runtime::Environment {
 
   // Thread-safe. `addresses` has one entry for each node. A dial to an old address is closed.
   virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
+
+  // Thread-safe. Merges `counts` into EventLoopOptions::replacement_counts.
+  virtual void AddReplacementCounts(ReplacementCounts counts) = 0;
 
   // Its handlers run on the node's thread, and Node::Advance follows each group of them.
   virtual boost::asio::io_context& io_context() = 0;

@@ -14,7 +14,7 @@
 namespace neurocut::transport {
 
 inline constexpr size_t kMaxFrameBytes = 512 << 20;
-inline constexpr size_t kMaxHandshakeBytes = 1 << 10;
+inline constexpr size_t kMaxHandshakeBytes = 32 << 10;  // Has a count for each of 4,096 nodes.
 
 // Fails if `message` exceeds kMaxFrameBytes.
 StatusOr<std::string> EncodeFrame(const google::protobuf::MessageLite& message, bool has_checksum);

@@ -79,6 +79,16 @@ void Link::HandleDrained() {
   ScheduleFlush();
 }
 
+void Link::ApplyReplacementCounts(const std::shared_ptr<const std::string>& counts_frame) {
+  if (state_ == State::kOpen &&
+      peer_replacement_count_ < context_.options.replacement_counts[peer_.value()]) {
+    // The process learns of its replacement from the next handshake.
+    return Fail(Status(StatusCode::kFailedPrecondition, "that process was replaced"));
+  }
+  // In the other states, the handshake is not sent yet, and will have the counts.
+  if (state_ == State::kOpen || state_ == State::kAwaitingReply) Enqueue(counts_frame);
+}
+
 bool Link::DialIfKeptConnected() {
   if (!is_kept_connected_ || state_ != State::kIdle) return false;
   Dial();
@@ -133,6 +143,7 @@ void Link::Open(const wire::Handshake& handshake) {
   state_ = State::kOpen;
   peer_incarnation_ = handshake.incarnation();
   peer_sequence_ = handshake.sequence();
+  peer_replacement_count_ = GetReplacementCount(handshake, peer_);
   backoff_ = kMinBackoff;
   is_warm_ = false;
   unacknowledged_since_ = kDistantFuture;
@@ -151,6 +162,7 @@ Status Link::ConsumeFrames(std::string_view& input) {
     ASSIGN_OR_RETURN(const auto handshake, context_.ParseHandshake(input));
     if (!handshake) return OkStatus();
     RETURN_IF_ERROR(context_.VerifyHandshake(*handshake, *stream_));
+    if (state_ != State::kAwaitingReply) return OkStatus();  // New counts overflowed the queue.
     if (handshake->sender() != peer_.value()) {
       return MakeError(StatusCode::kFailedPrecondition, "node id {} answered", handshake->sender());
     }
@@ -177,7 +189,12 @@ Status Link::HandlePayload(std::string_view payload) {
     if (!assembled) return OkStatus();
     message = *std::move(assembled);
   }
-  context_.on_message(peer_, message);
+  if (message.has_replacement_counts()) {
+    const auto& counts = message.replacement_counts().counts();
+    context_.on_replacement_counts(ReplacementCounts(counts.begin(), counts.end()));
+  } else {
+    context_.on_message(peer_, message);
+  }
   return OkStatus();
 }
 

@@ -28,6 +28,10 @@ class Link {
   // Closes the connection, drops the queued frames and reports a link failure.
   void Fail(const Status& cause);
 
+  // Call it when a replacement count has risen. Closes the connection if the peer's process was
+  // replaced, and otherwise sends it `counts_frame`.
+  void ApplyReplacementCounts(const std::shared_ptr<const std::string>& counts_frame);
+
   void SetKeptConnected(bool is_kept_connected) { is_kept_connected_ = is_kept_connected; }
   // Returns true if it started a dial for KeepConnected.
   bool DialIfKeptConnected();
@@ -71,6 +75,7 @@ class Link {
   // From the handshake that last opened the link.
   uint64_t peer_incarnation_ = 0;
   uint64_t peer_sequence_ = 0;
+  uint32_t peer_replacement_count_ = 0;
 
   boost::asio::steady_timer backoff_timer_;
   Duration backoff_;

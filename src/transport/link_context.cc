@@ -10,6 +10,8 @@
 namespace neurocut::transport {
 namespace {
 
+constexpr size_t kMaxRefusalBytes = 512;
+
 std::string DescribeShape(const runtime::Topology& topology) {
   return fmt::format("{} partitions, {} servers, {} controllers, {} gateways",
                      topology.partition_count, topology.server_count(), topology.controller_count,
@@ -25,12 +27,19 @@ Status ExpectEqual(std::string_view field, const T& actual, const T& expected) {
 
 }  // namespace
 
+uint32_t GetReplacementCount(const wire::Handshake& handshake, NodeId node) {
+  return std::cmp_less(node.value(), handshake.replacement_counts_size())
+             ? handshake.replacement_counts(static_cast<int>(node.value()))
+             : 0;
+}
+
 LinkContext::LinkContext(boost::asio::io_context& io_context, EventLoopOptions options,
                          std::optional<TlsContext> tls, uint64_t incarnation)
     : io_context(io_context),
       options(std::move(options)),
       tls(std::move(tls)),
       incarnation(incarnation),
+      own_replacement_count(this->options.replacement_counts[this->options.self.value()]),
       logger(this->options.topology.GetName(this->options.self),
              std::make_shared<spdlog::sinks::stderr_sink_mt>()),
       random(incarnation) {}
@@ -46,7 +55,10 @@ void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status&
   handshake.set_receiver(receiver.value());
   handshake.set_incarnation(incarnation);
   handshake.set_sequence(++handshake_count);
-  handshake.set_refusal(std::string(GetMessage(refusal).substr(0, kMaxHandshakeBytes / 2)));
+  handshake.mutable_replacement_counts()->Assign(options.replacement_counts.begin(),
+                                                 options.replacement_counts.end());
+  handshake.set_replacement_counts(static_cast<int>(options.self.value()), own_replacement_count);
+  handshake.set_refusal(std::string(GetMessage(refusal).substr(0, kMaxRefusalBytes)));
   stream.Append(*EncodeFrame(handshake, has_checksums()));
 }
 
@@ -62,11 +74,21 @@ StatusOr<std::optional<wire::Handshake>> LinkContext::ParseHandshake(
   return handshake;
 }
 
-Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stream& stream) const {
+Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stream& stream) {
+  const Status sender_status = VerifySender(handshake, stream);
+  const auto& counts = handshake.replacement_counts();
+  if (sender_status.ok()) on_replacement_counts(ReplacementCounts(counts.begin(), counts.end()));
   if (!handshake.refusal().empty()) {
     return MakeError(StatusCode::kFailedPrecondition, "the peer refused this node: {}",
-                     absl::CEscape(handshake.refusal()));
+                     absl::CEscape(handshake.refusal().substr(0, kMaxRefusalBytes)));
   }
+  RETURN_IF_ERROR(sender_status);
+  if (!is_replaced()) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition, "this process of {} was replaced",
+                   options.topology.GetName(options.self));
+}
+
+Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream& stream) const {
   RETURN_IF_ERROR(ExpectEqual("protocol version", handshake.protocol_version(), kProtocolVersion));
   RETURN_IF_ERROR(ExpectEqual("cluster id", handshake.cluster_id(), options.cluster_id));
   RETURN_IF_ERROR(
@@ -81,8 +103,16 @@ Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stre
     return MakeError(StatusCode::kFailedPrecondition, "sender id {} is not another node's id",
                      sender.value());
   }
+  const std::string& name = options.topology.GetName(sender);
+  const uint32_t count = GetReplacementCount(handshake, sender);
+  if (const uint32_t known_count = options.replacement_counts[sender.value()];
+      count < known_count) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "that process of {} was replaced: its replacement count is {}, expected {}",
+                     name, count, known_count);
+  }
   if (!tls) return OkStatus();
-  return ExpectEqual("certificate name", stream.GetPeerName(), options.topology.GetName(sender));
+  return ExpectEqual("certificate name", stream.GetPeerName(), GetCertificateName(name, count));
 }
 
 void LinkContext::LogWarning(std::string_view message) {

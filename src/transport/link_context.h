@@ -15,19 +15,25 @@ namespace neurocut::transport {
 
 inline constexpr Duration kHandshakeTimeout = 10s;
 
+uint32_t GetReplacementCount(const wire::Handshake& handshake, NodeId node);
+
 // What the links of one node share. Used only on the node's thread.
 struct LinkContext {
   LinkContext(boost::asio::io_context& io_context, EventLoopOptions options,
               std::optional<TlsContext> tls, uint64_t incarnation);
 
   bool has_checksums() const { return !tls; }
+  bool is_replaced() const {
+    return options.replacement_counts[options.self.value()] > own_replacement_count;
+  }
 
   // Appends this node's handshake to `stream`. A reply may carry a `refusal`.
   void AppendHandshake(Stream& stream, NodeId receiver, const Status& refusal = OkStatus());
   // Removes a handshake from `input`; nullopt while it is incomplete.
   StatusOr<std::optional<wire::Handshake>> ParseHandshake(std::string_view& input) const;
-  // On success, the sender is another node of this cluster and, with TLS, authenticated.
-  Status VerifyHandshake(const wire::Handshake& handshake, const Stream& stream) const;
+  // On success, the sender is the newest known process of another node of this cluster and, with
+  // TLS, authenticated. Passes such a sender's counts to on_replacement_counts, also if it refuses.
+  Status VerifyHandshake(const wire::Handshake& handshake, const Stream& stream);
   // Logs at most a burst of 10 lines, and then one a second.
   void LogWarning(std::string_view message);
 
@@ -35,6 +41,7 @@ struct LinkContext {
   EventLoopOptions options;
   const std::optional<TlsContext> tls;
   const uint64_t incarnation;
+  const uint32_t own_replacement_count;
   spdlog::logger logger;  // Writes to stderr, with the node's name.
   Random random;
   TransportCounters counters;
@@ -42,8 +49,13 @@ struct LinkContext {
   TimePoint warning_quota_time = kDistantPast;
 
   std::move_only_function<void(NodeId sender, wire::Envelope& message)> on_message;
+  // May close the open links of replaced peers, and halt this node.
+  std::move_only_function<void(const ReplacementCounts& counts)> on_replacement_counts;
   std::vector<NodeId> failed_peers;     // Not reported to the node yet.
   std::vector<NodeId> unflushed_peers;  // Their links have new output.
+
+ private:
+  Status VerifySender(const wire::Handshake& handshake, const Stream& stream) const;
 };
 
 }  // namespace neurocut::transport

@@ -1,5 +1,7 @@
 #include "transport/link_table.h"
 
+#include "transport/frame.h"
+
 namespace neurocut::transport {
 namespace {
 
@@ -50,6 +52,17 @@ void LinkTable::UpdateAddresses(std::vector<Address> addresses) {
         links_[index]->IsDialledTo(addresses[index])) {
       links_[index]->Fail(OkStatus());
     }
+  }
+}
+
+void LinkTable::ApplyReplacementCounts() {
+  const ReplacementCounts& counts = context_.options.replacement_counts;
+  wire::Envelope message;
+  message.mutable_replacement_counts()->mutable_counts()->Assign(counts.begin(), counts.end());
+  const auto frame =
+      std::make_shared<const std::string>(*EncodeFrame(message, context_.has_checksums()));
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (link) link->ApplyReplacementCounts(frame);
   }
 }
 

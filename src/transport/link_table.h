@@ -16,6 +16,9 @@ class LinkTable {
   Link& GetLink(NodeId peer);
   void FlushLinks();
   void UpdateAddresses(std::vector<Address> addresses);
+  // Call it when a replacement count has risen. Each peer gets the counts before any later message,
+  // so it refuses a replaced process even if its own cluster file is outdated.
+  void ApplyReplacementCounts();
   // Applies timeouts and starts some KeepConnected dials. Call it a few times a second.
   void CheckHealth(TimePoint now);
   void KeepConnected(std::span<const NodeId> peers);

@@ -1,7 +1,11 @@
 #include "tools/cli/command.h"
 
+#include <sysexits.h>
+
 #include <cstdio>
 #include <cstring>
+
+#include "transport/replacements.h"
 
 namespace neurocut::tools {
 
@@ -12,7 +16,7 @@ void SetCommandAction(CLI::App& command, std::function<Status()> action) {
   command.callback([name = std::move(name), action = std::move(action)] {
     if (const Status status = action(); !status.ok()) {
       fmt::print(stderr, "neurocut {}: {}\n", name, GetMessage(status));
-      throw CLI::RuntimeError(1);
+      throw CLI::RuntimeError(transport::IsReplacedError(status) ? EX_CONFIG : 1);
     }
   });
 }

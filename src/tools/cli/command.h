@@ -9,7 +9,7 @@
 namespace neurocut::tools {
 
 // Runs `action` if `command` is chosen. If it fails, the program prints the message and exits
-// with 1.
+// with 1, or with 78 for a replaced node, which a service manager must not restart.
 void SetCommandAction(CLI::App& command, std::function<Status()> action);
 
 // Writes `text` to standard output and flushes it.

@@ -34,6 +34,11 @@ struct ReplaceOptions {
   std::string new_host;
 };
 
+struct CredentialsOptions {
+  std::string directory;
+  bool creates_authority = false;
+};
+
 void PrintControllerWarnings(const cluster::ClusterConfig& config) {
   std::map<std::string, uint32_t> domain_counts;
   for (const cluster::NodeConfig& node : config.nodes) {
@@ -173,13 +178,37 @@ void AddReplaceCommand(CLI::App& app) {
   auto options = std::make_shared<ReplaceOptions>();
   command.add_option("DIRECTORY", options->directory, "The output of `neurocut init`")->required();
   command.add_option("--old-host", options->old_host, "The lost host")->required();
-  command.add_option("--new-host", options->new_host, "Its replacement")->required();
+  command
+      .add_option("--new-host", options->new_host,
+                  "Its replacement, which may have the same address")
+      ->required();
   SetCommandAction(command, [options]() -> Status {
     RETURN_IF_ERROR(cluster::ReplaceHost(options->directory, options->old_host, options->new_host));
     fmt::print(
         "Copy {0}/cluster.toml to every host; running nodes reload it.\n"
         "Then copy {0}/hosts/{1} to {1}, and start its nodes with empty data directories.\n",
         options->directory, options->new_host);
+    return OkStatus();
+  });
+}
+
+void AddCredentialsCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "credentials", "Copy the tokens in authority/ to the hosts' and the clients' directories.");
+  auto options = std::make_shared<CredentialsOptions>();
+  command
+      .add_option("DIRECTORY", options->directory,
+                  "The output of `neurocut init`, or DATA_DIR/cluster of `neurocut up --secure`")
+      ->required();
+  command.add_flag("--new-authority", options->creates_authority,
+                   "First replace the authority, every certificate and every token");
+  SetCommandAction(command, [options]() -> Status {
+    RETURN_IF_ERROR(cluster::UpdateCredentials(options->directory, options->creates_authority));
+    fmt::print("{}\nClients use {}/client.\n",
+               options->creates_authority
+                   ? "Stop all nodes, give each host its new credentials/, and start them."
+                   : "Give each gateway's host its new credentials/, and restart the gateways.",
+               options->directory);
     return OkStatus();
   });
 }

@@ -6,5 +6,6 @@ namespace neurocut::tools {
 
 void AddInitCommand(CLI::App& app);
 void AddReplaceCommand(CLI::App& app);
+void AddCredentialsCommand(CLI::App& app);
 
 }  // namespace neurocut::tools

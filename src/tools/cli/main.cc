@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddDownCommand(app);
   neurocut::tools::AddInitCommand(app);
   neurocut::tools::AddReplaceCommand(app);
+  neurocut::tools::AddCredentialsCommand(app);
   neurocut::tools::AddNodeCommand(app);
   neurocut::tools::AddBenchCommand(app);
   neurocut::tools::AddTrainCommand(app);

@@ -1,0 +1,40 @@
+#include "transport/replacements.h"
+
+#include <algorithm>
+
+namespace neurocut::transport {
+namespace {
+
+constexpr char kReplacedPayloadKey[] = "neurocut/replaced";
+
+}  // namespace
+
+bool MergeReplacementCounts(const ReplacementCounts& other, ReplacementCounts& counts) {
+  bool has_risen = false;
+  for (size_t index = 0; index < std::min(other.size(), counts.size()); ++index) {
+    has_risen |= other[index] > counts[index];
+    counts[index] = std::max(counts[index], other[index]);
+  }
+  return has_risen;
+}
+
+std::string GetCertificateName(std::string_view node_name, uint32_t replacement_count) {
+  if (replacement_count == 0) return std::string(node_name);
+  return fmt::format("{}#{}", node_name, replacement_count);
+}
+
+Status MakeReplacedError(std::string_view node_name, uint32_t replacement_count) {
+  Status error = MakeError(
+      StatusCode::kPermissionDenied,
+      "{} was replaced, and only the files of its replacement {} can run it. On the old machine, "
+      "disable the node. On the new one, copy its directory under hosts/ again",
+      node_name, replacement_count);
+  error.SetPayload(kReplacedPayloadKey, {});
+  return error;
+}
+
+bool IsReplacedError(const Status& status) {
+  return status.GetPayload(kReplacedPayloadKey).has_value();
+}
+
+}  // namespace neurocut::transport

@@ -1,0 +1,231 @@
+"""The procedures of docs/security.md: a removed token, key or authority stays removed."""
+
+import concurrent.futures
+import dataclasses
+import secrets
+import shutil
+import ssl
+
+import pytest
+from harness.machines import MachineCluster, OldMachines
+from harness.processes import get_error_output, run_neurocut, wait_until
+from harness.workload import make_batch
+from test_security import ETCD_READ_REQUEST, VERSION_REQUEST, fetch_application_data
+
+
+@pytest.fixture
+def create_machines(tmp_path, manage_cluster, payment_model):
+    def create_new_machines(host_count=3):
+        cluster = manage_cluster(MachineCluster(tmp_path / "cluster"))
+        cluster.initialize(payment_model, host_count)
+        return cluster
+
+    return create_new_machines
+
+
+def list_status_codes(cluster, token):
+    """For each gateway, the status code of a request that needs the admin right."""
+    gateways = map(cluster.get_gateway, range(len(cluster.list_urls())))
+    gateways = (dataclasses.replace(gateway, token=token) for gateway in gateways)
+    return [gateway.send_until_decided("/v1/admin/state").status_code for gateway in gateways]
+
+
+def distribute_tokens(cluster):
+    run_neurocut("credentials", cluster.output_directory)
+    for name in cluster.list_names("gateway"):
+        cluster.copy_host_directory(cluster.nodes[name]["host"], "credentials")
+        cluster.stop_node(name)
+        cluster.start_node(name)
+
+
+def move_to_new_authority(cluster):
+    run_neurocut("credentials", cluster.output_directory, new_authority=True)
+    cluster.stop()
+    for host in cluster.list_hosts():
+        cluster.copy_host_directory(host, "credentials")
+    cluster.start()
+
+
+def replace_disk(cluster, host):
+    """Follows docs/operations.md, "A lost disk"."""
+    names = cluster.list_host_nodes(host)
+    cluster.kill_nodes(*names)
+    shutil.rmtree(cluster.get_host_directory(host))
+    run_neurocut("credentials", cluster.output_directory)
+    cluster.copy_host_directory(host)
+    cluster.start_nodes(*names)
+    cluster.wait_until_healthy()
+
+
+def replace_machine(cluster, old_host, new_host):
+    """Follows docs/operations.md, "A new machine"."""
+    names = cluster.list_host_nodes(old_host)
+    cluster.kill_nodes(*names)
+    cluster.replace_host(old_host, new_host)
+    cluster.copy_cluster_file()
+    cluster.start_nodes(*names)
+    cluster.wait_until_healthy()
+
+
+def load_node_key(cluster, name):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    directory = cluster.get_host_directory(cluster.nodes[name]["host"]) / "credentials"
+    context.load_cert_chain(directory / f"{name}.crt", directory / f"{name}.key")
+    return context
+
+
+def probe_etcd_ports(cluster, context):
+    """Returns whether each client and peer port answers the holder of `context`."""
+    return {
+        b"200 OK" in fetch_application_data((node["host"], node["etcd_port"] + i), context, request)
+        for node in cluster.list_node_configs("controller")
+        for i, request in enumerate((ETCD_READ_REQUEST, VERSION_REQUEST))
+    }
+
+
+def test_rotated_token_stays_removed(create_machines):
+    cluster = create_machines()
+    cluster.start()
+    old_token, new_token = cluster.get_gateway().token, secrets.token_hex(32)
+    token_file = cluster.output_directory / "authority/admin.token"
+    token_file.write_text(f"{old_token}\n{new_token}\n")
+    distribute_tokens(cluster)
+    assert cluster.get_gateway().token == new_token
+    assert list_status_codes(cluster, old_token) == [200, 200]
+    assert list_status_codes(cluster, new_token) == [200, 200]
+    token_file.write_text(f"{new_token}\n")
+    distribute_tokens(cluster)
+    cluster.wait_until_healthy()
+
+    first_host, second_host = cluster.list_hosts("gateway")
+    replace_disk(cluster, first_host)
+    replace_machine(cluster, second_host, cluster.get_host(9))
+    assert list_status_codes(cluster, old_token) == [401, 401]
+    assert list_status_codes(cluster, new_token) == [200, 200]
+    files = (path for path in cluster.output_directory.rglob("*") if path.is_file())
+    assert not [path for path in files if old_token.encode() in path.read_bytes()]
+
+
+def test_invalid_token_is_not_distributed(create_machines):
+    cluster = create_machines()
+    (cluster.output_directory / "authority/admin.token").write_text("short\n")
+    assert "admin.token" in get_error_output("credentials", cluster.output_directory)
+    copies = cluster.output_directory.glob("hosts/*/credentials/admin.token")
+    assert {path.read_text().strip() for path in copies} == {cluster.get_gateway().token}
+
+
+def test_local_cluster_rotates_its_token_and_authority(start_cluster, tmp_path):
+    cluster = start_cluster(secure=True, servers=1)
+    directory = cluster.cluster_file.parent
+    cluster.get_gateway().train_batch(make_batch(0))
+    first_token, second_token = cluster.get_gateway().token, secrets.token_hex(32)
+    cluster.stop()
+    (directory / "authority/admin.token").write_text(second_token + "\n")
+    run_neurocut("credentials", directory)
+    cluster.start()
+    assert list_status_codes(cluster, first_token) == [401]
+    assert list_status_codes(cluster, second_token) == [200]
+
+    old_authority = shutil.copy(directory / "client/ca.crt", tmp_path / "old.crt")
+    cluster.stop()
+    run_neurocut("credentials", directory, new_authority=True)
+    cluster.start(servers=2)
+    assert list_status_codes(cluster, second_token) == [401]
+    assert cluster.get_gateway().train_batch(make_batch(0))["duplicate"]
+    with pytest.raises(ssl.SSLCertVerificationError):
+        dataclasses.replace(cluster.get_gateway(), ca_file=old_authority).send_request("/v1/model")
+
+
+def test_replaced_keys_do_not_open_etcd(create_machines):
+    cluster = create_machines()
+    cluster.start()
+    host = cluster.get_host(2)
+    old_keys = []
+    for new_host in (cluster.get_host(9), cluster.get_host(9)):
+        keys = [load_node_key(cluster, name) for name in cluster.list_host_nodes(host)]
+        assert all(probe_etcd_ports(cluster, key) == {True} for key in keys)
+        old_keys += keys
+        replace_machine(cluster, host, new_host)
+        host = new_host
+        wait_until(
+            lambda: all(probe_etcd_ports(cluster, key) == {False} for key in old_keys),  # noqa: B023
+            "every member has reloaded the cluster file",
+        )
+
+
+def test_cluster_moves_to_a_new_authority_after_a_replacement(create_machines):
+    cluster = create_machines(host_count=6)
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    replace_machine(cluster, cluster.get_host(0), cluster.get_host(8))
+    old_token, old_key = cluster.get_gateway().token, load_node_key(cluster, "controller-0")
+    move_to_new_authority(cluster)
+
+    replace_disk(cluster, cluster.list_hosts("gateway")[0])
+    assert cluster.get_gateway().train_batch(make_batch(0))["duplicate"]
+    assert list_status_codes(cluster, old_token) == [401, 401]
+    assert probe_etcd_ports(cluster, old_key) == {False}
+    assert probe_etcd_ports(cluster, load_node_key(cluster, "controller-0")) == {True}
+
+
+def test_upgrade_step_excludes_a_host_that_format_2_replaced(
+    create_machines, manage_cluster, tmp_path
+):
+    cluster = create_machines()
+    old_host, new_host = cluster.get_host(2), cluster.get_host(9)
+    assert old_host not in cluster.list_hosts("gateway")
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    cluster.stop()
+    old_machines = manage_cluster(OldMachines(tmp_path / "old"))
+    cluster.detach_host(old_host, old_machines)
+    # That release changed only the host, and its certificates named only the nodes.
+    text = cluster.cluster_file.read_text().replace("format_version = 3", "format_version = 2")
+    cluster.cluster_file.write_text(text.replace(f'"{old_host}"', f'"{new_host}"'))
+    hosts_directory = cluster.output_directory / "hosts"
+    (hosts_directory / old_host).rename(hosts_directory / new_host)
+    del cluster.nodes
+    cluster.copy_host_directory(new_host)
+    cluster.copy_cluster_file()
+
+    move_to_new_authority(cluster)
+    old_machines.start_nodes(*old_machines.nodes)
+    for name in old_machines.nodes:
+        old_machines.wait_for_log_line("TLS certificate is invalid", name)
+    cluster.kill_nodes(*cluster.list_host_nodes(cluster.get_host(1)))
+    cluster.get_gateway().train_batch(make_batch(1))
+    assert cluster.get_gateway().get_status()["applied_rows"] == 100
+
+
+def test_concurrent_replacements_are_all_kept(create_machines):
+    cluster = create_machines(host_count=6)
+
+    def replace_host(index):
+        hosts = {"old_host": cluster.get_host(index), "new_host": cluster.get_host(10 + index)}
+        run_neurocut("replace", cluster.output_directory, **hosts)
+
+    with concurrent.futures.ThreadPoolExecutor(6) as executor:
+        list(executor.map(replace_host, range(6)))
+    expected_hosts = {cluster.get_host(10 + index) for index in range(6)}
+    assert {node["host"] for node in cluster.list_node_configs()} == expected_hosts
+    host_directories = list((cluster.output_directory / "hosts").iterdir())
+    assert {path.name for path in host_directories} == expected_hosts
+    texts = {(path / "cluster.toml").read_text() for path in host_directories}
+    assert texts == {cluster.cluster_file.read_text()}
+
+
+@pytest.mark.parametrize("new_index", [2, 9])
+def test_interrupted_replacement_is_repeated(create_machines, new_index):
+    cluster = create_machines()
+    hosts = {"old_host": cluster.get_host(2), "new_host": cluster.get_host(new_index)}
+    key_file = cluster.output_directory / "authority/ca.key"
+    key = key_file.read_text()
+    key_file.unlink()
+    assert "ca.key" in get_error_output("replace", cluster.output_directory, **hosts)
+    key_file.write_text(key)
+    assert "run it again" in get_error_output("credentials", cluster.output_directory)
+    cluster.replace_host(**hosts)
+    cluster.copy_cluster_file()
+    cluster.start()
