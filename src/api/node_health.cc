@@ -81,8 +81,8 @@ std::vector<NodeAssessment> AssessNodes(const wire::ClusterReport& report,
       assessment =
           AssessHealthyServer(node, medians[topology.GetPartition(NodeId(node.node())).value()]);
     } else if (node.health() == wire::NodeReport::LAGGING) {
-      assessment.detail =
-          node.has_disk_error() ? "disk error" : fmt::format("version {}", node.version());
+      assessment.detail = node.has_disk_error() ? "disk error" : node.lag_reason();
+      if (assessment.detail.empty()) assessment.detail = fmt::format("version {}", node.version());
     }
   }
   return assessments;

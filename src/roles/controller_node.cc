@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
+#include "runtime/process_probe.h"
 
 namespace neurocut::roles {
 
@@ -58,6 +59,9 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
         return HandleLogRead(sender, *message.mutable_export_request());
       }
       return HandleExportStart(sender, message.export_request());
+    case wire::Envelope::kProcessProbe:
+      return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
+                                         clock_.incarnation());
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
     default:

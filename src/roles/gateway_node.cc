@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/process_probe.h"
+
 namespace neurocut::roles {
 
 GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings)
@@ -43,6 +45,9 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return batches_.HandleOutcomes(message.outcomes());
     case wire::Envelope::kQueryReply:
       return queries_.HandleReply(*message.mutable_query_reply());
+    case wire::Envelope::kProcessProbe:
+      return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
+                                         runtime::kGatewayIncarnation);
     case wire::Envelope::kExportReply:
       return exports_.HandleReply(sender, *message.mutable_export_reply());
     default:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/process_probe.h"
+
 namespace neurocut::roles {
 namespace {
 
@@ -80,6 +82,9 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       synchronizer_.HandleSnapshotReply(message.snapshot_reply());
       snapshot_copier_.HandleSnapshotReply(*message.mutable_snapshot_reply());
       return rollback_.HandleSnapshotReply(*message.mutable_snapshot_reply());
+    case wire::Envelope::kProcessProbe:
+      return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
+                                         clock_.incarnation());
     case wire::Envelope::kScrubRequest:
       return scrubber_.HandleRequest(message.scrub_request());
     case wire::Envelope::kExportLease:
@@ -162,6 +167,9 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   }
   checkpoint_store_.RemoveBefore(Version(desired_state.newest_complete_version()),
                                  std::move(retained_versions));
+  for (const wire::CheckpointLocation& copy : desired_state.surplus_snapshots()) {
+    checkpoint_store_.RemoveSurplusCopy(PartitionId(copy.partition()), copy.state());
+  }
   checkpoint_store_.ScrubNextChunkIfDue();
   checkpoint_writer_.HandleDesiredState(desired_state);
   snapshot_copier_.HandleDesiredState(desired_state);

@@ -233,7 +233,25 @@ void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retaine
   if (version == removal_version_ && retained_versions == retained_versions_) return;
   removal_version_ = version;
   retained_versions_ = std::move(retained_versions);
+  RemoveUnneededFiles();
+}
 
+void CheckpointStore::RemoveSurplusCopy(PartitionId partition, const wire::StateId& state) {
+  const auto is_child = [&](const wire::CheckpointHeader& header) {
+    return PartitionId(header.partition()) == partition && header.parent() == state;
+  };
+  if (!Holds(partition, state) ||
+      std::ranges::any_of(files_, [&](const auto& file) { return is_child(file.second.header); }) ||
+      std::ranges::any_of(
+          streams_, [&](const auto& stream) { return is_child(stream.second.file->header()); })) {
+    return;
+  }
+  RemoveFile({partition, Version(state.version())});
+  RemoveUnneededFiles();
+  report_change_();
+}
+
+void CheckpointStore::RemoveUnneededFiles() {
   std::set<Key> needed;
   const auto mark_chain = [&](PartitionId partition, const wire::StateId& state) {
     for (const File* file : FindChain(partition, state)) needed.insert(GetKey(file->header));

@@ -35,6 +35,8 @@ class CheckpointStore {
   // Removes abandoned writes, and the files that only checkpoints before `version` need, unless
   // those are among `retained_versions`.
   void RemoveBefore(Version version, std::vector<Version> retained_versions = {});
+  // Removes that checkpoint although it is retained, unless a later one has it as an ancestor.
+  void RemoveSurplusCopy(PartitionId partition, const wire::StateId& state);
   // Stops offering the checkpoints of `partition` after `version`. The files stay on the disk.
   void WithdrawAfter(PartitionId partition, Version version);
   // Reads one chunk a second, of each file in turn. A damaged file is no longer listed, so the
@@ -63,6 +65,7 @@ class CheckpointStore {
   void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
   void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
   void ReportDamage(Key key, const Status& error);
+  void RemoveUnneededFiles();
   void DiscardStream(uint64_t stream_id);
   void RemoveFile(Key key);
   void RunRemoval(std::move_only_function<Status()> removal);

@@ -28,8 +28,8 @@ Administrator::Administrator(Parts parts, SnapshotOptions options)
       snapshot_interval_(options.interval),
       start_time_(parts.environment.GetTime()),
       requests_(parts.environment),
-      snapshots_(parts.environment, parts.membership, parts.reports, parts.checkpoints,
-                 options.budget_bytes) {}
+      snapshots_(parts.environment, parts.membership, parts.reports, options.budget_bytes),
+      copies_(parts.environment, parts.membership, parts.reports, parts.checkpoints) {}
 
 const RollbackDriver* Administrator::FindReadyRollback() const {
   return rollback_ && rollback_->is_ready() ? &*rollback_ : nullptr;
@@ -63,7 +63,7 @@ bool Administrator::HaveServersReported() const {
 void Administrator::Supervise(const wire::Record& head) {
   requests_.ExpireRequests();
   if (!LoadState(head)) return;
-  if (HaveServersReported()) snapshots_.CheckNextSnapshot(*state_);
+  if (HaveServersReported()) copies_.CheckNextState(*state_, head);
   if (!rollback_) return;
   const auto entry = std::ranges::find_if(requests_.entries(), [&](const AdminQueue::Entry& other) {
     return other.request.request_id() == rollback_->request().request_id();
@@ -85,19 +85,22 @@ void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_
     desired_state.add_snapshot_versions(snapshot.record().state().version());
   }
   desired_state.set_last_rollback_version(state_->last_rollback_version());
-  snapshots_.FillDesiredState(server, desired_state);
+  copies_.FillDesiredState(server, desired_state);
   if (rollback_) rollback_->FillDesiredState(server, desired_state);
 }
 
-void Administrator::FillReport(wire::ClusterReport& report) const {
+void Administrator::FillReport(const wire::Record* head, wire::ClusterReport& report) const {
   const wire::AdminState& state = state_ ? *state_ : parts_.log.applied_batch_table().admin_state();
   report.set_is_training_paused(state.is_paused());
   report.set_paused_producer_count(state.paused_producer_ids_size());
   report.set_snapshot_count(state.snapshots_size());
   if (!state.actions().empty()) report.set_last_admin_version(state.actions().rbegin()->version());
   // An operator who waits for every server to be healthy may then replace the next disk.
+  if (state_) return copies_.MarkLaggingServers(state, *head, report);
   for (wire::NodeReport& node : *report.mutable_nodes()) {
-    if (node.health() == wire::NodeReport::HEALTHY && snapshots_.LacksCopy(NodeId(node.node()))) {
+    if (node.health() == wire::NodeReport::HEALTHY &&
+        parts_.environment.topology().GetRole(NodeId(node.node())) == runtime::Role::kServer) {
+      node.set_lag_reason("the coordinator does not know the snapshots yet");
       node.set_health(wire::NodeReport::LAGGING);
     }
   }

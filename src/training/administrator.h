@@ -7,6 +7,7 @@
 #include "replication/log_replica.h"
 #include "training/admin_queue.h"
 #include "training/batch_queue.h"
+#include "training/copy_planner.h"
 #include "training/rollback_driver.h"
 #include "training/snapshot_planner.h"
 
@@ -39,7 +40,8 @@ class Administrator {
   void Supervise(const wire::Record& head);
   // Until the admin state is known, it tells the server to keep every checkpoint.
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
-  void FillReport(wire::ClusterReport& report) const;
+  // `head` is null before the first commit.
+  void FillReport(const wire::Record* head, wire::ClusterReport& report) const;
 
   // Call it before each step, with the applied batch table at `head`. Returns the request to commit
   // now, if there is one. It may start a rollback, and then calls `allocate_attempt_id`.
@@ -76,6 +78,7 @@ class Administrator {
   const TimePoint start_time_;
   AdminQueue requests_;
   SnapshotPlanner snapshots_;
+  CopyPlanner copies_;
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
 };

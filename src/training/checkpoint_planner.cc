@@ -5,12 +5,6 @@
 #include <set>
 
 namespace neurocut::training {
-namespace {
-
-// Writing delays scoring passes, so a larger group leaves it to some of its trainers.
-constexpr uint32_t kWriterCount = 3;
-
-}  // namespace
 
 CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
                                      const Membership& membership, Duration interval)

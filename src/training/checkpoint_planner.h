@@ -16,6 +16,9 @@ namespace neurocut::training {
 // checkpoint become the record's previous_checkpoint, to which a recovery falls back.
 class CheckpointPlanner {
  public:
+  // Writing delays scoring passes, so a larger group leaves it to some of its trainers.
+  static constexpr uint32_t kWriterCount = 3;
+
   // The reference arguments must outlive this object.
   CheckpointPlanner(runtime::Environment& environment, const Membership& membership,
                     Duration interval);

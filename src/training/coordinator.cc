@@ -63,7 +63,10 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
   } else if (message.has_submissions()) {
     queue_.Submit(sender, *message.mutable_submissions(), sizer_.GetMaxWaitingSize());
   } else if (message.has_report_query()) {
-    SendReport(sender, message.report_query().request_id());
+    report_queries_.Submit(sender, message.report_query().request_id());
+    AdvanceReports();
+  } else if (message.has_process_probe_reply()) {
+    report_queries_.HandleProbeReply(sender, message.process_probe_reply());
   } else if (message.has_admin_query()) {
     if (head_) admin_.requests().Submit(sender, message.admin_query(), Version(head_->version()));
   } else if (attempt_) {
@@ -83,19 +86,20 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
       server, desired_states_.BuildDesiredState(server, timestamp, head_ ? &*head_ : nullptr));
 }
 
-void Coordinator::SendReport(NodeId gateway, uint64_t request_id) {
-  wire::Envelope message;
-  message.mutable_query_reply()->set_request_id(request_id);
-  wire::ClusterReport& report = *message.mutable_query_reply()->mutable_report();
-  report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
+wire::ClusterReport Coordinator::MakeReport() const {
+  wire::ClusterReport report = reporter_.MakeReport(head_ ? &*head_ : nullptr);
   report.set_epoch(epoch_.value());
   report.set_has_user_batches(log_.applied_batch_table().has_user_batches());
   report.set_producer_count(log_.applied_batch_table().producer_count());
   report.set_resident_producer_count(log_.applied_batch_table().resident_producer_count());
   report.set_resident_range_count(log_.applied_batch_table().resident_range_count());
   report.set_backlog_rows(queue_.waiting_row_count());
-  admin_.FillReport(report);
-  environment_.Send(gateway, message);
+  admin_.FillReport(head_ ? &*head_ : nullptr, report);
+  return report;
+}
+
+void Coordinator::AdvanceReports() {
+  report_queries_.Advance([this] { return MakeReport(); });
 }
 
 TimePoint Coordinator::Advance() {
@@ -105,6 +109,7 @@ TimePoint Coordinator::Advance() {
   };
   queue_.ReleaseAnswers(is_published);
   admin_.requests().ReleaseAnswers(is_published);
+  AdvanceReports();
   if (committing_) return kDistantFuture;
   if (environment_.GetTime() >= next_supervision_time_) Supervise();
   TimePoint deadline = std::min(next_supervision_time_, AdvanceAttempt());

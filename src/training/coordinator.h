@@ -14,6 +14,7 @@
 #include "training/failure_classifier.h"
 #include "training/membership.h"
 #include "training/recovery.h"
+#include "training/report_queue.h"
 #include "training/reporter.h"
 #include "training/step.h"
 #include "training/step_sizer.h"
@@ -47,7 +48,8 @@ class Coordinator {
 
  private:
   void HandleStatus(NodeId server, wire::ServerStatus status);
-  void SendReport(NodeId gateway, uint64_t request_id);
+  wire::ClusterReport MakeReport() const;
+  void AdvanceReports();
   void Supervise();
 
   TimePoint AdvanceAttempt();
@@ -94,6 +96,7 @@ class Coordinator {
   Administrator admin_;
   DesiredStateBuilder desired_states_;
   Reporter reporter_;
+  ReportQueue report_queries_{environment_, membership_, peers_};
 
   std::optional<wire::Record> head_;        // The last committed record.
   std::optional<wire::Record> committing_;  // Its successor, while the outcome is unknown.

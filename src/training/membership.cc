@@ -1,6 +1,7 @@
 #include "training/membership.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 namespace neurocut::training {
@@ -37,6 +38,13 @@ const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
                                                                                : nullptr;
 }
 
+bool Membership::IsInSync(NodeId server) const {
+  const wire::ServerStatus* status = FindStatus(server);
+  return view_.Contains(server) && status != nullptr && status->has_state() &&
+         Version(status->state().version()) >=
+             std::min(servers_[server.value()].first_report_version, Version(state_.version()));
+}
+
 std::vector<NodeId> Membership::ListSources(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> view_members;
@@ -62,30 +70,52 @@ bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
          });
 }
 
-std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
-  if (runtime::IsInitialState(state)) return {};
-  const runtime::Topology& topology = environment_.topology();
-  std::vector<std::set<uint32_t>> domains(topology.partition_count);
+std::vector<std::vector<std::vector<NodeId>>> Membership::ListHolders(
+    const std::vector<wire::StateId>& states) const {
+  const uint32_t partition_count = environment_.topology().partition_count;
+  std::vector holders(states.size(), std::vector<std::vector<NodeId>>(partition_count));
+  std::multimap<uint64_t, size_t> indexes;  // Into `states`, by version.
+  for (size_t index = 0; index < states.size(); ++index) {
+    indexes.emplace(states[index].version(), index);
+  }
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     const wire::ServerStatus* status = FindStatus(server);
     if (status == nullptr) continue;
     for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
-      if (checkpoint.state() == state && checkpoint.partition() < domains.size()) {
-        domains[checkpoint.partition()].insert(topology.failure_domains[server.value()]);
+      if (checkpoint.partition() >= partition_count) continue;
+      for (auto [entry, end] = indexes.equal_range(checkpoint.state().version()); entry != end;
+           ++entry) {
+        if (checkpoint.state() != states[entry->second]) continue;
+        holders[entry->second][checkpoint.partition()].push_back(server);
       }
     }
   }
+  return holders;
+}
+
+bool Membership::SpansRequiredDomains(std::span<const NodeId> servers) const {
+  const std::vector<uint32_t>& domains = environment_.topology().failure_domains;
+  return std::ranges::any_of(servers, [&](NodeId server) {
+    return required_domain_count_ == 1 ||
+           domains[server.value()] != domains[servers.front().value()];
+  });
+}
+
+std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return {};
+  const auto holders = ListHolders({state});
   std::vector<PartitionId> partitions;
-  for (uint32_t index = 0; index < domains.size(); ++index) {
-    if (domains[index].size() < required_domain_count_) partitions.emplace_back(index);
+  for (uint32_t index = 0; index < holders.front().size(); ++index) {
+    if (!SpansRequiredDomains(holders.front()[index])) partitions.emplace_back(index);
   }
   return partitions;
 }
 
 void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
   Server& entry = servers_[server.value()];
-  if (status.timestamp().incarnation() == entry.status.timestamp().incarnation() &&
-      status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
+  if (status.timestamp().incarnation() != entry.status.timestamp().incarnation()) {
+    entry.first_report_version = Version(state_.version());
+  } else if (status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
     return;
   }
   entry.status = std::move(status);

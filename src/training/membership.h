@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -37,12 +38,19 @@ class Membership {
 
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
+  // Whether the server is in the view, and its present process has reported a state of the view.
+  // The view itself learns of a restart only from the new process's later reports.
+  bool IsInSync(NodeId server) const;
   // The members of its group that `server` is connected to and can copy the state from: those in
   // the view, or else those outside it.
   std::vector<NodeId> ListSources(NodeId server) const;
   bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
+  // For each of `states` and then for each partition, the running servers that hold its checkpoint.
+  std::vector<std::vector<std::vector<NodeId>>> ListHolders(
+      const std::vector<wire::StateId>& states) const;
   // How many failure domains must hold each partition of a checkpoint: two, or the only one.
   size_t required_domain_count() const { return required_domain_count_; }
+  bool SpansRequiredDomains(std::span<const NodeId> servers) const;
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
 
@@ -70,7 +78,8 @@ class Membership {
   struct Server {
     wire::ServerStatus status;
     TimePoint status_time = kDistantPast;
-    Version join_version;  // It has held every state since this one.
+    Version first_report_version;  // Of state() when the present process first reported.
+    Version join_version;          // It has held every state since this one.
     bool is_excluded_since_commit = false;
     TimePoint exclusion_time = kDistantPast;
     Duration admission_delay{};

@@ -107,7 +107,8 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   };
   if (!status->has_state()) {
     entry.set_health(wire::NodeReport::LOADING);
-  } else if (head != nullptr && membership_.view().Contains(server) &&
+  } else if (head != nullptr && membership_.IsInSync(server) &&
+             runtime::ServerSet(head->view()).Contains(server) &&
              membership_.state() == head->state() && !status->has_disk_error() &&
              !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
              (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||

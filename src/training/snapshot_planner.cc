@@ -34,14 +34,21 @@ uint64_t SnapshotPlanner::GetBudgetBytes() const {
 }
 
 uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_versions) const {
+  const runtime::Topology& topology = environment_.topology();
   uint64_t max_byte_count = 0;
-  for (NodeId server; server.value() < environment_.topology().server_count();
-       server = server.GetNext()) {
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
     const wire::ServerStatus* status = membership_.FindStatus(server);
     if (status == nullptr) continue;
     uint64_t byte_count = 0;
     for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
       if (!std::ranges::binary_search(state_versions, checkpoint.state().version())) continue;
+      // A copy that stands in for a failed server is deleted when that returns.
+      if (const PartitionId partition(checkpoint.partition());
+          partition != topology.GetPartition(server) &&
+          partition.value() < topology.partition_count &&
+          membership_.SpansRequiredDomains(topology.ListGroupMembers(partition))) {
+        continue;
+      }
       byte_count += checkpoint.byte_count();
     }
     max_byte_count = std::max(max_byte_count, byte_count);
@@ -92,50 +99,6 @@ Status SnapshotPlanner::AddSnapshot(wire::Snapshot snapshot, wire::AdminState& s
                        byte_count / 1e6, GetBudgetBytes() / 1e6);
     }
     snapshots.erase(oldest);
-  }
-}
-
-void SnapshotPlanner::CheckNextSnapshot(const wire::AdminState& state) {
-  if (state.snapshots().empty()) return missing_copies_.clear();
-  const wire::StateId& snapshot =
-      state.snapshots(static_cast<int>(check_count_++ % state.snapshots_size())).record().state();
-  for (auto& [server, copies] : missing_copies_) {
-    std::erase_if(copies, [&](const wire::CheckpointLocation& copy) {
-      return copy.state() == snapshot || !FindSnapshot(state, copy.state().version()).ok();
-    });
-  }
-  std::erase_if(missing_copies_, [](const auto& entry) { return entry.second.empty(); });
-  const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(snapshot);
-  const auto replicas = reports_.ListCheckpointReplicas(snapshot);
-  for (PartitionId partition; partition.value() < replicas.size();
-       partition = partition.GetNext()) {
-    const std::vector<NodeId>& sources = replicas[partition.value()];
-    const std::vector<NodeId> servers = checkpoints_.ListCheckpointReplicas(partition);
-    // A copy stays where it is when other servers come to write the checkpoints.
-    if (sources.size() >= servers.size() &&
-        !std::ranges::binary_search(under_replicated, partition)) {
-      continue;
-    }
-    for (const NodeId server : servers) {
-      if (membership_.HoldsCheckpoint(server, partition, snapshot)) continue;
-      wire::CheckpointLocation location;
-      location.set_partition(partition.value());
-      *location.mutable_state() = snapshot;
-      for (const NodeId source : reports_.links().SelectConnected(server, sources)) {
-        location.add_sources(source.value());
-      }
-      if (!location.sources().empty()) missing_copies_[server].push_back(std::move(location));
-    }
-  }
-}
-
-void SnapshotPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
-  const auto found = missing_copies_.find(server);
-  if (found == missing_copies_.end()) return;
-  for (const wire::CheckpointLocation& copy : found->second) {
-    if (membership_.HoldsCheckpoint(server, PartitionId(copy.partition()), copy.state())) continue;
-    *desired_state.mutable_missing_snapshot() = copy;
-    return;
   }
 }
 

@@ -1,10 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <vector>
 
-#include "training/checkpoint_planner.h"
 #include "training/membership.h"
 
 namespace neurocut::training {
@@ -14,17 +12,15 @@ struct SnapshotOptions {
   uint64_t budget_bytes = 0;  // On each server. 0 derives it from the size of the partitions.
 };
 
-// Keeps the snapshots within their disk budget, and has their lost copies replaced.
+// Keeps the snapshots within their disk budget.
 class SnapshotPlanner {
  public:
   // The reference arguments must outlive this object. `budget_bytes` is as in SnapshotOptions.
   SnapshotPlanner(runtime::Environment& environment, const Membership& membership,
-                  const replication::ReportTable& reports, const CheckpointPlanner& checkpoints,
-                  uint64_t budget_bytes)
+                  const replication::ReportTable& reports, uint64_t budget_bytes)
       : environment_(environment),
         membership_(membership),
         reports_(reports),
-        checkpoints_(checkpoints),
         budget_bytes_(budget_bytes) {}
 
   uint64_t GetBudgetBytes() const;
@@ -35,11 +31,6 @@ class SnapshotPlanner {
   // enough.
   Status AddSnapshot(wire::Snapshot snapshot, wire::AdminState& state) const;
 
-  // Checks the copies of one snapshot. Successive calls take them in turn.
-  void CheckNextSnapshot(const wire::AdminState& state);
-  bool LacksCopy(NodeId server) const { return missing_copies_.contains(server); }
-  void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
-
  private:
   // On the server that holds the most of them. A file in several chains counts for each.
   uint64_t GetMaxServerBytes(const std::vector<uint64_t>& state_versions) const;
@@ -47,10 +38,7 @@ class SnapshotPlanner {
   runtime::Environment& environment_;
   const Membership& membership_;
   const replication::ReportTable& reports_;
-  const CheckpointPlanner& checkpoints_;
   const uint64_t budget_bytes_;
-  uint64_t check_count_ = 0;
-  std::map<NodeId, std::vector<wire::CheckpointLocation>> missing_copies_;  // No list is empty.
 };
 
 }  // namespace neurocut::training

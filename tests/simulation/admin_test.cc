@@ -1,7 +1,6 @@
 // Pauses, snapshots, rollbacks and rate changes. HistoryChecker compares every version and score
 // with the reference, so these cases assert only what it cannot know.
-#include "tests/simulation/admin_client.h"
-#include "tests/simulation/scenario.h"
+#include "tests/simulation/admin_scenario.h"
 #include "training/admin_state.h"
 
 namespace neurocut::simulation {
@@ -9,37 +8,11 @@ namespace {
 
 using Request = wire::AdminRequest;
 
-const wire::Record& GetHead(Simulation& run) { return run.cluster.decision().record(); }
-
-// Returns the snapshot's record, after training has moved on from it.
-wire::Record CreateSnapshot(Simulation& run, AdminClient& admin) {
-  const Version seen_version = run.history.seen_version();
-  EXPECT_GE(admin.Commit(MakeAdminRequest(Request::CREATE_SNAPSHOT)).snapshot_version(),
-            seen_version.value());
-  if (admin.state().snapshots().empty()) return {};
-  wire::Record record = admin.state().snapshots().rbegin()->record();
-  run.scheduler.RunFor(3s);
-  EXPECT_NE(GetHead(run).digest(), record.digest());
-  return record;
-}
-
-Request MakeRollback(uint64_t version, bool allows_downtime = false) {
-  Request request = MakeAdminRequest(Request::ROLLBACK, version);
-  request.set_allows_downtime(allows_downtime);
-  return request;
-}
-
 void ReplaceDisk(Simulation& run, NodeId node) {
   run.cluster.Kill(node, Crash::kPower, 100ms);
   run.cluster.GetMachine(node).disk.RestoreImage({});
   run.ExpectHealth();
 }
-
-// A quarter of a partition's memory is too little for any rollback of a dense model.
-ClusterOptions MakeOptionsWithoutSpareMemory(uint32_t replica_count) {
-  return {.replica_count = replica_count, .tuning = {.min_spare_memory_bytes = 0}};
-}
-std::unique_ptr<model::Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
 
 TEST(AdminTest, PauseOutlastsTheLogAndEveryControllersDisk) {
   RunScenario({.checkpoint_interval = 300ms}, [](Simulation& run) {

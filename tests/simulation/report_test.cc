@@ -1,18 +1,7 @@
-#include "tests/simulation/scenario.h"
+#include "tests/simulation/admin_scenario.h"
 
 namespace neurocut::simulation {
 namespace {
-
-wire::ClusterReport FetchReport(Simulation& run) {
-  auto report = std::make_shared<std::optional<wire::ClusterReport>>();
-  run.cluster.CallGateway(
-      run.cluster.topology().GetGateway(0), [report](runtime::GatewayService& gateway) {
-        gateway.GetStatus(
-            [report](StatusOr<runtime::StatusReply> reply) { *report = std::move(reply->report); });
-      });
-  EXPECT_TRUE(run.scheduler.RunUntil([&] { return report->has_value(); }, 2s));
-  return report->value_or(wire::ClusterReport());
-}
 
 TEST(ReportTest, StepFiguresExpireWhenTrainingStops) {
   RunScenario({}, [](Simulation& run) {

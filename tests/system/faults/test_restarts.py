@@ -15,9 +15,7 @@ def restart_in_turn(scenario, names):
     for name in names:
         assert cluster.stop_node(name, signal.SIGTERM) == 0
         cluster.start_node(name)
-        # A report from after the restart no longer shows the old process as healthy.
-        cluster.wait_for_training()
-        scenario.wait_for_recovery()
+        cluster.poll_status_until_healthy()
 
 
 @contextlib.contextmanager

@@ -190,6 +190,11 @@ class FaultCluster(Deployment):
         self.get_gateway().wait_for_checkpoint(self.fetch_report()["version"])
         return self.fetch_report()["checkpoint_version"]
 
+    def poll_status_until_healthy(self):
+        """The check of "Restart in turn": returns with the first status that names no node."""
+        summary = f"{len(self.nodes)} of {len(self.nodes)} healthy"
+        wait_until(lambda: summary in self.run_client("status", check=False).stdout, summary)
+
     def wait_until_healthy(self):
         """Also waits for the etcd members, and for each gateway."""
 

@@ -1,0 +1,133 @@
+#include "training/copy_planner.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace neurocut::training {
+namespace {
+
+// The states of the snapshots, and then the fallback. In place of a fallback that has the state of
+// the newest checkpoint, which CheckpointPlanner maintains, the list ends with an initial state.
+std::vector<wire::StateId> ListRetainedStates(const wire::AdminState& state,
+                                              const wire::Record& head) {
+  std::vector<wire::StateId> states;
+  for (const wire::Snapshot& snapshot : state.snapshots()) {
+    states.push_back(snapshot.record().state());
+  }
+  const wire::StateId& fallback = head.previous_checkpoint().state();
+  states.push_back(fallback == head.checkpoint().state() ? wire::StateId() : fallback);
+  return states;
+}
+
+}  // namespace
+
+void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Record& head) {
+  const std::vector<wire::StateId> states = ListRetainedStates(state, head);
+  const wire::StateId& next = states[check_count_++ % states.size()];
+  for (CopiesByServer* copies_by_server : {&missing_copies_, &surplus_copies_}) {
+    for (auto& copies : std::views::values(*copies_by_server)) {
+      std::erase_if(copies, [&](const wire::CheckpointLocation& copy) {
+        return copy.state() == next || std::ranges::count(states, copy.state()) == 0;
+      });
+    }
+  }
+  if (runtime::IsInitialState(next)) return;
+  const bool is_snapshot = std::ranges::find(states, next) != states.end() - 1;
+  const auto holders = reports_.ListCheckpointReplicas(next);
+  for (PartitionId partition; partition.value() < holders.size(); partition = partition.GetNext()) {
+    PlanCopies(partition, next, holders[partition.value()], is_snapshot);
+  }
+}
+
+void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
+                             const std::vector<NodeId>& holders, bool is_snapshot) {
+  // The fallback is soon replaced, so it gets only the copies that a complete checkpoint needs.
+  if (!is_snapshot && membership_.SpansRequiredDomains(holders)) return;
+  const auto make_location = [&](const std::vector<NodeId>& sources) {
+    wire::CheckpointLocation location;
+    location.set_partition(partition.value());
+    *location.mutable_state() = state;
+    for (const NodeId source : sources) location.add_sources(source.value());
+    return location;
+  };
+  const std::vector<NodeId> servers = checkpoints_.ListCheckpointReplicas(partition);
+  // A copy stays in its group when other members come to write the checkpoints.
+  std::vector<NodeId> regular_holders;
+  std::vector<NodeId> stand_ins;
+  for (const NodeId holder : holders) {
+    const bool is_regular =
+        topology_.GetPartition(holder) == partition || std::ranges::count(servers, holder) != 0;
+    (is_regular ? regular_holders : stand_ins).push_back(holder);
+  }
+  if (regular_holders.size() >= servers.size() &&
+      membership_.SpansRequiredDomains(regular_holders)) {
+    for (const NodeId server : stand_ins) {
+      surplus_copies_[server].push_back(make_location(regular_holders));
+    }
+    return;
+  }
+  for (const NodeId server : servers) {
+    if (membership_.HoldsCheckpoint(server, partition, state)) continue;
+    const std::vector<NodeId> sources = reports_.links().SelectConnected(server, holders);
+    if (!sources.empty()) missing_copies_[server].push_back(make_location(sources));
+  }
+}
+
+void CopyPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  const auto holds = [this](NodeId holder, const wire::CheckpointLocation& copy) {
+    return membership_.HoldsCheckpoint(holder, PartitionId(copy.partition()), copy.state());
+  };
+  if (const auto found = missing_copies_.find(server); found != missing_copies_.end()) {
+    const auto copy = std::ranges::find_if_not(found->second, std::bind_front(holds, server));
+    if (copy != found->second.end()) *desired_state.mutable_missing_snapshot() = *copy;
+  }
+  const auto found = surplus_copies_.find(server);
+  if (found == surplus_copies_.end()) return;
+  for (const wire::CheckpointLocation& copy : found->second) {
+    const auto remains = [&](uint32_t source) { return holds(NodeId(source), copy); };
+    if (std::ranges::all_of(copy.sources(), remains)) *desired_state.add_surplus_snapshots() = copy;
+  }
+}
+
+std::string CopyPlanner::DescribeMissingCopy(NodeId server, const wire::Record& snapshot,
+                                             std::span<const NodeId> holders) const {
+  if (runtime::IsInitialState(snapshot.state())) return {};
+  if (holders.empty()) {
+    return fmt::format("no running server has snapshot {}", snapshot.version());
+  }
+  const uint32_t writer_count = std::min(CheckpointPlanner::kWriterCount,
+                                         topology_.GetReplicaCount(topology_.GetPartition(server)));
+  const bool lacks_own_copy = holders.size() < writer_count && checkpoints_.IsWriter(server) &&
+                              std::ranges::count(holders, server) == 0;
+  if (!lacks_own_copy && membership_.SpansRequiredDomains(holders)) return {};
+  return fmt::format("snapshot {} lacks a copy", snapshot.version());
+}
+
+void CopyPlanner::MarkLaggingServers(const wire::AdminState& state, const wire::Record& head,
+                                     wire::ClusterReport& report) const {
+  const auto holders = membership_.ListHolders(ListRetainedStates(state, head));
+  for (wire::NodeReport& node : *report.mutable_nodes()) {
+    const NodeId server(node.node());
+    if (node.health() != wire::NodeReport::HEALTHY ||
+        topology_.GetRole(server) != runtime::Role::kServer) {
+      continue;
+    }
+    const uint32_t partition = topology_.GetPartition(server).value();
+    std::string reason;
+    for (int index = 0; index < state.snapshots_size() && reason.empty(); ++index) {
+      reason =
+          DescribeMissingCopy(server, state.snapshots(index).record(), holders[index][partition]);
+    }
+    // A fallback without any copy has nothing left to lose, and a later checkpoint replaces it.
+    if (const std::vector<NodeId>& fallback_holders = holders.back()[partition];
+        reason.empty() && !fallback_holders.empty() &&
+        !membership_.SpansRequiredDomains(fallback_holders)) {
+      reason = "the fallback checkpoint lacks a copy";
+    }
+    if (reason.empty()) continue;
+    node.set_health(wire::NodeReport::LAGGING);
+    node.set_lag_reason(std::move(reason));
+  }
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "training/checkpoint_planner.h"
+#include "training/membership.h"
+
+namespace neurocut::training {
+
+// Maintains the copies of the checkpoints that cannot be written again: the snapshots and the
+// fallback. It has lost copies replaced, and those that stood in for a failed server deleted.
+class CopyPlanner {
+ public:
+  // The arguments must outlive this object.
+  CopyPlanner(runtime::Environment& environment, const Membership& membership,
+              const replication::ReportTable& reports, const CheckpointPlanner& checkpoints)
+      : topology_(environment.topology()),
+        membership_(membership),
+        reports_(reports),
+        checkpoints_(checkpoints) {}
+
+  // Checks the copies of one snapshot, or of the fallback. Successive calls take them in turn.
+  void CheckNextState(const wire::AdminState& state, const wire::Record& head);
+  void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+
+  // Marks the HEALTHY servers that lack a copy, or whose partition has too few, as LAGGING. It uses
+  // only the servers' reports, so the result does not depend on earlier calls of CheckNextState.
+  void MarkLaggingServers(const wire::AdminState& state, const wire::Record& head,
+                          wire::ClusterReport& report) const;
+
+ private:
+  using CopiesByServer = std::map<NodeId, std::vector<wire::CheckpointLocation>>;
+
+  // `holders` are the servers that can read that partition of `state`.
+  void PlanCopies(PartitionId partition, const wire::StateId& state,
+                  const std::vector<NodeId>& holders, bool is_snapshot);
+  // Empty if `holders` suffice for the health of `server`.
+  std::string DescribeMissingCopy(NodeId server, const wire::Record& snapshot,
+                                  std::span<const NodeId> holders) const;
+
+  const runtime::Topology& topology_;
+  const Membership& membership_;
+  const replication::ReportTable& reports_;
+  const CheckpointPlanner& checkpoints_;
+  uint64_t check_count_ = 0;
+  CopiesByServer missing_copies_;  // The sources are the servers to copy from.
+  CopiesByServer surplus_copies_;  // The sources are the servers whose copies remain.
+};
+
+}  // namespace neurocut::training

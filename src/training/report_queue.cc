@@ -1,0 +1,112 @@
+#include "training/report_queue.h"
+
+#include "runtime/process_probe.h"
+
+namespace neurocut::training {
+namespace {
+
+// Queries share probes, which bounds the coordinator's work however many clients poll.
+constexpr int kMaxProbesPerStatusInterval = 4;
+
+}  // namespace
+
+ReportQueue::ReportQueue(dataflow::FailureDetector& environment, const Membership& membership,
+                         const replication::PeerTracker& peers)
+    : environment_(environment),
+      membership_(membership),
+      peers_(peers),
+      clock_(environment),
+      results_(environment.topology().node_count()) {}
+
+void ReportQueue::Submit(NodeId gateway, uint64_t request_id) {
+  const TimePoint now = environment_.GetTime();
+  if (queries_.try_emplace(request_id, Query{gateway, now}).second) last_arrival_time_ = now;
+}
+
+void ReportQueue::HandleProbeReply(NodeId node, const wire::ProcessProbeReply& reply) {
+  const TimePoint probe_time = clock_.GetTimestampTime(reply.timestamp());
+  ProbeResult& result = results_[node.value()];
+  if (probe_time > result.probe_time) result = {probe_time, reply.incarnation()};
+}
+
+std::optional<uint64_t> ReportQueue::FindReportedIncarnation(NodeId node) const {
+  const runtime::Role role = environment_.topology().GetRole(node);
+  if (role == runtime::Role::kServer) {
+    const wire::ServerStatus* status = membership_.FindStatus(node);
+    return status == nullptr ? std::nullopt : std::optional(status->timestamp().incarnation());
+  }
+  if (!peers_.IsAlive(node)) return std::nullopt;
+  return role == runtime::Role::kGateway ? runtime::kGatewayIncarnation
+                                         : peers_.GetHeartbeat(node).timestamp().incarnation();
+}
+
+bool ReportQueue::IsConfirmedSince(NodeId node, TimePoint time) const {
+  const ProbeResult& result = results_[node.value()];
+  return node == environment_.self() ||
+         (result.probe_time >= time && result.incarnation == FindReportedIncarnation(node));
+}
+
+bool ReportQueue::IsAwaited(NodeId node, TimePoint time) const {
+  return !IsConfirmedSince(node, time) && FindReportedIncarnation(node) &&
+         !environment_.IsUnreachable(node);
+}
+
+bool ReportQueue::IsComplete(Query& query) const {
+  if (environment_.GetTime() >= query.arrival_time + environment_.tuning().ping_timeout)
+    return true;
+  for (NodeId& node = query.awaited_node; node.value() < results_.size(); node = node.GetNext()) {
+    if (IsAwaited(node, query.arrival_time)) return false;
+  }
+  return true;
+}
+
+void ReportQueue::SendProbesIfDue() {
+  const runtime::Tuning& tuning = environment_.tuning();
+  const TimePoint now = environment_.GetTime();
+  const Duration interval =
+      tuning.GetStatusInterval(environment_.topology()) / kMaxProbesPerStatusInterval;
+  const bool is_resend = last_probe_time_ >= last_arrival_time_;
+  if (now < last_probe_time_ + (is_resend ? tuning.GetPollInterval() : interval)) return;
+  last_probe_time_ = now;
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value() < results_.size(); node = node.GetNext()) {
+    if (!IsConfirmedSince(node, last_arrival_time_) && FindReportedIncarnation(node)) {
+      nodes.push_back(node);
+    }
+  }
+  wire::Envelope message;
+  *message.mutable_process_probe()->mutable_timestamp() = clock_.TakeTimestamp();
+  environment_.Multicast(nodes, message);
+}
+
+void ReportQueue::SendAnswer(uint64_t request_id, const Query& query,
+                             const wire::ClusterReport& report) {
+  wire::Envelope message;
+  wire::QueryReply& reply = *message.mutable_query_reply();
+  reply.set_request_id(request_id);
+  *reply.mutable_report() = report;
+  for (wire::NodeReport& node : *reply.mutable_report()->mutable_nodes()) {
+    if (node.health() == wire::NodeReport::HEALTHY &&
+        !IsConfirmedSince(NodeId(node.node()), query.arrival_time)) {
+      node.set_health(wire::NodeReport::DOWN);
+    }
+  }
+  environment_.Send(query.gateway, message);
+}
+
+void ReportQueue::Advance(absl::FunctionRef<wire::ClusterReport()> make_report) {
+  if (queries_.empty()) return;
+  SendProbesIfDue();
+  std::optional<wire::ClusterReport> report;
+  for (auto entry = queries_.begin(); entry != queries_.end();) {
+    if (!IsComplete(entry->second)) {
+      ++entry;
+      continue;
+    }
+    if (!report) report = make_report();
+    SendAnswer(entry->first, entry->second, *report);
+    entry = queries_.erase(entry);
+  }
+}
+
+}  // namespace neurocut::training

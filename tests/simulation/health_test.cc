@@ -1,0 +1,175 @@
+// An operator acts on the status at once, as "Restart in turn" and "Replace a node" allow.
+#include "tests/simulation/admin_scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+bool IsEveryNodeHealthy(const wire::ClusterReport& report) {
+  return !report.nodes().empty() &&
+         std::ranges::all_of(report.nodes(), [](const wire::NodeReport& node) {
+           return node.health() == wire::NodeReport::HEALTHY;
+         });
+}
+
+// Unlike Simulation::ExpectHealth, it accepts the first status.
+void PollUntilHealthy(Simulation& run) {
+  const TimePoint deadline = run.scheduler.now() + 120s;
+  while (!IsEveryNodeHealthy(FetchReport(run))) {
+    ASSERT_LT(run.scheduler.now(), deadline) << run.clients.DescribeStatus();
+    ASSERT_EQ(run.scheduler.failure(), "");
+  }
+}
+
+void StartWithEmptyDisk(Simulation& run, NodeId node) {
+  run.cluster.Kill(node, Crash::kPower, 1ms);
+  run.cluster.GetMachine(node).disk.RestoreImage({});
+}
+
+void ExpectReplicatedSnapshots(AdminClient& admin, int count) {
+  const wire::AdminReply reply = admin.Call({}).value();
+  EXPECT_EQ(std::ranges::count(reply.snapshots(), wire::SnapshotReport::REPLICATED,
+                               &wire::SnapshotReport::health),
+            count);
+}
+
+bool HasCheckpointFile(Simulation& run, NodeId server, PartitionId partition,
+                       std::optional<uint64_t> version = std::nullopt) {
+  const std::string prefix = fmt::format("checkpoint-{:05}-", partition.value());
+  return std::ranges::any_of(
+      run.cluster.GetMachine(server).disk.ListFiles().value(), [&](const std::string& name) {
+        return name.starts_with(prefix) &&
+               (!version || std::stoull(name.substr(prefix.size())) == *version);
+      });
+}
+
+TEST(HealthTest, NodeThatEndedBeforeTheRequestIsNotHealthy) {
+  RunScenario({}, [](Simulation& run) {
+    // No step reveals the failure, and a power failure closes no link.
+    run.clients.set_producing(false);
+    for (const Crash crash : {Crash::kPower, Crash::kProcess}) {
+      for (const NodeId node : run.cluster.ListNodes()) {
+        if (node == run.cluster.topology().GetGateway(0)) continue;
+        PollUntilHealthy(run);
+        run.cluster.Kill(node, crash, 2s);
+        EXPECT_FALSE(IsEveryNodeHealthy(FetchReport(run))) << run.cluster.topology().GetName(node);
+      }
+    }
+    run.clients.set_producing(true);
+  });
+}
+
+TEST(HealthTest, ServersAreRestartedInTurnWithoutARecovery) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(3s);
+    for (uint32_t count = 0; count < 6; ++count) {
+      PollUntilHealthy(run);
+      run.cluster.Kill(NodeId(count % 2), Crash::kProcess, 1ms);
+    }
+    PollUntilHealthy(run);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.clients.set_producing(true);
+  });
+}
+
+class DiskReplacementTest : public testing::TestWithParam<uint32_t> {};  // The replica count.
+
+TEST_P(DiskReplacementTest, KeepsTheModelAndEverySnapshot) {
+  RunScenario({.replica_count = GetParam()}, [](Simulation& run) {
+    AdminClient admin(run);
+    for (int count = 0; count < 3; ++count) CreateSnapshot(run, admin);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(3s);
+    for (const NodeId node : run.cluster.ListNodes()) {
+      if (run.cluster.topology().GetRole(node) == runtime::Role::kGateway) continue;
+      PollUntilHealthy(run);
+      StartWithEmptyDisk(run, node);
+    }
+    PollUntilHealthy(run);
+    ExpectReplicatedSnapshots(admin, 3);
+    run.clients.set_producing(true);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, DiskReplacementTest, testing::Values(1U, 2U, 3U));
+
+TEST(HealthTest, MissingSnapshotCopyOutlastsAnElectionAndAStalledDisk) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    AdminClient admin(run);
+    CreateSnapshot(run, admin);
+    run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+      return !message.snapshot_request().reads_checkpoint();
+    });
+    StartWithEmptyDisk(run, NodeId(0));
+    const auto expect_unhealthy = [&](Duration duration) {
+      for (const TimePoint end_time = run.scheduler.now() + duration;
+           run.scheduler.now() < end_time;) {
+        ASSERT_FALSE(IsEveryNodeHealthy(FetchReport(run)));
+      }
+    };
+    run.scheduler.RunFor(5s);
+    run.clients.set_producing(false);
+    run.cluster.Pause(run.cluster.GetCoordinator(), 600ms);
+    expect_unhealthy(3s);
+    run.cluster.GetMachine(NodeId(0)).read_resume_time = run.scheduler.now() + 5s;
+    expect_unhealthy(6s);
+    run.cluster.set_interceptor({});
+    run.clients.set_producing(true);
+  });
+}
+
+TEST(HealthTest, HealthyServerHasTheFallbackAfterADiskReplacement) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    ASSERT_TRUE(run.scheduler.RunUntil(
+        [&] { return !runtime::IsInitialState(GetHead(run).previous_checkpoint().state()); }, 60s));
+    StartWithEmptyDisk(run, NodeId(0));
+    PollUntilHealthy(run);
+    EXPECT_TRUE(HasCheckpointFile(run, NodeId(0), PartitionId(0),
+                                  GetHead(run).previous_checkpoint().state().version()));
+  });
+}
+
+TEST(HealthTest, LostSnapshotIsReportedUntilItIsDeleted) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      if (!message.has_server_status()) return true;
+      auto& checkpoints = *message.mutable_server_status()->mutable_checkpoints();
+      const auto found =
+          std::ranges::find(checkpoints, snapshot.state(), &wire::HeldCheckpoint::state);
+      if (found != checkpoints.end()) checkpoints.erase(found);
+      return true;
+    });
+    run.scheduler.RunFor(15s);
+    EXPECT_EQ(FetchReport(run).nodes(0).lag_reason(),
+              fmt::format("no running server has snapshot {}", snapshot.version()));
+    admin.Commit(MakeAdminRequest(wire::AdminRequest::DELETE_SNAPSHOT, snapshot.version()));
+    PollUntilHealthy(run);
+    run.cluster.set_interceptor({});
+  });
+}
+
+TEST(StandInCopyTest, IsDeletedAfterItsServerReturnsAndNeverCountsTowardTheBudget) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    CreateSnapshot(run, admin);
+    const uint64_t byte_count = admin.Call({}).value().snapshots(0).byte_count();
+    const auto count_stand_ins = [&] {
+      return std::ranges::count_if(
+          run.cluster.topology().ListGroupMembers(PartitionId(1)),
+          [&](NodeId server) { return HasCheckpointFile(run, server, PartitionId(0)); });
+    };
+    run.cluster.Kill(run.cluster.topology().GetServer(PartitionId(0), 0), Crash::kProcess, 15s);
+    run.scheduler.RunFor(5s);
+    EXPECT_EQ(count_stand_ins(), 1);
+    EXPECT_EQ(admin.Call({}).value().snapshots(0).byte_count(), byte_count);
+    CreateSnapshot(run, admin);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return count_stand_ins() == 0; }, 60s));
+    ExpectReplicatedSnapshots(admin, 2);
+  };
+  RunScenario({.replica_count = 2}, scenario, 2, MakeSmallModel);
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
