@@ -223,6 +223,7 @@ StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
   ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
   history.set_model_toml(model.toml_text);
   history.set_model_fingerprint(model.fingerprint);
+  history.set_arithmetic_version(model::kArithmeticVersion);
   ASSIGN_OR_RETURN(const std::unique_ptr<RowSource> rows, OpenRowSource(options, model, history));
   ASSIGN_OR_RETURN(const ParsedStatus initial_status, SampleStatus(client, history));
   RETURN_IF_ERROR(CheckMayTrain(options, client, initial_status));

@@ -17,7 +17,6 @@ namespace {
 
 constexpr std::string_view kMagic = "NCUTHIST";
 constexpr uint32_t kFormatVersion = 3;  // Format 1 has no admin actions.
-constexpr uint32_t kLastFormatWithFirstArithmetic = 2;
 constexpr int kCompressionLevel = 6;
 constexpr size_t kMaxMessageSize = (size_t{1} << 31) - 1;  // The limit of protobuf.
 
@@ -111,8 +110,7 @@ StatusOr<history::History> ParseHistory(std::string_view bytes) {
   if (reader.ReadBytes(kMagic.size()) != kMagic) {
     return MakeError(StatusCode::kDataLoss, "the file is not a neurocut history");
   }
-  const auto version = reader.ReadValue<uint32_t>();
-  if (version == 0 || version > kFormatVersion) {
+  if (const auto version = reader.ReadValue<uint32_t>(); version == 0 || version > kFormatVersion) {
     return MakeError(StatusCode::kDataLoss, "the format version is {}; this program reads 1 to {}",
                      version, kFormatVersion);
   }
@@ -121,7 +119,6 @@ StatusOr<history::History> ParseHistory(std::string_view bytes) {
   if (!history.ParseFromString(content) || !HasValidIndices(history)) {
     return MakeError(StatusCode::kDataLoss, "the History message is malformed");
   }
-  if (version <= kLastFormatWithFirstArithmetic) history.set_has_first_arithmetic(true);
   ConvertBatches(DeltaCoder(false), history);
   return history;
 }

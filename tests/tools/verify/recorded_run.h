@@ -42,6 +42,7 @@ class RecordedRun {
     history::History& content = GetHistory();
     content.set_model_toml(
         model::PinDefaultsVersion(kTestModel, model::kLatestDefaultsVersion).value());
+    content.set_arithmetic_version(model::kArithmeticVersion);
     content.set_model_fingerprint(fmt::format("{:016x}", network_->GetFingerprint()));
     content.set_machine_id(machine_id);
     content.set_start_time_us(time_us_);
