@@ -1,4 +1,4 @@
-"""`neurocut train` and `neurocut score` read the rows that the caller gave, as the gateway would."""
+"""`neurocut train` and `neurocut score` read exactly the rows that the caller gave."""
 
 import json
 import os

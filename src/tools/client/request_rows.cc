@@ -23,7 +23,7 @@ StatusOr<RequestRowReader> RequestRowReader::Open(const std::string& path,
 Status RequestRowReader::ValidateRawInputs(const RequestRow& row) {
   std::string body = fmt::format(R"({{"inputs":[{}]}})", row.json);
   const Status status = raw_input_parser_->ParseScoreRequest(body).status();
-  if (status.ok()) return status;
+  if (status.ok()) return OkStatus();
   std::string_view message = GetMessage(status);
   constexpr std::string_view kRowContext = "inputs[0]: ";
   if (message.starts_with(kRowContext)) message.remove_prefix(kRowContext.size());
