@@ -1,9 +1,9 @@
 #include "consensus/bootstrap_protocol.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/status.h"
+#include "consensus/copy_order.h"
 #include "consensus/naming.h"
 
 namespace neurocut::consensus {
@@ -23,10 +23,6 @@ constexpr Duration kBareMajorityDelay = 5s;
 constexpr Duration kPromiseTimeout = 1s;
 
 bool IsPresent(const gate::Report* report) { return report != nullptr; }
-
-auto GetPosition(const gate::Copy& copy) {
-  return std::tuple(copy.generation(), copy.term(), copy.index());
-}
 
 }  // namespace
 
@@ -242,10 +238,12 @@ void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, Ti
     ++(disk.is_damaged() ? damaged_count : intact_count);
     if (!disk.has_copy()) continue;
     ++copy_count;
-    if (!freshest || GetPosition(disk.copy()) > GetPosition(*freshest)) freshest = &disk.copy();
+    if (!freshest || IsNewerCopy(disk.copy(), *freshest)) freshest = &disk.copy();
   }
-  // One damaged disk is the bad disk that the quorum allows for.
-  const uint32_t promise_count = intact_count + (freshest ? std::min(damaged_count, 1U) : 0);
+  // One damaged disk is the bad disk that the quorum allows for. With the operator's consent all of
+  // them count as empty, and the controllers restore the value from their training logs.
+  const uint32_t tolerated_count = options_.accept_bare_majority ? damaged_count : freshest ? 1 : 0;
+  const uint32_t promise_count = intact_count + std::min(damaged_count, tolerated_count);
   const bool can_cold_start =
       promise_count >= GetColdStartQuorum() && copy_count >= GetRequiredCopyCount();
   // An interrupted first start leaves some copies, but no write.

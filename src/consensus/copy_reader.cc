@@ -4,6 +4,7 @@
 #include <bit>
 #include <charconv>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
@@ -25,7 +26,25 @@ struct LogTail {
   uint64_t last_term = 0;
   uint64_t last_index = 0;
   std::map<uint64_t, etcd::Entry> unapplied_entries;
+  // The highest version with which an applied entry tried to write the database's value.
+  std::optional<int64_t> value_version;
 };
+
+struct RegisterWrite {
+  int64_t expected_version = 0;
+  std::string value;
+};
+
+// Parses a transaction of EncodeSwap. No other entry changes the register.
+std::optional<RegisterWrite> ParseWrite(const etcd::Entry& entry, const std::string& register_key) {
+  etcd::InternalRequest request;
+  if (entry.type() != 0 || !request.ParseFromString(entry.data())) return std::nullopt;
+  const auto& transaction = request.transaction();
+  if (transaction.comparisons().empty() || transaction.success().empty()) return std::nullopt;
+  const auto& put = transaction.success(0).put();
+  if (put.key() != register_key) return std::nullopt;
+  return RegisterWrite{transaction.comparisons(0).version(), put.value()};
+}
 
 StatusOr<std::string> ReadWholeFile(runtime::Directory& directory, const std::string& name) {
   ASSIGN_OR_RETURN(const uint64_t size, directory.GetFileSize(name));
@@ -71,7 +90,7 @@ uint64_t GetFirstIndex(const std::string& name) {
 }
 
 StatusOr<LogTail> ParseWalFiles(runtime::Directory& directory, std::span<const std::string> names,
-                                uint64_t applied_index) {
+                                const AppliedState& applied) {
   LogTail tail;
   auto& entries = tail.unapplied_entries;
   const WalVisitor visitor{
@@ -81,7 +100,13 @@ StatusOr<LogTail> ParseWalFiles(runtime::Directory& directory, std::span<const s
             tail.last_term = entry.term();
             tail.last_index = entry.index();
             entries.erase(entries.lower_bound(entry.index()), entries.end());
-            if (tail.last_index > applied_index) entries[tail.last_index] = std::move(entry);
+            if (tail.last_index > applied.index) {
+              entries[tail.last_index] = std::move(entry);
+            } else if (const auto write = ParseWrite(entry, applied.pair.key());
+                       write && write->value == applied.pair.value()) {
+              tail.value_version =
+                  std::max(tail.value_version.value_or(0), write->expected_version + 1);
+            }
           },
       .on_snapshot =
           [&](const etcd::WalSnapshot& snapshot) {
@@ -91,35 +116,31 @@ StatusOr<LogTail> ParseWalFiles(runtime::Directory& directory, std::span<const s
           }};
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory, name));
-    if (const Status status = ParseWalFile(content, visitor); !status.ok()) {
+    if (const Status status = ParseWalFile(content, visitor, name == names.back()); !status.ok()) {
       return AddContext(status, name);
     }
   }
   return tail;
 }
 
-StatusOr<LogTail> ReadLogTail(runtime::Directory& directory, uint64_t applied_index) {
+StatusOr<LogTail> ReadLogTail(runtime::Directory& directory, const AppliedState& applied) {
   ASSIGN_OR_RETURN(auto names, directory.ListFiles());
   std::erase_if(names, [](const std::string& name) { return !name.ends_with(".wal"); });
   std::ranges::sort(names);
   // Each file has 64 MB, and the last one is usually enough.
-  if (names.size() > 1 && GetFirstIndex(names.back()) <= applied_index) {
-    ASSIGN_OR_RETURN(LogTail tail, ParseWalFiles(directory, {&names.back(), 1}, applied_index));
+  if (names.size() > 1 && GetFirstIndex(names.back()) <= applied.index) {
+    ASSIGN_OR_RETURN(LogTail tail, ParseWalFiles(directory, {&names.back(), 1}, applied));
     if (tail.has_entry) return tail;
   }
-  return ParseWalFiles(directory, names, applied_index);
+  return ParseWalFiles(directory, names, applied);
 }
 
-// Applies a transaction of EncodeSwap as etcd would. No other entry changes the register.
+// Applies `entry` as etcd would.
 void ApplyEntry(const etcd::Entry& entry, const std::string& register_key, etcd::KeyValue& pair) {
-  etcd::InternalRequest request;
-  if (entry.type() != 0 || !request.ParseFromString(entry.data())) return;
-  const auto& transaction = request.transaction();
-  if (transaction.comparisons().empty() || transaction.success().empty()) return;
-  const auto& put = transaction.success(0).put();
-  if (put.key() != register_key || transaction.comparisons(0).version() != pair.version()) return;
+  const std::optional<RegisterWrite> write = ParseWrite(entry, register_key);
+  if (!write || write->expected_version != pair.version()) return;
   pair.set_version(pair.version() + 1);
-  pair.set_value(put.value());
+  pair.set_value(write->value);
 }
 
 }  // namespace
@@ -134,7 +155,13 @@ StatusOr<gate::Copy> ReadCopy(const std::filesystem::path& member_directory,
                    transport::OpenPosixDirectory(member_directory / "member/snap"));
   ASSIGN_OR_RETURN(const auto wal, transport::OpenPosixDirectory(member_directory / "member/wal"));
   ASSIGN_OR_RETURN(AppliedState state, ReadNewestDatabase(*snapshots, register_key));
-  ASSIGN_OR_RETURN(const LogTail tail, ReadLogTail(*wal, state.index));
+  ASSIGN_OR_RETURN(const LogTail tail, ReadLogTail(*wal, state));
+  // The version has no checksum, and one that is too high would make an old copy the newest.
+  if (tail.value_version && state.pair.version() > *tail.value_version) {
+    return MakeError(StatusCode::kDataLoss,
+                     "the database has the register at version {}, and the WAL at version {}",
+                     state.pair.version(), *tail.value_version);
+  }
   while (state.index < tail.last_index) {
     const auto entry = tail.unapplied_entries.find(++state.index);
     if (entry == tail.unapplied_entries.end()) {

@@ -87,7 +87,7 @@ WalEncoder StartWal(std::string_view cluster_id, const gate::Generation& generat
 
 }  // namespace
 
-Status ParseWalFile(std::string_view content, const WalVisitor& visitor) {
+Status ParseWalFile(std::string_view content, const WalVisitor& visitor, bool is_last_file) {
   ByteReader reader(content);
   etcd::WalRecord record;
   uint32_t crc = 0;
@@ -100,10 +100,15 @@ Status ParseWalFile(std::string_view content, const WalVisitor& visitor) {
       crc = record.type() == kInitialCrc ? record.crc() : ExtendCrc(crc, record.data());
       if (crc == record.crc() && VisitRecord(record, visitor)) continue;
     }
-    if (HasUnwrittenSector(content, offset, offset + size)) break;
+    if (is_last_file && HasUnwrittenSector(content, offset, offset + size)) break;
     return MakeError(StatusCode::kDataLoss, "invalid WAL record at offset {}", offset);
   }
-  return OkStatus();
+  // etcd syncs a file before it starts the next one, so only the last can have a gap.
+  if (is_last_file || reader.remaining().find_first_not_of('\0') == std::string::npos) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kDataLoss, "the WAL has zeros before offset {}",
+                   content.size() - reader.remaining().size());
 }
 
 std::string EncodeFounderWal(std::string_view cluster_id, const gate::Generation& generation,

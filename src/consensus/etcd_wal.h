@@ -20,9 +20,9 @@ struct WalVisitor {
   std::function<void(const etcd::WalSnapshot&)> on_snapshot;
 };
 
-// Visits the records of one WAL file in order. A final record that was only partly written is
-// ignored, as etcd never acknowledged it. Other damage gives kDataLoss.
-Status ParseWalFile(std::string_view content, const WalVisitor& visitor);
+// Visits the records of one WAL file in order. In the last file, a final record that was only
+// partly written is ignored, as etcd never acknowledged it. Other damage gives kDataLoss.
+Status ParseWalFile(std::string_view content, const WalVisitor& visitor, bool is_last_file = true);
 
 // Returns the first WAL file of an initial voter of `generation`. etcd's own bootstrap writes the
 // same records, but first waits up to a second for each peer.

@@ -8,6 +8,7 @@
 #include <array>
 #include <system_error>
 
+#include "consensus/copy_order.h"
 #include "consensus/copy_reader.h"
 #include "consensus/etcd_wal.h"
 #include "consensus/naming.h"
@@ -16,7 +17,7 @@
 namespace neurocut::consensus {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;  // Format 1 has no previous_copy.
 constexpr char kStateFileName[] = "gate";
 constexpr char kTemporaryFileName[] = "gate.tmp";
 constexpr std::array kMemberDirectories = {"member-a", "member-b"};
@@ -86,7 +87,7 @@ Status MemberStorage::LoadState() {
              !bytes.ok() || !state_.ParseFromString(*bytes)) {
     state_.Clear();
     state_.set_was_damaged(true);
-  } else if (state_.format_version() != kFormatVersion) {
+  } else if (state_.format_version() == 0 || state_.format_version() > kFormatVersion) {
     return MakeError(StatusCode::kInvalidArgument, "{} has format version {}; expected {}", path,
                      state_.format_version(), kFormatVersion);
   } else if (state_.cluster_id() != cluster_id_) {
@@ -125,7 +126,7 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
     const std::filesystem::path member_directory = path_ / state_.member_directory();
     auto copy = ReadCopy(member_directory, state_.generation());
     if (copy.ok()) {
-      copy_ = *std::move(copy);
+      copy_ = IsNewerCopy(state_.previous_copy(), *copy) ? state_.previous_copy() : *copy;
     } else if (absl::IsDataLoss(copy.status())) {
       damage_ = AddContext(copy.status(), member_directory.string());
     } else {
@@ -142,9 +143,9 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
 StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
     const gate::Generation& generation, uint32_t controller_index,
     std::optional<uint64_t> learner_id) {
-  copy_.reset();
-  RETURN_IF_ERROR(RemoveUnusedMembers());
   gate::StateFile state;
+  if (copy_) *state.mutable_previous_copy() = *std::exchange(copy_, std::nullopt);
+  RETURN_IF_ERROR(RemoveUnusedMembers());
   state.set_promised_ballot(state_.promised_ballot());
   *state.mutable_generation() = generation;
   // Two names alternate, so the old member stays intact until the state file names the new one.

@@ -34,6 +34,7 @@ class MemberStorage {
 
   // Atomically replaces the stored member with a new one of `generation`: the learner
   // `learner_id` if that is given, else the initial voter `controller_index`. Call Promise first.
+  // Its copy is kept, and later calls of Promise return it unless the new member's is newer.
   StatusOr<PreparedMember> ReplaceMember(const gate::Generation& generation,
                                          uint32_t controller_index,
                                          std::optional<uint64_t> learner_id = std::nullopt);

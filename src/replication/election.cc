@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "replication/lineage.h"
+
 namespace neurocut::replication {
 namespace {
 
 constexpr uint32_t kDecisionFormatVersion = 1;
 constexpr size_t kMaxCountedEpochs = 5;
 constexpr Duration kRetryDelay = 10ms;
+// No log shows the epochs that were claimed after the last record, so a restored register skips
+// this many.
+constexpr uint64_t kSkippedEpochCount = 1000;
 
 }  // namespace
 
@@ -89,6 +94,7 @@ void Election::Write(const wire::Record* record, Epoch epoch) {
 
 void Election::StartOperation(int64_t expected_revision, std::string bytes) {
   operation_ = {expected_revision, std::move(bytes)};
+  operation_->warning_time = environment_.GetTime() + environment_.tuning().stability_window;
   if (log_.head() != nullptr) operation_->known_version = Version(log_.head()->version());
 }
 
@@ -139,9 +145,43 @@ TimePoint Election::Advance() {
                             [this](StatusOr<runtime::RegisterValue> value) {
                               is_call_outstanding_ = false;
                               if (value.ok()) return FinishOperation(*value);
-                              next_call_time_ = environment_.GetTime() + kRetryDelay;
+                              HandleCallError(value.status());
                             });
   return kDistantFuture;
+}
+
+void Election::HandleCallError(const Status& error) {
+  const TimePoint now = environment_.GetTime();
+  next_call_time_ = now + kRetryDelay;
+  if (absl::IsOutOfRange(error)) {
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("resigning: cannot commit a record: {}", GetMessage(error)));
+    operation_.reset();
+    Resign();
+  } else if (now >= operation_->warning_time) {
+    operation_->warning_time = kDistantFuture;
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("still repeating a call of the register: {}", GetMessage(error)));
+  }
+}
+
+// Every record in the log was committed, so the head is a value that the register has had.
+void Election::RestoreRegister(const wire::Decision& decision) {
+  const wire::Record& head = *log_.head();
+  if (HaveDiverged(head, decision.record())) {
+    return environment_.Halt(MakeError(
+        StatusCode::kDataLoss,
+        "etcd is at version {} of another history than this controller's log, which ends at {}",
+        decision.record().version(), head.version()));
+  }
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("etcd has lost data and is at version {}; restoring version {} from "
+                               "the training log",
+                               decision.record().version(), head.version()));
+  is_coordinator_ = false;
+  Write(&head, Epoch(std::max({locator_.epoch().value(), decision.epoch(), head.epoch()}) +
+                     kSkippedEpochCount));
+  operation_->is_claim = false;  // The election follows the history check, as after any start.
 }
 
 void Election::FinishOperation(const runtime::RegisterValue& value) {
@@ -154,15 +194,11 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
                   "etcd holds a decision of format {}; this build reads format {}",
                   decision.format_version(), kDecisionFormatVersion));
   }
+  revision_ = value.revision;
   if (operation.known_version &&
       (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {
-    return environment_.Halt(MakeError(
-        StatusCode::kDataLoss,
-        "etcd is at version {}, behind the committed version {}; it has lost data, and going on "
-        "would fork the history",
-        decision.record().version(), operation.known_version->value()));
+    return RestoreRegister(decision);
   }
-  revision_ = value.revision;
   const wire::Record* record = decision.has_record() ? &decision.record() : nullptr;
   if (record != nullptr) log_.AddRecord(*record);
   const Epoch epoch(decision.epoch());

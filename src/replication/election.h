@@ -51,9 +51,12 @@ class Election {
     // The register must not be behind this, the log's head when the operation began.
     std::optional<Version> known_version;
     bool is_claim = false;
+    TimePoint warning_time;  // If it still fails then, its error is logged.
   };
 
   void Write(const wire::Record* record, Epoch epoch);
+  void RestoreRegister(const wire::Decision& decision);
+  void HandleCallError(const Status& error);
   void StartOperation(int64_t expected_revision, std::string bytes);
   void FinishOperation(const runtime::RegisterValue& value);
   bool ObserveEpoch(Epoch epoch, NodeId coordinator);

@@ -28,7 +28,8 @@ class ConsensusRegister {
   // Writes `bytes` if the register is at `expected_revision`, and returns the register's value
   // after the operation, whether or not it wrote. An error comes within a few hundred milliseconds
   // and means that the outcome is unknown: the write may still take effect at any later time.
-  // If the next call repeats that write, it may return the result of the failed call.
+  // If the next call repeats that write, it may return the result of the failed call. Only
+  // kOutOfRange is final: `bytes` is too large, and was not written.
   virtual void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) = 0;
 
   // False while this controller's own member is no part of any quorum. For monitoring only.

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -47,6 +48,15 @@ TEST(EtcdWalTest, DetectsAChangedByte) {
   EXPECT_EQ(CountEntries(content).status().code(), StatusCode::kDataLoss);
 }
 
+TEST(EtcdWalTest, DetectsAZeroedSectorUnlessTheFileIsTheLast) {
+  const WalVisitor visitor{[](const auto&) {}, [](const auto&) {}};
+  EXPECT_EQ(ParseWalFile(EncodeLongWal(), visitor, /*is_last_file=*/false), OkStatus());
+  for (const size_t offset : {0, 3072}) {
+    const std::string content = EncodeLongWal().replace(offset, 512, 512, '\0');
+    EXPECT_EQ(ParseWalFile(content, visitor, /*is_last_file=*/false).code(), StatusCode::kDataLoss);
+  }
+}
+
 // 700 values of 100 KB fill more than one WAL file, and need branch and overflow pages.
 TEST(CopyReaderTest, ReadsTheValueFromTheDatabaseAndTheLog) {
   constexpr int64_t kWriteCount = 700;
@@ -92,6 +102,47 @@ TEST(CopyReaderTest, ReadsTheValueFromTheDatabaseAndTheLog) {
   expect_last_value();
   fs::remove(member / "member/wal" / kFirstWalFileName);
   EXPECT_EQ(ReadCopy(member, state.generation()).status().code(), StatusCode::kDataLoss);
+}
+
+TEST(CopyReaderTest, DetectsAVersionThatIsTooHigh) {
+  TestCluster cluster(1);
+  cluster.Start(0);
+  ASSERT_EQ(cluster.WriteSequence(0, 5), 5);
+  gate::StateFile state;
+  ASSERT_TRUE(state.ParseFromString(*StripChecksum(ReadFile(cluster.GetDirectory(0) / "gate"))));
+  const fs::path member = cluster.GetDirectory(0) / state.member_directory();
+  const fs::path database = member / "member/snap/db";
+  const auto has_last_write = [&] {
+    etcd::KeyValue pair;
+    VisitBoltBucket(ReadFile(database), "key", [&](auto, std::string_view value) {
+      pair.ParseFromString(std::string(value));
+    }).IgnoreError();
+    return pair.version() == 5;
+  };
+  ASSERT_TRUE(WaitUntil(has_last_write));
+  cluster.Kill(0);
+  ASSERT_TRUE(ReadCopy(member, state.generation()).ok());
+
+  // The KeyValue's field `version`, and the tag of `value`.
+  const std::string content =
+      absl::StrReplaceAll(ReadFile(database), {{"\x20\x05\x2a", "\x20\x07\x2a"}});
+  std::ofstream(database, std::ios::binary) << content;
+  EXPECT_EQ(ReadCopy(member, state.generation()).status().code(), StatusCode::kDataLoss);
+}
+
+TEST(MemberStorageTest, KeepsTheOldCopyUntilTheLearnerHasANewerOne) {
+  TestCluster cluster(1);
+  cluster.Start(0);
+  ASSERT_EQ(cluster.WriteSequence(0, 5), 5);
+  cluster.Kill(0);
+  const fs::path path = cluster.GetDirectory(0);
+  gate::StateFile state;
+  ASSERT_TRUE(state.ParseFromString(*StripChecksum(ReadFile(path / "gate"))));
+  for (const uint64_t learner_id : {1, 2, 3}) {
+    const auto storage = MemberStorage::Open(path, state.cluster_id()).value();
+    EXPECT_EQ(storage->Promise(0).value().copy().value().revision(), 5);
+    ASSERT_TRUE(storage->ReplaceMember(state.generation(), 0, learner_id).ok());
+  }
 }
 
 TEST(MemberStorageTest, DistinguishesMissingFilesFromAnEmptyDisk) {

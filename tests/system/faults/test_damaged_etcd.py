@@ -1,0 +1,82 @@
+"""etcd's files are damaged while the cluster is stopped, and the training logs are intact."""
+
+import shutil
+
+import pytest
+from harness.fault_cluster import FaultCluster
+from harness.workload import PAYMENT_MODEL, make_batch
+
+RESTORE_MESSAGE = "from the training log"
+SECTOR_BYTES = 512
+
+
+class BareMajorityCluster(FaultCluster):
+    accepts_bare_majority = False
+
+    def get_node_options(self, name):
+        return super().get_node_options(name) | {"accept_bare_majority": self.accepts_bare_majority}
+
+
+def rename_register_key(etcd_directory):
+    [path] = etcd_directory.glob("member-*/member/snap/db")
+    path.write_bytes(path.read_bytes().replace(b"register/", b"pegister/"))
+
+
+def rename_key_bucket(etcd_directory):
+    [path] = etcd_directory.glob("member-*/member/snap/db")
+    path.write_bytes(path.read_bytes().replace(b"key", b"iey"))
+
+
+def zero_wal_sector(etcd_directory):
+    [path] = etcd_directory.glob("member-*/member/wal/*.wal")
+    with path.open("r+b") as wal_file:
+        wal_file.seek(4 * SECTOR_BYTES)
+        wal_file.write(bytes(SECTOR_BYTES))
+
+
+def truncate_state_file(etcd_directory):
+    (etcd_directory / "gate").write_bytes(b"")
+
+
+def train_and_stop(create_scenario):
+    """Returns the stopped cluster, its model state and each controller's etcd directory."""
+    cluster = create_scenario(
+        BareMajorityCluster, model_text=PAYMENT_MODEL, partitions=1, replicas=2, gateways=1
+    ).cluster
+    cluster.start()
+    for sequence in range(10):
+        cluster.get_gateway().train_batch(make_batch(sequence))
+    cluster.wait_for_checkpoint()
+    expected_state = cluster.get_gateway().get_model_state()
+    # Commits end first, so that all copies have the same raft position.
+    names = cluster.list_names("controller")
+    cluster.kill_nodes(*cluster.list_names("server"))
+    cluster.wait_for_phase("blocked")
+    cluster.stop()
+    return cluster, expected_state, [cluster.get_data_directory(name) / "etcd" for name in names]
+
+
+@pytest.mark.parametrize(
+    "damage_files", [rename_register_key, rename_key_bucket, zero_wal_sector, truncate_state_file]
+)
+def test_one_damaged_copy_never_becomes_the_seed(create_scenario, damage_files):
+    cluster, expected_state, directories = train_and_stop(create_scenario)
+    damage_files(directories[0])
+    cluster.start()
+    assert cluster.get_gateway().get_model_state() == expected_state
+    assert cluster.count_log_lines(RESTORE_MESSAGE) == 0
+
+
+@pytest.mark.parametrize(
+    ("damage_files", "needs_flag"),
+    [(rename_register_key, False), (shutil.rmtree, False), (truncate_state_file, True)],
+)
+def test_logs_restore_etcd_when_every_copy_is_damaged(create_scenario, damage_files, needs_flag):
+    cluster, expected_state, directories = train_and_stop(create_scenario)
+    for directory in directories:
+        damage_files(directory)
+    cluster.accepts_bare_majority = needs_flag
+    cluster.start()
+    assert cluster.get_gateway().get_model_state() == expected_state
+    assert cluster.count_log_lines(RESTORE_MESSAGE) > 0
+    cluster.get_gateway().train_batch(make_batch(10))
