@@ -1,11 +1,15 @@
 """The configurations in examples/proxies, with unmodified nginx and HAProxy."""
 
+import contextlib
 import dataclasses
+import http.server
 import os
 import re
 import shutil
 import socket
+import ssl
 import subprocess
+import threading
 
 import pytest
 from harness.grpc_call import call_grpc_method
@@ -101,3 +105,43 @@ def test_proxy_serves_http_and_grpc_and_fails_over(create_deployment, start_prox
     for _ in range(4):
         assert proxy.send_request("/v1/model").status_code == 200
     check_service(1)
+
+
+@contextlib.contextmanager
+def serve_as_crashing_gateway(deployment, node, paths):
+    """Passes health checks, but adds each POST to `paths` and closes its connection."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            paths.append(self.path)
+
+    credentials = deployment.get_host_directory(node["host"]) / "credentials"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*(credentials / f"{node['name']}.{end}" for end in ("crt", "key")))
+    with http.server.ThreadingHTTPServer((node["host"], 8470), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("name", PROXIES)
+def test_proxy_never_resends_a_request_that_may_take_effect(create_deployment, start_proxy, name):
+    """The second gateway could refuse it, which tells the client that nothing was applied."""
+    deployment = create_deployment()
+    paths = []
+    with contextlib.ExitStack() as stack:
+        for node in deployment.list_node_configs("gateway"):
+            stack.enter_context(serve_as_crashing_gateway(deployment, node, paths))
+        host = start_proxy(name, deployment)
+        proxy = dataclasses.replace(deployment.get_gateway(), url=f"https://{host}:8443")
+        for path in "/v1/train", "/v1/admin/actions":
+            assert proxy.send_request(path, {}).status_code == 502
+            assert paths.count(path) == 1
