@@ -35,8 +35,8 @@ def test_frames_and_numpy_values_encode_like_plain_dicts():
     ]
     for rows in frame, frame.convert_dtypes(), frame.astype({"b": "category"}), numpy_rows:
         assert json.dumps(encode_rows(rows)) == expected
-    with pytest.raises(TypeError, match="'time' has type Timestamp"):
-        encode_rows({"time": pd.Timestamp(0)})
+    with pytest.raises(TypeError, match="'time' has type Timedelta"):
+        encode_rows({"time": pd.Timedelta(0)})
     with pytest.raises(TypeError, match="all mappings or all SparseRow"):
         encode_rows([{}, SparseRow([], [])])
     with pytest.raises(ValueError, match="repeated column names"):

@@ -38,14 +38,13 @@ class Acknowledgement:
     """Proof that a batch is saved and applied exactly once.
 
     Attributes:
-        applied_version: None only for a duplicate whose idempotency record has expired.
         is_duplicate: Whether an earlier request or attempt had applied the batch.
         scores: The rows' scores before learning, if they were requested and it is no duplicate.
     """
 
     sequence: int
     version: int
-    applied_version: int | None
+    applied_version: int
     is_duplicate: bool
     scores: list[float] | None
     cluster_id: str = ""
@@ -89,7 +88,7 @@ class Client:
         self._pool = GatewayPool([Gateway(url.strip(), token, ca_file) for url in urls])
         self._retry_timeout = retry_timeout
         self._cluster_id = ""
-        self._canonical_categories: frozenset[str] | None = None
+        self._cached_model: dict[str, Any] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -114,7 +113,7 @@ class Client:
         self, rows: Rows, *, min_version: int = 0, timeout_ms: int = DEFAULT_SCORE_TIMEOUT_MS
     ) -> Scores:
         """Scores up to 10,000 rows at one version. `timeout_ms` applies to each attempt."""
-        body = encode_rows(rows, self._is_canonical_category) | {
+        body = self._encode_rows(rows) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
@@ -130,7 +129,7 @@ class Client:
         """Scores any number of rows in order. A later batch may use a later version."""
         if batch_rows < 1:
             raise ValueError(f"batch_rows must be positive, but is {batch_rows}")
-        remaining_rows = iterate_rows(rows)
+        remaining_rows = iterate_rows(rows, self.has_field)
         while batch := list(itertools.islice(remaining_rows, batch_rows)):
             yield self.score_rows(batch)
 
@@ -143,8 +142,13 @@ class Client:
         *,
         return_scores: bool = False,
     ) -> Acknowledgement:
-        """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe."""
-        body = encode_rows(rows, self._is_canonical_category) | {
+        """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe.
+
+        If `sequence` is already applied, it raises "batch_conflict" for other content,
+        "batch_content_unknown" if the cluster can no longer compare the content, and
+        "batch_rolled_back" if a rollback has undone this content.
+        """
+        body = self._encode_rows(rows) | {
             "producer_id": producer_id,
             "sequence": convert_value("sequence", sequence),
             "labels": [convert_value("labels", label) for label in labels],
@@ -190,13 +194,22 @@ class Client:
             return False
         return True
 
+    def has_field(self, name: str) -> bool:
+        """Returns whether the model has this field. Only the first call sends a request."""
+        features = self._get_cached_model()["features"]
+        return features is not None and name in features["categorical"] + features["numeric"]
+
     def _is_canonical_category(self, name: str) -> bool:
-        """Fetches the model on the first call."""
-        if self._canonical_categories is None:
-            model = self.get_model()
-            names = model["features"]["categorical"] if model.get("canonical_categories") else []
-            self._canonical_categories = frozenset(names)
-        return name in self._canonical_categories
+        model = self._get_cached_model()
+        return bool(model.get("canonical_categories")) and name in model["features"]["categorical"]
+
+    def _get_cached_model(self) -> dict[str, Any]:
+        if self._cached_model is None:
+            self._cached_model = self.get_model()
+        return self._cached_model
+
+    def _encode_rows(self, rows: Rows) -> dict[str, object]:
+        return encode_rows(iterate_rows(rows, self.has_field), self._is_canonical_category)
 
     def _send_request(
         self,

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
 from typing import Any, Protocol, runtime_checkable
 
@@ -32,33 +33,50 @@ class DataFrame(Protocol):
     @property
     def columns(self) -> Any: ...
 
+    @property
+    def index(self) -> Any: ...
+
 
 Row = Mapping[str, Any] | SparseRow
 Rows = Row | Iterable[Row] | DataFrame
 
 
 def list_column_values(column: Any) -> list[Any]:
+    dtype = column.dtype.categories.dtype if hasattr(column.dtype, "categories") else column.dtype
+    if dtype.kind == "M":
+        # This is the text of to_csv, which omits the times if all of them are midnight.
+        texts = column.astype(dtype).astype(str)
+        return [None if is_na else text for text, is_na in zip(texts, column.isna(), strict=True)]
     values: list[Any] = column.tolist()
-    dtype = column.dtype
-    scalar_type = (dtype.categories.dtype if hasattr(dtype, "categories") else dtype).type
+    scalar_type = dtype.type
     if scalar_type.__name__ not in NARROW_FLOAT_INTEGER_LIMITS:
         return values
     # tolist widens every float to float64, which hides the precision of its column.
     return [scalar_type(value) if isinstance(value, float) else value for value in values]
 
 
-def convert_frame(frame: DataFrame) -> list[Row]:
+def convert_frame(frame: DataFrame, has_field: Callable[[str], bool]) -> list[Row]:
     columns = {name: list_column_values(column) for name, column in frame.items()}
     if len(columns) != len(frame.columns):
         raise ValueError(f"the frame has repeated column names: {list(frame.columns)}")
+    index_names = list(frame.index.names)
+    for name in index_names:
+        if name is None or name in frame.columns or not has_field(name):
+            continue
+        if index_names.count(name) > 1:
+            raise ValueError(f"the frame has repeated index names: {index_names}")
+        columns[name] = list_column_values(frame.index.get_level_values(name))
     return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
 
 
-def iterate_rows(rows: Rows) -> Iterator[Row]:
+def iterate_rows(
+    rows: Rows, has_field: Callable[[str], bool] = lambda _name: False
+) -> Iterator[Row]:
+    """A level of a frame's index counts as a column if `has_field` holds for its name."""
     if isinstance(rows, Mapping | SparseRow):
         return iter([rows])
     if isinstance(rows, DataFrame):
-        return iter(convert_frame(rows))
+        return iter(convert_frame(rows, has_field))
     return iter(rows)
 
 
@@ -78,9 +96,13 @@ def convert_value(name: str, value: object) -> str | int | float | None:
     if value_type.__name__ in ("NAType", "NaTType"):
         return None
     numpy_kind = getattr(getattr(value, "dtype", None), "kind", None)
+    if isinstance(value, date) or (numpy_kind == "M" and value_type.__name__ == "datetime64"):
+        return None if value != value else str(value)
     if numpy_kind in ("b", "i", "u", "f") and hasattr(value, "item"):
         return convert_value(name, float(value.item()) if numpy_kind == "f" else value.item())
-    raise TypeError(f"{name!r} has type {value_type.__name__}; expected a str, number or None")
+    raise TypeError(
+        f"{name!r} has type {value_type.__name__}; expected a str, number, date, datetime or None"
+    )
 
 
 def convert_field(name: str, value: Any, is_canonical_category: Callable[[str], bool]) -> object:

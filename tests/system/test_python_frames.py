@@ -1,0 +1,55 @@
+"""The Python client reads a frame as `neurocut score` reads the file of its `to_csv`."""
+
+from datetime import date, datetime
+
+import numpy as np
+import pandas as pd
+import pytest
+from harness.workload import PAYMENT_MODEL, make_batch
+from neurocut import Client, Producer
+
+
+@pytest.fixture
+def client(start_cluster, tmp_path):
+    model = tmp_path / "timed.toml"
+    model.write_text(PAYMENT_MODEL.replace("[network]", 'timestamps = ["time"]\n[network]'))
+    with Client(start_cluster(model=model, servers=1).list_urls()) as client:
+        batch = make_batch(0)
+        rows = [row | {"time": "2024-04-01 00:00:00"} for row in batch["transactions"]]
+        client.train_batch("warmup", 0, rows, batch["labels"])
+        yield client
+
+
+def test_index_levels_that_are_fields_count_as_columns(client):
+    batch = make_batch(1)
+    frame = pd.DataFrame(batch["transactions"])
+    expected = client.score_rows(frame).logits
+    assert client.score_rows(frame.drop(columns="terminal")).logits != expected
+    Producer(client, "ledger").send_batch(frame.set_index("terminal"), batch["labels"])
+    assert client.train_batch("ledger", 0, frame, batch["labels"]).is_duplicate
+    expected = client.score_rows(frame).logits
+    for indexed_frame in (
+        frame.set_index("terminal"),
+        frame.set_index("terminal", drop=False),
+        frame.set_index(["customer", "terminal", "amount"]),
+        frame.rename_axis("transaction_id").set_index("terminal", append=True),
+    ):
+        assert client.score_rows(indexed_frame).logits == expected
+        assert next(client.score_in_batches(indexed_frame)).logits == expected
+
+
+def test_dates_and_times_equal_their_text(client):
+    def score_times(values):
+        return client.score_rows([{"time": value} for value in values]).logits
+
+    text = "2024-04-01 00:00:00"
+    values = [datetime.fromisoformat(text), pd.Timestamp(text), np.datetime64(text, "ns")]
+    assert score_times(values) == score_times(3 * [text])
+    assert score_times([date(2024, 4, 1), np.datetime64("2024-04-01")]) == score_times(
+        2 * [text[:10]]
+    )
+    assert score_times([np.datetime64("NaT"), pd.NaT]) == score_times(2 * [None])
+    for texts in [text, "2024-04-02 02:30:00", None], ["2024-04-01", None], [text + "+02:00"]:
+        frame = pd.DataFrame({"time": pd.to_datetime(texts)})
+        for variant in frame, frame.set_index("time"), frame.astype("category"):
+            assert client.score_rows(variant).logits == score_times(texts)
