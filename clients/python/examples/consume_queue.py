@@ -4,11 +4,13 @@ A JSON Lines file stands in for one partition of the queue: a row's offset is it
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from neurocut import Client, Producer
 
@@ -32,33 +34,84 @@ def consume_full_batches(client: Client, producer_id: str, queue: Path, batch_ro
         producer.send_batch(rows, labels)
 
 
-def store_durably(path: Path, value: object) -> None:
-    temporary_path = path.with_name(path.name + ".tmp")
-    with temporary_path.open("w") as file:
-        json.dump(value, file)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    os.fsync(descriptor)
-    os.close(descriptor)
+class BatchJournal:
+    """An append-only local file with a line `[sequence, offset, row_count]` for each batch.
+
+    The first line of a sequence decides its rows, so a consumer that was paused cannot change a
+    batch of its successor.
+    """
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        self._read_position = 0
+        self._offsets: dict[int, range] = {}
+        self._max_sequence = -1
+        self._read_new_lines()
+
+    def find_offsets(self, sequence: int) -> range | None:
+        return self._offsets.get(sequence)
+
+    def has_later_sequence(self, sequence: int) -> bool:
+        return self._max_sequence > sequence
+
+    def propose_offsets(self, sequence: int, offsets: range) -> range:
+        """Returns the durable offsets of `sequence`, which another process may have chosen."""
+        # The leading line break ends whatever an interrupted write has left.
+        self._file.write(f"\n{json.dumps([sequence, offsets.start, len(offsets)])}".encode())
+        self._read_new_lines()
+        return self._offsets[sequence]
+
+    def _read_new_lines(self) -> None:
+        self._file.seek(self._read_position)
+        content = self._file.read()
+        os.fsync(self._file.fileno())
+        # The last line may be incomplete, so the next call reads it again.
+        self._read_position += max(content.rfind(b"\n"), 0)
+        for line in content.splitlines():
+            with contextlib.suppress(json.JSONDecodeError):
+                sequence, offset, row_count = json.loads(line.decode(errors="replace"))
+                self._offsets.setdefault(sequence, range(offset, offset + row_count))
+                self._max_sequence = max(self._max_sequence, sequence)
+
+
+@contextlib.contextmanager
+def open_journal(path: Path) -> Iterator[BatchJournal]:
+    with path.open("a+b", buffering=0) as file:
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+        yield BatchJournal(file)
+
+
+def choose_offsets(
+    journal: BatchJournal, sequence: int, queue: Path, max_batch_rows: int
+) -> range | None:
+    """Returns None if `sequence` is new and the queue has no further row."""
+    if offsets := journal.find_offsets(sequence):
+        return offsets
+    previous_offsets = journal.find_offsets(sequence - 1) if sequence > 0 else range(0)
+    if previous_offsets is None or journal.has_later_sequence(sequence):
+        raise SystemExit(
+            f"the cluster needs sequence {sequence}, but the state file lacks its offsets; "
+            "the file is older than the cluster, incomplete, or of another producer id"
+        )
+    start = previous_offsets.stop
+    row_count = len(read_queue(queue, start, max_batch_rows)[0])
+    return journal.propose_offsets(sequence, range(start, start + row_count)) if row_count else None
 
 
 def consume_available_rows(
     client: Client, producer_id: str, queue: Path, max_batch_rows: int, state_file: Path
 ) -> None:
-    """Sends batches of any size. Each batch's bounds are stored before it is sent."""
-    sequence, offset, row_count = -1, 0, 0
-    if state_file.exists():
-        sequence, offset, row_count = json.loads(state_file.read_text())
-        client.train_batch(producer_id, sequence, *read_queue(queue, offset, row_count))
-    while True:
-        sequence, offset = sequence + 1, offset + row_count
-        rows, labels = read_queue(queue, offset, max_batch_rows)
-        if not (row_count := len(rows)):
-            return
-        store_durably(state_file, [sequence, offset, row_count])
-        client.train_batch(producer_id, sequence, rows, labels)
+    """Sends batches of any size. The cluster gives the next sequence, and the file its rows."""
+    # The journal is read second, so that it has every sequence that the cluster has listed.
+    producer = Producer(client, producer_id)
+    with open_journal(state_file) as journal:
+        while offsets := choose_offsets(journal, producer.next_sequence, queue, max_batch_rows):
+            rows, labels = read_queue(queue, offsets.start, len(offsets))
+            if len(rows) != len(offsets):
+                raise SystemExit(f"the queue lacks rows of sequence {producer.next_sequence}")
+            producer.send_batch(rows, labels)
 
 
 def main() -> None:
