@@ -1,5 +1,6 @@
 #include "api/json_replies.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
@@ -9,6 +10,7 @@
 
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
+#include "base/error_name.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::api {
@@ -56,8 +58,7 @@ void AppendScoreReply(const runtime::ScoreReply& reply, TimePoint now, std::stri
 void AppendTrainReply(const runtime::TrainReply& reply, std::string& output) {
   fmt::format_to(std::back_inserter(output),
                  R"({{"version":{},"applied_version":{},"duplicate":{})", reply.version.value(),
-                 reply.applied_version ? std::to_string(reply.applied_version->value()) : "null",
-                 reply.is_duplicate);
+                 reply.applied_version.value(), reply.is_duplicate);
   if (!reply.logits.empty()) AppendScores(reply.logits, output);
   output += "}\n";
 }
@@ -67,7 +68,10 @@ void AppendProducerReply(const runtime::ProducerReply& reply, std::string& outpu
   for (const wire::SequenceRange& range : reply.ranges) {
     ranges.push_back({{"first", range.first()}, {"last", range.last()}});
   }
-  Json json = {{"version", reply.version.value()}, {"ranges", std::move(ranges)}};
+  Json json = {{"version", reply.version.value()},
+               {"ranges", std::move(ranges)},
+               {"rolled_back",
+                absl::AsciiStrToLower(wire::ProducerState::RolledBack_Name(reply.rolled_back))}};
   if (!reply.metadata.empty()) json["metadata"] = absl::BytesToHexString(reply.metadata);
   AppendJson(json, output);
 }
@@ -91,7 +95,7 @@ void AppendModelReply(const model::ModelSettings& settings, std::string_view mod
 
 // An overloaded gateway sends more errors than scores, so this builds no JSON value.
 void AppendErrorReply(const Status& error, std::string& output) {
-  const std::string_view name = FindHttpError(&HttpError::code, error.code()).name;
+  const std::string name = GetErrorName(error, FindHttpError(&HttpError::code, error.code()).name);
   // A client that does not know of pauses must still retry the batch.
   const bool is_paused = error.code() == kTrainingPaused;
   output.append(R"({"error":{"code":")").append(is_paused ? "unavailable" : name);

@@ -15,12 +15,16 @@ namespace {
 
 Status ReadMetadata(JsonValue& value, std::string& metadata) {
   std::string_view text;
-  if (value.get_string().get(text) || text.size() != 2 * runtime::kProducerMetadataBytes ||
+  if (value.get_string().get(text) || text.size() % 2 != 0 ||
+      text.size() < 2 * runtime::kMinProducerMetadataBytes ||
+      text.size() > 2 * runtime::kMaxProducerMetadataBytes ||
       text.find_first_not_of("0123456789abcdef") != std::string_view::npos ||
       text.find_first_not_of('0') == std::string_view::npos) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "producer_metadata must be {} lower-case hexadecimal digits, not all 0",
-                     2 * runtime::kProducerMetadataBytes);
+                     "producer_metadata must be {} to {} bytes, so at least {} lower-case "
+                     "hexadecimal digits, not all 0",
+                     runtime::kMinProducerMetadataBytes, runtime::kMaxProducerMetadataBytes,
+                     2 * runtime::kMinProducerMetadataBytes);
   }
   metadata = absl::HexStringToBytes({text.data(), text.size()});
   return OkStatus();
@@ -83,6 +87,7 @@ class OnDemandParser final : public JsonRequestParser {
 
   StatusOr<runtime::ScoreRequest> ParseScoreRequest(std::string& body) override {
     ScoreParameters parameters;
+    builder_.Reset();
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "min_version") return ReadInteger(value, key, parameters.min_version);
       if (key == "timeout_ms") return ReadInteger(value, key, parameters.timeout_ms.emplace());
@@ -94,6 +99,7 @@ class OnDemandParser final : public JsonRequestParser {
   StatusOr<runtime::TrainRequest> ParseTrainRequest(std::string& body) override {
     TrainParameters parameters;
     std::string producer_metadata;
+    builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
       if (key == "labels") {
@@ -125,7 +131,6 @@ class OnDemandParser final : public JsonRequestParser {
   // Reads the rows into builder_, and passes all other members to `read_parameter`.
   template <typename Reader>
   Status ReadRequest(std::string& body, Reader read_parameter) {
-    builder_.Reset();
     bool has_rows = false;
     const auto read_value = [&](std::string_view key, JsonValue& value) -> Status {
       if (key != "transactions" && key != "inputs") return read_parameter(key, value);

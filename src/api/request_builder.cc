@@ -1,8 +1,11 @@
 #include "api/request_builder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "api/http/json_text.h"
+#include "base/bytes.h"
+#include "base/random.h"
 #include "model/categories.h"
 
 namespace neurocut::api {
@@ -16,12 +19,14 @@ RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
       traffic_(traffic),
       present_counts_(encoder_.fields().size()) {}
 
-void RequestBuilder::Reset() {
+void RequestBuilder::Reset(bool hashes_field_values) {
   // Copy assignment keeps the capacity, so that small requests allocate nothing.
   static const model::RowBatch kEmptyBatch;
   rows_ = kEmptyBatch;
   std::ranges::fill(present_counts_, 0);
   has_raw_inputs_ = false;
+  hashes_field_values_ = hashes_field_values;
+  field_value_hash_ = 0;
   row_.Clear();
   ++row_serial_;
 }
@@ -55,6 +60,19 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
   }
   encoder_.AddNumber(field, *value, row_);
   ++present_counts_[field.index];
+  if (hashes_field_values_) {
+    // Adding 0 maps -0 to +0.
+    field_value_hash_ += HashBytes(ViewBytes(std::array{*value + 0.0}), field.seed);
+  }
+  return OkStatus();
+}
+
+Status RequestBuilder::HashText(const model::Field& field, std::string_view text) {
+  std::string buffer;
+  if (has_canonical_categories() && !model::IsTriviallyCanonical(text)) {
+    ASSIGN_OR_RETURN(text, model::CanonicalizeCategory(text, buffer));
+  }
+  if (!text.empty()) field_value_hash_ += HashBytes(text, field.seed);
   return OkStatus();
 }
 
@@ -96,6 +114,7 @@ Status RequestBuilder::CheckAcceptsRow() const {
 Status RequestBuilder::FinishRow() {
   RETURN_IF_ERROR(CheckAcceptsRow());
   encoder_.FinishRow(row_, rows_);
+  field_value_hash_ = MixBits(field_value_hash_);
   ++row_serial_;
   return OkStatus();
 }
@@ -150,6 +169,7 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
   request.max_step_rows = parameters.max_step_rows.value_or(0);
+  if (!has_raw_inputs_) request.field_value_hash = field_value_hash_;
   return request;
 }
 

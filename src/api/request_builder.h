@@ -41,8 +41,8 @@ class RequestBuilder {
   explicit RequestBuilder(const model::ModelSettings& settings,
                           runtime::TrafficCounters* traffic = nullptr);
 
-  // Starts a request, also after an error.
-  void Reset();
+  // Starts a request, also after an error. BuildTrainRequest needs `hashes_field_values`.
+  void Reset(bool hashes_field_values = false);
   uint32_t row_count() const { return rows_.row_count(); }
 
   // Fails for a network that takes raw inputs only.
@@ -62,7 +62,8 @@ class RequestBuilder {
     const size_t input_count = row_.input_count();
     const Status status = encoder_.AddText(field, text, row_);
     present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
-    return status.ok() ? OkStatus() : AddFieldContext(status, field);
+    if (!status.ok()) return AddFieldContext(status, field);
+    return hashes_field_values_ ? HashText(field, text) : OkStatus();
   }
   Status FinishRow();
 
@@ -74,6 +75,7 @@ class RequestBuilder {
  private:
   static Status MakeRepeatedFieldError(const model::Field& field);
   Status SetNumericField(const model::Field& field, std::string_view text);
+  Status HashText(const model::Field& field, std::string_view text);
   Status CheckHasRows() const;
   Status CheckAcceptsRow() const;
   bool CountsFields() const { return traffic_ != nullptr && !has_raw_inputs_; }
@@ -90,6 +92,9 @@ class RequestBuilder {
   runtime::TrafficCounters* const traffic_;
   std::vector<uint32_t> present_counts_;  // For each field, the rows in which it set an input.
   bool has_raw_inputs_ = false;
+  bool hashes_field_values_ = false;
+  // A row's fields add their hashes in any order, and its end mixes the sum.
+  uint64_t field_value_hash_ = 0;
 };
 
 Status ValidateProducerId(std::string_view producer_id);

@@ -7,7 +7,10 @@ namespace neurocut {
 
 Status AddContext(const Status& status, std::string_view context) {
   if (status.ok()) return status;
-  return MakeError(status.code(), "{}: {}", context, GetMessage(status));
+  Status result = MakeError(status.code(), "{}: {}", context, GetMessage(status));
+  status.ForEachPayload(
+      [&result](auto type, const absl::Cord& payload) { result.SetPayload(type, payload); });
+  return result;
 }
 
 void AbortOnFailedCheck(const char* condition, const char* file, int line) {

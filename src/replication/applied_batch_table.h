@@ -1,10 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,6 +14,10 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "replication/applied_batch_table_page.h"
+#include "replication/applied_producer.h"
+#include "replication/expired_actions.h"
+#include "replication/idempotency_records.h"
+#include "replication/rollback_history.h"
 #include "wire/log.pb.h"
 
 namespace neurocut::replication {
@@ -24,21 +27,20 @@ namespace neurocut::replication {
 //
 // Applied ids are kept for ever, as ranges. The content hash and version of a batch, its
 // idempotency record, are kept for at least 5 minutes or 2 million batches, whichever ends first.
+// Those of each producer's last batch are kept for ever.
 //
 // A producer is resident or archived. Page n takes those of the n-th kProducersPerPage producers
 // that have one range, once as many newer ones exist. Another batch makes an archived producer
 // resident for good, so no producer is in two pages. Snapshots hold only the hashes of the pages.
 //
-// It also keeps the newest admin state, which must outlast its record in the same way.
+// It also keeps the rollbacks and the newest admin state, which must outlast their records in the
+// same way.
 class AppliedBatchTable {
  public:
-  // Part of the disk format.
-  struct IdempotencyRecord {
-    uint64_t sequence = 0;
+  using IdempotencyRecord = replication::IdempotencyRecord;
+  struct AppliedContent {
     uint64_t content_hash = 0;
     uint64_t version = 0;
-    uint32_t producer_index = 0;
-    uint32_t elapsed_seconds = 0;
   };
   // What AppliedBatchTableAdmission needs to know of a batch that is not applied.
   struct BatchEffect {
@@ -48,15 +50,21 @@ class AppliedBatchTable {
   };
 
   explicit AppliedBatchTable(Version version) : version_(version) {}
-  // Each page that `snapshot` names must be in snapshot.pages() or in `known_pages`.
+  // Each page that `snapshot` names must be in snapshot.pages() or in `known_pages`. A snapshot of
+  // an earlier format is migrated as that of an export.
   static StatusOr<AppliedBatchTable> FromSnapshot(const wire::AppliedBatchTableSnapshot& snapshot,
                                                   AppliedBatchTablePagesByHash known_pages = {});
-  wire::AppliedBatchTableSnapshot MakeSnapshot() const;
+  // Returns a function that builds the snapshot of the present version. Building can take longer
+  // than the coordinator timeout, so any thread may call it, also after this table has changed.
+  std::function<wire::AppliedBatchTableSnapshot()> CaptureSnapshot() const;
+  wire::AppliedBatchTableSnapshot MakeSnapshot() const { return CaptureSnapshot()(); }
 
   Version version() const { return version_; }
   // Whether a producer other than those of `neurocut bench` has an applied batch.
   bool has_user_batches() const { return has_user_batches_; }
   const wire::AdminState& admin_state() const { return admin_state_; }
+  const ExpiredActions& expired_admin_actions() const { return expired_admin_actions_; }
+  const RollbackHistory& rollback_history() const { return rollback_history_; }
   size_t producer_count() const { return producer_count_; }
   size_t resident_producer_count() const { return residents_.size(); }
   size_t resident_range_count() const { return resident_range_count_; }
@@ -66,6 +74,9 @@ class AppliedBatchTable {
   bool IsApplied(const wire::Batch& batch) const;
   // Returns nullptr if the batch is not applied or its idempotency record has expired.
   const IdempotencyRecord* FindIdempotencyRecord(const wire::Batch& batch) const;
+  // What was applied under the id of `batch`, from its idempotency record or its producer's last
+  // batch. Absent if neither has it.
+  std::optional<AppliedContent> FindAppliedContent(const wire::Batch& batch) const;
   wire::ProducerState GetProducer(const std::string& producer_id) const;
   BatchEffect PredictEffect(const wire::Batch& batch) const;
 
@@ -73,38 +84,24 @@ class AppliedBatchTable {
   void ApplyRecord(const wire::Record& record, std::span<const wire::Segment* const> segments);
 
  private:
-  struct Range {
-    uint64_t first = 0;
-    uint64_t last = 0;
-  };
-  struct Producer {
-    uint32_t index = 0;
-    runtime::ProducerMetadata metadata{};
-    std::vector<Range> ranges;  // Ascending, and neither overlapping nor adjacent.
-  };
-
-  static void FillState(const Producer& producer, wire::ProducerState& state);
-  // Copies an archived producer to `buffer`. Returns nullptr for an unknown id.
-  const Producer* FindProducer(const std::string& producer_id, Producer& buffer) const;
-  Producer& MakeResident(const wire::Batch& batch);
+  // Returns nullptr for an unknown id, and a copy for an archived producer.
+  std::shared_ptr<AppliedProducer> FindProducer(const std::string& producer_id) const;
+  // Returns the resident producer, which the record of version_ may modify.
+  AppliedProducer& MakeResident(const std::string& producer_id);
   Status RestoreProducer(const wire::ProducerState& state);
-  void AddSequence(std::vector<Range>& ranges, uint64_t sequence);
-  void AddIdempotencyRecord(const IdempotencyRecord& idempotency_record);
-  void ExpireIdempotencyRecords(uint32_t elapsed_seconds);
   void ArchiveProducers();
 
   Version version_;
   size_t producer_count_ = 0;
-  absl::btree_map<std::string, Producer> residents_;  // By id.
+  // By id. Captured snapshots share the producers, so a record modifies only its own copies.
+  absl::btree_map<std::string, std::shared_ptr<AppliedProducer>> residents_;
   size_t resident_range_count_ = 0;
   std::vector<std::shared_ptr<const AppliedBatchTablePage>> pages_;
   bool has_user_batches_ = false;
   wire::AdminState admin_state_;
-  std::deque<IdempotencyRecord> idempotency_records_;  // Oldest first.
-  uint64_t expired_idempotency_record_count_ = 0;
-  // From (producer index, sequence) to expired_idempotency_record_count_ plus the index in
-  // idempotency_records_.
-  absl::flat_hash_map<std::pair<uint32_t, uint64_t>, uint64_t> idempotency_record_numbers_;
+  ExpiredActions expired_admin_actions_;
+  RollbackHistory rollback_history_;
+  IdempotencyRecords idempotency_records_;
 };
 
 }  // namespace neurocut::replication

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/applied_batch_table_migration.h"
 #include "replication/lineage.h"
 
 namespace neurocut::replication {
@@ -39,6 +40,12 @@ void LogReplica::Load(storage::LogContents contents) {
   for (const std::string& report : contents.damage_reports) {
     environment_.Log(runtime::Severity::kWarning,
                      report + "; peers will supply whatever is missing");
+  }
+  if (contents.applied_batch_table && NeedsMigration(*contents.applied_batch_table)) {
+    if (Status status = MigrateSnapshot(*contents.applied_batch_table, &applied_batch_table_);
+        !status.ok()) {
+      return environment_.Halt(AddContext(status, "cannot migrate the applied batch table"));
+    }
   }
   if (contents.applied_batch_table) {
     InstallAppliedBatchTable(*contents.applied_batch_table);
@@ -255,8 +262,8 @@ void LogReplica::StoreNextAppliedBatchTableFile() {
   const Version needed = GetOldestNeededVersion();
   if (stored_applied_batch_table_version_ < needed && needed <= applied_batch_table_.version()) {
     start_write(
-        [this, snapshot = applied_batch_table_.MakeSnapshot()] {
-          return files_.StoreAppliedBatchTable(snapshot);
+        [this, make_snapshot = applied_batch_table_.CaptureSnapshot()] {
+          return files_.StoreAppliedBatchTable(make_snapshot());
         },
         [this, version = applied_batch_table_.version()] {
           stored_applied_batch_table_version_ = version;

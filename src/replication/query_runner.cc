@@ -65,7 +65,8 @@ void QueryRunner::GetProducer(std::string producer_id,
     const auto& ranges = answer->producer().ranges();
     on_reply(runtime::ProducerReply{Version(answer->applied_batch_table_version()),
                                     {ranges.begin(), ranges.end()},
-                                    answer->producer().metadata()});
+                                    answer->producer().metadata(),
+                                    answer->producer().rolled_back()});
   };
   StartQueuedQueries();
 }

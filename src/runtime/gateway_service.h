@@ -69,12 +69,13 @@ struct TrainRequest {
   bool only_if_first = false;
   std::string producer_metadata;  // See wire::Batch.
   uint32_t max_step_rows = 0;     // See wire::Submission.
+  // Of the transactions' field values, which `rows` does not determine. Absent for raw inputs.
+  std::optional<uint64_t> field_value_hash;
 };
 
 struct TrainReply {
   Version version;
-  // Absent only for a duplicate whose idempotency record has expired.
-  std::optional<Version> applied_version;
+  Version applied_version;
   bool is_duplicate = false;
   // At version applied_version - 1. Empty for a duplicate, or unless return_logits was set.
   std::vector<float> logits;
@@ -100,6 +101,7 @@ struct ProducerReply {
   Version version;  // The ranges include every batch that was acknowledged before the request.
   std::vector<wire::SequenceRange> ranges;
   std::string metadata;  // The producer_metadata of the first applied batch.
+  wire::ProducerState::RolledBack rolled_back = wire::ProducerState::NONE;
 };
 
 template <typename Reply>

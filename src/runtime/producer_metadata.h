@@ -1,13 +1,11 @@
+// The size limits of the opaque bytes that a client stores with a producer's first batch.
 #pragma once
 
-#include <array>
 #include <cstddef>
 
 namespace neurocut::runtime {
 
-inline constexpr size_t kProducerMetadataBytes = 16;
-
-// Opaque bytes that a client stores with a producer's first batch. All zero if absent.
-using ProducerMetadata = std::array<char, kProducerMetadataBytes>;
+inline constexpr size_t kMinProducerMetadataBytes = 16;
+inline constexpr size_t kMaxProducerMetadataBytes = 64;
 
 }  // namespace neurocut::runtime

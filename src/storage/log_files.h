@@ -19,11 +19,12 @@
 namespace neurocut::storage {
 
 // A reader of format 1 would ignore the pages, and so forget applied batches. One of format 2 would
-// forget the admin state.
-inline constexpr uint32_t kAppliedBatchTableFormatVersion = 3;
+// forget the admin state, and one of format 3 would misread the pages.
+inline constexpr uint32_t kAppliedBatchTableFormatVersion = 4;
 
 // In format 1, a record uses every batch of its segments. Format 3 adds admin actions and rates.
-inline constexpr uint32_t kLogFormatVersion = 3;
+// A reader of format 3 would cut long metadata and ignore the newer fields.
+inline constexpr uint32_t kLogFormatVersion = 4;
 
 struct LogLocation {
   uint64_t file_number = 0;

@@ -1,8 +1,10 @@
 #include "training/batch_forwarder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
+#include "base/error_name.h"
 #include "storage/log_files.h"
 
 namespace neurocut::training {
@@ -19,6 +21,30 @@ constexpr uint64_t kTargetSegmentBytes = 64 << 10;
 Status MakeUnknownOutcome(std::string_view cause) {
   return MakeError(StatusCode::kDeadlineExceeded,
                    "{}; the batch may or may not have been applied, so send it again", cause);
+}
+
+// For an id that is applied, or an only_if_first batch that is not the first.
+Status MakeConflict(const wire::Outcome& outcome, uint64_t sequence) {
+  if (outcome.kind() == wire::Outcome::CONTENT_UNKNOWN) {
+    return AttachErrorName(
+        MakeError(StatusCode::kAlreadyExists,
+                  "sequence {} of this producer_id was applied too long ago to compare its "
+                  "content; if these rows are new, send them with an unused sequence",
+                  sequence),
+        kBatchContentUnknown);
+  }
+  if (outcome.kind() == wire::Outcome::ROLLED_BACK) {
+    return AttachErrorName(
+        MakeError(StatusCode::kAlreadyExists,
+                  "sequence {} of this producer_id was applied at version {}, and a rollback has "
+                  "undone it; to learn its rows again, send them with a new producer_id",
+                  sequence, outcome.applied_version()),
+        kBatchRolledBack);
+  }
+  if (!outcome.message().empty()) return absl::AlreadyExistsError(outcome.message());
+  return MakeError(StatusCode::kAlreadyExists,
+                   "sequence {} of this producer_id was applied with other content, at version {}",
+                   sequence, outcome.applied_version());
 }
 
 StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
@@ -70,7 +96,12 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.set_max_step_rows(request.max_step_rows);
   wire::Batch& batch = entry.batch;
   byte_count_ += request.rows.size();
-  batch.set_content_hash(HashBytes(request.rows, HashBytes(request.labels)));
+  const uint64_t encoded_hash = HashBytes(request.rows, HashBytes(request.labels));
+  entry.submission.set_encoded_content_hash(encoded_hash);
+  batch.set_content_hash(
+      request.field_value_hash
+          ? HashBytes(ViewBytes(std::array{*request.field_value_hash}), encoded_hash)
+          : encoded_hash);
   batch.set_producer_id(std::move(request.producer_id));
   batch.set_sequence(request.sequence);
   batch.set_only_if_first(request.only_if_first);
@@ -197,22 +228,16 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       // This request's own earlier submission may be what was applied, and its answer lost.
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome("the coordinator changed"));
       [[fallthrough]];
-    case wire::Outcome::APPLIED: {
-      runtime::TrainReply reply{.version = Version(outcome.version()),
-                                .is_duplicate = outcome.kind() == wire::Outcome::DUPLICATE,
-                                .logits = {outcome.logits().begin(), outcome.logits().end()}};
-      if (outcome.has_applied_version()) reply.applied_version = Version(outcome.applied_version());
-      return Answer(found, std::move(reply));
-    }
+    case wire::Outcome::APPLIED:
+      return Answer(
+          found, runtime::TrainReply{.version = Version(outcome.version()),
+                                     .applied_version = Version(outcome.applied_version()),
+                                     .is_duplicate = outcome.kind() == wire::Outcome::DUPLICATE,
+                                     .logits = {outcome.logits().begin(), outcome.logits().end()}});
     case wire::Outcome::CONFLICT:
-      if (!outcome.message().empty()) {
-        return Answer(found, absl::AlreadyExistsError(outcome.message()));
-      }
-      return Answer(found,
-                    MakeError(StatusCode::kAlreadyExists,
-                              "sequence {} of this producer_id was applied with other "
-                              "content, at version {}",
-                              request.submission.batch().sequence(), outcome.applied_version()));
+    case wire::Outcome::CONTENT_UNKNOWN:
+    case wire::Outcome::ROLLED_BACK:
+      return Answer(found, MakeConflict(outcome, request.batch.sequence()));
     case wire::Outcome::LIMIT_EXCEEDED:
     case wire::Outcome::OVERLOADED:
     case wire::Outcome::FAILED:

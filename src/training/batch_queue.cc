@@ -44,6 +44,23 @@ class StepRowLimits {
   absl::flat_hash_map<std::string, Producer> producers_;
 };
 
+// The batches of a step have no order, so an only_if_first batch must not share one with another
+// batch of its producer.
+class FirstBatchIsolation {
+ public:
+  bool DefersBatch(const wire::Batch& batch) const {
+    const auto found = has_first_batch_.find(batch.producer_id());
+    return found != has_first_batch_.end() && (found->second || batch.only_if_first());
+  }
+
+  void AddBatch(const wire::Batch& batch) {
+    has_first_batch_.try_emplace(batch.producer_id(), batch.only_if_first());
+  }
+
+ private:
+  absl::flat_hash_map<std::string, bool> has_first_batch_;  // By producer.
+};
+
 }  // namespace
 
 wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
@@ -55,7 +72,8 @@ wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
   return outcome;
 }
 
-void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size) {
+void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size,
+                        Version head_version) {
   Answers refusals;
   const auto refuse = [&refusals](const Waiter& waiter, std::string_view reason,
                                   bool is_backlog_full = false) {
@@ -66,7 +84,7 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
   for (wire::Submission& submission : *submissions.mutable_submissions()) {
     wire::Batch& batch = *submission.mutable_batch();
     const Waiter waiter{gateway, submission.request_id(), batch.content_hash(),
-                        submission.returns_logits()};
+                        submission.encoded_content_hash(), submission.returns_logits()};
     BatchKey key(batch.producer_id(), batch.sequence());
     const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
     if (const auto found = waiters_.find(key); found != waiters_.end()) {
@@ -81,7 +99,8 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       waiters.push_back(waiter);
     } else if (unassigned_answer_count_ >= kMaxUnassignedAnswers) {
       refuse(waiter, "too many batches are waiting for an answer");
-    } else if (AnswerFromAppliedBatchTable(batch, {&waiter, 1})) {
+    } else if (applied_batch_table_.version() >= head_version &&
+               AnswerFromAppliedBatchTable(batch, {&waiter, 1})) {
       continue;
     } else if (const std::string_view reason = GetPauseReason(batch.producer_id());
                !reason.empty()) {
@@ -89,8 +108,6 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
     } else if (const Status status = CheckCapacity(batch.producer_id(), size, max_waiting_size);
                !status.ok()) {
       refuse(waiter, GetMessage(status), /*is_backlog_full=*/true);
-    } else if (batch.only_if_first() && !ReserveFirstBatch(batch)) {
-      refuse(waiter, "another only_if_first batch of this producer_id is in progress");
     } else {
       waiters_[std::move(key)] = {waiter};
       if (waiting_.empty()) backlog_start_time_ = environment_.GetTime();
@@ -125,13 +142,6 @@ Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t size,
   return OkStatus();
 }
 
-bool BatchQueue::ReserveFirstBatch(const wire::Batch& batch) {
-  const auto [entry, is_new] = first_sequences_.try_emplace(batch.producer_id());
-  if (!is_new && waiters_.contains(BatchKey(*entry))) return false;
-  entry->second = batch.sequence();
-  return true;
-}
-
 std::string_view BatchQueue::GetPauseReason(const std::string& producer_id) const {
   if (pauses_.producer_ids.empty() || !pauses_.producer_ids.contains(producer_id)) {
     return pauses_.reason_for_all;
@@ -164,15 +174,21 @@ bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
     }
     return true;
   }
-  const replication::AppliedBatchTable::IdempotencyRecord* idempotency_record =
-      applied_batch_table_.FindIdempotencyRecord(batch);
+  const auto applied = applied_batch_table_.FindAppliedContent(batch);
   for (const Waiter& waiter : waiters) {
-    const bool is_conflict =
-        idempotency_record != nullptr && idempotency_record->content_hash != waiter.content_hash;
     wire::Outcome& outcome =
-        AddOutcome(unassigned_answers_, waiter,
-                   is_conflict ? wire::Outcome::CONFLICT : wire::Outcome::DUPLICATE);
-    if (idempotency_record != nullptr) outcome.set_applied_version(idempotency_record->version);
+        AddOutcome(unassigned_answers_, waiter, wire::Outcome::CONTENT_UNKNOWN);
+    if (applied) {
+      outcome.set_applied_version(applied->version);
+      if (applied->content_hash != waiter.content_hash &&
+          applied->content_hash != waiter.encoded_content_hash) {
+        outcome.set_kind(wire::Outcome::CONFLICT);
+      } else if (applied_batch_table_.rollback_history().IsUndone(applied->version)) {
+        outcome.set_kind(wire::Outcome::ROLLED_BACK);
+      } else {
+        outcome.set_kind(wire::Outcome::DUPLICATE);
+      }
+    }
     ++unassigned_answer_count_;
   }
   return true;
@@ -183,8 +199,6 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   const TimePoint now = environment_.GetTime();
   std::erase_if(quarantines_, [now](const auto& entry) { return entry.second.end_time < now; });
   std::erase_if(throttle_end_times_, [now](const auto& entry) { return entry.second < now; });
-  std::erase_if(first_sequences_,
-                [this](const auto& entry) { return !waiters_.contains(BatchKey(entry)); });
   std::vector<LoggedBatch> taken;
   std::vector<LoggedBatch> postponed;
   absl::flat_hash_set<std::string> throttled_producers;
@@ -195,8 +209,9 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   uint64_t size = 0;
   const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
   StepRowLimits row_limits;
+  FirstBatchIsolation first_batches;
   for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < max_batch_count;) {
-    if (row_limits.DefersBatch(next->second)) {
+    if (first_batches.DefersBatch(next->second.header) || row_limits.DefersBatch(next->second)) {
       ++next;
       continue;
     }
@@ -229,6 +244,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
     } else {
       size += entry.size;
       row_limits.AddBatch(entry);
+      first_batches.AddBatch(batch);
       taken.push_back(std::move(entry));
     }
   }

@@ -47,8 +47,10 @@ class BatchQueue {
 
   // While `max_waiting_size` or more standard rows are waiting, it refuses the batches that would
   // give their producer more than an equal share. For 2 s after the queue was empty, that limit is
-  // at least 20,000.
-  void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size);
+  // at least 20,000. An applied batch table that is behind `head_version` may lack a rollback, so
+  // a resent batch then waits for TakeBatches.
+  void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size,
+              Version head_version = {});
 
   // Removes the next batches that fit in `max_size`, or one that does not. The applied batch
   // table must be at the newest version. Each must later be passed to ReturnBatches or AnswerBatch.
@@ -72,6 +74,7 @@ class BatchQueue {
     NodeId gateway;
     uint64_t request_id = 0;
     uint64_t content_hash = 0;
+    uint64_t encoded_content_hash = 0;
     bool returns_logits = false;
     uint32_t repeat_count = 0;
   };
@@ -91,8 +94,6 @@ class BatchQueue {
                                    wire::Outcome::Kind kind);
   Status CheckCapacity(const std::string& producer_id, uint64_t size,
                        uint64_t max_waiting_size) const;
-  // Returns false while another only_if_first batch of the producer is waiting or in a step.
-  bool ReserveFirstBatch(const wire::Batch& batch);
   // Answers the batch if the applied batch table settles it, and returns whether it did.
   bool AnswerFromAppliedBatchTable(const wire::Batch& batch, std::span<const Waiter> waiters);
   void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
@@ -114,8 +115,6 @@ class BatchQueue {
   absl::flat_hash_map<std::string, Backlog> backlogs_;  // Of the producers with waiting batches.
   // For each batch that is waiting or in a step.
   absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;
-  // By producer, the sequence of its only_if_first batch. Valid while waiters_ has that batch.
-  std::map<std::string, uint64_t> first_sequences_;
   // A row over the work limit costs as much as a thousand others, so the producers that have lately
   // sent one get a single batch in each step, until this time.
   std::map<std::string, TimePoint> throttle_end_times_;

@@ -61,7 +61,8 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (message.has_server_status()) {
     HandleStatus(sender, std::move(*message.mutable_server_status()));
   } else if (message.has_submissions()) {
-    queue_.Submit(sender, *message.mutable_submissions(), sizer_.GetMaxWaitingSize());
+    queue_.Submit(sender, *message.mutable_submissions(), sizer_.GetMaxWaitingSize(),
+                  Version(head_ ? head_->version() : 0));
   } else if (message.has_report_query()) {
     report_queries_.Submit(sender, message.report_query().request_id());
     AdvanceReports();

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "api/http_server.h"
+#include "base/error_name.h"
 #include "model/rows.h"
 #include "tools/client/endpoint.h"
 
@@ -128,7 +129,11 @@ class FakeService final : public runtime::GatewayService {
     const std::string content = request.rows + request.labels;
     const auto [entry, is_new] = idempotency_records_[request.producer_id].emplace(
         request.sequence, IdempotencyRecord{content, version_.GetNext()});
-    if (entry->second.version && entry->second.content != content)
+    if (!entry->second.version) {
+      return on_reply(AttachErrorName(absl::AlreadyExistsError("the content is no longer known"),
+                                      kBatchContentUnknown));
+    }
+    if (entry->second.content != content)
       return on_reply(absl::AlreadyExistsError("other content"));
     if (is_new) {
       metadata_.emplace(request.producer_id, request.producer_metadata);
@@ -136,7 +141,7 @@ class FakeService final : public runtime::GatewayService {
       applied_rows_ += request.rows;
     }
     if (!outcome.ok()) return on_reply(outcome);
-    runtime::TrainReply reply{version_, entry->second.version, !is_new};
+    runtime::TrainReply reply{version_, *entry->second.version, !is_new};
     if (is_new && request.return_logits) reply.logits = ComputeFakeLogits(request.rows);
     on_reply(std::move(reply));
   }

@@ -23,7 +23,24 @@ def has_same_content(left, right, model):
     if left.content_seed == right.content_seed:
         return True
     first, second = generate_content(left.content_seed), generate_content(right.content_seed)
-    return first.labels == second.labels and model.encode_rows(first) == model.encode_rows(second)
+    return (
+        first.labels == second.labels
+        and list_field_values(first) == list_field_values(second)
+        and model.encode_rows(first) == model.encode_rows(second)
+    )
+
+
+def list_field_values(content):
+    if content.rows_key != "transactions":
+        return None
+    return [
+        {key: value for key, value in row.items() if value not in (None, "")}
+        for row in content.rows
+    ]
+
+
+def is_content_unknown(request):
+    return request.response.get("error", {}).get("code") == "batch_content_unknown"
 
 
 def check_applied_batch(requests, ack, timeline, model, report):
@@ -41,12 +58,15 @@ def check_applied_batch(requests, ack, timeline, model, report):
     report.check_rule(Rule.REFUSAL, has_cause, ack, send_times_and_statuses=outcomes)
     first_send_time = min(request.send_time for request in requests)
     for request in requests:
+        if is_content_unknown(request):
+            may_expire = request.receive_time - first_send_time >= IDEMPOTENCY_SECONDS
+            report.check_rule(
+                Rule.IDEMPOTENCY, may_expire, request, first_send_time=first_send_time
+            )
         if request.status != 200:
             continue
         has_applied_version = get_applied_version(request) is not None
-        may_expire = request.receive_time - first_send_time >= IDEMPOTENCY_SECONDS
-        is_allowed = has_applied_version or (may_expire and request.response["duplicate"])
-        report.check_rule(Rule.IDEMPOTENCY, is_allowed, request, first_send_time=first_send_time)
+        report.check_rule(Rule.IDEMPOTENCY, has_applied_version, request)
         if has_applied_version:
             is_same = get_applied_version(request) == applied_version
             is_same = is_same and has_same_content(request, ack, model)
@@ -56,9 +76,19 @@ def check_applied_batch(requests, ack, timeline, model, report):
 def check_conflict(request, acks, model, report):
     """`acks` maps the applied sequences of the request's producer to acknowledgements."""
     if ack := acks.get(request.options["sequence"]):
-        is_justified = not has_same_content(request, ack, model)
+        if is_content_unknown(request):
+            last_ack = max(
+                acks.values(), key=lambda item: (get_applied_version(item), item.batch_id)
+            )
+            is_justified = ack is not last_ack
+        else:
+            is_justified = not has_same_content(request, ack, model)
     else:
-        is_justified = request.options.get("only_if_first") and len(acks) > 0
+        is_justified = (
+            request.options.get("only_if_first")
+            and len(acks) > 0
+            and not is_content_unknown(request)
+        )
     report.check_rule(Rule.CONFLICT, is_justified, request)
 
 

@@ -23,7 +23,8 @@ ERRORS_BY_ROUTE = {
     "status": READ_ERRORS - {(503, "unavailable")},
     "producers": READ_ERRORS | {(503, "stale_version")},
     "score": ROW_ERRORS | {(503, "stale_version")},
-    "train": ROW_ERRORS | {(409, "batch_conflict"), (504, "outcome_unknown")},
+    "train": ROW_ERRORS
+    | {(409, "batch_conflict"), (409, "batch_content_unknown"), (504, "outcome_unknown")},
 }
 MIN_PRINTED_OUTAGE_SECONDS = 1.5
 

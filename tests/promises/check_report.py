@@ -12,7 +12,7 @@ class Rule(Enum):
 
     EXACTLY_ONCE = "a batch id has one content, one applied_version and one first acknowledgement"
     REFUSAL = "only a request that was not refused applies a batch, in a later step"
-    IDEMPOTENCY = "a duplicate has its applied_version for 5 minutes"
+    IDEMPOTENCY = "a duplicate has its applied_version, and content is compared for 5 minutes"
     CONFLICT = "a 409 has an applied batch to conflict with"
     ONLY_IF_FIRST = "at most one only_if_first batch of a producer is applied"
     PRODUCER_RANGES = "a producer's ranges are exactly its batches up to the stated version"

@@ -88,6 +88,10 @@ def drop_applied_version_early(operations):
     append_duplicate(operations).response["applied_version"] = None
 
 
+def forget_content_early(operations):
+    replace_with_error(append_duplicate(operations), 409, "batch_content_unknown")
+
+
 def apply_refused_batch(operations):
     duplicate = append_duplicate(operations)
     for operation in operations[:-1]:
@@ -197,6 +201,7 @@ PLANTED_VIOLATIONS = {
     report_second_applied_version: {Rule.EXACTLY_ONCE},
     acknowledge_conflicting_content: {Rule.EXACTLY_ONCE},
     drop_applied_version_early: {Rule.IDEMPOTENCY},
+    forget_content_early: {Rule.IDEMPOTENCY},
     apply_refused_batch: {Rule.REFUSAL},
     refuse_resend_as_conflict: {Rule.CONFLICT},
     acknowledge_two_first_batches: {Rule.ONLY_IF_FIRST},

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/bytes.h"
 #include "base/random.h"
 #include "replication/applied_batch_table_admission.h"
 #include "runtime/gateway_service.h"

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "base/error_name.h"
 #include "runtime/training_rates.h"
 
 namespace neurocut::simulation {
@@ -170,6 +171,21 @@ void HistoryChecker::ApplyBatch(const wire::Batch& batch,
   applied_row_count_ += result.rows.size();
 }
 
+bool HistoryChecker::IsUndone(Version version, const Commit& commit) const {
+  const auto step_index =
+      commits_.at(version.value() - settings_.initial_version.value()).step_index;
+  std::optional<size_t> index = commit.step_index;
+  while (index && index > step_index) index = steps_[*index].previous_index;
+  return index != step_index;
+}
+
+bool HistoryChecker::MayBeUndone(Version version, Version floor, bool is_undone) const {
+  return std::ranges::any_of(
+      commits_ |
+          std::views::drop(std::max(version, floor).value() - settings_.initial_version.value()),
+      [&](const Commit& commit) { return IsUndone(version, commit) == is_undone; });
+}
+
 const HistoryChecker::Commit* HistoryChecker::CheckVersion(Version version, Version floor) {
   scheduler_.Expect(version >= floor, "versions went backward, from {} to {}", floor.value(),
                     version.value());
@@ -199,7 +215,10 @@ void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Versi
     expect(reply->applied_version == content.applied_version &&
                reply->version >= content.applied_version,
            "was acknowledged with the wrong applied_version");
-    if (reply->is_duplicate) return;
+    if (reply->is_duplicate) {
+      return expect(content.applied_version && MayBeUndone(*content.applied_version, floor, false),
+                    "was acknowledged after its rollback");
+    }
     expect(!std::exchange(content.was_reported_as_new, true), "was reported as new twice");
     expect(!request.return_logits || AreBitsEqual(reply->logits, content.logits),
            "got logits that differ from the reference");
@@ -209,6 +228,11 @@ void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Versi
     case StatusCode::kDeadlineExceeded:
       return;
     case StatusCode::kAlreadyExists:
+      if (GetErrorName(reply.status()) == kBatchRolledBack) {
+        return expect(content.applied_version && MayBeUndone(*content.applied_version, floor, true),
+                      "was reported as rolled back, but is not");
+      }
+      expect(GetErrorName(reply.status()).empty(), "lost its idempotency record early");
       expect(applied_.contains(id) && !content.applied_version, "got a false conflict");
       break;
     case StatusCode::kOutOfRange:
@@ -265,7 +289,9 @@ void HistoryChecker::CheckStatusReply(Version floor, const runtime::StatusReply&
 
 void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version floor,
                                         const runtime::ProducerReply& reply) {
-  CheckVersion(reply.version, floor);
+  const Commit* commit = CheckVersion(reply.version, floor);
+  if (commit == nullptr) return;
+  std::set<bool> undone_flags;
   uint64_t unmatched_count = 0;
   for (const wire::SequenceRange& range : reply.ranges) {
     unmatched_count += range.last() - range.first() + 1;
@@ -277,10 +303,16 @@ void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version 
       return range.first() <= sequence && sequence <= range.last();
     });
     unmatched_count -= is_listed ? 1 : 0;
+    if (is_listed) undone_flags.insert(IsUndone(entry->second, *commit));
     scheduler_.Expect(is_listed || entry->second > reply.version,
                       "the ranges of {} lack the applied sequence {}", producer_id, sequence);
   }
   scheduler_.Expect(unmatched_count == 0, "the ranges of {} list a sequence that was not applied",
+                    producer_id);
+  auto expected =
+      undone_flags.contains(true) ? wire::ProducerState::ALL : wire::ProducerState::NONE;
+  if (undone_flags.size() == 2) expected = wire::ProducerState::SOME;
+  scheduler_.Expect(reply.rolled_back == expected, "producer {} has the wrong rolled_back",
                     producer_id);
 }
 

@@ -81,6 +81,10 @@ class HistoryChecker final : public Observer {
   void RestoreCommit(const Commit& commit);
   void ApplyBatch(const wire::Batch& batch, const reference::ReferenceBatchResult& result,
                   bool is_rejected);
+  // Whether the parameters of `commit` lack the step of `version`, which must have batches.
+  bool IsUndone(Version version, const Commit& commit) const;
+  // Whether IsUndone gives `is_undone` for some commit from version `floor` on.
+  bool MayBeUndone(Version version, Version floor, bool is_undone) const;
   // Returns nullptr, after recording a failure, if `version` was not committed.
   const Commit* CheckVersion(Version version, Version floor);
 

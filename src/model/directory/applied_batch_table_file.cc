@@ -1,15 +1,20 @@
 #include "model/directory/applied_batch_table_file.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/files.h"
 
 namespace neurocut::model {
 namespace {
 
-constexpr std::string_view kHeader = "neurocut applied batches, format 3\n";
-// Format 2 has no pauses, and format 1 also no pages, producer indices or metadata.
-constexpr std::string_view kFormat2Header = "neurocut applied batches, format 2\n";
-constexpr std::string_view kFormat1Header = "neurocut applied batches, format 1\n";
-static_assert(kFormat1Header.size() == kHeader.size() && kFormat2Header.size() == kHeader.size());
+// Format 3 has no versions or rollbacks, format 2 also no pauses, and format 1 also no pages,
+// producer indices or metadata.
+constexpr int kFormatVersion = 4;
+
+std::string MakeHeader(int format_version) {
+  return fmt::format("neurocut applied batches, format {}\n", format_version);
+}
 
 }  // namespace
 
@@ -17,8 +22,9 @@ StatusOr<uint64_t> WriteAppliedBatchTableFile(const std::filesystem::path& direc
                                               std::string_view applied_batch_table) {
   ASSIGN_OR_RETURN(const auto file,
                    RandomAccessFile::Create(directory / kAppliedBatchTableFileName));
-  RETURN_IF_ERROR(file.WriteBytes(0, kHeader));
-  RETURN_IF_ERROR(file.WriteBytes(kHeader.size(), applied_batch_table));
+  const std::string header = MakeHeader(kFormatVersion);
+  RETURN_IF_ERROR(file.WriteBytes(0, header));
+  RETURN_IF_ERROR(file.WriteBytes(header.size(), applied_batch_table));
   RETURN_IF_ERROR(file.Sync());
   return HashBytes(applied_batch_table);
 }
@@ -31,11 +37,13 @@ StatusOr<std::string> ReadAppliedBatchTableFile(const std::filesystem::path& dir
   ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   std::string bytes(size, '\0');
   RETURN_IF_ERROR(file.ReadArray(0, std::span(bytes)));
-  if (!bytes.starts_with(kHeader) && !bytes.starts_with(kFormat2Header) &&
-      !bytes.starts_with(kFormat1Header)) {
-    return MakeError(StatusCode::kDataLoss, "{} does not have format 1, 2 or 3", file.name());
+  if (std::ranges::none_of(std::views::iota(1, kFormatVersion + 1), [&bytes](int format_version) {
+        return bytes.starts_with(MakeHeader(format_version));
+      })) {
+    return MakeError(StatusCode::kDataLoss, "{} does not have a format from 1 to {}", file.name(),
+                     kFormatVersion);
   }
-  bytes.erase(0, kHeader.size());
+  bytes.erase(0, bytes.find('\n') + 1);
   if (HashBytes(bytes) == settings.initial_applied_batch_table_hash) return bytes;
   return MakeError(StatusCode::kDataLoss, "{} does not match network.applied_batches_hash",
                    file.name());

@@ -7,6 +7,7 @@
 
 #include "api/http/error_codes.h"
 #include "api/http/message_parser.h"
+#include "base/error_name.h"
 
 namespace neurocut::tools {
 namespace {
@@ -153,8 +154,11 @@ Status ToStatus(const HttpResponse& response) {
   if (json.contains(code_path) && json[code_path].is_string() && json.contains(message_path) &&
       json[message_path].is_string()) {
     const std::string_view name = json[code_path].get_ref<const std::string&>();
-    return {api::FindHttpError(&api::HttpError::name, name).code,
-            json[message_path].get<std::string>()};
+    const std::string& message = json[message_path].get_ref<const std::string&>();
+    if (name == kBatchContentUnknown || name == kBatchRolledBack) {
+      return AttachErrorName(absl::AlreadyExistsError(message), name);
+    }
+    return {api::FindHttpError(&api::HttpError::name, name).code, message};
   }
   // The response comes from a proxy or another program.
   const int status_code = response.status_code == 502 ? 503 : response.status_code;

@@ -72,11 +72,9 @@ const ParsedReply* ReplyParser::ParseScoreReply(std::string_view body) {
 const ParsedReply* ReplyParser::ParseTrainReply(std::string_view body) {
   const Element root = state_->Parse(body);
   ParsedReply& reply = state_->reply;
-  reply.applied_version = 0;
   const bool is_valid = ReadVersionAndScores(root, reply) &&
                         ReadValue(root["duplicate"], reply.is_duplicate) &&
-                        (ReadValue(root["applied_version"], reply.applied_version) ||
-                         (reply.is_duplicate && root["applied_version"].is_null()));
+                        ReadValue(root["applied_version"], reply.applied_version);
   return is_valid ? &reply : nullptr;
 }
 

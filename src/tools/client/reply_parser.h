@@ -13,7 +13,7 @@ namespace neurocut::tools {
 struct ParsedReply {
   uint64_t version = 0;
   uint64_t version_age_ms = 0;   // Scoring only.
-  uint64_t applied_version = 0;  // Training only; 0 if the reply has null.
+  uint64_t applied_version = 0;  // Training only.
   bool is_duplicate = false;     // Training only.
   // Of equal size; empty if the reply has none.
   std::vector<float> scores;

@@ -1,0 +1,98 @@
+// What the coordinator answers for a batch id that is applied, or a producer that has a batch.
+#include <gtest/gtest.h>
+
+#include "tests/replication/applied_steps.h"
+#include "tests/simulation/fake_environment.h"
+#include "training/batch_queue.h"
+
+namespace neurocut::training {
+namespace {
+
+using replication::MakeHeader;
+using wire::Outcome;
+
+class ResentBatchTest : public testing::Test {
+ protected:
+  void SubmitBatch(const wire::Batch& batch, Version head_version = {}) {
+    wire::Submissions submissions;
+    wire::Submission& submission = *submissions.add_submissions();
+    submission.set_request_id(++request_count_);
+    submission.set_last_version(1000);
+    submission.set_encoded_content_hash(kEncodedContentHash);
+    *submission.mutable_batch() = batch;
+    queue_.Submit(NodeId(), submissions, /*max_waiting_size=*/1000, head_version);
+  }
+
+  // Commits one step, and returns the kinds of its answers.
+  std::vector<Outcome::Kind> RunStep() {
+    const std::vector<LoggedBatch> batches = queue_.TakeBatches(1000);
+    std::vector<wire::Batch> headers;
+    std::ranges::transform(batches, std::back_inserter(headers), &LoggedBatch::header);
+    CommitBatches(table_, headers);
+    queue_.AssignAnswers(table_.version());
+    for (const LoggedBatch& batch : batches) queue_.AnswerBatch(batch);
+    queue_.ReleaseAnswers([](Version /*version*/) { return true; });
+    std::vector<Outcome::Kind> kinds;
+    for (const auto& [receiver, message] : environment_.TakeMessages()) {
+      for (const Outcome& outcome : message.outcomes().outcomes()) kinds.push_back(outcome.kind());
+    }
+    return kinds;
+  }
+
+  Outcome::Kind SendBatch(uint64_t sequence, uint64_t content_hash) {
+    SubmitBatch(MakeHeader("ledger", sequence, content_hash));
+    return RunStep().at(0);
+  }
+
+  static constexpr uint64_t kEncodedContentHash = 999;
+
+  FakeEnvironment environment_{runtime::Topology(), NodeId()};
+  replication::AppliedBatchTable table_{Version()};
+  const dataflow::WorkEstimator estimator_{environment_.tuning()};
+  BatchQueue queue_{environment_, table_, estimator_};
+  uint64_t request_count_ = 0;
+};
+
+TEST_F(ResentBatchTest, ExpiredContentIsNeverAcknowledged) {
+  ASSERT_EQ(SendBatch(0, 10), Outcome::APPLIED);
+  ASSERT_EQ(SendBatch(1, 11), Outcome::APPLIED);
+  ExpireIdempotencyRecords(table_);
+  table_ = ReloadTable(table_);
+  EXPECT_EQ(SendBatch(0, 12), Outcome::CONTENT_UNKNOWN);
+  EXPECT_EQ(SendBatch(0, 10), Outcome::CONTENT_UNKNOWN);
+  EXPECT_EQ(SendBatch(1, 12), Outcome::CONFLICT);
+  EXPECT_EQ(SendBatch(1, 11), Outcome::DUPLICATE);
+}
+
+TEST_F(ResentBatchTest, HashOfAnEarlierFormatIsRecognized) {
+  CommitBatches(table_, {MakeHeader("ledger", 0, kEncodedContentHash)});
+  EXPECT_EQ(SendBatch(0, 10), Outcome::DUPLICATE);
+}
+
+TEST_F(ResentBatchTest, UndoneBatchIsNotAcknowledgedUntilItIsRestored) {
+  ASSERT_EQ(SendBatch(0, 10), Outcome::APPLIED);
+  // The table does not yet have the rollback, which is the next version.
+  SubmitBatch(MakeHeader("ledger", 0, 10), table_.version().GetNext());
+  CommitRollback(table_, 0);
+  EXPECT_EQ(RunStep(), std::vector{Outcome::ROLLED_BACK});
+  EXPECT_EQ(SendBatch(0, 11), Outcome::CONFLICT);
+  CommitRollback(table_, 1);
+  EXPECT_EQ(SendBatch(0, 10), Outcome::DUPLICATE);
+}
+
+TEST_F(ResentBatchTest, OnlyIfFirstBatchSharesNoStepWithItsProducersOthers) {
+  for (const auto& [is_first_conditional, is_second_conditional] :
+       {std::pair(false, true), {true, false}, {true, true}}) {
+    wire::Batch batch = MakeHeader(std::to_string(request_count_), 0);
+    batch.set_only_if_first(is_first_conditional);
+    SubmitBatch(batch);
+    batch.set_sequence(1);
+    batch.set_only_if_first(is_second_conditional);
+    SubmitBatch(batch);
+    EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
+    EXPECT_EQ(RunStep(), std::vector{is_second_conditional ? Outcome::CONFLICT : Outcome::APPLIED});
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::training
