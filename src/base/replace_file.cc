@@ -8,8 +8,22 @@
 
 namespace neurocut {
 
-Status ReplaceFile(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  const std::string temporary_path = path.string() + ".partial";
+namespace fs = std::filesystem;
+
+StatusOr<fs::path> ResolveReplaceableFile(const fs::path& path) {
+  std::error_code error;
+  const fs::file_status entry = fs::symlink_status(path, error);
+  if (!fs::exists(entry) || fs::is_regular_file(entry)) return path;
+  if (fs::path target = fs::canonical(path, error); !error && fs::is_regular_file(target, error)) {
+    return target;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "cannot replace {}: it is not a regular file, or a link to one", path.string());
+}
+
+Status ReplaceFile(const fs::path& path, std::string_view content, mode_t mode) {
+  ASSIGN_OR_RETURN(const fs::path target, ResolveReplaceableFile(path));
+  const std::string temporary_path = target.string() + ".partial";
   unlink(temporary_path.c_str());
   const FileDescriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
@@ -21,8 +35,8 @@ Status ReplaceFile(const std::filesystem::path& path, std::string_view content, 
     content.remove_prefix(size);
   }
   if (fsync(file.get()) != 0) return MakeSystemError("sync", temporary_path);
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);
-  return SyncPath(path.has_parent_path() ? path.parent_path() : ".");
+  if (rename(temporary_path.c_str(), target.c_str()) != 0) return MakeSystemError("replace", path);
+  return SyncPath(target.has_parent_path() ? target.parent_path() : ".");
 }
 
 }  // namespace neurocut

@@ -19,10 +19,15 @@ Status WriteFileAtomically(const std::filesystem::path& path, std::string_view c
                            FileAccess access = FileAccess::kPublic);
 
 // Creates `path` durably with all the files that `populate` writes into its argument, or not at
-// all. `path` must be absent or an empty directory. Only its owner can enter it.
+// all. `path` must be absent, or an empty directory or a link to one. Only its owner can enter it.
+// A directory that cannot be replaced, such as a mount point, is filled in place: a crash may then
+// leave some entries there, but not the cluster.toml or model.toml that makes them usable.
 Status CreateDirectoryAtomically(
     const std::filesystem::path& path,
     const std::function<Status(const std::filesystem::path&)>& populate);
+
+// False also if `path` cannot be examined.
+bool IsMountPoint(const std::filesystem::path& path);
 
 // Creates `destination` and its missing parents durably, as a hard link where possible.
 Status LinkOrCopyFile(const std::filesystem::path& source,

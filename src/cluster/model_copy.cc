@@ -45,6 +45,12 @@ StatusOr<std::string> InstallModel(const fs::path& model, const model::Network& 
                                    const model::LayerAssignment& layers,
                                    const fs::path& directory) {
   if (!IsDirectory(model)) {
+    // The caller has read it once, and a pipe has no content for a second read.
+    if (std::error_code ignored; !fs::is_regular_file(model, ignored)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the model {} is not a regular file or a directory; save it in a file first",
+                       model.string());
+    }
     ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(model));
     ASSIGN_OR_RETURN(const std::string pinned_text,
                      model::PinDefaultsVersion(text, network.settings().defaults_version));

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/files.h"
+#include "model/directory/model_file.h"
 #include "model/directory/stored_network.h"
 #include "model/generated_network.h"
 #include "model/settings_checks.h"
@@ -76,11 +77,29 @@ Status ValidateSparseLayers(std::span<const LayerSettings> layers) {
   return OkStatus();
 }
 
+// The versions read categories differently. Only the first release wrote directories without the
+// key, and those have [contents]; for any other, the author's intent is unknown.
+Status RequireDefaultsVersion(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kModelFileName;
+  StatusOr<TomlReader> reader = TomlReader::Parse(ReadWholeFile(path).value_or(""));
+  if (!reader.ok() || !reader->HasKey("features") || reader->HasKey("contents") ||
+      reader->HasKey("defaults.version")) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} has [features], but no defaults.version. Add [defaults] with version = {}, "
+                   "or with version = {} if a cluster has trained these weights without the key",
+                   path.native(), kLatestDefaultsVersion, kFirstDefaultsVersion);
+}
+
 StatusOr<std::unique_ptr<Network>> LoadFileOrDirectory(const std::filesystem::path& path,
                                                        ParameterAccess access,
                                                        uint32_t implied_defaults_version,
                                                        size_t max_file_bytes) {
   if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
+    if (implied_defaults_version != kFirstDefaultsVersion) {
+      RETURN_IF_ERROR(RequireDefaultsVersion(path));
+    }
     return LoadNetworkDirectory(path, access);
   }
   ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(path));

@@ -23,7 +23,9 @@ enum class ParameterAccess {
 // file: kNotFound if it cannot be read, kDataLoss if it is damaged, and otherwise kInvalidArgument.
 //
 // `implied_defaults_version` applies to a model file without that key. A directory without the key
-// has kFirstDefaultsVersion, because its weights may have been trained with those defaults.
+// has kFirstDefaultsVersion, because its weights may have been trained with those defaults. If
+// that is not the implied version, such a directory is refused if it has [features] and no
+// [contents].
 StatusOr<std::unique_ptr<Network>> LoadNetwork(
     const std::filesystem::path& path, ParameterAccess access = ParameterAccess::kWholeNetwork,
     uint32_t implied_defaults_version = kLatestDefaultsVersion);

@@ -84,13 +84,41 @@ Status WriteRecords(const RandomAccessFile& file, const PartLayout& layout, size
   return OkStatus();
 }
 
+using ByteRange = std::pair<uint64_t, uint64_t>;
+
+// The format requires that each byte after the header belongs to exactly one tensor.
+Status CheckCoverage(std::vector<ByteRange> ranges, uint64_t data_size) {
+  std::ranges::sort(ranges);
+  ranges.emplace_back(data_size, data_size);
+  uint64_t covered_size = 0;
+  for (const auto& [begin, end] : ranges) {
+    if (begin < covered_size) return MakeError(kInvalid, "tensors overlap at offset {}", begin);
+    if (begin > covered_size) {
+      return MakeError(kInvalid, "the {} bytes at offset {} belong to no tensor",
+                       begin - covered_size, covered_size);
+    }
+    covered_size = end;
+  }
+  return OkStatus();
+}
+
 // May throw nlohmann::json::exception.
 StatusOr<PartLayout> ParseHeader(const std::string& text, uint64_t file_size) {
   const uint64_t data_offset = sizeof(uint64_t) + text.size();
   PartLayout layout;
   std::array<uint64_t, kTensors.size()> lengths{};
-  for (const auto& [name, tensor] : nlohmann::json::parse(text).get<nlohmann::json::object_t>()) {
-    if (name == "__metadata__") continue;
+  std::vector<ByteRange> ranges;
+  // Never copy a part of it: unlike parsing, a copy recurses for each level of nesting.
+  const nlohmann::json header = nlohmann::json::parse(text);
+  for (const auto& [name, tensor] : header.get_ref<const nlohmann::json::object_t&>()) {
+    if (name == "__metadata__") {
+      const auto is_string = [](const nlohmann::json& value) { return value.is_string(); };
+      if (tensor.is_null() ||
+          (tensor.is_object() && std::all_of(tensor.begin(), tensor.end(), is_string))) {
+        continue;
+      }
+      return MakeError(kInvalid, "__metadata__ is not a map of strings");
+    }
     const auto* type = std::ranges::find(kTensors, name, &TensorType::name);
     if (type == kTensors.end()) return MakeError(kInvalid, "unknown tensor {}", name);
     if (const auto dtype = tensor.at("dtype").get<std::string>(); dtype != type->dtype) {
@@ -110,6 +138,7 @@ StatusOr<PartLayout> ParseHeader(const std::string& text, uint64_t file_size) {
     }
     layout.tensor_offsets[type - kTensors.begin()] = data_offset + begin;
     lengths[type - kTensors.begin()] = shape[0];
+    ranges.emplace_back(begin, end);
   }
   for (size_t index = 0; index < kTensors.size(); ++index) {
     if (index == kSquareSumTensor && !layout.tensor_offsets[index]) continue;
@@ -118,6 +147,7 @@ StatusOr<PartLayout> ParseHeader(const std::string& text, uint64_t file_size) {
     return MakeError(kInvalid, "tensor {} has {} elements, but tensor {} has {}",
                      kTensors[index].name, lengths[index], kTensors[first].name, lengths[first]);
   }
+  RETURN_IF_ERROR(CheckCoverage(std::move(ranges), file_size - data_offset));
   layout.neuron_count = lengths[kFirstNeuronTensor];
   layout.connection_count = lengths[kFirstConnectionTensor];
   return layout;

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/replace_file.h"
 #include "tools/bench/benchmark.h"
 #include "tools/bench/report.h"
 #include "tools/cli/client_options.h"
@@ -110,7 +111,8 @@ Status RunBench(const BenchArguments& arguments) {
       arguments.history_path.empty()
           ? fmt::format("bench-{}-{}.history", std::time(nullptr), getpid())
           : arguments.history_path;
-  RETURN_IF_ERROR(CheckWritable(history_path));
+  ASSIGN_OR_RETURN(const std::filesystem::path history_file, ResolveReplaceableFile(history_path));
+  RETURN_IF_ERROR(CheckWritable(history_file));
   if (!arguments.json_path.empty() && arguments.json_path != "-") {
     RETURN_IF_ERROR(CheckWritable(arguments.json_path));
   }

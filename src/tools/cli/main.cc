@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include "tools/cli/admin_commands.h"
@@ -19,8 +22,23 @@
 #include "tools/cli/up_command.h"
 #include "tools/cli/verify_command.h"
 
+namespace {
+
+// Otherwise the next file that is opened, such as a lock, takes the place of a closed standard
+// stream. Reading the input and writing the output still fail, so no result is dropped in silence.
+bool OccupyStandardDescriptors() {
+  for (const auto& [descriptor, flags] :
+       {std::pair(STDIN_FILENO, O_WRONLY), {STDOUT_FILENO, O_RDONLY}, {STDERR_FILENO, O_WRONLY}}) {
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", flags) != descriptor) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
 // NOLINTNEXTLINE(bugprone-exception-escape): an unexpected exception aborts with its message.
 int main(int argc, char** argv) {
+  if (!OccupyStandardDescriptors()) return 1;
   CLI::App app("Trains and serves one sparse neural network on a cluster of CPU servers.",
                "neurocut");
   app.set_version_flag("--version", "neurocut " NEUROCUT_VERSION);

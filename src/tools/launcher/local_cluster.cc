@@ -174,6 +174,7 @@ Status KillRemainingNodes(const LocalPaths& paths, const cluster::ClusterConfig&
 
 Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& placement,
                      const ClusterExporter& export_cluster, LocalCluster& cluster) {
+  RETURN_IF_ERROR(CheckResizable(cluster.paths, cluster.config));
   RETURN_IF_ERROR(ApplySettings(options, cluster));
   // This refuses an occupied --port first, and keeps the old layout's gateways off the public
   // ports.

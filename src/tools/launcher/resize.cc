@@ -46,6 +46,39 @@ Status MoveIfPresent(const fs::path& source, const fs::path& destination) {
   return SyncPath(source.parent_path());
 }
 
+// nodes/ itself stays, because it may be a mount point or a link to another disk.
+Status RemoveOldNodes(const LocalPaths& paths) {
+  if (!PathExists(paths.GetClusterFile()) || !PathExists(paths.GetNodesDirectory())) {
+    return OkStatus();
+  }
+  ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
+                   cluster::ReadClusterFile(paths.GetClusterFile()));
+  for (const cluster::NodeConfig& node : config.nodes) {
+    std::error_code error;
+    fs::remove_all(paths.GetNodeDirectory(node.name), error);
+    if (!error) continue;
+    return MakeError(StatusCode::kInternal, "cannot remove {}: {}",
+                     paths.GetNodeDirectory(node.name).string(), error.message());
+  }
+  return SyncPath(paths.GetNodesDirectory());
+}
+
+// Fails if `directory`, or a directory in it, is a mount point or a symbolic link.
+Status CheckRemovable(const fs::path& directory) {
+  std::error_code error;
+  if (!fs::is_directory(directory, error)) return OkStatus();
+  if (fs::is_symlink(directory, error) || cluster::IsMountPoint(directory)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a resize would delete {}, which is a mount point or a symbolic link. Only "
+                     "the data directory and nodes/ may be; or start a new cluster from an export",
+                     directory.string());
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    RETURN_IF_ERROR(CheckRemovable(entry.path()));
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<model::Network>> LoadStoredModel(const LocalPaths& paths,
@@ -86,6 +119,13 @@ StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOp
   return placement;
 }
 
+Status CheckResizable(const LocalPaths& paths, const cluster::ClusterConfig& config) {
+  for (const cluster::NodeConfig& node : config.nodes) {
+    RETURN_IF_ERROR(CheckRemovable(paths.GetNodeDirectory(node.name)));
+  }
+  return CheckRemovable(paths.GetConfigDirectory());
+}
+
 void ReplaceServers(const plan::Placement& placement, cluster::ClusterConfig& config) {
   const cluster::NodeConfig old_server = config.nodes.front();
   cluster::SetPlacement(placement, old_server.host, config);
@@ -115,7 +155,7 @@ Status FinishResize(const LocalPaths& paths) {
   const fs::path directory = paths.GetResizeDirectory();
   if (!PathExists(directory)) return OkStatus();
   if (PathExists(paths.GetResizedConfigDirectory())) {
-    RETURN_IF_ERROR(MoveIfPresent(paths.GetNodesDirectory(), directory / "old-nodes"));
+    RETURN_IF_ERROR(RemoveOldNodes(paths));
     RETURN_IF_ERROR(MoveIfPresent(paths.GetConfigDirectory(), directory / "old-cluster"));
     RETURN_IF_ERROR(MoveIfPresent(paths.GetResizedConfigDirectory(), paths.GetConfigDirectory()));
   }

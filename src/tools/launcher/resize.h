@@ -19,6 +19,9 @@ StatusOr<std::unique_ptr<model::Network>> LoadStoredModel(const LocalPaths& path
 StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOptions& options,
                                                             const LocalCluster& cluster);
 
+// Fails if FinishResize could not delete the old cluster's directories, or would leave data behind.
+Status CheckResizable(const LocalPaths& paths, const cluster::ClusterConfig& config);
+
 // Replaces the servers of `config`. The new ones have no ports.
 void ReplaceServers(const plan::Placement& placement, cluster::ClusterConfig& config);
 
