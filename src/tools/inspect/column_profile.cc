@@ -24,6 +24,7 @@ constexpr size_t kMaxSampleRows = 200'000;
 constexpr size_t kMaxSampleCells = 20'000'000;
 // With fewer rows of either label, a column can separate them by chance.
 constexpr uint64_t kMinRowsOfEachLabel = 10;
+constexpr double kMinLongNumber = 1e9;
 
 struct SampleRow {
   uint64_t priority = 0;  // Random. The sample is the rows with the lowest ones.
@@ -54,6 +55,12 @@ uint32_t EncodeTime(std::string_view text) {
   const StatusOr<model::TimeOfWeek> time =
       model::ParseTimeOfWeek(model::CanonicalizeCategory(text, buffer).value_or(""));
   return time.ok() ? time->hour.value_or(24 + time->weekday) : kAbsentKey;
+}
+
+// Spares the columns of other text the time of IsDateText.
+bool MayHoldDates(const TimeStatistics& times) {
+  constexpr uint64_t kMinCheckedCount = 1000;
+  return times.checked_count < kMinCheckedCount || times.date_count > 0;
 }
 
 std::vector<SampleCell> ExtractColumn(const std::vector<SampleRow>& sample, size_t column_index) {
@@ -128,16 +135,25 @@ class Profiler {
           std::exchange(states_[index].last_row_number, profile_.row_count) == profile_.row_count;
       const std::optional<double> number = ParseCellNumber(text, has_decimal_comma_);
       if (!number && IsAbsentCell(text)) continue;
-      if (column.has_only_dates && (is_sampled || column.number_count + column.text_count == 0)) {
-        column.has_only_dates = IsDateText(text);
+      TimeStatistics& times = column.times;
+      if ((is_sampled || times.checked_count == 0) && MayHoldDates(times)) {
+        ++times.checked_count;
+        times.date_count += IsDateText(text);
       }
       CountCell(index, text, number, row.line_number);
-      const uint32_t time_key = column.has_only_timestamps ? EncodeTime(text) : kAbsentKey;
-      column.has_only_timestamps = time_key != kAbsentKey;
+      const uint32_t time_key =
+          times.first_invalid_line_number == 0 ? EncodeTime(text) : kAbsentKey;
+      if (time_key == kAbsentKey && times.first_invalid_line_number == 0) {
+        times.first_invalid_line_number = row.line_number;
+      }
       if (!is_sampled) continue;
       sample_row.cells.resize(states_.size());
       sample_row.cells[index] = EncodeCell(text, number);
       sample_row.cells[index].time = time_key;
+    }
+    for (const std::string_view name : row.nested_keys) {
+      ASSIGN_OR_RETURN(const size_t index, FindColumnIndex(std::string(name)));
+      profile_.columns[index].has_nested_value = true;
     }
     if (is_sampled) {
       sample_.push_back(std::move(sample_row));
@@ -171,6 +187,7 @@ class Profiler {
   struct ColumnState {
     uint64_t last_row_number = 0;
     std::optional<double> last_number;
+    std::optional<double> last_unix_seconds;
   };
 
   size_t GetSampleCapacity() const {
@@ -211,13 +228,29 @@ class Profiler {
     const double value = *number;
     ++column.number_count;
     column.has_only_integers &= value == std::floor(value);
-    column.has_only_multiples_of_60 = column.has_only_multiples_of_60 && std::fmod(value, 60) == 0;
+    column.long_number_count += std::abs(value) >= kMinLongNumber;
     column.has_leading_zero |= text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
     column.has_rise |= value > state.last_number.value_or(value);
     column.has_fall |= value < state.last_number.value_or(value);
     state.last_number = value;
     column.min_number = std::min(column.min_number, value);
     column.max_number = std::max(column.max_number, value);
+    CountUnixTime(value, state, column.times);
+  }
+
+  static void CountUnixTime(double value, ColumnState& state, TimeStatistics& times) {
+    times.placeholder_count += value == 0 || value == -1;
+    const std::optional<double> seconds = FindUnixSeconds(value);
+    if (!seconds) return;
+    ++times.unix_count;
+    times.has_only_multiples_of_60 = times.has_only_multiples_of_60 && std::fmod(value, 60) == 0;
+    times.min_seconds = std::min(times.min_seconds, *seconds);
+    times.max_seconds = std::max(times.max_seconds, *seconds);
+    const double difference =
+        *seconds - std::exchange(state.last_unix_seconds, seconds).value_or(*seconds);
+    times.rise_count += difference > 0;
+    times.fall_count += difference < 0;
+    times.distance_sum += std::abs(difference);
   }
 
   const bool has_decimal_comma_;

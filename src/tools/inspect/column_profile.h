@@ -32,6 +32,25 @@ struct KeyStatistics {
   std::optional<double> auc;
 };
 
+// Evidence on whether a column holds points in time.
+struct TimeStatistics {
+  // Of the first value and those of the sample, and how many of those IsDateText accepts.
+  uint64_t checked_count = 0;
+  uint64_t date_count = 0;
+  // The line of the first cell that a timestamp field refuses, or 0.
+  uint64_t first_invalid_line_number = 0;
+  uint64_t placeholder_count = 0;  // Of 0 and -1, which exports write for a missing value.
+  // The remaining fields cover the numbers for which FindUnixSeconds has a result.
+  uint64_t unix_count = 0;
+  bool has_only_multiples_of_60 = true;
+  double min_seconds = std::numeric_limits<double>::infinity();
+  double max_seconds = 0;
+  // Of the differences between consecutive ones.
+  uint64_t rise_count = 0;
+  uint64_t fall_count = 0;
+  double distance_sum = 0;
+};
+
 // Cells that are empty or mark absence, such as NA, are not counted.
 struct ColumnProfile {
   std::string name;
@@ -41,9 +60,9 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  bool has_only_dates = true;       // Checked for the first value and those of the sample.
-  bool has_only_timestamps = true;  // A timestamp field accepts every cell.
-  bool has_only_multiples_of_60 = true;
+  uint64_t long_number_count = 0;  // Of 10 or more digits, whatever their sign.
+  bool has_nested_value = false;   // A JSON object or array.
+  TimeStatistics times;
   bool has_only_integers = true;  // In any spelling, such as 1002.0.
   bool has_leading_zero = false;  // Such as 01234.
   bool has_rise = false;          // A number is above the one before it.

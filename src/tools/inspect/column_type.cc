@@ -1,7 +1,6 @@
 #include "tools/inspect/column_type.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <regex>
 
@@ -16,11 +15,16 @@ constexpr double kContinuityTolerance = 0.3;
 constexpr double kMinQuantityCountCorrelation = 0.5;
 constexpr double kMinQuantityRoundShare = 0.4;
 constexpr double kMaxQuantityInterquartileShare = 0.35;
-// Integers that are all this large are card, account or telephone numbers.
-constexpr double kMinLongCode = 1e9;
 // The years 2005 and 2040.
 constexpr double kMinUnixSeconds = 1'104'537'600;
 constexpr double kMaxUnixSeconds = 2'208'988'800;
+// Of Unix times that do not follow the order of the rows: 10 years.
+constexpr double kMaxUnorderedSpanSeconds = 315'576'000;
+// In random order, half of the differences between consecutive values are positive, and their mean
+// magnitude is a third of the range.
+constexpr double kMinOrderedDirectionShare = 0.65;
+constexpr double kMaxOrderedDistanceShare = 0.01;
+constexpr uint64_t kMinOrderedChangeCount = 100;
 
 bool HasRepeatedValues(const ColumnProfile& column) {
   return column.exact.present_count >= 1.25 * column.exact.distinct_count;
@@ -32,6 +36,36 @@ bool HasFrequentValues(const ColumnProfile& column) {
 
 bool IsContinuous(const ColumnProfile& column) {
   return std::abs(column.integers.label_continuity.value_or(0) - 1) < kContinuityTolerance;
+}
+
+// Card, account and telephone numbers, and hashes. Missing ones may be written as 0 or -1.
+bool HasMostlyLongNumbers(const ColumnProfile& column) {
+  return column.long_number_count >
+         (1 - kMaxStrayTextShare) * (column.number_count - column.times.placeholder_count);
+}
+
+bool HasDates(const ColumnProfile& column) {
+  const bool has_only_iso_dates =
+      column.times.first_invalid_line_number == 0 && column.text_count > 0;
+  // Ids of 8 digits can look like 20240331, so only text may have many other values.
+  const double min_share = column.text_count > column.number_count ? 0.5 : 1 - kMaxStrayTextShare;
+  return has_only_iso_dates || column.times.date_count > min_share * column.times.checked_count;
+}
+
+bool HasUnixTimeRange(const ColumnProfile& column) {
+  const uint64_t cell_count =
+      column.number_count + column.text_count - column.times.placeholder_count;
+  return column.times.unix_count > (1 - kMaxStrayTextShare) * cell_count;
+}
+
+// Also if the rows are slightly out of order, or in order within each group of rows.
+bool FollowsRowOrder(const TimeStatistics& times) {
+  const uint64_t change_count = times.rise_count + times.fall_count;
+  return change_count >= kMinOrderedChangeCount &&
+         (std::max(times.rise_count, times.fall_count) >=
+              kMinOrderedDirectionShare * change_count ||
+          times.distance_sum <=
+              kMaxOrderedDistanceShare * change_count * (times.max_seconds - times.min_seconds));
 }
 
 }  // namespace
@@ -58,7 +92,7 @@ ColumnType ChooseColumnType(const ColumnProfile& column) {
                           (!column.has_only_integers || column.formatted_number_count > 0)};
   }
   if (!column.has_only_integers) return {.is_numeric = true};
-  if (column.has_leading_zero || IsPredictiveId(column) || column.min_number >= kMinLongCode) {
+  if (column.has_leading_zero || IsPredictiveId(column) || HasMostlyLongNumbers(column)) {
     return {.is_numeric = false};
   }
   const IntegerStatistics& integers = column.integers;
@@ -79,15 +113,27 @@ ColumnType ChooseColumnType(const ColumnProfile& column) {
 }
 
 bool IsTimestampColumn(const ColumnProfile& column) {
-  if (column.has_only_dates) return true;
-  // Ids of 10, 13 or 16 digits can be in the same range, but a time repeats only if it is rounded.
-  if (column.text_count > 0 || (HasRepeatedValues(column) && !column.has_only_multiples_of_60)) {
-    return false;
+  if (HasDates(column)) return true;
+  if (!AreUnixTimesOrIds(column)) return HasUnixTimeRange(column);
+  if (column.integers.label_continuity.value_or(1) < kContinuityTolerance) return false;
+  const TimeStatistics& times = column.times;
+  return FollowsRowOrder(times) ||
+         (!HasRepeatedValues(column) &&
+          times.max_seconds - times.min_seconds <= kMaxUnorderedSpanSeconds);
+}
+
+bool AreUnixTimesOrIds(const ColumnProfile& column) {
+  return HasUnixTimeRange(column) && column.has_only_integers &&
+         !column.times.has_only_multiples_of_60;
+}
+
+std::optional<double> FindUnixSeconds(double number) {
+  for (const double ticks_per_second : {1.0, 1e3, 1e6, 1e9}) {
+    const double seconds = number / ticks_per_second;
+    if (seconds < kMinUnixSeconds) break;
+    if (seconds < kMaxUnixSeconds) return seconds;
   }
-  return std::ranges::any_of(std::array{1.0, 1e3, 1e6, 1e9}, [&](double ticks_per_second) {
-    return column.min_number >= kMinUnixSeconds * ticks_per_second &&
-           column.max_number < kMaxUnixSeconds * ticks_per_second;
-  });
+  return std::nullopt;
 }
 
 bool IsDateText(std::string_view text) {
@@ -95,8 +141,9 @@ bool IsDateText(std::string_view text) {
       R"(((19|20)\d\d([-/.])[01]?\d\3[0-3]?\d)"
       R"(|(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])([0-2]\d[0-5]\d[0-5]\d)?(\.0)?)"
       R"(|[0-3]?\d[-/.][0-3]?\d[-/.](19|20)\d\d|[0-3]?\d/[0-3]?\d/\d\d)"
-      R"(|[0-3]?\d[- ][JFMASOND][A-Za-z]{2,8}[- ](19|20)?\d\d)"
-      R"(|[JFMASOND][a-z]{2,8} [0-3]?\d, (19|20)\d\d)($|[ T]\d))");
+      R"(|[0-3]\d[-.][0-3]\d[-.]\d\d)"
+      R"(|([MTWFS][a-z]{2,8},? )?[0-3]?\d[- ]?[JFMASOND][A-Za-z]{2,8}[- ]?(19|20)?\d\d)"
+      R"(|([MTWFS][a-z]{2,8},? )?[JFMASOND][a-z]{2,8} [0-3]?\d,? (19|20)\d\d)($|[ T:]\d))");
   return std::regex_search(text.begin(), text.end(), kDatePrefix,
                            std::regex_constants::match_continuous);
 }

@@ -2,6 +2,7 @@
 // See journal/model-draft.md.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "tools/inspect/column_profile.h"
@@ -25,10 +26,17 @@ bool IsPredictiveId(const ColumnProfile& column);
 // Whether the column has few values, which all repeat often.
 bool IsSmallCodeSet(const ColumnProfile& column);
 
-// Whether all values are dates, date-times or Unix times.
+// Whether the values, apart from a few others, are dates, date-times or Unix times.
 bool IsTimestampColumn(const ColumnProfile& column);
 
-// Accepts 2024-03-31, 20240331, 31.03.2024, 3/31/24 and 31 Mar 2024, with or without a time.
+// Whether the values are integers that may be Unix times as well as ids of 10, 13, 16 or 19 digits.
+bool AreUnixTimesOrIds(const ColumnProfile& column);
+
+// Converts a Unix time from 2005 to 2039, in seconds, milliseconds, microseconds or nanoseconds.
+std::optional<double> FindUnixSeconds(double number);
+
+// Accepts 2024-03-31, 20240331, 31.03.2024, 3/31/24, 31MAR2024, 31 Mar 2024 and Sun, Mar 31 2024,
+// with or without a time.
 bool IsDateText(std::string_view text);
 
 }  // namespace neurocut::tools

@@ -25,7 +25,8 @@ constexpr uint64_t kInputsPerValue = 20;
 constexpr uint64_t kLinearInputCount = 1'000'000;
 
 FieldKind ChooseFieldKind(const ColumnProfile& column) {
-  if (column.exact.present_count > 0 && column.has_only_timestamps && IsTimestampColumn(column)) {
+  if (column.exact.present_count > 0 && column.times.first_invalid_line_number == 0 &&
+      IsTimestampColumn(column)) {
     return FieldKind::kTimestamp;
   }
   return ChooseColumnType(column).is_numeric ? FieldKind::kNumeric : FieldKind::kCategorical;
@@ -36,6 +37,8 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   const KeyStatistics& exact = column.exact;
   if (column.name.empty()) return "it has no name";
   if (column.has_ambiguous_name) return "two columns have this name";
+  if (column.has_nested_value)
+    return "it holds JSON objects or arrays; give each value its own key";
   if (column.number_count + column.text_count == 0) return "it has no values";
   if (exact.distinct_count == 1 && column.number_count + column.text_count == row_count) {
     return "it has one value only";
@@ -46,8 +49,11 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
                        auc);
   }
   if (ChooseFieldKind(column) == FieldKind::kTimestamp) return "";
-  if (IsTimestampColumn(column))
-    return "it holds timestamps that are not all ISO 8601 or Unix times";
+  if (IsTimestampColumn(column)) {
+    return fmt::format(
+        "it holds timestamps, but the cell on line {} is not ISO 8601, a Unix time or empty",
+        column.times.first_invalid_line_number);
+  }
   if (exact.present_count < kMinRowIdRowCount) return "";
   const bool is_numeric = ChooseColumnType(column).is_numeric;
   if (!is_numeric && exact.distinct_count >= kMinRowIdDistinctShare * exact.present_count) {
@@ -120,7 +126,13 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
       draft.warnings.push_back(fmt::format("leaving out {}: {}", name, reason));
       continue;
     }
-    if (is_uncertain && kind != FieldKind::kTimestamp) {
+    if (AreUnixTimesOrIds(column)) {
+      const bool is_timestamp = kind == FieldKind::kTimestamp;
+      draft.warnings.push_back(fmt::format(
+          "{} has integers that look like {}; if they are {}", name,
+          is_timestamp ? "Unix times" : "ids",
+          is_timestamp ? "ids, make it categorical" : "Unix times, make it a timestamp"));
+    } else if (is_uncertain && kind != FieldKind::kTimestamp) {
       draft.warnings.push_back(
           fmt::format("{} has integers that look like {}; if they are {}", name,
                       is_numeric ? "quantities" : "ids",

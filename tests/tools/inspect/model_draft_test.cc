@@ -1,5 +1,6 @@
 #include "tools/inspect/model_draft.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <functional>
@@ -12,8 +13,10 @@
 namespace neurocut::tools {
 namespace {
 
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::StartsWith;
 
 constexpr int kRowCount = 1000;
 
@@ -94,8 +97,102 @@ TEST(ModelDraftTest, KeepsOnlyTimestampsThatAModelCanParse) {
   EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("account", "a", "d", "e", "f"));
   EXPECT_EQ(GetFeatures(draft).timestamp_count, 4);
   EXPECT_THAT(GetFeatures(draft).numeric, ElementsAre());
-  EXPECT_THAT(draft.warnings, ElementsAre(HasSubstr("\"b\": it holds timestamps"),
-                                          HasSubstr("\"c\": it holds timestamps")));
+  EXPECT_THAT(
+      draft.warnings,
+      ElementsAre(HasSubstr("\"b\": it holds timestamps"), HasSubstr("\"c\": it holds timestamps"),
+                  HasSubstr("\"d\" has integers that look like Unix times"),
+                  HasSubstr("\"e\" has integers that look like Unix times"),
+                  HasSubstr("\"account\" has integers that look like ids")));
+}
+
+// Returns the type of the first column, or "omitted", and then each warning.
+std::string DraftColumn(const std::function<std::string(int, uint32_t)>& format_cell) {
+  const std::string rows = MakeRows([&](int index, uint32_t random) {
+    return fmt::format("\"{}\",c{},{:d}", format_cell(index, random), random % 5,
+                       IsPositive(index));
+  });
+  const ModelDraft draft = DraftFromText("x,city,y\n" + rows).value();
+  const model::FeatureSettings features = GetFeatures(draft);
+  const char* type = features.timestamp_count > 0      ? "timestamp"
+                     : !features.numeric.empty()       ? "numeric"
+                     : features.categorical.size() > 1 ? "categorical"
+                                                       : "omitted";
+  return fmt::format("{}; {}", type, fmt::join(draft.warnings, "; "));
+}
+
+TEST(ModelDraftTest, RepeatedUnixTimesInRowOrderAreTimestamps) {
+  const auto format_seconds = [](int64_t offset) { return std::to_string(1'700'000'000 + offset); };
+  EXPECT_THAT(DraftColumn([&](int index, uint32_t) { return format_seconds(index / 3); }),
+              StartsWith("timestamp;"));
+  EXPECT_THAT(DraftColumn([&](int index, uint32_t random) {
+                return format_seconds(index / 3 + random % 3);
+              }),
+              StartsWith("timestamp;"));
+  // In order for each customer.
+  EXPECT_THAT(DraftColumn([&](int index, uint32_t) { return format_seconds(index % 20 * 1001); }),
+              StartsWith("timestamp;"));
+}
+
+TEST(ModelDraftTest, AccountNumbersInTheRangeOfUnixTimesAreIds) {
+  EXPECT_THAT(DraftColumn([](int, uint32_t random) {
+                return std::to_string(1'200'000'000 + random % 4000 * 170'001);
+              }),
+              AllOf(StartsWith("categorical;"), HasSubstr("if they are Unix times")));
+}
+
+TEST(ModelDraftTest, PlaceholdersDoNotChangeTheTypeOfTimes) {
+  const auto draft_dates = [](const char* placeholder) {
+    return DraftColumn([&](int index, uint32_t random) {
+      return index == 7 ? placeholder : fmt::format("2024-03-{:02}", random % 28 + 1);
+    });
+  };
+  for (const char* date : {"9999-12-31", "1899-12-30"}) EXPECT_EQ(draft_dates(date), "timestamp; ");
+  const auto is_omitted =
+      AllOf(StartsWith("omitted;"), HasSubstr("timestamps, but the cell on line 9"));
+  for (const char* text : {"0000-00-00", "-"}) EXPECT_THAT(draft_dates(text), is_omitted);
+  EXPECT_THAT(DraftColumn([](int index, uint32_t) {
+                return std::to_string(index == 7 ? 0 : 1'700'000'000 + 601 * index);
+              }),
+              is_omitted);
+}
+
+TEST(ModelDraftTest, DatesInOtherFormatsAreLeftOut) {
+  for (const char* pattern : {"{:02}.03.24", "{:02}-03-24", "{:02}MAR2024", "{:02}MAR2024:10:15:00",
+                              "Mar {} 2024", "Sun, {} Mar 2024"}) {
+    EXPECT_THAT(DraftColumn([&](int, uint32_t random) {
+                  return fmt::format(fmt::runtime(pattern), random % 28 + 1);
+                }),
+                AllOf(StartsWith("omitted;"), HasSubstr("it holds timestamps")))
+        << pattern;
+  }
+}
+
+TEST(ModelDraftTest, LongIdsAreCategoricalWhateverTheirSignAndPlaceholders) {
+  for (const int placeholder_count : {1, 600}) {
+    EXPECT_THAT(DraftColumn([&](int index, uint32_t random) {
+                  return std::to_string(index < placeholder_count
+                                            ? 0
+                                            : 4'000'000'000'000'000 +
+                                                  MixBits(random % 4000) % 1'000'000'000'000);
+                }),
+                StartsWith("categorical;"));
+  }
+  EXPECT_THAT(DraftColumn([](int, uint32_t random) {
+                return std::to_string(static_cast<int64_t>(MixBits(random % 4000)));
+              }),
+              StartsWith("categorical;"));
+}
+
+TEST(ModelDraftTest, KeysWithObjectsOrArraysAreLeftOutWithAWarning) {
+  const ModelDraft draft =
+      DraftFromText(MakeRows([](int index, uint32_t random) {
+        return fmt::format(R"({{"card": {{"id": "c7"}}, "tags": [1], "city": "c{}", "y": {:d}}})",
+                           random % 5, IsPositive(index));
+      })).value();
+  EXPECT_THAT(GetFeatures(draft).categorical, ElementsAre("city"));
+  EXPECT_THAT(draft.warnings, ElementsAre(HasSubstr("\"card\": it holds JSON objects"),
+                                          HasSubstr("\"tags\": it holds JSON objects or arrays")));
+  EXPECT_THAT(draft.toml_text, HasSubstr("# \"card\","));
 }
 
 TEST(ModelDraftTest, WeighsFieldsByTheirEffectAndCrossesThoseThatInteract) {
@@ -188,7 +285,7 @@ TEST(ModelDraftTest, GivesTheSameDraftForEachFormat) {
     });
   };
   const std::string expected = DraftFromText("a,b,y\n" + format_rows("c{},{},{}", "."))->toml_text;
-  const std::string json_lines = format_rows(R"({{"a":"c{}","n":{{"x":[1]}},"b":{},"y":{}}})", ".");
+  const std::string json_lines = format_rows(R"({{"a":"c{}","b":{},"y":{}}})", ".");
   EXPECT_EQ(DraftFromText(json_lines).value().toml_text, expected);
   const std::string european = "\xef\xbb\xbfTitle\r\na; b ;y\r\n" + format_rows("c{};{};{}\r", ",");
   EXPECT_EQ(DraftFromText(european, true).value().toml_text, expected);
