@@ -109,6 +109,20 @@ TEST_F(ImporterTest, ReadsOneFileForEachLayerWithNeuronParameters) {
   EXPECT_THAT(notes, HasSubstr("neuron 2 of layer 2"));
 }
 
+TEST_F(ImporterTest, HeaderNamesSetTheOrderByTheirStart) {
+  for (const std::string header :
+       {"targetId,sourceId,weight", "targets,sources,weights", "postsynaptic,presynaptic,weight",
+        "ToNodeId,FromNodeId,Weight", "# targets sources w", "# postsynaptic presynaptic weight"}) {
+    ASSERT_EQ(ImportFiles({header + "\n9,1,0.5\n9,2,2\n"}), "") << header;
+    EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << header;
+  }
+  for (const std::string text : {"# prepared for tomorrow\n1,9,0.5\n2,9,2\n",
+                                 "total,source,target,weight\n7,1,9,0.5\n7,2,9,2\n"}) {
+    ASSERT_EQ(ImportFiles({text}), "") << text;
+    EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << text;
+  }
+}
+
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;
