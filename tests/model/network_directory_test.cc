@@ -167,6 +167,35 @@ TEST(NetworkDirectoryTest, SlicesOnlyAccessNeedsNoPartUntilASliceIsOpened) {
             StatusCode::kNotFound);
 }
 
+TEST(NetworkDirectoryTest, NoFlippedBitOfTheModelFileChangesASetting) {
+  const auto network = ParseGeneratedNetwork(R"(
+    [features]
+    categorical = ["shop"]
+    numeric = ["amount"]
+    timestamps = ["time"]
+    linear_inputs = 50
+    encodings = [{field = "shop", weight = 1.5}, {field = "amount", quantiles = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12,
+      13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 300]}]
+    crosses = [{fields = ["shop", "amount"], weight = 0.5}]
+    [network]
+    neurons = 1000)")
+                           .value();
+  const std::string text =
+      FormatModelFile({network->settings(), /*digest=*/1, DirectoryContents()});
+  const auto format_settings = [](ModelFile model) {
+    model.settings.defaults_version = 0;  // The file states everything that it would select.
+    return FormatModelFile({.settings = model.settings, .contents = DirectoryContents()});
+  };
+  const std::string expected = format_settings(ParseModelFile(text).value());
+  for (size_t bit = 0; bit < 8 * text.size(); ++bit) {
+    std::string damaged = text;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    if (const StatusOr<ModelFile> model = ParseModelFile(damaged); model.ok()) {
+      ASSERT_EQ(format_settings(*model), expected) << bit;
+    }
+  }
+}
+
 TEST(NetworkDirectoryTest, RefusesAModelFileThatDoesNotMatchTheParts) {
   const TemporaryDirectory directory;
   const auto network = MakeRandomNetwork(1, {.min_layer_count = 3});
@@ -174,7 +203,7 @@ TEST(NetworkDirectoryTest, RefusesAModelFileThatDoesNotMatchTheParts) {
   const std::string text = ReadWholeFile(directory.path() / kModelFileName).value();
   for (const auto& [old_text, new_text, expected_message] : std::vector<std::array<const char*, 3>>{
            {"[network]", "[network]\ndigest = \"12\"", "network.digest is 0000000000000012"},
-           {"format = 1", "format = 2", "contents.format is 2"},
+           {"format = 2", "format = 3", "contents.format is 3"},
            {"sink_layers = [", "sink_layers = [0, 1, ", "starts in sink layer"},
            {"connections = ", "connections = 1", "but model.toml states"},
            {"layer_sizes", "sizes", "network.layer_sizes is missing"}}) {

@@ -71,7 +71,8 @@ def test_collapsed_model_adopts_weighted_regulation_and_recovers(start_cluster, 
     exported_text = model_file.read_text()
 
     # With the setting alone the parameters stay, and the rows under the work limit repair them.
-    model_file.write_text(exported_text.replace("regulation = false", "regulation = true"))
+    edited_text = exported_text.replace("regulation = false", "regulation = true")
+    model_file.write_text(edited_text.replace("settings_checksum", "# settings_checksum"))
     cluster = start_cluster(model=export, servers=1)
     assert send_complete_rows(cluster.get_gateway()) == [413, 413]
     # A few of the 1,000 values exceed the limit by themselves, which rejects their whole batch.

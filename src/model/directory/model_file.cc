@@ -9,6 +9,7 @@
 #include <numeric>
 #include <span>
 
+#include "base/bytes.h"
 #include "base/files.h"
 #include "model/feature_settings.h"
 #include "model/global_parameters.h"
@@ -21,7 +22,7 @@ namespace neurocut::model {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
-constexpr int64_t kContentsFormat = 1;
+constexpr int64_t kContentsFormat = 2;  // Format 1 has no settings_checksum.
 constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
 
 StatusOr<Digest> ParseDigest(std::string_view key, std::string_view text) {
@@ -69,8 +70,8 @@ Status SetConnectedLayers(std::span<const double> pairs, ModelSettings& settings
 StatusOr<DirectoryContents> ReadContents(TomlReader& reader, ModelSettings& settings) {
   const std::span<LayerSettings> layers = settings.layers;
   const auto format = reader.ReadInteger("contents.format", 0, kMaxInteger);
-  if (format && *format != kContentsFormat) {
-    return MakeError(kInvalid, "contents.format is {}; this release reads format {}", *format,
+  if (format && (*format == 0 || *format > kContentsFormat)) {
+    return MakeError(kInvalid, "contents.format is {}; this release reads formats 1 to {}", *format,
                      kContentsFormat);
   }
   const auto connection_count = reader.ReadInteger("contents.connections", 0, kMaxInteger);
@@ -140,6 +141,25 @@ std::string FormatConnectedLayers(const ModelSettings& settings) {
   return fmt::format("connected_layers = {}\n", JoinTomlElements(pairs));
 }
 
+// Covers every setting that decides a score or a later step, however the file spells it.
+// applied_batches_hash is a checksum itself, and may be deleted.
+Digest ComputeSettingsChecksum(ModelSettings settings) {
+  settings.initial_applied_batch_table_hash.reset();
+  std::string bytes = FormatConnectedLayers(settings);
+  for (const LayerSettings& layer : settings.layers)
+    bytes += layer.has_outgoing_connections ? '1' : '0';
+  AppendValue(bytes, HashSettings(settings));
+  return HashBytes(bytes);
+}
+
+Status CheckSettingsChecksum(std::string_view checksum_text, const ModelSettings& settings) {
+  ASSIGN_OR_RETURN(const Digest checksum, ParseDigest("contents.settings_checksum", checksum_text));
+  if (checksum == ComputeSettingsChecksum(settings)) return OkStatus();
+  return absl::DataLossError(
+      "the settings do not match contents.settings_checksum; delete that key if you edited them, "
+      "and otherwise the file is damaged");
+}
+
 std::string FormatContents(const DirectoryContents& contents, const ModelSettings& settings) {
   std::vector<std::string> sink_layers;
   for (size_t index = 0; index < settings.layers.size(); ++index) {
@@ -188,11 +208,13 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
                      ParseDigest("network.applied_batches_hash", *hash));
   }
   // ReadContents calls reader.Finish(), so every other key is read before it.
+  const auto checksum = reader.ReadString("contents.settings_checksum");
   if (reader.HasKey("contents")) {
     ASSIGN_OR_RETURN(model.contents, ReadContents(reader, settings));
   }
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(ValidateSettings(settings));
+  if (checksum) RETURN_IF_ERROR(CheckSettingsChecksum(*checksum, settings));
   return model;
 }
 
@@ -222,7 +244,16 @@ std::string FormatModelFile(const ModelFile& model) {
                         FormatDigest(*settings.initial_applied_batch_table_hash));
   }
   text += FormatTraining(settings);
-  if (model.contents) text += FormatContents(*model.contents, settings);
+  if (!model.contents) return text;
+  text += FormatContents(*model.contents, settings);
+  // Only an export has a digest. Users complete an imported model.toml, and a cluster's copy is
+  // covered by the fingerprint in each data directory.
+  if (!model.digest) return text;
+  // A reader sees only what the text states, and refuses invalid settings in any case.
+  if (const StatusOr<ModelFile> parsed = ParseModelFile(text); parsed.ok()) {
+    text += fmt::format("# Delete this key if you edit a setting.\nsettings_checksum = {}\n",
+                        FormatDigest(ComputeSettingsChecksum(parsed->settings)));
+  }
   return text;
 }
 

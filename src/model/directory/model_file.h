@@ -35,7 +35,8 @@ struct ModelFile {
   std::optional<DirectoryContents> contents;
 };
 
-// Fails with kInvalidArgument, naming the key, for an unknown key or an invalid value.
+// Fails with kInvalidArgument, naming the key, for an unknown key or an invalid value, and with
+// kDataLoss if the settings do not match contents.settings_checksum.
 StatusOr<ModelFile> ParseModelFile(std::string_view toml_text);
 // States every setting, so that a change of a default does not change the model.
 std::string FormatModelFile(const ModelFile& model);

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/files.h"
+#include "model/directory/model_file.h"
 #include "model/load_network.h"
 #include "tools/archive/step_files.h"
 #include "transport/posix_directory.h"
@@ -71,6 +72,34 @@ Status ReadIndex(Archive& archive) {
   return OkStatus();
 }
 
+// Formats the settings that neither training nor an admin action changes.
+std::string FormatFixedSettings(model::ModelSettings settings) {
+  settings.output_bias_rate = 0;
+  settings.initial_output_bias = {};
+  settings.initial_version = Version();
+  settings.initial_applied_rows = 0;
+  settings.initial_applied_batch_table_hash.reset();
+  for (model::LayerSettings& layer : settings.layers) {
+    layer.initial_threshold = layer.connection_rate = layer.bias_rate = layer.clip =
+        layer.output_rate = 0;
+  }
+  return model::FormatModelFile({.settings = std::move(settings)});
+}
+
+// Returns no value for a manifest of format 1 without a generated network.
+StatusOr<std::optional<model::ModelSettings>> ReadInitialSettings(
+    const archive::Manifest& manifest) {
+  if (!manifest.generated_model_text().empty()) {
+    ASSIGN_OR_RETURN(const auto network,
+                     model::ParseGeneratedNetwork(manifest.generated_model_text(),
+                                                  model::kFirstDefaultsVersion));
+    return network->settings();
+  }
+  if (manifest.directory_model_text().empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(model::ModelFile file, model::ParseModelFile(manifest.directory_model_text()));
+  return std::move(file.settings);
+}
+
 }  // namespace
 
 StatusOr<Archive> Archive::Open(const fs::path& path) {
@@ -98,7 +127,11 @@ Status Archive::EnsureCreated(const fs::path& path, const archive::Manifest& man
                      "a new directory",
                      path.string(), archive.manifest.cluster_id(), manifest.cluster_id());
   }
-  if (archive.manifest.fingerprint() == manifest.fingerprint()) return OkStatus();
+  if (archive.manifest.fingerprint() == manifest.fingerprint()) {
+    const bool lacks_model = archive.manifest.generated_model_text().empty() &&
+                             archive.manifest.directory_model_text().empty();
+    return lacks_model ? WriteManifest(path, manifest) : OkStatus();
+  }
   return MakeError(
       StatusCode::kInvalidArgument,
       "the cluster has started a new log since {} was created, as it does in a resize; "
@@ -120,6 +153,14 @@ StatusOr<std::unique_ptr<model::Network>> Archive::LoadSnapshot(uint64_t version
         "this build generates another network from the archive's model");
   }
   ASSIGN_OR_RETURN(auto network, model::LoadNetwork(GetSnapshotPath(version)));
+  // The digest covers only parameters, and a snapshot's own checksum may be absent.
+  ASSIGN_OR_RETURN(const auto initial_settings, ReadInitialSettings(manifest));
+  if (initial_settings &&
+      FormatFixedSettings(*initial_settings) != FormatFixedSettings(network->settings())) {
+    return MakeError(StatusCode::kDataLoss,
+                     "the settings in {} differ from those of the archive's cluster",
+                     (GetSnapshotPath(version) / model::kModelFileName).string());
+  }
   if (network->settings().initial_version == Version(version)) return network;
   return MakeError(StatusCode::kDataLoss, "{} holds version {}", GetSnapshotPath(version).string(),
                    network->settings().initial_version.value());
@@ -143,6 +184,41 @@ std::vector<Status> Archive::ExcludeDamage() {
     if (!status.ok()) errors.push_back(status);
   }
   return errors;
+}
+
+Status Archive::PruneBefore(uint64_t version) {
+  const std::string description = DescribeVersions(GetNewestVersion());
+  // What is kept must be shown to be intact first.
+  if (const std::vector<Status> errors = ExcludeDamage(); !errors.empty()) {
+    return AddContext(errors.front(), "nothing was deleted, because the archive is damaged");
+  }
+  if (!index.PlanReplay(version)) {
+    return MakeError(StatusCode::kNotFound,
+                     "nothing was deleted, because the archive cannot reproduce version {}\n{}",
+                     version, description);
+  }
+  const ReplayIndex old_index = std::exchange(index, index.SelectNeededFrom(version));
+  for (const auto& [first_version, file] : old_index.runs) {
+    if (!index.runs.contains(first_version))
+      RETURN_IF_ERROR(directory->RemoveFile(GetStepFileName(file)));
+  }
+  for (const uint64_t snapshot_version : old_index.snapshot_versions) {
+    const fs::path snapshot_path = GetSnapshotPath(snapshot_version);
+    if (!PathExists(snapshot_path)) {
+      index.snapshot_versions.insert(snapshot_version);  // It is the manifest's generated network.
+    } else if (!index.snapshot_versions.contains(snapshot_version)) {
+      // An interrupted deletion must not leave a part of a snapshot under its name.
+      const fs::path removed_path =
+          path / fmt::format("{}-{}", kIncompleteSnapshotName, snapshot_version);
+      std::error_code error;
+      fs::rename(snapshot_path, removed_path, error);
+      if (!error) fs::remove_all(removed_path, error);
+      if (error)
+        return MakeError(StatusCode::kInternal, "cannot delete {}: {}", snapshot_path.string(),
+                         error.message());
+    }
+  }
+  return OkStatus();
 }
 
 uint64_t Archive::GetNewestVersion() const {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "model/network.h"
@@ -12,6 +13,9 @@
 #include "tools/replay/replay_index.h"
 
 namespace neurocut::tools {
+
+// A run of the archiver deletes the directories whose names start with this.
+inline constexpr std::string_view kIncompleteSnapshotName = "incomplete-snapshot";
 
 // Readers need no lock, because published files never change.
 struct Archive {
@@ -25,6 +29,9 @@ struct Archive {
   StatusOr<std::unique_ptr<model::Network>> LoadSnapshot(uint64_t version) const;
   // Reads every file, and removes from `index` whatever is damaged. Returns the errors.
   std::vector<Status> ExcludeDamage();
+  // Deletes the files that no version from `version` on needs. It deletes nothing if a file is
+  // damaged or `version` is not reproducible. The caller must hold the directory's lock.
+  Status PruneBefore(uint64_t version);
 
   // Of any step or snapshot, or else the initial version.
   uint64_t GetNewestVersion() const;

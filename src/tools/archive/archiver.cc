@@ -23,7 +23,6 @@ constexpr Duration kPublishInterval = 60s;
 constexpr Duration kProgressTimeout = 60s;  // Of a run that does not follow.
 // A missing step counts as lost once every controller has been searched, or after this long.
 constexpr Duration kSearchTimeout = kProgressTimeout / 3;
-constexpr std::string_view kIncompleteSnapshotName = "incomplete-snapshot";
 
 struct ClusterPosition {
   uint64_t version = 0;
@@ -60,6 +59,7 @@ StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterI
     manifest.set_generated_model_text(model.toml_text);
   } else {
     ASSIGN_OR_RETURN(const model::ModelFile file, model::ParseModelFile(model.toml_text));
+    manifest.set_directory_model_text(model.toml_text);
     manifest.set_initial_version(file.settings.initial_version.value());
   }
   return manifest;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "roles/directory_lock.h"
 #include "tools/archive/archive.h"
 #include "tools/archive/archiver.h"
 #include "tools/cli/client_options.h"
@@ -19,6 +20,7 @@ struct ArchiveCommandOptions {
   uint64_t snapshot_row_count = 100'000'000;
   bool is_following = false;
   bool is_checking = false;
+  std::optional<uint64_t> first_kept_version;
 };
 
 std::atomic<bool> has_stop_signal = false;
@@ -40,7 +42,16 @@ Status CheckArchive(const std::string& path) {
                    errors.size(), path);
 }
 
+Status PruneArchive(const std::string& path, uint64_t first_kept_version) {
+  RETURN_IF_ERROR(Archive::Open(path).status());  // Taking the lock would create the directory.
+  ASSIGN_OR_RETURN(const roles::DirectoryLock lock, roles::DirectoryLock::Acquire(path));
+  ASSIGN_OR_RETURN(Archive archive, Archive::Open(path));
+  RETURN_IF_ERROR(archive.PruneBefore(first_kept_version));
+  return WriteOutput(archive.DescribeVersions(archive.GetNewestVersion()) + "\n");
+}
+
 Status RunArchive(const ArchiveCommandOptions& options) {
+  if (options.first_kept_version) return PruneArchive(options.path, *options.first_kept_version);
   if (options.is_checking) return CheckArchive(options.path);
   ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
   if (options.is_following) {
@@ -68,10 +79,17 @@ void AddArchiveCommand(CLI::App& app) {
   command.add_option("DIR", options->path, "The archive to create or extend")->required();
   CLI::Option* follow =
       command.add_flag("--follow", options->is_following, "Keep copying until interrupted");
+  CLI::Option* check =
+      command
+          .add_flag("--check", options->is_checking,
+                    "Only read the whole archive and list its versions; needs no cluster")
+          ->excludes(follow);
   command
-      .add_flag("--check", options->is_checking,
-                "Only read the whole archive and list its versions; needs no cluster")
-      ->excludes(follow);
+      .add_option("--prune-before", options->first_kept_version,
+                  "Only delete the files that no version from this one on needs; needs no cluster")
+      ->check(CLI::NonNegativeNumber)
+      ->excludes(follow)
+      ->excludes(check);
   command
       .add_option("--retain-mb", options->retention_megabytes,
                   "MB of trimmed log that each controller keeps from now on, for later runs")

@@ -85,4 +85,23 @@ std::optional<ReplayPlan> ReplayIndex::PlanReplay(uint64_t version) const {
   return ReplayPlan{version, std::move(spans)};
 }
 
+ReplayIndex ReplayIndex::SelectNeededFrom(uint64_t first_version) const {
+  ReplayIndex needed{
+      .snapshot_versions = {snapshot_versions.lower_bound(first_version), snapshot_versions.end()}};
+  const auto add_replay = [&](uint64_t version) {
+    const std::optional<ReplayPlan> plan = PlanReplay(version);
+    if (!plan) return;
+    needed.snapshot_versions.insert(plan->snapshot_version);
+    for (const ReplayPlan::Span& span : plan->spans)
+      needed.runs[span.run.versions.first] = span.run;
+  };
+  add_replay(first_version);
+  for (const auto& [run_version, run] : runs) {
+    if (run.versions.last < first_version) continue;
+    needed.runs[run_version] = run;
+    if (run.restored_version && run_version > first_version) add_replay(run_version);
+  }
+  return needed;
+}
+
 }  // namespace neurocut::tools

@@ -49,6 +49,9 @@ struct ReplayIndex {
   // Those for which PlanReplay has a result.
   VersionRanges ListReproducibleVersions() const;
   std::optional<ReplayPlan> PlanReplay(uint64_t version) const;
+  // Returns what has a version from `first_version` on, and the earlier runs and snapshots that
+  // those versions are replayed from. A rollback may need any earlier ones.
+  ReplayIndex SelectNeededFrom(uint64_t first_version) const;
 
   std::set<uint64_t> snapshot_versions;
   std::map<uint64_t, StepRun> runs;  // By first version. They do not overlap.

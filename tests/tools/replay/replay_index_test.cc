@@ -54,6 +54,15 @@ TEST(ReplayIndexTest, MatchesAVersionByVersionModel) {
         }
       }
       ASSERT_EQ(steps, applied_steps[version]) << version;
+      const ReplayIndex pruned = index.SelectNeededFrom(version);
+      ASSERT_EQ(ListGaps(pruned.ListReproducibleVersions(), version, kLastVersion),
+                ListGaps(ranges, version, kLastVersion))
+          << version;
+      if (index.snapshot_versions.contains(version) &&
+          rollbacks.upper_bound(version) == rollbacks.end()) {
+        ASSERT_EQ(*pruned.snapshot_versions.begin(), version);
+        ASSERT_TRUE(pruned.runs.empty() || pruned.runs.begin()->second.versions.last >= version);
+      }
     }
   }
 }

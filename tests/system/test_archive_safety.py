@@ -1,0 +1,113 @@
+"""An archive deletes only what is no longer needed, and prints only scores that it has checked."""
+
+import re
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness.cluster import Cluster
+from harness.processes import get_error_output, run_neurocut
+from harness.workload import PAYMENT_MODEL, PROBE_ROWS
+from test_archive import AuditedCluster
+
+WEIGHTED_MODEL = PAYMENT_MODEL.replace(
+    "[network]", 'encodings = [{field = "terminal", weight = 1.5}]\n[network]'
+)
+
+
+def replace_text(path, old_text, new_text):
+    assert old_text in path.read_text()
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+
+def delete_settings_checksum(path):
+    path.write_text(re.sub(r"settings_checksum = .*", "", path.read_text()))
+
+
+def list_snapshots(archive):
+    return sorted(archive.glob("snapshot-*"), key=lambda path: int(path.name.split("-")[1]))
+
+
+def assert_damage_is_named(audited, path, version):
+    assert str(path) in get_error_output("archive", audited.archive, "--check")
+    options = {"archive": audited.archive, "at_version": version}
+    assert str(path) in get_error_output("score", audited.rows_file, **options)
+
+
+def test_damaged_settings_of_a_snapshot_give_no_score(start_cluster, tmp_path):
+    (tmp_path / "weighted.toml").write_text(WEIGHTED_MODEL)
+    audited = AuditedCluster(start_cluster(model=tmp_path / "weighted.toml", servers=1), tmp_path)
+    audited.train_and_score()
+    audited.update_archive(snapshot_rows=1)
+    version = audited.train_and_score()
+    audited.update_archive()
+    path = list_snapshots(audited.archive)[-1] / "model.toml"
+    replace_text(path, "weight = 1.5", "weight = 3.5")
+    assert_damage_is_named(audited, path, version)
+    delete_settings_checksum(path)
+    assert_damage_is_named(audited, path, version)
+
+
+@pytest.mark.parametrize("name", ["frozen", "unfrozen"])
+def test_snapshots_without_a_checksum_are_compared_with_the_manifest(
+    manage_cluster, tmp_path, name
+):
+    with tarfile.open(Path(__file__).parent / "stored/audit/d6211c7.tar.xz") as stored:
+        stored.extractall(tmp_path)
+    audited = AuditedCluster(None, tmp_path / name)
+    snapshot = list_snapshots(audited.archive)[-1]
+    if name == "unfrozen":  # Its manifest gets the model in the first run of a later release.
+        audited.cluster = manage_cluster(Cluster(tmp_path / name / "cluster"))
+        audited.cluster.start()
+        audited.update_archive()
+    replace_text(snapshot / "model.toml", '"customer"', '"custoler"')
+    assert_damage_is_named(audited, snapshot / "model.toml", snapshot.name.split("-")[1])
+
+
+def test_an_export_is_edited_as_documented_but_not_by_damage(start_cluster, tmp_path):
+    start_cluster(servers=1).run_client("export", tmp_path / "export")
+    path = tmp_path / "export/model.toml"
+    replace_text(path, "max_active = ", "max_active = 7 # ")
+    assert "delete that key if you edited them" in get_error_output("inspect", path.parent)
+    delete_settings_checksum(path)
+    start_cluster(model=path.parent, servers=1).get_gateway().score_rows(PROBE_ROWS)
+
+
+def test_pruning_keeps_what_a_later_rollback_needs(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=1), tmp_path)
+    cluster, archive = audited.cluster, audited.archive
+    audited.update_archive()
+    restored_version = audited.train_and_score()
+    cluster.run_client("snapshot", "create")
+    audited.update_archive()
+    undone_version = audited.train_and_score()
+    audited.update_archive()
+    audited.train_and_score()
+    audited.update_archive(snapshot_rows=1)
+    first_version = audited.train_and_score()
+    cluster.run_client("rollback", to_version=restored_version)
+    audited.train_and_score()
+    audited.update_archive()
+
+    names = sorted(archive.iterdir())
+    assert "cannot reproduce" in get_error_output("archive", archive, prune_before=10**9)
+    part = next(list_snapshots(archive)[0].glob("part-*"))
+    content = part.read_bytes()
+    part.write_bytes(content[:-1])
+    assert part.name in get_error_output("archive", archive, prune_before=first_version)
+    assert sorted(archive.iterdir()) == names
+    part.write_bytes(content)
+
+    run_neurocut("archive", archive, prune_before=first_version)
+    for reply in audited.replies[-2:]:
+        audited.assert_reproduces(reply)
+
+    audited.train_and_score()
+    audited.update_archive(snapshot_rows=1)
+    last_version = audited.train_and_score()
+    audited.update_archive()
+    run_neurocut("archive", archive, prune_before=last_version)
+    assert len(list_snapshots(archive)) == 1
+    audited.assert_reproduces(audited.replies[-1])
+    options = {"archive": archive, "at_version": undone_version}
+    assert "cannot reproduce" in get_error_output("score", audited.rows_file, **options)
