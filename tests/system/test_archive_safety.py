@@ -1,6 +1,7 @@
 """An archive deletes only what is no longer needed, and prints only scores that it has checked."""
 
 import re
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -62,6 +63,26 @@ def test_snapshots_without_a_checksum_are_compared_with_the_manifest(
         audited.update_archive()
     replace_text(snapshot / "model.toml", '"customer"', '"custoler"')
     assert_damage_is_named(audited, snapshot / "model.toml", snapshot.name.split("-")[1])
+
+
+def test_a_consistent_snapshot_of_other_parameters_gives_no_score(start_cluster, tmp_path):
+    audited, other = (AuditedCluster(start_cluster(servers=1), tmp_path) for _ in range(2))
+    audited.train_and_score()
+    audited.update_archive(snapshot_rows=1)
+    audited.update_archive()
+    [snapshot] = list_snapshots(audited.archive)
+    (snapshot / "applied-batches.bin").unlink()
+    assert "applied-batches.bin" in get_error_output("archive", audited.archive, "--check")
+
+    version = snapshot.name.split("-")[1]
+    shutil.rmtree(snapshot)
+    other.cluster.run_client("export", snapshot)
+    path = snapshot / "model.toml"
+    path.write_text(
+        re.sub(r"version = \d+\ndigest", f"version = {version}\ndigest", path.read_text())
+    )
+    delete_settings_checksum(path)
+    assert_damage_is_named(audited, snapshot, version)
 
 
 def test_an_export_is_edited_as_documented_but_not_by_damage(start_cluster, tmp_path):

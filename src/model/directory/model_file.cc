@@ -272,9 +272,13 @@ Status WriteModelFile(const std::filesystem::path& directory, const ModelFile& m
   return SyncPath(directory);
 }
 
+Digest ComputeModelDigest(const ModelFile& model) {
+  return model.contents->SumPartDigests() +
+         ComputeDigest(GetInitialGlobalParameters(model.settings));
+}
+
 Status CheckDigest(const ModelFile& model) {
-  const Digest digest =
-      model.contents->SumPartDigests() + ComputeDigest(GetInitialGlobalParameters(model.settings));
+  const Digest digest = ComputeModelDigest(model);
   if (model.digest.value_or(digest) == digest) return OkStatus();
   return MakeError(StatusCode::kDataLoss,
                    "network.digest is {:016x}, but the parameters have digest {:016x}; delete the "

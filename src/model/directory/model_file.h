@@ -45,6 +45,8 @@ StatusOr<ModelFile> ReadModelFile(const std::filesystem::path& directory);
 // Creates the file, and syncs it and `directory`.
 Status WriteModelFile(const std::filesystem::path& directory, const ModelFile& model);
 
+// Of the parameters. Requires model.contents.
+Digest ComputeModelDigest(const ModelFile& model);
 // Fails with kDataLoss if model.digest is set and differs from the parameters' digest. Requires
 // model.contents.
 Status CheckDigest(const ModelFile& model);

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/files.h"
+#include "model/directory/applied_batch_table_file.h"
 #include "model/directory/model_file.h"
 #include "model/load_network.h"
 #include "tools/archive/step_files.h"
@@ -87,17 +88,56 @@ std::string FormatFixedSettings(model::ModelSettings settings) {
 }
 
 // Returns no value for a manifest of format 1 without a generated network.
-StatusOr<std::optional<model::ModelSettings>> ReadInitialSettings(
-    const archive::Manifest& manifest) {
+StatusOr<std::optional<model::ModelFile>> ReadInitialModel(const archive::Manifest& manifest) {
   if (!manifest.generated_model_text().empty()) {
     ASSIGN_OR_RETURN(const auto network,
                      model::ParseGeneratedNetwork(manifest.generated_model_text(),
                                                   model::kFirstDefaultsVersion));
-    return network->settings();
+    return model::ModelFile{.settings = network->settings()};
   }
   if (manifest.directory_model_text().empty()) return std::nullopt;
-  ASSIGN_OR_RETURN(model::ModelFile file, model::ParseModelFile(manifest.directory_model_text()));
-  return std::move(file.settings);
+  return model::ParseModelFile(manifest.directory_model_text());
+}
+
+// Returns no value if the archive has no intact step of `version`.
+std::optional<model::Digest> FindCommittedDigest(const Archive& archive, uint64_t version) {
+  const StepRun* file = archive.index.FindRun(version);
+  if (file == nullptr) return std::nullopt;
+  model::Digest digest = 0;
+  const Status status = VisitSteps(*archive.directory, archive.manifest.cluster_id(), *file,
+                                   version, [&](const archive::Step& step) {
+                                     digest = step.record().digest();
+                                     return OkStatus();
+                                   });
+  return status.ok() ? std::optional(digest) : std::nullopt;
+}
+
+// A snapshot's own checksums may be absent, and do not show that it is the cluster's version.
+Status CheckSnapshot(const Archive& archive, uint64_t version, const model::Network& network) {
+  const fs::path path = archive.GetSnapshotPath(version);
+  const model::ModelSettings& settings = network.settings();
+  if (settings.initial_version != Version(version)) {
+    return MakeError(StatusCode::kDataLoss, "{} holds version {}", path.string(),
+                     settings.initial_version.value());
+  }
+  if (fmt::format("{:016x}", network.GetFingerprint()) == archive.manifest.fingerprint())
+    return OkStatus();
+  ASSIGN_OR_RETURN(const auto initial_model, ReadInitialModel(archive.manifest));
+  if (initial_model &&
+      FormatFixedSettings(initial_model->settings) != FormatFixedSettings(settings)) {
+    return MakeError(StatusCode::kDataLoss,
+                     "the settings in {} differ from those of the archive's cluster",
+                     (path / model::kModelFileName).string());
+  }
+  const bool is_initial =
+      version == archive.manifest.initial_version() && initial_model && initial_model->contents;
+  const std::optional<model::Digest> digest = is_initial ? model::ComputeModelDigest(*initial_model)
+                                                         : FindCommittedDigest(archive, version);
+  ASSIGN_OR_RETURN(const model::ModelFile file, model::ReadModelFile(path));
+  if (!digest || file.digest == digest) return OkStatus();
+  return MakeError(StatusCode::kDataLoss,
+                   "{} does not have the digest {:016x}, which was committed for version {}",
+                   path.string(), *digest, version);
 }
 
 }  // namespace
@@ -153,23 +193,18 @@ StatusOr<std::unique_ptr<model::Network>> Archive::LoadSnapshot(uint64_t version
         "this build generates another network from the archive's model");
   }
   ASSIGN_OR_RETURN(auto network, model::LoadNetwork(GetSnapshotPath(version)));
-  // The digest covers only parameters, and a snapshot's own checksum may be absent.
-  ASSIGN_OR_RETURN(const auto initial_settings, ReadInitialSettings(manifest));
-  if (initial_settings &&
-      FormatFixedSettings(*initial_settings) != FormatFixedSettings(network->settings())) {
-    return MakeError(StatusCode::kDataLoss,
-                     "the settings in {} differ from those of the archive's cluster",
-                     (GetSnapshotPath(version) / model::kModelFileName).string());
-  }
-  if (network->settings().initial_version == Version(version)) return network;
-  return MakeError(StatusCode::kDataLoss, "{} holds version {}", GetSnapshotPath(version).string(),
-                   network->settings().initial_version.value());
+  RETURN_IF_ERROR(CheckSnapshot(*this, version, *network));
+  return network;
 }
 
 std::vector<Status> Archive::ExcludeDamage() {
   std::vector<Status> errors;
   std::erase_if(index.snapshot_versions, [&](uint64_t version) {
-    const Status status = LoadSnapshot(version).status();
+    const auto network = LoadSnapshot(version);
+    const Status status = network.ok() ? model::ReadAppliedBatchTableFile(GetSnapshotPath(version),
+                                                                          (*network)->settings())
+                                             .status()
+                                       : network.status();
     if (!status.ok()) errors.push_back(status);
     return !status.ok();
   });
