@@ -193,7 +193,7 @@ void Pass::State::StopRowsOverWorkLimit() {
   const model::ModelSettings& settings = graph.settings();
   for (uint32_t row = 0; row < row_count(); ++row) {
     if (!model::IsOverWorkLimit(totals.visit_counts[row], totals.active_hidden_counts[row],
-                                settings.max_visits_per_row, settings.activation_cap)) {
+                                header.GetMaxVisitsPerRow(settings), settings.activation_cap)) {
       continue;
     }
     result.rows[row].is_over_work_limit = true;
@@ -246,6 +246,7 @@ Pass::Pass(const plan::StageGraph& graph, PassInput input)
   }
   NEUROCUT_CHECK(state.input.labels.size() == state.header.slice_offsets.back());
   NEUROCUT_CHECK(!state.is_training() || state.header.slice_offsets.back() == row_count);
+  state.header.is_replay = state.input.is_replay;
   state.is_rejected.resize(state.input.slice_row_counts.size());
   state.result.rows.resize(row_count);
   state.tables.reserve(settings.layers.size());

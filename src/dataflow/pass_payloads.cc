@@ -49,6 +49,7 @@ void RequestHeader::AppendTo(std::string& output) const {
   for (size_t slice = 1; slice < slice_offsets.size(); ++slice) {
     AppendVarint(output, slice_offsets[slice] - slice_offsets[slice - 1]);
   }
+  if (is_training()) AppendValue<uint8_t>(output, is_replay ? 1 : 0);
   AppendPositions(output, stopped_rows);
 }
 
@@ -74,6 +75,7 @@ bool RequestHeader::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
     if (!reader.ok() || size > row_count - slice_offsets.back()) return false;
     slice_offsets.push_back(slice_offsets.back() + size);
   }
+  is_replay = is_training() && reader.ReadValue<uint8_t>() != 0;
   return ReadPositions(reader, row_count, stopped_rows) &&
          (!is_training() || slice_offsets.back() == row_count);
 }

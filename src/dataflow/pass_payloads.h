@@ -3,7 +3,8 @@
 //   forward request  = header [varint(layer + 1) list]* varint(0)
 //   header           = varint(stage) varint(row count) varint(work budget + 1, modulo 2^64)
 //                      float32(threshold)[each layer of the task] varint(slice count)
-//                      varint(row count)[each slice] positions(stopped rows)
+//                      varint(row count)[each slice] [if it has a slice: uint8(is replay)]
+//                      positions(stopped rows)
 //   forward reply    = [varint(layer + 1) returned]* varint(0) varint(work)
 //                      [if that is within the budget: totals [if HasNeededLayers: needed layers]]
 //   totals           = optional column(visit count) optional column(zigzag(logit sum))
@@ -37,6 +38,9 @@ namespace neurocut::dataflow {
 
 struct RequestHeader {
   bool is_training() const { return slice_offsets.size() > 1; }
+  uint64_t GetMaxVisitsPerRow(const model::ModelSettings& settings) const {
+    return is_replay ? model::kMaxVisitLimit : settings.max_visits_per_row;
+  }
 
   void AppendTo(std::string& output) const;
   // Also fails unless `partition` is in the stage.
@@ -46,6 +50,7 @@ struct RequestHeader {
   uint32_t stage_index = 0;
   uint32_t row_count = 0;
   uint64_t work_budget = UINT64_MAX;
+  bool is_replay = false;
   ScratchVector<float> thresholds;  // One for each layer of the task.
   // Slice s has the rows [slice_offsets[s], slice_offsets[s + 1]).
   ScratchVector<uint32_t> slice_offsets = {0};

@@ -151,14 +151,15 @@ int64_t RangeEvaluator::GatherSources() {
 
 int64_t RangeEvaluator::ComputeRows(int64_t time_budget, engine::LayerScratch& scratch) {
   engine::LayerInput input = {stage_->sources.items.data(), &stage_->sources.offsets[next_row_],
-                              std::span(stage_->progress).subspan(next_row_, row_end_ - next_row_)};
+                              std::span(stage_->progress).subspan(next_row_, row_end_ - next_row_),
+                              stage_->header.GetMaxVisitsPerRow(stage_->graph.settings())};
   int64_t time = 0;
   const bool is_gathered = !local_source_layers_.empty();
   if (is_gathered) {
     if (next_row_ == gathered_row_end_) time = GatherSources();
     const uint32_t row_count = gathered_row_end_ - next_row_;
     input = {gathered_.items.data(), &gathered_.offsets[gathered_.row_count() - row_count],
-             input.rows.first(row_count)};
+             input.rows.first(row_count), input.max_visits_per_row};
   }
   engine::LayerOutput& output = layers_[finished_layer_count_].output;
   const size_t first_neuron = output.neurons.items.size();

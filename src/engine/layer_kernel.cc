@@ -163,7 +163,7 @@ class GroupEvaluator {
     RowProgress& progress = input_.rows[row];
     if (progress.is_stopped) return false;
     progress.visit_count += scratch_.ranges.CountCells(GetPosition(row), GetPosition(row + 1));
-    progress.is_stopped = progress.visit_count > partition_.settings().max_visits_per_row;
+    progress.is_stopped = progress.visit_count > input_.max_visits_per_row;
     return !progress.is_stopped;
   }
 

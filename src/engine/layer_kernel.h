@@ -52,6 +52,7 @@ struct LayerInput {
   const Activation* sources;
   const size_t* source_offsets;
   std::span<RowProgress> rows;
+  uint64_t max_visits_per_row;
 };
 
 struct LayerOutput {

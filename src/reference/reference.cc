@@ -206,6 +206,13 @@ ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> ba
   return result;
 }
 
+ReferenceStepResult Reference::ReplayStep(std::span<const model::LabelledRows> batches) {
+  state_.max_visits_per_row = model::kMaxVisitLimit;
+  ReferenceStepResult result = ApplyStep(batches);
+  state_.max_visits_per_row = state_.settings.max_visits_per_row;
+  return result;
+}
+
 bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
                                  ReferenceStepResult& result) {
   for (Worker& worker : workers_) {

@@ -66,6 +66,9 @@ class Reference {
   }
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
   ReferenceStepResult ApplyStep(std::span<const model::LabelledRows> batches);
+  // The same for batches that a cluster has acknowledged, with kMaxVisitLimit as the limit of a
+  // row.
+  ReferenceStepResult ReplayStep(std::span<const model::LabelledRows> batches);
 
  private:
   struct NeuronSums {

@@ -55,7 +55,7 @@ ReferenceRowResult RowEvaluator::RunForward(std::span<const model::Input> row) {
     }
     result_.is_over_work_limit =
         model::IsOverWorkLimit(result_.visit_count, active_neurons_.size() - row.size(),
-                               settings.max_visits_per_row, settings.activation_cap);
+                               state_.max_visits_per_row, settings.activation_cap);
     if (result_.is_over_work_limit) return result_;
     layers_[layer_index].active_begin = active_begin;
     layers_[layer_index].active_end = active_begin = active_neurons_.size();

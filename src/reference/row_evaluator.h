@@ -30,6 +30,7 @@ struct ReferenceState {
   ParameterStore store;
   model::GlobalParameters global_parameters;
   std::vector<BiasSummary> bias_summaries;  // One for each layer.
+  uint64_t max_visits_per_row = settings.max_visits_per_row;
 };
 
 struct ReferenceRowResult {

@@ -183,6 +183,13 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
                                       producer.index(), elapsed_seconds});
     }
   }
+  for (const wire::Batch& batch : record.omitted_batches()) {
+    if (!IsApplied(batch)) continue;
+    AppliedProducer& producer = MakeResident(batch.producer_id());
+    resident_range_count_ -= producer.range_count();
+    producer.RemoveSequence(batch.sequence());
+    resident_range_count_ += producer.range_count();
+  }
   idempotency_records_.ExpireRecords(elapsed_seconds);
   // One page for each record bounds the pause.
   if (producer_count_ >= (pages_.size() + 2) * kProducersPerPage) ArchiveProducers();

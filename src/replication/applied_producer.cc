@@ -90,6 +90,16 @@ void AppliedProducer::AddSequence(uint64_t sequence) {
   }
 }
 
+void AppliedProducer::RemoveSequence(uint64_t sequence) {
+  auto* range = std::ranges::lower_bound(ranges_, sequence, {}, &Range::last);
+  const Range removed = *range;
+  range = ranges_.erase(range);
+  if (sequence < removed.last) range = ranges_.insert(range, {sequence + 1, removed.last});
+  if (sequence > removed.first) ranges_.insert(range, {removed.first, sequence - 1});
+  if (last_batch_ && last_batch_->sequence == sequence) last_batch_.reset();
+  if (ranges_.empty()) *this = AppliedProducer(id_, index_);
+}
+
 void AppliedProducer::AddVersion(uint64_t version, uint64_t last_rollback_version) {
   if (GetLastVersion() > last_rollback_version && !(is_first_span_inexact_ && spans_.size() == 1)) {
     spans_.back().last = version;

@@ -35,6 +35,8 @@ class AppliedProducer {
 
   // `version` must not decrease, and must exceed `last_rollback_version`.
   void AddBatch(const wire::Batch& batch, uint64_t version, uint64_t last_rollback_version);
+  // `sequence` must be applied. The spans keep its version.
+  void RemoveSequence(uint64_t sequence);
 
  private:
   struct Range {

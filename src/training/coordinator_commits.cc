@@ -94,6 +94,7 @@ wire::Record Coordinator::MakeNextRecord() {
   record.set_previous_record_hash(replication::HashRecord(*head_));
   record.clear_segments();
   record.clear_admin_state();
+  record.clear_omitted_batches();
   checkpoints_.FillRecord(record);
   return record;
 }

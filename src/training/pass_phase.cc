@@ -56,6 +56,7 @@ wire::Envelope PassPhase::MakeRequest() const {
   request.set_version_age_ms((environment_.GetTime() - plan_.last_commit_time) / 1ms);
   request.set_timeout_scale(plan_.timeout_scale);
   request.set_server_weights(plan_.server_weights);
+  request.set_is_replay(plan_.is_replay);
   return message;
 }
 

@@ -115,6 +115,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
 void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& view) {
   position_ = std::move(position);
   next_step_.reset();
+  omitted_batches_.clear();
   detail_.clear();
   membership_.Reset(position_->state(), view);
   is_restoring_ = !membership_.is_every_partition_covered();
@@ -218,7 +219,8 @@ StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
     if (replayed.applied_rows() != record.applied_rows()) {
       environment_.Log(
           runtime::Severity::kWarning,
-          fmt::format("{} rows of version {} now exceed the work limit, and are omitted",
+          fmt::format("{} rows of version {} now exceed the bounds of the arithmetic; their "
+                      "batches are no longer applied",
                       record.applied_rows() - replayed.applied_rows(), record.version()));
     }
   }
@@ -244,6 +246,19 @@ void Recovery::FillCorrection(wire::Record& record) const {
   record.set_digest(position_->digest());
   runtime::SetGlobalParameters(record, runtime::GetGlobalParameters(*position_));
   *record.mutable_checkpoint() = checkpoint_;
+  const replication::AppliedBatchTable& table = log_.applied_batch_table();
+  for (const LoggedBatch& batch : omitted_batches_) {
+    // An earlier correction may have listed it, and a later step may then have applied it again.
+    const auto applied = table.FindAppliedContent(batch.header);
+    if (applied ? Version(applied->version) != batch.last_version
+                : !table.IsApplied(batch.header)) {
+      continue;
+    }
+    wire::Batch& omitted = *record.add_omitted_batches();
+    omitted.set_producer_id(batch.header.producer_id());
+    omitted.set_sequence(batch.header.sequence());
+    record.set_applied_rows(record.applied_rows() - batch.header.row_count());
+  }
 }
 
 void Recovery::FinishCorrection(const wire::Record& head) {
@@ -256,6 +271,9 @@ void Recovery::FinishCorrection(const wire::Record& head) {
 
 void Recovery::FinishStep(const wire::Record& head) {
   position_ = next_step_->record;
+  for (LoggedBatch& batch : next_step_->batches) {
+    if (!batch.rejection.empty()) omitted_batches_.push_back(std::move(batch));
+  }
   next_step_.reset();
   if (position_->state() != head.state()) return;
   position_.reset();

@@ -68,7 +68,8 @@ class Recovery {
   // Whether every logged batch has been replayed without reaching the state of `head`. Requires
   // is_active().
   bool NeedsCorrection(const wire::Record& head) const;
-  // Gives `record` the replayed parameters, and the checkpoint that they were replayed from.
+  // Gives `record` the replayed parameters, the checkpoint that they were replayed from, and the
+  // batches that they lack.
   void FillCorrection(wire::Record& record) const;
   void FinishCorrection(const wire::Record& head);
 
@@ -94,6 +95,8 @@ class Recovery {
   wire::Checkpoint checkpoint_;  // Where position_ started.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
+  // The batches that the replay has rejected, with the versions of their steps as last_version.
+  std::vector<LoggedBatch> omitted_batches_;
   bool is_rolling_back_ = false;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.

@@ -77,6 +77,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   const TimePoint now = environment_.GetTime();
   coordinator_ = coordinator;
   base_ = std::move(*request.mutable_base());
+  is_replay_ = request.is_replay();
   server_weights_ = request.server_weights();
   last_commit_time_ = now - request.version_age_ms() * 1ms;
   log_route_ = roles_.GetLogRoute(environment_.self(), coordinator);
@@ -131,6 +132,7 @@ Status TrainingRouter::StartPass(Job& job) {
   dataflow::PassInput input{
       .parameters = runtime::GetGlobalParameters(base_),
       .work_budget = dataflow::GetWorkBudget(tuning, tuning.training_pass_size)};
+  input.is_replay = is_replay_;
   if (base_.has_rates()) input.output_bias_rate = base_.rates().output_bias_rate();
   for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {
     RETURN_IF_ERROR(input.rows.AppendEncoded(slice.rows(), settings.input_count()));

@@ -53,6 +53,7 @@ class TrainingRouter {
   wire::AttemptId attempt_;
   NodeId coordinator_;
   wire::Record base_;
+  bool is_replay_ = false;
   std::string server_weights_;
   TimePoint last_commit_time_;
   dataflow::Route log_route_;

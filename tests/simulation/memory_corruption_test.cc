@@ -169,6 +169,65 @@ TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SoleReplicaTest, testing::Range<uint64_t>(0, 12));
 
+// Input 0 activates neuron 1, which activates `fan_out` neurons.
+std::unique_ptr<model::Network> MakeHubModel(uint32_t fan_out) {
+  ExplicitNetworkData data;
+  data.settings.max_visits_per_row = 100;
+  data.settings.activation_cap = model::kMaxActivationCap;
+  data.settings.layers = {{.begin = 0, .end = 1, .output_rate = 0.01F},
+                          {.begin = 1, .end = 2, .output_rate = 0.01F},
+                          {.begin = 2, .end = 2 + fan_out, .output_rate = 0.01F}};
+  data.neurons.resize(2 + fan_out);
+  data.edges.push_back({0, 1, 1});
+  for (uint32_t index = 0; index < fan_out; ++index) data.edges.push_back({1, 2 + index, 1});
+  return CreateExplicitNetwork(std::move(data)).value();
+}
+
+Status SendBatch(UncheckedRun& run, const model::LabelledRows& rows) {
+  const auto status = std::make_shared<std::optional<Status>>();
+  run.cluster.CallGateway(
+      run.cluster.topology().GetGateway(0), [=](runtime::GatewayService& gateway) {
+        gateway.Train(
+            {"producer", 0, rows.rows.Encode(), std::string(1, '\1')},
+            [=](const StatusOr<runtime::TrainReply>& reply) { *status = reply.status(); });
+      });
+  run.scheduler.RunUntil([&] { return status->has_value(); }, 60s);
+  return status->value_or(absl::UnknownError("no reply"));
+}
+
+// A corrupt bias lets a row over the work limit pass, and the cluster then recomputes its step.
+void AcknowledgeHeavyRowAndRecover(UncheckedRun& run, const model::LabelledRows& rows) {
+  run.scheduler.RunFor(5s);
+  ASSERT_TRUE(absl::IsOutOfRange(SendBatch(run, rows)));
+  CorruptNeurons(GetStore(run.cluster, NodeId(0)), engine::kBiasField, -4);
+  ASSERT_TRUE(SendBatch(run, rows).ok());
+  run.WaitForLine("committed the recomputed model");
+}
+
+TEST(MemoryCorruptionTest, RecomputedStepKeepsABatchOverMaxVisitsPerRow) {
+  UncheckedRun run(1, MakeHubModel(/*fan_out=*/200), {.partition_count = 1, .replica_count = 1});
+  const model::LabelledRows rows{MakeHeavyRow(run.model->settings()), {1}};
+  ASSERT_NO_FATAL_FAILURE(AcknowledgeHeavyRowAndRecover(run, rows));
+  EXPECT_FALSE(run.HasReferenceDigest());
+  run.reference.ReplayStep({&rows, 1});
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_TRUE(SendBatch(run, rows).ok());
+  EXPECT_EQ(run.cluster.decision().record().applied_rows(), 1);
+}
+
+TEST(MemoryCorruptionTest, BatchBeyondTheBoundsOfTheArithmeticIsNoLongerListed) {
+  UncheckedRun run(1, MakeHubModel(/*fan_out=*/9000), {.partition_count = 1, .replica_count = 1});
+  const model::LabelledRows rows{MakeHeavyRow(run.model->settings()), {1}};
+  ASSERT_NO_FATAL_FAILURE(AcknowledgeHeavyRowAndRecover(run, rows));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(absl::IsOutOfRange(SendBatch(run, rows)));
+    EXPECT_TRUE(run.HasReferenceDigest());
+    EXPECT_EQ(run.cluster.decision().record().applied_rows(), 0);
+    run.KillAllNodes();
+    run.scheduler.RunFor(10s);
+  }
+}
+
 // Returns false if a scan has found the corruption first.
 bool WriteTwoCorruptCheckpoints(UncheckedRun& run) {
   run.TrainBatches(60);

@@ -138,7 +138,12 @@ Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_outpu
   reference_.SetRates(
       runtime::ReplaceRates(settings(), step.record().rates()),
       has_first_arithmetic ? std::optional(initial_output_bias_rate) : std::nullopt);
-  reference_.ApplyStep(batches);
+  // The release with the first arithmetic kept max_visits_per_row when it recomputed a step.
+  if (step.record().arithmetic_version() == model::kFirstArithmeticVersion) {
+    reference_.ApplyStep(batches);
+  } else {
+    reference_.ReplayStep(batches);
+  }
   return OkStatus();
 }
 
