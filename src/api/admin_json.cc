@@ -30,7 +30,8 @@ std::string_view GetVersionKey(Request::Kind kind) {
 }
 
 bool AcceptsKey(Request::Kind kind, std::string_view key) {
-  if (key == "action" || key == "request_id") return true;
+  if (key == "action" || key == "request_id" || key == "seen_version") return true;
+  if (key == "final") return kind == Request::PAUSE;
   if (key == "producer_id") return kind == Request::PAUSE || kind == Request::RESUME;
   if (key == "to_version" || key == "allow_downtime") return kind == Request::ROLLBACK;
   return kind == (key == "snapshot_version" ? Request::DELETE_SNAPSHOT : Request::SET_RATES);
@@ -73,23 +74,30 @@ Status ReadRateMember(std::string_view key, JsonValue& value, wire::RateChange& 
   return OkStatus();
 }
 
-Status ReadMember(std::string_view key, JsonValue& value, Request& request) {
+Status ReadMember(std::string_view key, JsonValue& value, runtime::AdminCall& call) {
+  Request& request = call.request;
   if (key == "action") return ReadKind(value, request);
   if (key == "request_id") return ReadString(value, key, *request.mutable_request_id());
   if (key == "producer_id") {
     RETURN_IF_ERROR(ReadString(value, key, *request.mutable_producer_id()));
     return ValidateProducerId(request.producer_id());
   }
-  if (key == "to_version" || key == "snapshot_version") {
+  if (key == "to_version" || key == "snapshot_version" || key == "seen_version") {
     uint64_t version = 0;
     RETURN_IF_ERROR(ReadInteger(value, key, version));
-    request.set_version(version);
+    if (key == "seen_version") {
+      call.seen_version = Version(version);
+    } else {
+      request.set_version(version);
+    }
     return OkStatus();
   }
-  if (key != "allow_downtime") return ReadRateMember(key, value, *request.mutable_rates());
-  bool allows_downtime = false;
-  RETURN_IF_ERROR(ReadBoolean(value, key, allows_downtime));
-  request.set_allows_downtime(allows_downtime);
+  if (key != "allow_downtime" && key != "final") {
+    return ReadRateMember(key, value, *request.mutable_rates());
+  }
+  bool is_set = false;
+  RETURN_IF_ERROR(ReadBoolean(value, key, is_set));
+  key == "final" ? request.set_is_final(is_set) : request.set_allows_downtime(is_set);
   return OkStatus();
 }
 
@@ -110,6 +118,7 @@ Json DescribeRequest(const Request& request) {
   if (!request.producer_id().empty()) json["producer_id"] = request.producer_id();
   if (const std::string key(GetVersionKey(request.kind())); !key.empty())
     json[key] = request.version();
+  if (request.is_final()) json["final"] = true;
   if (request.allows_downtime()) json["allow_downtime"] = true;
   const auto& reflection = *wire::RateChange::GetReflection();
   std::vector<const google::protobuf::FieldDescriptor*> fields;
@@ -158,18 +167,19 @@ Json DescribeRates(const wire::TrainingRates& rates) {
 
 }  // namespace
 
-StatusOr<Request> ParseAdminRequest(std::string& body) {
+StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body) {
   if (body.size() > kMaxBodyBytes) {
     return MakeError(StatusCode::kOutOfRange, "the body has {} bytes; the limit is {}", body.size(),
                      kMaxBodyBytes);
   }
-  Request request;
+  runtime::AdminCall call;
+  const Request& request = call.request;
   std::vector<std::string_view> keys;
   simdjson::ondemand::parser parser;
   RETURN_IF_ERROR(
       ReadDocument(parser, body, RequireDistinctKeys([&](std::string_view key, JsonValue& value) {
                      keys.push_back(key);
-                     return ReadMember(key, value, request);
+                     return ReadMember(key, value, call);
                    })));
   if (request.kind() == Request::READ_STATE) return MakeError(kInvalid, "action is missing");
   if (request.request_id().empty() || request.request_id().size() > kMaxRequestIdBytes) {
@@ -184,14 +194,18 @@ StatusOr<Request> ParseAdminRequest(std::string& body) {
       !key.empty() && std::ranges::count(keys, key) == 0) {
     return MakeError(kInvalid, "{} is missing", key);
   }
-  return request;
+  if (request.is_final() && !request.producer_id().empty()) {
+    return MakeError(kInvalid, "a final pause takes no producer_id");
+  }
+  return call;
 }
 
 void AppendAdminReply(const wire::AdminReply& reply, std::string& output) {
   const wire::AdminState& state = reply.state();
   Json json = {{"version", reply.version()}};
   if (reply.has_action()) json["action"] = DescribeAction(reply.action());
-  json["paused"] = state.is_paused();
+  json["paused"] = state.is_paused() || state.has_final_pause();
+  json["final_pause"] = state.has_final_pause();
   json["paused_producers"] =
       std::vector(state.paused_producer_ids().begin(), state.paused_producer_ids().end());
   json["rates"] = DescribeRates(reply.rates());

@@ -4,13 +4,13 @@
 #include <string>
 
 #include "base/status.h"
-#include "wire/log.pb.h"
+#include "runtime/gateway_service.h"
 #include "wire/status.pb.h"
 
 namespace neurocut::api {
 
 // Parses the body of POST /v1/admin/actions. Only the capacity of `body` changes.
-StatusOr<wire::AdminRequest> ParseAdminRequest(std::string& body);
+StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body);
 
 // Appends one line. Only the reply to a READ_STATE lists the earlier actions.
 void AppendAdminReply(const wire::AdminReply& reply, std::string& output);

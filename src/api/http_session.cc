@@ -168,8 +168,8 @@ Status HttpSession::StartRequest() {
     }
     pipeline_.StartExport(std::move(request));
   } else if (operation_ == Operation::kAdminAction) {
-    ASSIGN_OR_RETURN(wire::AdminRequest request, ParseAdminRequest(message.body));
-    pipeline_.StartAdminRequest(std::move(request));
+    ASSIGN_OR_RETURN(runtime::AdminCall call, ParseAdminRequest(message.body));
+    pipeline_.StartAdminRequest(std::move(call));
   } else if (operation_ == Operation::kAdminState) {
     pipeline_.StartAdminRequest({});
   } else if (operation_ == Operation::kProducer) {

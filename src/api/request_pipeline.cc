@@ -142,9 +142,9 @@ void RequestPipeline::StartExport(wire::ExportRequest request) {
   server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));
 }
 
-void RequestPipeline::StartAdminRequest(wire::AdminRequest request) {
-  server_.service.Administer({std::move(request)},
-                             MakeHandler<wire::AdminReply>(requests_.size() - 1));
+void RequestPipeline::StartAdminRequest(runtime::AdminCall call) {
+  call.cancellation = cancellation_.get_token();
+  server_.service.Administer(std::move(call), MakeHandler<wire::AdminReply>(requests_.size() - 1));
 }
 
 void RequestPipeline::KeepBody(std::string body) {

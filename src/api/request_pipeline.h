@@ -45,7 +45,7 @@ class RequestPipeline {
   RequestPipeline(ThreadContext& thread, Session& session) : thread_(thread), session_(session) {}
   RequestPipeline(const RequestPipeline&) = delete;
   RequestPipeline& operator=(const RequestPipeline&) = delete;
-  // Cancels the scores in progress.
+  // Cancels the scores and the admin requests in progress.
   ~RequestPipeline();
 
   Session& session() { return session_; }
@@ -66,7 +66,7 @@ class RequestPipeline {
   void StartStatusQuery();
   void StartProducerQuery(std::string producer_id);
   void StartExport(wire::ExportRequest request);
-  void StartAdminRequest(wire::AdminRequest request);
+  void StartAdminRequest(runtime::AdminCall call);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
 

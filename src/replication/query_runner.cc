@@ -8,28 +8,6 @@ namespace {
 // Controllers answer on the thread that commits steps.
 constexpr ptrdiff_t kMaxProducerQueriesInFlight = 8;
 
-StatusOr<wire::AdminReply> ConvertAdminReply(const wire::AdminRequest& request,
-                                             wire::AdminReply reply) {
-  const bool is_read = request.kind() == wire::AdminRequest::READ_STATE;
-  if (!reply.pending_reason().empty()) {
-    if (is_read)
-      return MakeError(StatusCode::kUnavailable, "the admin state is unknown: {}",
-                       reply.pending_reason());
-    return MakeError(
-        StatusCode::kDeadlineExceeded,
-        "the action is not confirmed, because {}; send it again with the same request_id",
-        reply.pending_reason());
-  }
-  const wire::AdminAction& action = reply.action();
-  if (!is_read && action.request().SerializeAsString() != request.SerializeAsString()) {
-    return MakeError(StatusCode::kAlreadyExists,
-                     "this request_id was used for another action, at version {}",
-                     action.version());
-  }
-  if (action.error_code() == 0) return reply;
-  return Status(static_cast<StatusCode>(action.error_code()), action.error());
-}
-
 }  // namespace
 
 void QueryRunner::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) {
@@ -69,24 +47,6 @@ void QueryRunner::GetProducer(std::string producer_id,
                                     answer->producer().rolled_back()});
   };
   StartQueuedQueries();
-}
-
-void QueryRunner::Administer(wire::AdminRequest request,
-                             runtime::ReplyHandler<wire::AdminReply> on_reply) {
-  const uint64_t request_id = environment_.DrawRandomBits();
-  Query& query = queries_[request_id];
-  query.message.mutable_admin_query()->set_request_id(request_id);
-  *query.message.mutable_admin_query()->mutable_request() = request;
-  query.read_id = versions_.StartRead();
-  query.deadline = environment_.GetTime() + environment_.tuning().request_timeout;
-  query.on_done = [request = std::move(request), on_reply = std::move(on_reply)](
-                      const std::optional<VersionSnapshot>& version,
-                      std::optional<wire::QueryReply> answer) mutable {
-    wire::AdminReply reply;
-    reply.set_pending_reason("no coordinator answered in time");
-    if (answer && version) reply = std::move(*answer->mutable_admin());
-    on_reply(ConvertAdminReply(request, std::move(reply)));
-  };
 }
 
 bool QueryRunner::StartQueuedQueries() {

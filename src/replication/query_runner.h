@@ -11,7 +11,7 @@
 
 namespace neurocut::replication {
 
-// Answers status, producer and admin requests, each from a version read and one controller's reply.
+// Answers status and producer requests, each from a version read and one controller's reply.
 class QueryRunner {
  public:
   // The arguments must outlive this object.
@@ -20,7 +20,6 @@ class QueryRunner {
 
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply);
   void GetProducer(std::string producer_id, runtime::ReplyHandler<runtime::ProducerReply> on_reply);
-  void Administer(wire::AdminRequest request, runtime::ReplyHandler<wire::AdminReply> on_reply);
   void HandleReply(wire::QueryReply& reply);
   TimePoint Advance();
 

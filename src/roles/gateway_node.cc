@@ -44,6 +44,7 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kOutcomes:
       return batches_.HandleOutcomes(message.outcomes());
     case wire::Envelope::kQueryReply:
+      admin_.HandleReply(*message.mutable_query_reply());
       return queries_.HandleReply(*message.mutable_query_reply());
     case wire::Envelope::kProcessProbe:
       return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
@@ -98,8 +99,8 @@ TimePoint GatewayNode::Advance() {
     routed_record_ = std::move(record);
   }
   // In this order, what one part starts is sent by a later part in the same call.
-  return std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), exports_.Advance(),
-                   versions_.Advance(), router_.Advance(), batches_.Advance(),
+  return std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), admin_.Advance(),
+                   exports_.Advance(), versions_.Advance(), router_.Advance(), batches_.Advance(),
                    next_detection_time_});
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "model/settings.h"
+#include "replication/admin_relay.h"
 #include "replication/coordinator_locator.h"
 #include "replication/query_runner.h"
 #include "replication/version_reader.h"
@@ -57,7 +58,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   void Administer(runtime::AdminCall call,
                   runtime::ReplyHandler<wire::AdminReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
-    queries_.Administer(std::move(call.request), std::move(on_reply));
+    admin_.Administer(std::move(call), std::move(on_reply));
   }
 
  private:
@@ -75,6 +76,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   scoring::ScoreForwarder forwarder_{environment_, scores_};
   training::BatchForwarder batches_;
   replication::QueryRunner queries_;
+  replication::AdminRelay admin_{environment_, versions_};
   state::ExportRelay exports_;
   std::shared_ptr<const wire::Record> routed_record_;  // The router has its view.
   TimePoint next_detection_time_ = kDistantPast;

@@ -60,11 +60,7 @@ void RollbackPreparer::StartReading(const wire::CheckpointLocation& snapshot) {
   Rollback& rollback = *rollback_;
   rollback.phase = Phase::kChoosingSource;
   rollback.delta.emplace(replica_.partition(), replica_.GetSpareMemoryBytes());
-  if (snapshot.state() == rollback.base->id) {
-    // The delta is empty, but the older files of the chain could exceed the memory limit.
-    rollback.expected_digest = rollback.base->digest;
-    StartPreparing();
-  } else if (runtime::IsInitialState(snapshot.state())) {
+  if (runtime::IsInitialState(snapshot.state())) {
     rollback.expected_digest = replica_.initial_digest();
     rollback.phase = Phase::kListingOmittedCells;
   } else {

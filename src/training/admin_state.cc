@@ -41,10 +41,23 @@ std::string DescribeAction(const wire::AdminAction& action) {
   return text;
 }
 
+Status CheckFinalPause(const wire::AdminRequest& request, const wire::AdminState& state) {
+  using Request = wire::AdminRequest;
+  if (!state.has_final_pause() || request.is_final() ||
+      (request.kind() == Request::RESUME && request.producer_id().empty()) ||
+      request.kind() == Request::CREATE_SNAPSHOT || request.kind() == Request::DELETE_SNAPSHOT) {
+    return OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      "a new cluster continues from this one's final export, and would lack this action; send it "
+      "there, or run `neurocut training resume` to go on with this cluster");
+}
+
 Status ChangePause(const wire::AdminRequest& request, wire::AdminState& state) {
   const bool is_pause = request.kind() == wire::AdminRequest::PAUSE;
   if (request.producer_id().empty()) {
-    state.set_is_paused(is_pause);
+    if (!request.is_final()) state.set_is_paused(is_pause);
+    state.set_has_final_pause(request.is_final());
     return OkStatus();
   }
   auto& ids = *state.mutable_paused_producer_ids();

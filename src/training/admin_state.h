@@ -23,10 +23,12 @@ void AppendAction(wire::AdminAction action, wire::AdminState& state);
 // For logs.
 std::string DescribeAction(const wire::AdminAction& action);
 
+// Fails with kInvalidArgument if a final pause forbids `request`.
+Status CheckFinalPause(const wire::AdminRequest& request, const wire::AdminState& state);
 // `request` is a PAUSE or a RESUME. Fails with kOutOfRange above kMaxPausedProducerCount.
 Status ChangePause(const wire::AdminRequest& request, wire::AdminState& state);
 
-// The index of the snapshot that has the parameters of `version`. Fails with kNotFound.
+// The index of the first snapshot that has the parameters of `version`. Fails with kNotFound.
 StatusOr<int> FindSnapshot(const wire::AdminState& state, uint64_t version);
 
 }  // namespace neurocut::training

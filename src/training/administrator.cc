@@ -48,7 +48,10 @@ void Administrator::UpdatePauses() {
   BatchQueue::Pauses pauses{
       .producer_ids = {state_->paused_producer_ids().begin(), state_->paused_producer_ids().end()}};
   if (rollback_) pauses.reason_for_all = "training is paused while a rollback is prepared";
-  if (state_->is_paused()) {
+  if (state_->has_final_pause()) {
+    pauses.reason_for_all =
+        "training is paused, because a new cluster continues from this one's final export";
+  } else if (state_->is_paused()) {
     pauses.reason_for_all = "training is paused until an admin runs `neurocut training resume`";
   }
   parts_.batches.set_pauses(std::move(pauses));
@@ -65,10 +68,9 @@ void Administrator::Supervise(const wire::Record& head) {
   if (!LoadState(head)) return;
   if (HaveServersReported()) copies_.CheckNextState(*state_, head);
   if (!rollback_) return;
-  const auto entry = std::ranges::find_if(requests_.entries(), [&](const AdminQueue::Entry& other) {
-    return other.request.request_id() == rollback_->request().request_id();
-  });
-  if (entry != requests_.entries().end() && rollback_->Supervise()) {
+  AdminQueue::Entry* entry = requests_.FindEntry(rollback_->request());
+  if (entry != nullptr && !requests_.IsAbandoned(*entry) &&
+      rollback_->Supervise(requests_.IsAwaited(*entry))) {
     entry->pending_reason = rollback_->pending_reason();
     return;
   }
@@ -91,7 +93,7 @@ void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_
 
 void Administrator::FillReport(const wire::Record* head, wire::ClusterReport& report) const {
   const wire::AdminState& state = state_ ? *state_ : parts_.log.applied_batch_table().admin_state();
-  report.set_is_training_paused(state.is_paused());
+  report.set_is_training_paused(state.is_paused() || state.has_final_pause());
   report.set_paused_producer_count(state.paused_producer_ids_size());
   report.set_snapshot_count(state.snapshots_size());
   if (!state.actions().empty()) report.set_last_admin_version(state.actions().rbegin()->version());
@@ -143,13 +145,34 @@ StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) con
                    GetMessage(index.status()), initial_version.value());
 }
 
+StatusOr<wire::Record> Administrator::CheckRollback(const Request& request,
+                                                    const wire::Record& head) const {
+  RETURN_IF_ERROR(CheckFinalPause(request, *state_));
+  ASSIGN_OR_RETURN(wire::Record snapshot, FindRollbackSnapshot(request.version()));
+  const std::optional<PartitionId> partition = parts_.membership.FindUnavailable(snapshot.state());
+  // A server that is down may return with a copy.
+  if (snapshot.state() == head.state() || !partition || !parts_.membership.AreAllReporting()) {
+    return snapshot;
+  }
+  return MakeError(StatusCode::kDataLoss,
+                   "no server has an intact copy of partition {} of snapshot {}; choose another",
+                   partition->value(), snapshot.version());
+}
+
+const wire::AdminAction* Administrator::FindCommittedAction(const std::string& request_id) const {
+  const wire::AdminAction* action = FindAction(*state_, request_id);
+  if (action != nullptr) return action;
+  return replication::FindExpiredAction(parts_.log.applied_batch_table().expired_admin_actions(),
+                                        request_id);
+}
+
 std::optional<Request> Administrator::ChooseRequest(
     const wire::Record& head, absl::FunctionRef<wire::AttemptId()> allocate_attempt_id) {
   LoadState(head);
   NEUROCUT_CHECK(state_);
   for (AdminQueue::Entry& entry : requests_.entries()) {
-    if (entry.request.kind() != Request::READ_STATE &&
-        FindAction(*state_, entry.request.request_id()) == nullptr &&
+    if (entry.request.kind() != Request::READ_STATE && requests_.IsAwaited(entry) &&
+        FindCommittedAction(entry.request.request_id()) == nullptr &&
         AdvanceRequest(entry, head, allocate_attempt_id)) {
       return entry.request;
     }
@@ -164,18 +187,18 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
                                    absl::FunctionRef<wire::AttemptId()> allocate_attempt_id) {
   const Request::Kind kind = entry.request.kind();
   if (kind != Request::CREATE_SNAPSHOT && kind != Request::DELETE_SNAPSHOT &&
-      kind != Request::ROLLBACK) {
+      kind != Request::ROLLBACK && !entry.request.is_final()) {
     return true;
   }
-  if (rollback_ && rollback_->request().request_id() == entry.request.request_id()) {
+  if (rollback_ && requests_.FindEntry(rollback_->request()) == &entry) {
     return !rollback_->error().ok();
   }
-  // The snapshots stay the same during a rollback.
+  // The snapshots stay the same during a rollback, and none may follow a final pause.
   if (rollback_) {
     entry.pending_reason = "it waits for a rollback";
     return false;
   }
-  if (kind == Request::DELETE_SNAPSHOT) return true;
+  if (kind == Request::DELETE_SNAPSHOT || kind == Request::PAUSE) return true;
   if (kind == Request::CREATE_SNAPSHOT) {
     const wire::Record* record = FindCheckpointRecord(head);
     if (record != nullptr && Version(record->version()) >= entry.arrival_version) {
@@ -185,8 +208,8 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
     parts_.checkpoints.RequestCheckpoint(entry.arrival_version);
     return false;
   }
-  StatusOr<wire::Record> snapshot = FindRollbackSnapshot(entry.request.version());
-  if (!snapshot.ok()) return true;
+  StatusOr<wire::Record> snapshot = CheckRollback(entry.request, head);
+  if (!snapshot.ok() || snapshot->state() == head.state()) return true;
   if (!parts_.membership.ListUnderReplicated(snapshot->state()).empty()) {
     entry.pending_reason = RollbackDriver::kTooFewCopiesReason;
   } else if (HaveServersReported()) {
@@ -220,6 +243,7 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
                                    wire::Record& record) const {
   const Request& request = action.request();
   wire::AdminState& state = *record.mutable_admin_state();
+  RETURN_IF_ERROR(CheckFinalPause(request, state));
   switch (request.kind()) {
     case Request::PAUSE:
     case Request::RESUME:
@@ -236,14 +260,27 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
     }
     case Request::DELETE_SNAPSHOT: {
       ASSIGN_OR_RETURN(const int index, FindSnapshot(state, request.version()));
-      action.set_snapshot_version(state.snapshots(index).record().version());
+      if (const uint64_t version = state.snapshots(index).record().version();
+          version != request.version()) {
+        return MakeError(StatusCode::kNotFound,
+                         "no snapshot has version {}; snapshot {} has the same parameters",
+                         request.version(), version);
+      }
+      action.set_snapshot_version(request.version());
       state.mutable_snapshots()->DeleteSubrange(index, 1);
       return OkStatus();
     }
-    case Request::ROLLBACK:
-      RETURN_IF_ERROR(FindRollbackSnapshot(request.version()).status());
-      NEUROCUT_CHECK(rollback_ && !rollback_->error().ok());
-      return rollback_->error();
+    case Request::ROLLBACK: {
+      if (rollback_) {
+        NEUROCUT_CHECK(!rollback_->error().ok());
+        return rollback_->error();
+      }
+      // The servers hold these parameters already. They read no copy, so the checkpoints stay.
+      ASSIGN_OR_RETURN(const wire::Record snapshot, CheckRollback(request, head));
+      NEUROCUT_CHECK(snapshot.state() == head.state());
+      action.set_snapshot_version(snapshot.version());
+      return OkStatus();
+    }
     case Request::SET_RATES: {
       ASSIGN_OR_RETURN(
           *record.mutable_rates(),
@@ -291,13 +328,14 @@ void Administrator::ObserveCommitEnd(const wire::Record& head) {
     }
     UpdatePauses();
   }
-  requests_.ObserveCommitEnd([&](const Request& request) { return MakeReply(request, head); });
+  requests_.ObserveCommitEnd(head,
+                             [&](const Request& request) { return MakeReply(request, head); });
 }
 
 std::optional<wire::AdminReply> Administrator::MakeReply(const Request& request,
                                                          const wire::Record& head) const {
   if (!state_) return std::nullopt;
-  const wire::AdminAction* action = FindAction(*state_, request.request_id());
+  const wire::AdminAction* action = FindCommittedAction(request.request_id());
   if (action == nullptr && request.kind() != Request::READ_STATE) return std::nullopt;
   wire::AdminReply reply;
   reply.set_version(head.version());

@@ -65,7 +65,12 @@ class Administrator {
   bool IsAutomaticSnapshotDue(const wire::Record& head) const;
   // The record of the newest complete checkpoint, or nullptr if that cannot become a snapshot.
   const wire::Record* FindCheckpointRecord(const wire::Record& head) const;
+  // Among the listed and the expired ones.
+  const wire::AdminAction* FindCommittedAction(const std::string& request_id) const;
   StatusOr<wire::Record> FindRollbackSnapshot(uint64_t version) const;
+  // Fails if the rollback must be refused before it starts.
+  StatusOr<wire::Record> CheckRollback(const wire::AdminRequest& request,
+                                       const wire::Record& head) const;
   Status ApplyRequest(const wire::Record& head, wire::AdminAction& action,
                       wire::Record& record) const;
   wire::AdminAction MakeAction(const wire::AdminRequest& request, const wire::Record& record) const;

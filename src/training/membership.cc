@@ -38,6 +38,13 @@ const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
                                                                                : nullptr;
 }
 
+bool Membership::AreAllReporting() const {
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    if (FindStatus(server) == nullptr) return false;
+  }
+  return true;
+}
+
 bool Membership::IsInSync(NodeId server) const {
   const wire::ServerStatus* status = FindStatus(server);
   return view_.Contains(server) && status != nullptr && status->has_state() &&
@@ -99,6 +106,14 @@ bool Membership::SpansRequiredDomains(std::span<const NodeId> servers) const {
     return required_domain_count_ == 1 ||
            domains[server.value()] != domains[servers.front().value()];
   });
+}
+
+std::optional<PartitionId> Membership::FindUnavailable(const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return std::nullopt;
+  const std::vector<std::vector<NodeId>> holders = std::move(ListHolders({state}).front());
+  const auto found = std::ranges::find_if(holders, std::ranges::empty);
+  if (found == holders.end()) return std::nullopt;
+  return PartitionId(found - holders.begin());
 }
 
 std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {

@@ -38,6 +38,7 @@ class Membership {
 
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
+  bool AreAllReporting() const;
   // Whether the server is in the view, and its present process has reported a state of the view.
   // The view itself learns of a restart only from the new process's later reports.
   bool IsInSync(NodeId server) const;
@@ -51,6 +52,8 @@ class Membership {
   // How many failure domains must hold each partition of a checkpoint: two, or the only one.
   size_t required_domain_count() const { return required_domain_count_; }
   bool SpansRequiredDomains(std::span<const NodeId> servers) const;
+  // A partition whose checkpoint of `state` no running server holds.
+  std::optional<PartitionId> FindUnavailable(const wire::StateId& state) const;
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
 

@@ -21,7 +21,7 @@ RollbackDriver::RollbackDriver(runtime::Environment& environment, Membership& me
   NEUROCUT_CHECK(!recovery.is_active());
 }
 
-bool RollbackDriver::Supervise() {
+bool RollbackDriver::Supervise(bool is_awaited) {
   is_ready_ = false;
   if (phase_ == Phase::kViewReplaced ? !recovery_.is_rolling_back() : recovery_.is_active())
     return false;
@@ -31,16 +31,20 @@ bool RollbackDriver::Supervise() {
   sources_ = reports_.ListCheckpointReplicas(snapshot_.state());
   // The snapshot becomes the only checkpoint, so it needs the copies of a complete one.
   if (!membership_.ListUnderReplicated(snapshot_.state()).empty()) {
+    // No copy can be replaced, so training must not stay paused.
+    if (membership_.FindUnavailable(snapshot_.state())) return false;
     pending_reason_ = kTooFewCopiesReason;
     // No empty step commits while the view is replaced.
     return phase_ != Phase::kViewReplaced || restoring_servers_.ListServers().empty();
   }
   if (phase_ == Phase::kPreparing) {
-    is_ready_ = SupervisePreparation();
+    is_ready_ = SupervisePreparation() && is_awaited;
   } else if (phase_ == Phase::kRestoringHalf) {
-    is_ready_ = SuperviseRestore();
+    is_ready_ = SuperviseRestore(is_awaited);
   } else {
-    is_ready_ = !recovery_.is_restoring();
+    // Once half of the servers have replaced the view, any delay would make the scores stale.
+    is_ready_ =
+        !recovery_.is_restoring() && (is_awaited || !restoring_servers_.ListServers().empty());
   }
   return true;
 }
@@ -75,8 +79,7 @@ bool RollbackDriver::SupervisePreparation() {
 }
 
 void RollbackDriver::HandleGroupFailure(NodeId server, const wire::RollbackResult& result) {
-  if (static_cast<StatusCode>(result.error_code()) != StatusCode::kOutOfRange ||
-      snapshot_.state() == membership_.state()) {
+  if (static_cast<StatusCode>(result.error_code()) != StatusCode::kOutOfRange) {
     return Fail(MakeError(StatusCode::kInternal, "{} cannot prepare the rollback: {}",
                           topology_.GetName(server), result.error()));
   }
@@ -89,13 +92,29 @@ bool RollbackDriver::HasRestored(NodeId server) const {
   return status != nullptr && status->has_state() && status->state() == snapshot_.state();
 }
 
+bool RollbackDriver::IsCutOffFromGateway(NodeId server) const {
+  const replication::LinkGraph& links = reports_.links();
+  for (uint32_t index = 0; index < topology_.gateway_count; ++index) {
+    const NodeId gateway = topology_.GetGateway(index);
+    if (reports_.IsReportingSteadily(gateway) && !links.AreConnected(gateway, server) &&
+        links.CountConnected(gateway, topology_.ListGroupMembers(topology_.GetPartition(server))) !=
+            0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
-  const auto is_down = [this](NodeId server) { return membership_.FindStatus(server) == nullptr; };
+  // Each half serves all scores for a while.
+  const auto is_unusable = [this](NodeId server) {
+    return membership_.FindStatus(server) == nullptr || IsCutOffFromGateway(server);
+  };
   std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
-  std::erase_if(servers, is_down);
+  std::erase_if(servers, is_unusable);
   if (!servers.empty()) return servers;
   servers = topology_.ListGroupMembers(partition);
-  std::erase_if(servers, is_down);
+  std::erase_if(servers, is_unusable);
   // The first half stays. The last members are the trainers, which are idle now.
   std::ranges::stable_partition(
       servers, [this](NodeId server) { return membership_.view().Contains(server); });
@@ -103,13 +122,21 @@ std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition
   return {servers.begin() + std::ssize(servers) / 2, servers.end()};
 }
 
-bool RollbackDriver::SuperviseRestore() {
+bool RollbackDriver::SuperviseRestore(bool is_awaited) {
+  for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
+    // It may be only paused, which its next reports show.
+    if (membership_.FindStatus(server) != nullptr && !reports_.IsReportingSteadily(server) &&
+        IsCutOffFromGateway(server)) {
+      pending_reason_ = "a gateway cannot reach " + topology_.GetName(server);
+      return false;
+    }
+  }
   std::vector<NodeId> servers;
   for (PartitionId partition; partition.value() < topology_.partition_count;
        partition = partition.GetNext()) {
     const std::vector<NodeId> members = ChooseRestoringServers(partition);
     if (members.empty()) {
-      HandleGroupWithoutSpare(partition);
+      HandleGroupWithoutSpare(partition, is_awaited);
       return false;
     }
     servers.insert(servers.end(), members.begin(), members.end());
@@ -123,18 +150,20 @@ bool RollbackDriver::SuperviseRestore() {
         "the snapshot is being restored on " + runtime::DescribeNodes(topology_, servers);
     return false;
   }
+  if (!is_awaited) return false;
   phase_ = Phase::kViewReplaced;
   recovery_.StartRollback(snapshot_, restoring_servers_);
   return true;
 }
 
-void RollbackDriver::HandleGroupWithoutSpare(PartitionId partition) {
+void RollbackDriver::HandleGroupWithoutSpare(PartitionId partition, bool is_awaited) {
   if (!request_.allows_downtime()) {
     return Fail(MakeError(StatusCode::kOutOfRange,
-                          "{}, and partition {} has no second running server; choose a later "
-                          "snapshot, or allow downtime",
+                          "{}, and partition {} has no second running server that the gateways "
+                          "reach; choose a later snapshot, or allow downtime",
                           memory_error_, partition.value()));
   }
+  if (!is_awaited) return;
   pending_reason_ = "all servers restore the snapshot, and refuse scores meanwhile";
   environment_.Log(runtime::Severity::kWarning, pending_reason_);
   phase_ = Phase::kViewReplaced;

@@ -20,6 +20,7 @@ class RollbackDriver {
       "the running servers hold too few copies of the snapshot";
 
   // The reference arguments must outlive this object. No attempt before `id` may commit.
+  // `snapshot` must not have the present state.
   RollbackDriver(runtime::Environment& environment, Membership& membership,
                  const replication::ReportTable& reports, Recovery& recovery,
                  wire::AdminRequest request, wire::Record snapshot, wire::AttemptId id);
@@ -34,7 +35,8 @@ class RollbackDriver {
   const Status& error() const { return error_; }
 
   // Returns false if a failure has interrupted the rollback, which must then be discarded.
-  [[nodiscard]] bool Supervise();
+  // While `is_awaited` is false, it neither replaces the view nor becomes ready.
+  [[nodiscard]] bool Supervise(bool is_awaited);
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
 
  private:
@@ -42,11 +44,13 @@ class RollbackDriver {
 
   // Both return whether the attempt can run.
   bool SupervisePreparation();
-  bool SuperviseRestore();
+  bool SuperviseRestore(bool is_awaited);
   void HandleGroupFailure(NodeId server, const wire::RollbackResult& result);
+  // Whether a gateway cannot reach `server`, but reaches another member of its group.
+  bool IsCutOffFromGateway(NodeId server) const;
   // The running members that are to restore the snapshot, or none if the group has no spare one.
   std::vector<NodeId> ChooseRestoringServers(PartitionId partition);
-  void HandleGroupWithoutSpare(PartitionId partition);
+  void HandleGroupWithoutSpare(PartitionId partition, bool is_awaited);
   bool HasRestored(NodeId server) const;
   void Fail(Status error);
 

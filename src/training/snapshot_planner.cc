@@ -69,13 +69,13 @@ wire::SnapshotReport SnapshotPlanner::MakeReport(const wire::StateId& snapshot) 
 
 Status SnapshotPlanner::AddSnapshot(wire::Snapshot snapshot, wire::AdminState& state) const {
   std::vector<wire::Snapshot> snapshots(state.snapshots().begin(), state.snapshots().end());
-  if (!snapshots.empty() && snapshots.back().record().state() == snapshot.record().state()) {
-    snapshot.set_is_automatic(snapshot.is_automatic() && snapshots.back().is_automatic());
-    snapshot.mutable_record()->set_version(
-        std::max(snapshot.record().version(), snapshots.back().record().version()));
-    snapshots.pop_back();
+  // Snapshots of one state share their files, but each version is kept until it is deleted itself.
+  if (!snapshots.empty() && snapshots.back().record().state() == snapshot.record().state() &&
+      snapshots.back().record().version() >= snapshot.record().version()) {
+    snapshots.back().set_is_automatic(snapshot.is_automatic() && snapshots.back().is_automatic());
+  } else {
+    snapshots.push_back(std::move(snapshot));
   }
-  snapshots.push_back(std::move(snapshot));
   NEUROCUT_CHECK(std::ranges::is_sorted(ListStateVersions(snapshots)));
   if (std::ranges::count(snapshots, false, &wire::Snapshot::is_automatic) >
       kMaxManualSnapshotCount) {

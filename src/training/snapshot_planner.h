@@ -26,7 +26,7 @@ class SnapshotPlanner {
   uint64_t GetBudgetBytes() const;
   wire::SnapshotReport MakeReport(const wire::StateId& snapshot) const;
 
-  // Appends `snapshot`, or merges it into one of the same state. Deletes the oldest automatic
+  // Appends `snapshot`, unless one of its state and version exists. Deletes the oldest automatic
   // snapshots to stay within the limits. Fails with kOutOfRange, changing nothing, if that is not
   // enough.
   Status AddSnapshot(wire::Snapshot snapshot, wire::AdminState& state) const;

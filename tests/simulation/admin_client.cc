@@ -8,6 +8,7 @@ namespace {
 using Request = wire::AdminRequest;
 
 constexpr Duration kAnswerTimeout = 60s;
+constexpr std::string_view kAbandonedIdPrefix = "abandoned-";
 
 bool IsFinal(const Status& status) {
   return !absl::IsDeadlineExceeded(status) && !absl::IsUnavailable(status);
@@ -55,11 +56,41 @@ void AdminClient::Send(const std::shared_ptr<OpenRequest>& open_request) {
     if (open_request->on_done) open_request->on_done(reply);
   };
   const runtime::Topology& topology = run_.cluster.topology();
+  runtime::AdminCall call{open_request->request};
+  if (run_.scheduler.random().DrawBool(0.5)) {
+    call.seen_version = Version(run_.cluster.decision().record().version());
+  }
   run_.cluster.CallGateway(
       topology.GetGateway(run_.scheduler.random().DrawBelow(topology.gateway_count)),
-      [open_request, on_reply](runtime::GatewayService& gateway) {
-        gateway.Administer({open_request->request}, on_reply);
-      });
+      [call, on_reply](runtime::GatewayService& gateway) { gateway.Administer(call, on_reply); });
+}
+
+void AdminClient::SendAbandoned(NodeId gateway, Request request,
+                                std::optional<Version> seen_version) {
+  request.set_request_id(fmt::format("{}{}", kAbandonedIdPrefix, request_count_++));
+  run_.scheduler.Trace("admin: {}", request.ShortDebugString());
+  run_.cluster.CallGateway(gateway, [call = runtime::AdminCall{std::move(request), seen_version}](
+                                        runtime::GatewayService& service) {
+    service.Administer(call, [](const StatusOr<wire::AdminReply>& /*reply*/) {});
+  });
+}
+
+// A later commit shows that the coordinator has finished that of seen_version, whose age then
+// counts.
+void AdminClient::SendDelayedRequests(Version head_version) {
+  Scheduler& scheduler = run_.scheduler;
+  std::erase_if(delayed_requests_, [&](DelayedRequest& delayed) {
+    if (head_version <= delayed.seen_version) return false;
+    if (!delayed.arrival_time) {
+      delayed.arrival_time =
+          scheduler.now() + run_.cluster.tuning().request_timeout + scheduler.DrawDuration(1s, 10s);
+    }
+    if (scheduler.now() < *delayed.arrival_time) return false;
+    const runtime::Topology& topology = run_.cluster.topology();
+    SendAbandoned(topology.GetGateway(scheduler.random().DrawBelow(topology.gateway_count)),
+                  delayed.request, delayed.seen_version);
+    return true;
+  });
 }
 
 void AdminClient::CheckReply(const Request& request, Version floor,
@@ -139,7 +170,12 @@ void AdminClient::StartRandomRequests(Duration max_gap, TimePoint end_time) {
   if (time >= end_time) return;
   run_.scheduler.ScheduleAt(time, [=, this] {
     // Later requests could displace an unanswered one from the retained actions.
-    if (request_count_ < training::kMaxRetainedActionCount * 3 / 4) Start(DrawRequest());
+    if (request_count_ < training::kMaxRetainedActionCount * 3 / 4) {
+      Start(DrawRequest());
+      if (run_.scheduler.random().DrawBool(0.3)) {
+        delayed_requests_.push_back({DrawRequest(), run_.history.seen_version()});
+      }
+    }
     StartRandomRequests(max_gap, end_time);
   });
 }
@@ -161,6 +197,7 @@ void AdminClient::FinishRequests() {
 
 void AdminClient::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
   const wire::Record& record = decision.record();
+  SendDelayedRequests(Version(record.version()));
   if (!record.has_admin_state() || states_.contains(record.version())) return;
   const wire::AdminAction& action = *record.admin_state().actions().rbegin();
   const std::string& request_id = action.request().request_id();
@@ -169,6 +206,7 @@ void AdminClient::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
                    "version {} has an admin state, but no action with a time", record.version());
   scheduler.Expect(request_id.empty() || actions_.emplace(request_id, action).second,
                    "{} was committed twice", request_id);
+  scheduler.Expect(!request_id.starts_with(kAbandonedIdPrefix), "{} was committed", request_id);
   scheduler.Expect(action.error_code() == 0 ||
                        SerializeEffects(record.admin_state()) == SerializeEffects(state()),
                    "the refused {} changed the admin state", request_id);

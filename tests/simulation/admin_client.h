@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "tests/simulation/simulation.h"
 
@@ -33,7 +34,12 @@ class AdminClient final : public Observer {
   // Call, and records a failure for a refusal.
   wire::AdminAction Commit(wire::AdminRequest request);
 
-  // Starts random requests, also concurrent and invalid ones, until `end_time`.
+  // Sends `request` once through `gateway`, as from a buffer after its sender has given up. Records
+  // a failure if it takes effect.
+  void SendAbandoned(NodeId gateway, wire::AdminRequest request,
+                     std::optional<Version> seen_version);
+
+  // Starts random requests, also concurrent, invalid and abandoned ones, until `end_time`.
   void StartRandomRequests(Duration max_gap, TimePoint end_time);
   // Waits for every answer, and ends all pauses.
   void FinishRequests();
@@ -48,16 +54,24 @@ class AdminClient final : public Observer {
     bool is_done = false;
   };
 
+  struct DelayedRequest {
+    wire::AdminRequest request;
+    Version seen_version;
+    std::optional<TimePoint> arrival_time;
+  };
+
   void Send(const std::shared_ptr<OpenRequest>& open_request);
   void CheckReply(const wire::AdminRequest& request, Version floor,
                   const StatusOr<wire::AdminReply>& reply);
   wire::AdminRequest DrawRequest();
+  void SendDelayedRequests(Version head_version);
 
   Simulation& run_;
   uint64_t request_count_ = 0;
   size_t open_request_count_ = 0;
   std::map<uint64_t, wire::AdminState> states_ = {{0, {}}};  // By the version of their record.
   std::map<std::string, wire::AdminAction> actions_;         // By request id.
+  std::vector<DelayedRequest> delayed_requests_;
   std::set<std::string_view> reached_branches_;
 };
 

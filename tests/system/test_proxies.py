@@ -145,3 +145,20 @@ def test_proxy_never_resends_a_request_that_may_take_effect(create_deployment, s
         for path in "/v1/train", "/v1/admin/actions":
             assert proxy.send_request(path, {}).status_code == 502
             assert paths.count(path) == 1
+
+
+@pytest.mark.parametrize("name", PROXIES)
+def test_status_and_admin_paths_pass_while_no_gateway_is_ready(
+    create_deployment, start_proxy, name
+):
+    deployment = create_deployment(partitions=1, replicas=1, memory="8G")
+    deployment.start()
+    gateway = deployment.get_gateway()
+    proxy = dataclasses.replace(gateway, url=f"https://{start_proxy(name, deployment)}:8443")
+    deployment.stop_node("server-0")
+    # HAProxy then answers for the gateways, while nginx passes their refusals on.
+    path = "/v1/model" if name == "haproxy" else "/v2/health/ready"
+    wait_until(lambda: proxy.send_request(path).status_code == 503, "no gateway is ready")
+    for path in ("/v1/status", "/metrics", "/v2/health/live"):
+        assert proxy.send_request(path).status_code == 200
+    assert "action is missing" in proxy.send_request("/v1/admin/actions", {}).text

@@ -122,7 +122,8 @@ Status RecordAdminActions(BlockingClient& client, history::History& history) {
   for (auto& [version, body] : requests) {
     wire::AdminAction action;
     action.set_version(version);
-    ASSIGN_OR_RETURN(*action.mutable_request(), api::ParseAdminRequest(body));
+    ASSIGN_OR_RETURN(const runtime::AdminCall call, api::ParseAdminRequest(body));
+    *action.mutable_request() = call.request;
     history.add_admin_actions(action.SerializeAsString());
   }
   return OkStatus();

@@ -4,11 +4,11 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
-#include <random>
 
 #include "api/http/json_text.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/command.h"
+#include "tools/client/admin_action.h"
 #include "tools/client/admin_summary.h"
 #include "tools/client/blocking_client.h"
 #include "tools/client/json_response.h"
@@ -16,30 +16,18 @@
 namespace neurocut::tools {
 namespace {
 
-constexpr std::string_view kStatePath = "/v1/admin/state";
-
 struct AdminOptions {
   ClientOptions client;
-  uint32_t retry_seconds = 900;
+  uint32_t retry_seconds = kDefaultAdminRetrySeconds;
   nlohmann::json request = nlohmann::json::object();  // Without an action, the state is only read.
 };
 
 using Formatter = std::string (*)(const nlohmann::json&);
 
-StatusOr<std::string> SendAction(std::vector<Endpoint> endpoints, AdminOptions& options) {
-  // A wrong URL fails here, and not after all retries.
-  RETURN_IF_ERROR(BlockingClient(endpoints).Get("/v2/health/live").status());
-  std::random_device device;
-  options.request.emplace("request_id",
-                          fmt::format("{:08x}{:08x}{:08x}", device(), device(), device()));
-  RetryPolicy policy{.retry_timeout = std::chrono::seconds(options.retry_seconds)};
-  policy.on_retry = [last_error = Status()](const Status& error) mutable {
-    if (std::exchange(last_error, error) == error) return;
-    fmt::print(stderr, "Retrying: {}\n", GetMessage(error));
-  };
-  StatusOr<std::string> body = BlockingClient(std::move(endpoints), std::move(policy))
-                                   .Post("/v1/admin/actions", options.request.dump());
-  if (!absl::IsDeadlineExceeded(body.status()) && !absl::IsUnavailable(body.status())) return body;
+StatusOr<std::string> SendAction(const std::vector<Endpoint>& endpoints, AdminOptions& options) {
+  StatusOr<std::string> body =
+      SendAdminAction(endpoints, options.request, std::chrono::seconds(options.retry_seconds));
+  if (!absl::IsDeadlineExceeded(body.status())) return body;
   return MakeError(
       StatusCode::kDeadlineExceeded,
       "{}\nThe action may or may not take effect. To find out, repeat the command with "
@@ -51,8 +39,8 @@ Status RunAdminCommand(AdminOptions& options, Formatter format_reply) {
   ASSIGN_OR_RETURN(std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
   ASSIGN_OR_RETURN(const std::string text,
                    ConvertResponse(options.request.contains("action")
-                                       ? SendAction(std::move(endpoints), options)
-                                       : BlockingClient(std::move(endpoints)).Get(kStatePath),
+                                       ? SendAction(endpoints, options)
+                                       : BlockingClient(std::move(endpoints)).Get(kAdminStatePath),
                                    format_reply));
   return WriteOutput(text);
 }

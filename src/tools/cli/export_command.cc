@@ -5,6 +5,7 @@
 #include "tools/cli/client_options.h"
 #include "tools/cli/command.h"
 #include "tools/export/exporter.h"
+#include "tools/export/final_export.h"
 
 namespace neurocut::tools {
 namespace {
@@ -13,16 +14,20 @@ struct ExportOptions {
   ClientOptions client;
   std::string output_directory;
   ExportLimits limits;
+  bool is_final = false;
 };
 
 Status RunExport(const ExportOptions& options) {
   ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
   ASSIGN_OR_RETURN(const model::ModelFile model,
-                   ExportNetwork(endpoints, options.output_directory, options.limits));
+                   options.is_final
+                       ? ExportFinalNetwork(endpoints, options.output_directory, options.limits)
+                       : ExportNetwork(endpoints, options.output_directory, options.limits));
   fmt::print("Wrote {}: version {}, digest {:016x}, {} applied rows, {} neurons.\n",
              options.output_directory, model.settings.initial_version.value(),
              model.digest.value_or(0), model.settings.initial_applied_rows,
              model.settings.neuron_count());
+  if (options.is_final) fmt::print("This cluster stays paused until `neurocut training resume`.\n");
   return OkStatus();
 }
 
@@ -33,6 +38,8 @@ void AddExportCommand(CLI::App& app) {
       "export", "Write one committed version as a network directory, while training goes on");
   const auto options = std::make_shared<ExportOptions>();
   command.add_option("DIR", options->output_directory, "The directory to create")->required();
+  command.add_flag("--final", options->is_final,
+                   "First stop this cluster's training, for a new cluster that replaces it");
   command.add_option("--threads", options->limits.thread_count, "Parts to copy at a time")
       ->capture_default_str()
       ->check(CLI::Range(1, 64));

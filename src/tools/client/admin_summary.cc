@@ -14,6 +14,7 @@ uint64_t GetActionVersion(const Json& reply) { return reply.at("action").at("ver
 // Users' text is printed as JSON, which escapes control characters.
 std::string FormatPauses(const Json& reply) {
   std::string text = reply.at("paused") ? "Training is paused for all producers.\n" : "";
+  if (reply.at("final_pause")) text = "Training is paused for all producers by a final export.\n";
   for (const Json& producer_id : reply.at("paused_producers")) {
     text += fmt::format("Producer {} is paused.\n", producer_id.dump());
   }

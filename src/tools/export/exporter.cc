@@ -12,6 +12,7 @@
 #include "model/directory/applied_batch_table_file.h"
 #include "model/directory/network_writer.h"
 #include "replication/applied_batch_table.h"
+#include "replication/expired_actions.h"
 #include "runtime/training_rates.h"
 #include "tools/client/blocking_client.h"
 #include "tools/export/backlog_throttle.h"
@@ -91,6 +92,17 @@ Status FetchAppliedBatchTablePages(const std::vector<Endpoint>& endpoints,
   return OkStatus();
 }
 
+// A new cluster inherits the pauses and the request ids, but has neither the snapshots, the list of
+// actions nor a final pause.
+void ReduceAdminState(wire::AppliedBatchTableSnapshot& table) {
+  const wire::AdminState state = table.admin_state();
+  table.clear_admin_state();
+  replication::AddExpiredActions(state, {}, *table.mutable_expired_admin_actions());
+  if (!state.is_paused() && state.paused_producer_ids().empty()) return;
+  table.mutable_admin_state()->set_is_paused(state.is_paused());
+  *table.mutable_admin_state()->mutable_paused_producer_ids() = state.paused_producer_ids();
+}
+
 // Writes the applied batch table file, and returns the settings that continue from the exported
 // version.
 StatusOr<model::ModelFile> WriteAppliedBatchTable(wire::ExportReply& start,
@@ -99,14 +111,7 @@ StatusOr<model::ModelFile> WriteAppliedBatchTable(wire::ExportReply& start,
   model::ModelSettings& settings = model.settings;
   const wire::Record& record = start.record();
   settings = runtime::ReplaceRates(std::move(settings), record.rates());
-  // A new cluster inherits the pauses, but has neither the snapshots nor the history.
-  if (const std::unique_ptr<wire::AdminState> state(
-          start.mutable_applied_batch_table()->release_admin_state());
-      state && (state->is_paused() || !state->paused_producer_ids().empty())) {
-    wire::AdminState& pauses = *start.mutable_applied_batch_table()->mutable_admin_state();
-    pauses.set_is_paused(state->is_paused());
-    *pauses.mutable_paused_producer_ids() = state->paused_producer_ids();
-  }
+  ReduceAdminState(*start.mutable_applied_batch_table());
   auto idempotency_records = CopyArray<replication::AppliedBatchTable::IdempotencyRecord>(
       start.applied_batch_table().idempotency_records());
   if (!idempotency_records || record.thresholds_size() != std::ssize(settings.layers)) {
@@ -254,6 +259,8 @@ StatusOr<wire::ExportReply> StartExport(std::vector<Endpoint>& endpoints) {
   }
 }
 
+}  // namespace
+
 StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                        const std::filesystem::path& directory,
                                        ExportLimits limits) {
@@ -268,8 +275,6 @@ StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
   // server, so more of them would starve the nodes on this machine.
   return writer.Finish(std::clamp<size_t>(CountAvailableCores() / 4, 1, limits.thread_count));
 }
-
-}  // namespace
 
 StatusOr<model::ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
                                          const std::filesystem::path& directory,

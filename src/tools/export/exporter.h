@@ -15,6 +15,10 @@ struct ExportLimits {
   double max_megabytes_per_second = std::numeric_limits<double>::infinity();
 };
 
+// The part of ExportNetwork that fills the existing, empty `directory`.
+StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
+                                       const std::filesystem::path& directory, ExportLimits limits);
+
 // Creates the network directory `directory`, which must be absent or empty, completely or not at
 // all. Its version includes every batch that was acknowledged before the call. Blocks, and returns
 // the content of model.toml.

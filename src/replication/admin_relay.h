@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "replication/version_reader.h"
+#include "runtime/gateway_service.h"
+
+namespace neurocut::replication {
+
+// Repeats a gateway's admin requests until the coordinator answers, and only while their
+// connections are open. An action needs a recent version that its sender has seen
+// (training/admin_queue.h). For a call without one, the relay attests with its own newest version
+// that the sender waits, unless a stall of this process may have hidden the call's age.
+class AdminRelay {
+ public:
+  // The arguments must outlive this object.
+  AdminRelay(runtime::Environment& environment, VersionReader& versions)
+      : environment_(environment), versions_(versions), advance_time_(environment.GetTime()) {}
+
+  void Administer(runtime::AdminCall call, runtime::ReplyHandler<wire::AdminReply> on_reply);
+  // Ignores the replies to other queries.
+  void HandleReply(wire::QueryReply& reply);
+  // Must be called at least once in each poll interval.
+  TimePoint Advance();
+
+ private:
+  struct Query {
+    runtime::AdminCall call;
+    runtime::ReplyHandler<wire::AdminReply> on_reply;
+    ReadId read_id;
+    TimePoint arrival_time;
+    TimePoint send_time;  // Of the next message.
+    std::optional<wire::AdminReply> reply;
+
+    bool needs_attestation() const {
+      return !call.seen_version && call.request.kind() != wire::AdminRequest::READ_STATE;
+    }
+  };
+
+  // Returns nothing while the query goes on.
+  std::optional<StatusOr<wire::AdminReply>> FindOutcome(Query& query) const;
+  void SendQuery(uint64_t request_id, Query& query);
+
+  runtime::Environment& environment_;
+  VersionReader& versions_;
+  std::map<uint64_t, Query> queries_;  // By request id.
+  TimePoint advance_time_;
+  TimePoint stall_end_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::replication

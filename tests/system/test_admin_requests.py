@@ -1,0 +1,98 @@
+"""An admin action takes effect once, and only while its sender waits for it."""
+
+import json
+import socket
+import subprocess
+from urllib.parse import urlsplit
+
+from harness.processes import build_command, wait_until
+from harness.workload import make_batch
+
+ACTIONS_PATH = "/v1/admin/actions"
+STATE_PATH = "/v1/admin/state"
+
+
+def list_request_ids(gateway):
+    return [action["request"]["request_id"] for action in gateway.fetch_json(STATE_PATH)["actions"]]
+
+
+def wait_for_commits(gateway, count):
+    version = gateway.get_status()["version"] + count
+    wait_until(lambda: gateway.get_status()["version"] >= version, f"version {version} commits")
+
+
+def send_and_close(gateway, action):
+    body = json.dumps(action)
+    address = urlsplit(gateway.url)
+    header = (
+        f"POST {ACTIONS_PATH} HTTP/1.1\r\nHost: {address.netloc}\r\nContent-Length: {len(body)}"
+    )
+    with socket.create_connection((address.hostname, address.port)) as connection:
+        connection.sendall(f"{header}\r\n\r\n{body}".encode())
+
+
+def test_requests_that_wait_in_a_paused_gateway_are_dropped(start_cluster):
+    cluster = start_cluster(servers=1, gateways=2)
+    paused_gateway, gateway = cluster.get_gateway(0), cluster.get_gateway(1)
+    gateway.train_batch(make_batch(0))
+    rollback = {"action": "rollback", "to_version": 0}
+    with cluster.pause_node("gateway-0"):
+        send_and_close(paused_gateway, rollback | {"request_id": "plain"})
+        seen_version = gateway.get_status()["version"]
+        send_and_close(paused_gateway, rollback | {"request_id": "a", "seen_version": seen_version})
+        cluster.run_client("training", "resume", request_id="command")
+    wait_for_commits(paused_gateway, 30)
+    assert list_request_ids(gateway) == ["command"]
+
+
+def test_stale_seen_version_gets_504_unless_the_action_has_committed(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    seen_version = gateway.get_status()["version"]
+    pause = {"action": "pause", "request_id": "pause", "seen_version": seen_version}
+    version = gateway.fetch_json(ACTIONS_PATH, pause)["action"]["version"]
+    assert gateway.fetch_json(ACTIONS_PATH, pause)["action"]["version"] == version
+    resume = {"action": "resume", "request_id": "resume", "seen_version": seen_version}
+    response = gateway.send_request(ACTIONS_PATH, resume)
+    assert response.status_code == 504
+    assert "seen_version" in response.body["error"]["message"]
+    assert list_request_ids(gateway) == ["pause"]
+    resume["seen_version"] = gateway.get_status()["version"]
+    assert not gateway.fetch_json(ACTIONS_PATH, resume)["paused"]
+
+
+def test_command_stays_with_the_gateway_that_reports_progress(create_deployment):
+    deployment = create_deployment(partitions=1, replicas=2, memory="8G")
+    deployment.start()
+    gateway = deployment.get_gateway()
+    gateway.train_batch(make_batch(0))
+    deployment.run_client("snapshot", "create")
+    version = gateway.fetch_json(STATE_PATH)["snapshots"][0]["version"]
+    gateway.train_batch(make_batch(1))
+    deployment.stop_node("server-1")
+    wait_until(
+        lambda: gateway.fetch_json(STATE_PATH)["snapshots"][0]["health"] != "replicated",
+        "a rollback must wait",
+    )
+    # The kernel accepts connections to this port, but nothing reads them.
+    with socket.create_server((deployment.get_host(0), 0)) as silent_socket:
+        silent_url = "https://{}:{}".format(*silent_socket.getsockname())
+        options = deployment.get_client_options() | {"to_version": version}
+        command = build_command(
+            "rollback", f"--url={gateway.url}", f"--url={silent_url}", **options
+        )
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            assert "too few copies" in process.stderr.readline()
+            deployment.start_node("server-1")
+            assert silent_url not in process.communicate()[1]
+            assert process.returncode == 0
+
+
+def test_request_ids_outlast_a_resize(start_cluster):
+    cluster = start_cluster(servers=1)
+    output = cluster.run_client("training", "resume", request_id="job-17").stdout
+    cluster.run_client("training", "pause")
+    cluster.stop()
+    cluster.start(replicas=2, port=0)
+    repeated_output = cluster.run_client("training", "resume", request_id="job-17").stdout
+    assert repeated_output.splitlines()[0] == output.splitlines()[0]
+    assert cluster.get_gateway().fetch_json(STATE_PATH)["paused"]
