@@ -13,6 +13,7 @@
 #include "api/metrics.h"
 #include "base/status.h"
 #include "model/settings.h"
+#include "runtime/commit_tokens.h"
 #include "runtime/gateway_service.h"
 #include "runtime/topology.h"
 #include "runtime/traffic_counters.h"
@@ -39,6 +40,8 @@ struct HttpServerOptions {
   uint64_t model_fingerprint = 0;
   // Optional. The server adds to these counters, or else to its own.
   std::shared_ptr<runtime::TrafficCounters> traffic;
+  // Optional. It must outlive the server.
+  runtime::CommitTokens* commit_tokens = nullptr;
   // Optional. Called for each GET /metrics, on any of the server's threads.
   std::function<std::vector<MetricSample>()> collect_extra_metrics;
   // Optional and thread-safe. Runs a task on the service's thread after its present work, so that

@@ -11,6 +11,8 @@ namespace neurocut {
 // Both refine kAlreadyExists.
 inline constexpr std::string_view kBatchContentUnknown = "batch_content_unknown";
 inline constexpr std::string_view kBatchRolledBack = "batch_rolled_back";
+// Refines kInvalidArgument.
+inline constexpr std::string_view kLostCommits = "lost_commits";
 
 // Returns `error` with `name` as its public code. AddContext keeps it.
 Status AttachErrorName(Status error, std::string_view name);

@@ -7,12 +7,14 @@
 namespace neurocut::replication {
 namespace {
 
-constexpr uint32_t kDecisionFormatVersion = 1;
+constexpr uint32_t kDecisionFormatVersion = 2;  // Format 1 has no accepted loss.
 constexpr size_t kMaxCountedEpochs = 5;
 constexpr Duration kRetryDelay = 10ms;
 // No log shows the epochs that were claimed after the last record, so a restored register skips
 // this many.
 constexpr uint64_t kSkippedEpochCount = 1000;
+// An accepted loss starts at the next multiple, which no epoch of the lost commits has reached.
+constexpr uint64_t kEpochsPerLoss = 1'000'000;
 
 }  // namespace
 
@@ -88,6 +90,7 @@ void Election::Write(const wire::Record* record, Epoch epoch) {
   decision.set_coordinator(environment_.self().value());
   decision.set_incarnation(incarnation_);
   if (record != nullptr) *decision.mutable_record() = *record;
+  if (accepted_loss_.epoch() != 0) *decision.mutable_accepted_loss() = accepted_loss_;
   StartOperation(revision_, decision.SerializeAsString());
   operation_->is_claim = !is_coordinator_;
 }
@@ -168,33 +171,73 @@ void Election::HandleCallError(const Status& error) {
 // Every record in the log was committed, so the head is a value that the register has had.
 void Election::RestoreRegister(const wire::Decision& decision) {
   const wire::Record& head = *log_.head();
-  if (HaveDiverged(head, decision.record())) {
-    return environment_.Halt(MakeError(
-        StatusCode::kDataLoss,
-        "etcd is at version {} of another history than this controller's log, which ends at {}",
-        decision.record().version(), head.version()));
-  }
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("etcd has lost data and is at version {}; restoring version {} from "
                                "the training log",
                                decision.record().version(), head.version()));
+  if (head.accepted_loss().epoch() > accepted_loss_.epoch()) accepted_loss_ = head.accepted_loss();
+  WriteWithoutClaim(&head,
+                    Epoch(std::max({locator_.epoch().value(), decision.epoch(), head.epoch()}) +
+                          kSkippedEpochCount));
+}
+
+void Election::WriteWithoutClaim(const wire::Record* record, Epoch epoch) {
   is_coordinator_ = false;
-  Write(&head, Epoch(std::max({locator_.epoch().value(), decision.epoch(), head.epoch()}) +
-                     kSkippedEpochCount));
-  operation_->is_claim = false;  // The election follows the history check, as after any start.
+  Write(record, epoch);
+  operation_->is_claim = false;
+}
+
+void Election::RequestLossAcceptance(std::string cluster_id, std::string public_cluster_id) {
+  acceptance_request_ = {std::move(cluster_id), std::move(public_cluster_id)};
+}
+
+bool Election::AcceptLossIfRequested(const wire::Record* record) {
+  if (!acceptance_request_) return false;
+  const std::string present_id =
+      GetPublicClusterId(acceptance_request_->cluster_id, accepted_loss_);
+  if (present_id != acceptance_request_->public_cluster_id) {
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("--accept-lost-commits names cluster id {}, and the id is now {}",
+                                 acceptance_request_->public_cluster_id, present_id));
+    acceptance_request_.reset();
+    return false;
+  }
+  const Epoch used_epoch = std::max(locator_.epoch(), reported_epoch_);
+  const wire::AcceptedLoss present_loss = accepted_loss_;
+  accepted_loss_.set_epoch((used_epoch.value() / kEpochsPerLoss + 1) * kEpochsPerLoss);
+  accepted_loss_.set_cluster_id(fmt::format("{:016x}", environment_.DrawRandomBits()));
+  accepted_loss_.set_first_version(record == nullptr ? 0 : record->version() + 1);
+  WriteWithoutClaim(record, Epoch(accepted_loss_.epoch()));
+  accepted_loss_ = present_loss;  // The new one counts only once it is in the register.
+  return true;
 }
 
 void Election::FinishOperation(const runtime::RegisterValue& value) {
   const Operation operation = *std::exchange(operation_, std::nullopt);
   wire::Decision decision;
   if (!decision.ParseFromString(value.bytes) ||
-      (value.revision != 0 && decision.format_version() != kDecisionFormatVersion)) {
+      (value.revision != 0 &&
+       (decision.format_version() == 0 || decision.format_version() > kDecisionFormatVersion))) {
     return environment_.Halt(
         MakeError(StatusCode::kUnimplemented,
                   "etcd holds a decision of format {}; this build reads format {}",
                   decision.format_version(), kDecisionFormatVersion));
   }
   revision_ = value.revision;
+  accepted_loss_ = decision.accepted_loss();
+  if (const wire::Record* head = log_.head()) {
+    const bool has_diverged = HaveDiverged(*head, decision.record());
+    if (IsAcceptedAsLost(accepted_loss_, head->epoch(), head->version()) ||
+        (has_diverged && head->epoch() < accepted_loss_.epoch())) {
+      return environment_.Halt(MakeLostLogError(*head));
+    }
+    if (has_diverged) {
+      return environment_.Halt(MakeError(
+          StatusCode::kDataLoss,
+          "etcd is at version {} of another history than this controller's log, which ends at {}",
+          decision.record().version(), head->version()));
+    }
+  }
   if (operation.known_version &&
       (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {
     return RestoreRegister(decision);
@@ -203,6 +246,7 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
   if (record != nullptr) log_.AddRecord(*record);
   const Epoch epoch(decision.epoch());
   const bool is_new_epoch = ObserveEpoch(epoch, NodeId(decision.coordinator()));
+  if (AcceptLossIfRequested(record)) return;
 
   const TimePoint now = environment_.GetTime();
   const bool is_read = operation.bytes.empty();

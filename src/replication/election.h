@@ -33,6 +33,15 @@ class Election {
   // Whether the outcome of the last Commit is still unknown.
   bool is_committing() const { return is_coordinator_ && operation_.has_value(); }
 
+  // The one in the register, as last read. Its epoch is 0 if there is none.
+  const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
+
+  // Gives up the commits that the register lacks, with the next call of it, but only if the public
+  // cluster id is `public_cluster_id`. `cluster_id` is that of the cluster file.
+  void RequestLossAcceptance(std::string cluster_id, std::string public_cluster_id);
+  // Lost commits may have used the epochs up to this one.
+  void set_reported_epoch(Epoch epoch) { reported_epoch_ = epoch; }
+
   void ObserveHeartbeat(const wire::Heartbeat& heartbeat);
   // Sets the pre-vote and the connectivity fields.
   void FillHeartbeat(wire::Heartbeat& heartbeat) const;
@@ -54,8 +63,17 @@ class Election {
     TimePoint warning_time;  // If it still fails then, its error is logged.
   };
 
+  struct AcceptanceRequest {
+    std::string cluster_id;
+    std::string public_cluster_id;
+  };
+
   void Write(const wire::Record* record, Epoch epoch);
+  // Starts `epoch` without coordinating it. An election follows the history check.
+  void WriteWithoutClaim(const wire::Record* record, Epoch epoch);
   void RestoreRegister(const wire::Decision& decision);
+  // Returns whether it has started a write.
+  bool AcceptLossIfRequested(const wire::Record* record);
   void HandleCallError(const Status& error);
   void StartOperation(int64_t expected_revision, std::string bytes);
   void FinishOperation(const runtime::RegisterValue& value);
@@ -75,6 +93,9 @@ class Election {
   bool is_caught_up_ = false;
   bool is_coordinator_ = false;
   int64_t revision_ = 0;
+  wire::AcceptedLoss accepted_loss_;
+  std::optional<AcceptanceRequest> acceptance_request_;
+  Epoch reported_epoch_;
   TimePoint last_coordinator_activity_time_;
   TimePoint last_failed_pre_vote_time_ = kDistantPast;
   TimePoint earliest_candidacy_time_ = kDistantPast;

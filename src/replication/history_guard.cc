@@ -3,60 +3,122 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
+#include "storage/block_file.h"
 
 namespace neurocut::replication {
 namespace {
 
-Status MakeLossError(std::string_view node_name, uint64_t version, std::string_view difference) {
-  return MakeError(StatusCode::kDataLoss,
-                   "the controllers have lost commits: {} has seen version {}, but {}. The cluster "
-                   "has stopped, because continuing would fork the history. Stop all controllers "
-                   "and restore their newest data directories, or see \"Lost commits\" in "
-                   "docs/operations.md",
-                   node_name, version, difference);
+constexpr char kFileName[] = "lost-commit";
+constexpr char kTemporaryFileName[] = "lost-commit.tmp";
+
+// A damaged file counts as absent. The other controllers and the witness have the same evidence.
+std::optional<wire::LostCommit> ReadLostCommit(runtime::Directory& directory) {
+  const auto block = storage::ReadBlock(directory, kFileName, storage::kFirstBlockOffset);
+  wire::LostCommit lost_commit;
+  if (!block.ok() || !lost_commit.ParseFromString(block->payload)) return std::nullopt;
+  return lost_commit;
+}
+
+Status StoreLostCommit(runtime::Directory& directory,
+                       const std::optional<wire::LostCommit>& lost_commit) {
+  if (!lost_commit) return directory.RemoveFile(kFileName);
+  ASSIGN_OR_RETURN(auto writer, storage::BlockWriter::Create(directory, kTemporaryFileName));
+  RETURN_IF_ERROR(
+      writer.Append(storage::BlockType::kLostCommit, lost_commit->SerializeAsString()).status());
+  return writer.Publish(kFileName);
 }
 
 }  // namespace
 
 HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-                           const LogReplica& log)
+                           const LogReplica& log, runtime::Directory& directory,
+                           std::string cluster_id)
     : environment_(environment),
       consensus_(consensus),
       log_(log),
-      check_times_(environment.topology().node_count(), kDistantPast) {}
+      directory_(directory),
+      cluster_id_(std::move(cluster_id)),
+      lost_commit_(ReadLostCommit(directory)),
+      check_times_(environment.topology().node_count(), kDistantPast) {
+  if (lost_commit_) environment_.Log(runtime::Severity::kWarning, lost_commit_->error());
+}
 
 bool HistoryGuard::IsReporting(NodeId node) const {
   return environment_.GetTime() - check_times_[node.value()] <
          environment_.tuning().GetStatusTimeout(environment_.topology());
 }
 
-bool HistoryGuard::CheckServer(NodeId server, const wire::ServerStatus& status) {
+bool HistoryGuard::CheckServer(NodeId server, const wire::ServerStatus& status,
+                               bool is_coordinator) {
+  reported_epoch_ = std::max(reported_epoch_, Epoch(status.known_epoch()));
+  wire::LossNotice notice;
   const auto check_state = [&](const wire::StateId& state) {
-    return runtime::IsInitialState(state) || runtime::IsDivergedState(state) ||
-           CheckClaim(server, state);
+    if (runtime::IsInitialState(state) || runtime::IsDivergedState(state)) return true;
+    if (!PrecedesAcceptedLoss(state)) return CheckClaim(server, state);
+    if (IsAcceptedAsLost(accepted_loss_, state.attempt().epoch(), state.version()) ||
+        (!IsAheadOfLog(state) && ContradictsLog(state))) {
+      *notice.add_lost_states() = state;
+    }
+    return true;
   };
-  return CheckRecord(server, status.seen_record()) && check_state(status.state()) &&
-         std::ranges::all_of(status.checkpoints(), check_state, &wire::HeldCheckpoint::state);
+  if (!CheckRecord(server, status.seen_record()) || !check_state(status.state()) ||
+      !std::ranges::all_of(status.checkpoints(), check_state, &wire::HeldCheckpoint::state)) {
+    return false;
+  }
+  if (notice.lost_states().empty()) return true;
+  if (is_coordinator) SendLossNotice(server, std::move(notice));
+  return false;
 }
 
 bool HistoryGuard::CheckGateway(NodeId gateway, const wire::RecordId& seen_record) {
   return CheckRecord(gateway, seen_record);
 }
 
-void HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
+bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
   check_times_[controller.value()] = environment_.GetTime();
-  if (!heartbeat.history_error().empty()) {
-    Fail(absl::DataLossError(heartbeat.history_error()));
-  } else if (log_.head() != nullptr && HaveDiverged(*log_.head(), heartbeat.head())) {
-    const runtime::Topology& topology = environment_.topology();
-    Fail(MakeLossError(topology.GetName(controller), heartbeat.head().version(),
-                       topology.GetName(environment_.self()) + " has another history"));
+  ObserveAcceptedLoss(heartbeat.accepted_loss());
+  if (heartbeat.accepted_loss().epoch() < accepted_loss_.epoch()) return false;
+  if (!lost_commit_ && heartbeat.has_lost_commit() &&
+      !IsResolved(GetClaim(heartbeat.lost_commit()))) {
+    SetLostCommit(heartbeat.lost_commit());
   }
+  const wire::Record* head = log_.head();
+  if (head == nullptr || !HaveDiverged(*head, heartbeat.head())) return true;
+  // A record from after the acceptance belongs to the history that was kept.
+  const bool is_peer_kept = heartbeat.head().epoch() >= accepted_loss_.epoch();
+  if (is_peer_kept && head->epoch() < accepted_loss_.epoch()) {
+    environment_.Halt(MakeLostLogError(*head));
+  } else if (is_peer_kept) {
+    Fail(controller, MakeRecordId(heartbeat.head()),
+         environment_.topology().GetName(environment_.self()) + " has another history");
+  }
+  return false;
+}
+
+void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
+  if (loss.epoch() <= accepted_loss_.epoch()) return;
+  const wire::Record* head = log_.head();
+  if (head != nullptr && IsAcceptedAsLost(loss, head->epoch(), head->version())) {
+    return environment_.Halt(MakeLostLogError(*head));
+  }
+  accepted_loss_ = loss;
 }
 
 bool HistoryGuard::CheckRecord(NodeId node, const wire::RecordId& id) {
   check_times_[node.value()] = environment_.GetTime();
-  return !id.has_hash() || CheckClaim(node, id);
+  reported_epoch_ = std::max(reported_epoch_, Epoch(id.accepted_loss().epoch()));
+  if (!PrecedesAcceptedLoss(id)) {
+    return (!id.has_hash() && !id.has_accepted_loss()) || CheckClaim(node, id);
+  }
+  SendLossNotice(node, {});
+  return false;
+}
+
+void HistoryGuard::SendLossNotice(NodeId node, wire::LossNotice notice) {
+  *notice.mutable_accepted_loss() = accepted_loss_;
+  wire::Envelope message;
+  *message.mutable_loss_notice() = std::move(notice);
+  environment_.Send(node, message);
 }
 
 bool HistoryGuard::CheckClaim(NodeId node, const Claim& claim) {
@@ -64,9 +126,8 @@ bool HistoryGuard::CheckClaim(NodeId node, const Claim& claim) {
     pending_claims_.try_emplace(node, claim, environment_.GetTime());
     return false;
   }
-  if (!std::visit([this](const auto& id) { return ContradictsLog(id); }, claim)) return true;
-  Fail(MakeLossError(environment_.topology().GetName(node), GetVersion(claim),
-                     "their log has another record at that version"));
+  if (!ContradictsLog(claim)) return true;
+  Fail(node, claim, "their log has another record at that version");
   return false;
 }
 
@@ -74,16 +135,36 @@ uint64_t HistoryGuard::GetVersion(const Claim& claim) {
   return std::visit([](const auto& id) { return id.version(); }, claim);
 }
 
+HistoryGuard::Claim HistoryGuard::GetClaim(const wire::LostCommit& lost_commit) {
+  return lost_commit.has_state() ? Claim(lost_commit.state()) : Claim(lost_commit.record());
+}
+
+bool HistoryGuard::PrecedesAcceptedLoss(const Claim& claim) const {
+  const auto* id = std::get_if<wire::RecordId>(&claim);
+  return (id != nullptr
+              ? id->accepted_loss().epoch()
+              : std::get<wire::StateId>(claim).attempt().epoch()) < accepted_loss_.epoch();
+}
+
 bool HistoryGuard::IsAheadOfLog(const Claim& claim) const {
+  if (const auto* id = std::get_if<wire::RecordId>(&claim)) {
+    if (id->accepted_loss().epoch() > accepted_loss_.epoch()) return true;
+    if (!id->has_hash()) return false;
+  }
   return log_.head() == nullptr || GetVersion(claim) > log_.head()->version();
 }
 
+bool HistoryGuard::ContradictsLog(const Claim& claim) const {
+  return std::visit([this](const auto& id) { return ContradictsLog(id); }, claim);
+}
+
 bool HistoryGuard::ContradictsLog(const wire::RecordId& id) const {
+  if (id.accepted_loss().cluster_id() != accepted_loss_.cluster_id()) return true;
+  if (!id.has_hash()) return false;
   if (const std::optional<uint64_t> hash = log_.FindHash(Version(id.version()))) {
     return *hash != id.hash();
   }
-  const wire::EpochStart* start = FindEpochStart(*log_.head(), id.version());
-  return start != nullptr && start->id() != id.epoch_id();
+  return IsOfAnotherEpoch(*log_.head(), id);
 }
 
 bool HistoryGuard::ContradictsLog(const wire::StateId& state) const {
@@ -94,10 +175,16 @@ bool HistoryGuard::ContradictsLog(const wire::StateId& state) const {
   return start != nullptr && start->epoch() != state.attempt().epoch();
 }
 
+bool HistoryGuard::IsResolved(const Claim& claim) const {
+  return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && !ContradictsLog(claim));
+}
+
 void HistoryGuard::Advance(bool has_recent_commit) {
-  if (!status_.ok()) return;
+  if (lost_commit_ && IsResolved(GetClaim(*lost_commit_))) SetLostCommit(std::nullopt);
+  if (lost_commit_) return;
   std::erase_if(pending_claims_, [this](const auto& entry) {
-    return !IsAheadOfLog(entry.second.claim) && CheckClaim(entry.first, entry.second.claim);
+    const Claim& claim = entry.second.claim;
+    return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && CheckClaim(entry.first, claim));
   });
   is_confirmed_ |= has_recent_commit;
   if (has_pending_claims()) return ReadRegisterIfDue();
@@ -132,22 +219,55 @@ void HistoryGuard::ReadRegisterIfDue() {
   last_read_time_ = environment_.GetTime();
   consensus_.CompareAndSwap(
       runtime::ConsensusRegister::kImpossibleRevision, "",
-      [this, node, version = GetVersion(newest.claim)](StatusOr<runtime::RegisterValue> value) {
+      [this, node, claim = newest.claim](StatusOr<runtime::RegisterValue> value) {
         is_reading_ = false;
         wire::Decision decision;
         if (!value.ok() || !decision.ParseFromString(value->bytes)) return;
-        if (decision.has_record() && decision.record().version() >= version) return;
-        Fail(MakeLossError(environment_.topology().GetName(node), version,
-                           decision.has_record() ? fmt::format("their log ends at version {}",
-                                                               decision.record().version())
-                                                 : "their log is empty"));
+        ObserveAcceptedLoss(decision.accepted_loss());
+        if (IsResolved(claim)) return;
+        if (const auto* id = std::get_if<wire::RecordId>(&claim);
+            id != nullptr && id->accepted_loss().epoch() > accepted_loss_.epoch()) {
+          return Fail(node, claim,
+                      fmt::format("it follows the acceptance of cluster id {}, which they lack",
+                                  id->accepted_loss().cluster_id()));
+        }
+        if (decision.has_record() && decision.record().version() >= GetVersion(claim)) return;
+        Fail(node, claim,
+             decision.has_record()
+                 ? fmt::format("their log ends at version {}", decision.record().version())
+                 : "their log is empty");
       });
 }
 
-void HistoryGuard::Fail(Status error) {
-  if (!status_.ok()) return;
-  status_ = std::move(error);
-  environment_.Log(runtime::Severity::kWarning, GetMessage(status_));
+void HistoryGuard::Fail(NodeId witness, const Claim& claim, std::string_view difference) {
+  if (lost_commit_) return;
+  wire::LostCommit lost_commit;
+  lost_commit.set_error(fmt::format(
+      "the controllers have lost commits: {} has seen version {}, but {}. The cluster has stopped, "
+      "because continuing would fork the history. Restore the controllers' newest data "
+      "directories, or give those commits up with --accept-lost-commits {}; see \"Lost commits\" "
+      "in docs/operations.md",
+      environment_.topology().GetName(witness), GetVersion(claim), difference,
+      GetPublicClusterId(cluster_id_, accepted_loss_)));
+  if (const auto* id = std::get_if<wire::RecordId>(&claim)) {
+    *lost_commit.mutable_record() = *id;
+  } else {
+    *lost_commit.mutable_state() = std::get<wire::StateId>(claim);
+  }
+  SetLostCommit(std::move(lost_commit));
+}
+
+void HistoryGuard::SetLostCommit(std::optional<wire::LostCommit> lost_commit) {
+  lost_commit_ = std::move(lost_commit);
+  environment_.Log(runtime::Severity::kWarning,
+                   lost_commit_ ? lost_commit_->error()
+                                : "the missing commits were found or given up; the stop ends");
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [this, lost_commit = lost_commit_] { return StoreLostCommit(directory_, lost_commit); },
+      [this](const Status& status) {
+        if (!status.ok()) environment_.Log(runtime::Severity::kWarning, GetMessage(status));
+      });
 }
 
 }  // namespace neurocut::replication

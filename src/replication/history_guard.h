@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
 #include "replication/log_replica.h"
 #include "runtime/consensus_register.h"
+#include "runtime/directory.h"
 #include "runtime/environment.h"
 
 namespace neurocut::replication {
@@ -16,30 +18,39 @@ namespace neurocut::replication {
 // the controllers have lost with their disks.
 //
 // A failure rests on proof, never on a timeout: a node has seen another record than the log's at
-// some version, or a version that a later read of the register does not reach.
+// some version, or a version that a later read of the register does not reach. That proof is stored
+// in the log's directory. It stands until the log has the commit, or an operator accepts the loss.
 class HistoryGuard {
  public:
-  // The arguments must outlive this object.
+  // The reference arguments must outlive this object. `cluster_id` is that of the cluster file.
+  // Blocks while it reads a stored failure.
   HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-               const LogReplica& log);
+               const LogReplica& log, runtime::Directory& directory, std::string cluster_id);
 
-  // An error once commits are known to be lost. It is final for this process, so that the cluster
-  // does not resume when the node that saw them exits.
-  const Status& status() const { return status_; }
-  // Whether this controller may answer version reads and count towards a majority: status() is OK,
-  // and the reachable servers and gateways have been checked since this process started.
-  bool is_confirmed() const { return is_confirmed_ && status_.ok(); }
+  // Present while commits are known to be lost.
+  const std::optional<wire::LostCommit>& lost_commit() const { return lost_commit_; }
+  // The latest that this controller knows. Its epoch is 0 if there is none.
+  const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
+  // The highest epoch in any node's report. Lost commits may have used it.
+  Epoch reported_epoch() const { return reported_epoch_; }
+  // Whether this controller may answer version reads and count towards a majority: no commit is
+  // lost, and the reachable servers and gateways have been checked since this process started.
+  bool is_confirmed() const { return is_confirmed_ && !lost_commit_; }
   // Whether some node has seen a later version than the log's head. The log may only be lagging.
   bool has_pending_claims() const { return !pending_claims_.empty(); }
   // Whether `node` has been checked within the status timeout.
   bool IsReporting(NodeId node) const;
 
-  // These return whether the log's history includes everything that the node has seen.
-  bool CheckServer(NodeId server, const wire::ServerStatus& status);
+  // These return whether the log's history includes everything that the node has seen. A server or
+  // gateway that has yet to give up an accepted loss gets a LossNotice. Only the coordinator's log
+  // is sure to be of the history that was kept, so only it tells a server which states are lost.
+  bool CheckServer(NodeId server, const wire::ServerStatus& status, bool is_coordinator = false);
   // `seen_record` is empty if the gateway has seen none.
   bool CheckGateway(NodeId gateway, const wire::RecordId& seen_record);
-  // Adopts the sender's failure, or fails if its head belongs to another history.
-  void CheckController(NodeId controller, const wire::Heartbeat& heartbeat);
+  // Adopts the sender's failure and accepted loss. Returns whether its head may enter the log.
+  bool CheckController(NodeId controller, const wire::Heartbeat& heartbeat);
+  // Halts the node if its own log has commits whose loss was accepted.
+  void ObserveAcceptedLoss(const wire::AcceptedLoss& loss);
 
   // Requires that this process has read the register. `has_recent_commit` says that the log's head
   // was committed after this process started, and so by a confirmed majority. The heartbeat
@@ -54,18 +65,29 @@ class HistoryGuard {
   };
 
   static uint64_t GetVersion(const Claim& claim);
+  static Claim GetClaim(const wire::LostCommit& lost_commit);
+  bool PrecedesAcceptedLoss(const Claim& claim) const;
   bool IsAheadOfLog(const Claim& claim) const;
+  bool ContradictsLog(const Claim& claim) const;
   bool ContradictsLog(const wire::RecordId& id) const;
   bool ContradictsLog(const wire::StateId& state) const;
+  // Whether the log has the claimed commit, or its loss was accepted.
+  bool IsResolved(const Claim& claim) const;
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
+  void SendLossNotice(NodeId node, wire::LossNotice notice);
   void ReadRegisterIfDue();
-  void Fail(Status error);
+  void Fail(NodeId witness, const Claim& claim, std::string_view difference);
+  void SetLostCommit(std::optional<wire::LostCommit> lost_commit);
 
   runtime::Environment& environment_;
   runtime::ConsensusRegister& consensus_;
   const LogReplica& log_;
-  Status status_;
+  runtime::Directory& directory_;
+  const std::string cluster_id_;
+  std::optional<wire::LostCommit> lost_commit_;
+  wire::AcceptedLoss accepted_loss_;
+  Epoch reported_epoch_;
   bool is_confirmed_ = false;
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.

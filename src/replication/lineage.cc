@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/bytes.h"
-#include "base/status.h"
 
 namespace neurocut::replication {
 
@@ -17,6 +16,7 @@ wire::RecordId MakeRecordId(const wire::Record& record) {
   if (const wire::EpochStart* start = FindEpochStart(record, record.version())) {
     id.set_epoch_id(start->id());
   }
+  if (record.has_accepted_loss()) *id.mutable_accepted_loss() = record.accepted_loss();
   return id;
 }
 
@@ -41,6 +41,26 @@ bool HaveDiverged(const wire::Record& left, const wire::Record& right) {
   const wire::EpochStart* left_start = FindEpochStart(left, version);
   const wire::EpochStart* right_start = FindEpochStart(right, version);
   return left_start != nullptr && right_start != nullptr && left_start->id() != right_start->id();
+}
+
+bool IsOfAnotherEpoch(const wire::Record& record, const wire::RecordId& id) {
+  const wire::EpochStart* start = FindEpochStart(record, id.version());
+  return start != nullptr && start->id() != id.epoch_id();
+}
+
+bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t version) {
+  return epoch < loss.epoch() && version >= loss.first_version();
+}
+
+Status MakeLostLogError(const wire::Record& head) {
+  return MakeError(StatusCode::kDataLoss,
+                   "this controller's log ends at a version {} that the cluster has given up as "
+                   "lost; move its data directory away, and start it with an empty one",
+                   head.version());
+}
+
+std::string GetPublicClusterId(const std::string& cluster_id, const wire::AcceptedLoss& loss) {
+  return loss.cluster_id().empty() ? cluster_id : loss.cluster_id();
 }
 
 }  // namespace neurocut::replication

@@ -7,7 +7,9 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
+#include "base/status.h"
 #include "wire/messages.pb.h"
 
 namespace neurocut::replication {
@@ -28,5 +30,18 @@ const wire::EpochStart* FindEpochStart(const wire::Record& record, uint64_t vers
 
 // Whether their lineages prove that neither record descends from the other.
 bool HaveDiverged(const wire::Record& left, const wire::Record& right);
+
+// Whether the lineage of `record` proves that it does not descend from the record of `id`.
+// Requires id.version() <= record.version().
+bool IsOfAnotherEpoch(const wire::Record& record, const wire::RecordId& id);
+
+// Whether what `epoch` committed at `version` came after the history that `loss` has kept.
+bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t version);
+
+// The error of a controller whose log, which ends with `head`, is not of the history that was kept.
+Status MakeLostLogError(const wire::Record& head);
+
+// The id that clients see. `cluster_id` is that of the cluster file.
+std::string GetPublicClusterId(const std::string& cluster_id, const wire::AcceptedLoss& loss);
 
 }  // namespace neurocut::replication

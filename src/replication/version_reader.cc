@@ -12,10 +12,11 @@ constexpr Duration kMajorityResendInterval = 8ms;
 
 }  // namespace
 
-VersionReader::VersionReader(runtime::Environment& environment)
+VersionReader::VersionReader(runtime::Environment& environment, wire::RecordId seen_record_id)
     : environment_(environment),
       clock_(environment),
-      controllers_(environment.topology().controller_count) {}
+      controllers_(environment.topology().controller_count),
+      seen_record_id_(std::move(seen_record_id)) {}
 
 ReadId VersionReader::StartRead() {
   is_read_requested_ = true;
@@ -41,7 +42,13 @@ void VersionReader::HandleCommitNotice(wire::Record record) {
 }
 
 bool VersionReader::IsOfAnotherHistory(const wire::Record& record) const {
-  return seen_record_ && HaveDiverged(*seen_record_, record);
+  if (record.accepted_loss().cluster_id() != seen_record_id_.accepted_loss().cluster_id()) {
+    return true;
+  }
+  if (seen_record_) return HaveDiverged(*seen_record_, record);
+  // An older record cannot be compared with a stored id, and the controllers will pass it or stop.
+  return seen_record_id_.has_hash() && (record.version() < seen_record_id_.version() ||
+                                        IsOfAnotherEpoch(record, seen_record_id_));
 }
 
 void VersionReader::ObserveRecord(const std::shared_ptr<const wire::Record>& record) {
@@ -84,6 +91,7 @@ void VersionReader::SendRead(ReadId read_id, const std::vector<NodeId>& receiver
   read.set_sequence(read_id.value());
   *read.mutable_failures() = failures_;
   *read.mutable_seen_record() = seen_record_id_;
+  read.set_lacks_seen_record(seen_record_id_.has_hash() && !seen_record_);
   if (traffic_ && receivers.size() == controllers_.size()) {
     *read.mutable_traffic() = *std::exchange(traffic_, std::nullopt);
   }

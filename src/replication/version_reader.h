@@ -26,8 +26,9 @@ using ReadId = TypedId<struct ReadIdTag, uint64_t>;
 // intersect, so no later read on any gateway can yield an older one.
 class VersionReader {
  public:
-  // The argument must outlive this object.
-  explicit VersionReader(runtime::Environment& environment);
+  // `environment` must outlive this object. `seen_record_id` is from before a restart. Records of
+  // another accepted loss than its own are ignored.
+  explicit VersionReader(runtime::Environment& environment, wire::RecordId seen_record_id = {});
 
   // The read is sent by the next Advance. It never fails, but may never complete.
   ReadId StartRead();
@@ -38,7 +39,7 @@ class VersionReader {
   // The version for a new pass: snapshot(), or a later commit that the next read will probably
   // find. No client may see it before snapshot() has reached it.
   VersionSnapshot GetPassVersion() const;
-  // The newest record that this process has seen. Empty before the first.
+  // The newest record that this gateway has seen. Empty before the first.
   const wire::RecordId& seen_record_id() const { return seen_record_id_; }
   // An error while the controllers report that they have lost commits.
   const Status& history_status() const { return history_status_; }

@@ -13,7 +13,7 @@ ControllerNode::ControllerNode(
     std::optional<replication::AppliedBatchTable> initial_applied_batch_table)
     : environment_(environment),
       settings_(settings),
-      options_(options),
+      options_(std::move(options)),
       clock_(environment_),
       log_(environment_, log,
            std::move(initial_applied_batch_table)
@@ -24,7 +24,11 @@ ControllerNode::ControllerNode(
       repairer_(environment_, log_, peers_),
       row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
-      history_(environment_, consensus, log_) {}
+      history_(environment_, consensus, log_, log, options_.cluster_id) {
+  if (!options_.accepted_cluster_id.empty()) {
+    election_.RequestLossAcceptance(options_.cluster_id, options_.accepted_cluster_id);
+  }
+}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
@@ -32,10 +36,12 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (message.has_server_status()) reports_.ObserveServerStatus(sender, message.server_status());
   if (message.has_version_read()) reports_.ObserveVersionRead(sender, message.version_read());
   const bool is_in_history = CheckHistory(sender, message);
-  if (!history_.status().ok()) return SendHistoryError(sender, message);
+  // During a stop, heartbeats may still bring the missing commits.
+  if (history_.lost_commit() && !message.has_heartbeat()) return SendHistoryError(sender, message);
   switch (message.body_case()) {
     case wire::Envelope::kHeartbeat:
       if (environment_.topology().GetRole(sender) != runtime::Role::kController) return;
+      if (!is_in_history) return;
       peers_.ObserveHeartbeat(sender, message.heartbeat());
       election_.ObserveHeartbeat(message.heartbeat());
       if (message.heartbeat().has_head()) log_.AddRecord(message.heartbeat().head());
@@ -77,24 +83,30 @@ void ControllerNode::HandleLinkFailure(NodeId peer) {
 
 // Returns false if the message shows that its sender has seen a commit that the log lacks.
 bool ControllerNode::CheckHistory(NodeId sender, const wire::Envelope& message) {
+  ObserveAcceptedLoss();
   switch (message.body_case()) {
     case wire::Envelope::kServerStatus:
-      return history_.CheckServer(sender, message.server_status());
+      return history_.CheckServer(sender, message.server_status(), coordinator_.has_value());
     case wire::Envelope::kVersionRead:
       return history_.CheckGateway(sender, message.version_read().seen_record());
     case wire::Envelope::kSubmissions:
       return history_.CheckGateway(sender, message.submissions().seen_record());
     case wire::Envelope::kHeartbeat:
-      history_.CheckController(sender, message.heartbeat());
-      return history_.status().ok();
+      return history_.CheckController(sender, message.heartbeat());
     default:
       return true;
   }
 }
 
+void ControllerNode::ObserveAcceptedLoss() {
+  history_.ObserveAcceptedLoss(election_.accepted_loss());
+  if (log_.head() != nullptr) history_.ObserveAcceptedLoss(log_.head()->accepted_loss());
+  election_.set_reported_epoch(history_.reported_epoch());
+}
+
 // The process keeps running, so that clients and operators get the error instead of a timeout.
 void ControllerNode::SendHistoryError(NodeId sender, const wire::Envelope& request) {
-  const std::string error(GetMessage(history_.status()));
+  const std::string& error = history_.lost_commit()->error();
   wire::Envelope message;
   if (request.has_version_read()) {
     *message.mutable_version_reply()->mutable_timestamp() = request.version_read().timestamp();
@@ -146,7 +158,8 @@ void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& 
   reply.set_sequence(read.sequence());
   *reply.mutable_hint() = election_.locator().MakeHint();
   if (const wire::Record* head = log_.head()) {
-    if (read.seen_record().has_hash() && read.seen_record().version() == head->version() &&
+    if (read.seen_record().has_hash() && !read.lacks_seen_record() &&
+        read.seen_record().version() == head->version() &&
         read.seen_record().hash() == log_.FindHash(Version(head->version()))) {
       reply.set_seen_version(head->version());
     } else {
@@ -231,7 +244,7 @@ void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {
 }
 
 void ControllerNode::UpdateRole() {
-  if (!history_.status().ok() && election_.is_coordinator()) election_.Resign();
+  if (history_.lost_commit() && election_.is_coordinator()) election_.Resign();
   if (coordinator_ &&
       (!election_.is_coordinator() || coordinator_->epoch() != election_.locator().epoch())) {
     environment_.Log(runtime::Severity::kWarning,
@@ -279,7 +292,10 @@ void ControllerNode::SendHeartbeatIfDue() {
   election_.FillHeartbeat(heartbeat);
   *heartbeat.mutable_failures() = environment_.MakeReport();
   if (!history_.is_confirmed()) heartbeat.set_has_lost_coordinator(false);
-  heartbeat.mutable_history_error()->assign(GetMessage(history_.status()));
+  if (history_.lost_commit()) *heartbeat.mutable_lost_commit() = *history_.lost_commit();
+  if (history_.accepted_loss().epoch() != 0) {
+    *heartbeat.mutable_accepted_loss() = history_.accepted_loss();
+  }
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
   peers_.ObserveHeartbeat(environment_.self(), heartbeat);
@@ -299,6 +315,7 @@ TimePoint ControllerNode::AdvanceConnectivity() {
 
 TimePoint ControllerNode::Advance() {
   if (!log_.is_open()) return kDistantFuture;
+  ObserveAcceptedLoss();
   if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
   UpdateRole();
   log_.Advance();

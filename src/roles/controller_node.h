@@ -23,6 +23,9 @@ struct ControllerOptions {
   // Replay after a power failure covers about this much training.
   Duration checkpoint_interval = 10s;
   training::SnapshotOptions snapshots;
+  std::string cluster_id;  // That of the cluster file.
+  // Unless it is empty, lost commits are given up once, if this is the public cluster id.
+  std::string accepted_cluster_id;
 };
 
 // The controller role: a copy of the log, a source of version reads, and at times the coordinator.
@@ -42,6 +45,7 @@ class ControllerNode final : public runtime::Node {
 
  private:
   bool CheckHistory(NodeId sender, const wire::Envelope& message);
+  void ObserveAcceptedLoss();
   void SendHistoryError(NodeId sender, const wire::Envelope& request);
   TimePoint UpdateHeadCommitTime();
   void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);

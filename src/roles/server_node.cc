@@ -15,7 +15,7 @@ constexpr Duration kLoadSampleInterval = 1s;
 
 ServerNode::ServerNode(runtime::Environment& environment, const model::Network& network,
                        runtime::Directory& checkpoints, size_t thread_count,
-                       std::function<void()> on_loaded)
+                       std::function<void()> on_loaded, wire::RecordId seen_record)
     : environment_(environment),
       clock_(environment_),
       threads_(thread_count),
@@ -38,6 +38,7 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       scrubber_(environment_, replica_, checkpoint_store_,
                 [this] { synchronizer_.LoadInitialNetwork(); }),
       locator_(environment_.topology()),
+      seen_record_(std::move(seen_record)),
       load_{environment_.GetTime()} {
   environment_.KeepConnected(roles_.ListPeers(environment_.self()));
 }
@@ -67,6 +68,8 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
                                      attempts_.OwesReport(message.attempt_query().attempt()));
     case wire::Envelope::kDesiredState:
       return HandleDesiredState(sender, message.desired_state());
+    case wire::Envelope::kLossNotice:
+      return HandleLossNotice(message.loss_notice());
     case wire::Envelope::kCoordinatorHint:
       locator_.Observe(message.coordinator_hint());
       return;
@@ -133,10 +136,35 @@ void ServerNode::HandlePrepare(const wire::Envelope& message) {
   attempts_.HandlePrepare(message);
 }
 
+void ServerNode::HandleLossNotice(const wire::LossNotice& notice) {
+  const wire::AcceptedLoss& loss = notice.accepted_loss();
+  if (loss.epoch() < seen_record_.accepted_loss().epoch()) return;
+  if (loss.epoch() > seen_record_.accepted_loss().epoch()) {
+    seen_record_.Clear();
+    *seen_record_.mutable_accepted_loss() = loss;
+    desired_state_.reset();
+  }
+  for (const wire::StateId& state : notice.lost_states()) {
+    checkpoint_store_.SetAsideLostState(state);
+    if (replica_.is_open() && replica_.newest()->id == state) {
+      environment_.Log(runtime::Severity::kWarning,
+                       fmt::format("discarding the lost version {}", state.version()));
+      synchronizer_.LoadInitialNetwork();
+    }
+  }
+  RequestStatus();
+}
+
 void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& desired_state) {
+  if (desired_state.epoch() < seen_record_.accepted_loss().epoch()) return;
   locator_.Observe(Epoch(desired_state.epoch()), sender);
   if (!seen_record_.has_hash() || desired_state.head().version() > seen_record_.version()) {
-    seen_record_ = desired_state.head();
+    // The head may still be the record before the acceptance.
+    wire::RecordId head = desired_state.head();
+    if (head.accepted_loss().epoch() < seen_record_.accepted_loss().epoch()) {
+      *head.mutable_accepted_loss() = seen_record_.accepted_loss();
+    }
+    seen_record_ = std::move(head);
     // The passes of a large batch do not know of the empty steps that commit during them.
     if (seen_record_.version() > desired_state.state().version()) {
       slice_scheduler_.ObserveCommit(environment_.GetTime());

@@ -30,10 +30,11 @@ namespace neurocut::roles {
 class ServerNode final : public runtime::Node {
  public:
   // The reference arguments must outlive this object. `on_loaded` is called on the node's thread
-  // after each load of the initial network, before the server uses it.
+  // after each load of the initial network, before the server uses it. `seen_record` is from before
+  // a restart.
   ServerNode(runtime::Environment& environment, const model::Network& network,
              runtime::Directory& checkpoints, size_t thread_count,
-             std::function<void()> on_loaded = {});
+             std::function<void()> on_loaded = {}, wire::RecordId seen_record = {});
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
@@ -42,6 +43,8 @@ class ServerNode final : public runtime::Node {
     return {stages_.workspace().visit_count(), attempts_.GetGradientCount(),
             replica_.change_count()};
   }
+
+  const wire::RecordId& seen_record() const { return seen_record_; }
 
   // For tests that inject memory errors.
   state::Replica& replica() { return replica_; }
@@ -59,6 +62,7 @@ class ServerNode final : public runtime::Node {
   void HandleStageRequest(NodeId router, wire::StageRequest& request);
   void HandlePrepare(const wire::Envelope& message);
   void HandleDesiredState(NodeId sender, const wire::DesiredState& desired_state);
+  void HandleLossNotice(const wire::LossNotice& notice);
   bool ComputeSlice();
   void ReleaseReplica();
   void RequestStatus();

@@ -194,6 +194,17 @@ void CheckpointStore::WithdrawAfter(PartitionId partition, Version version) {
   report_change_();
 }
 
+void CheckpointStore::SetAsideLostState(const wire::StateId& state) {
+  std::erase_if(files_, [&](const auto& file) {
+    if (file.second.header.state() != state) return false;
+    RunRemoval([&directory = directory_, name = storage::GetCheckpointName(file.second.header)] {
+      RETURN_IF_ERROR(directory.RenameFile(name, "lost-" + name));
+      return directory.Sync();
+    });
+    return true;
+  });
+}
+
 bool CheckpointStore::IsListed(const wire::CheckpointHeader& header) const {
   const auto file = files_.find(GetKey(header));
   return file != files_.end() &&

@@ -39,6 +39,8 @@ class CheckpointStore {
   void RemoveSurplusCopy(PartitionId partition, const wire::StateId& state);
   // Stops offering the checkpoints of `partition` after `version`. The files stay on the disk.
   void WithdrawAfter(PartitionId partition, Version version);
+  // Renames the files of `state`, whose commit is lost, so that only an operator uses them again.
+  void SetAsideLostState(const wire::StateId& state);
   // Reads one chunk a second, of each file in turn. A damaged file is no longer listed, so the
   // coordinator has it replaced before a recovery needs it.
   void ScrubNextChunkIfDue();

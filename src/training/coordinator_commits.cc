@@ -126,6 +126,9 @@ void Coordinator::Commit(wire::Record record) {
   if (!head_ || head_->epoch() != record.epoch()) {
     replication::AppendEpochStart(environment_.DrawRandomBits(), record);
   }
+  if (election_.accepted_loss().epoch() != 0) {
+    *record.mutable_accepted_loss() = election_.accepted_loss();
+  }
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(model::kArithmeticVersion);
   record.set_view(membership_.GetNextView().bytes());

@@ -53,7 +53,7 @@ class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister
   FakeEnvironment environment_{topology_, topology_.GetController(0)};
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
-  HistoryGuard guard_{environment_, *this, log_};
+  HistoryGuard guard_{environment_, *this, log_, disk_, "cluster"};
   const wire::Record head_ = MakeSuccessor({}, 1);
   Handler on_read_;
 };
@@ -83,12 +83,12 @@ TEST_F(HistoryGuardTest, LaggingLogAndClaimAfterTheReadAreNoLoss) {
   *status.mutable_seen_record() = MakeRecordId(MakeSuccessor(next, 3));
   EXPECT_FALSE(guard_.CheckServer(NodeId(0), status));
   FinishRead(next);
-  EXPECT_TRUE(guard_.status().ok());
+  EXPECT_FALSE(guard_.lost_commit());
 
   AdvanceGuard(timeout_);
   EXPECT_FALSE(guard_.is_confirmed());
   FinishRead(next);
-  EXPECT_THAT(GetMessage(guard_.status()),
+  EXPECT_THAT(guard_.lost_commit().value().error(),
               HasSubstr("server-0 has seen version 3, but their log ends at version 2"));
 }
 
@@ -96,10 +96,10 @@ TEST_F(HistoryGuardTest, FailsOnAControllerOfAnotherHistory) {
   wire::Heartbeat heartbeat;
   *heartbeat.mutable_head() = MakeSuccessor(head_, 2);
   guard_.CheckController(topology_.GetController(1), heartbeat);
-  EXPECT_TRUE(guard_.status().ok());
+  EXPECT_FALSE(guard_.lost_commit());
   *heartbeat.mutable_head() = MakeSuccessor(MakeSuccessor({}, 3), 4);
   guard_.CheckController(topology_.GetController(1), heartbeat);
-  EXPECT_THAT(GetMessage(guard_.status()), HasSubstr("controller-1 has seen version 2"));
+  EXPECT_THAT(guard_.lost_commit().value().error(), HasSubstr("controller-1 has seen version 2"));
 }
 
 TEST_F(HistoryGuardTest, AcceptsARecordThatPrecedesTheLineage) {

@@ -232,7 +232,7 @@ TEST_P(LostCommitsTest, ControllersAreEmpty) {
   ExpectStopBeforeAnyWrite("");
 }
 
-TEST_P(LostCommitsTest, StopLastsUntilAllControllersRestart) {
+TEST_P(LostCommitsTest, StopOutlastsARestartOfEveryNode) {
   scheduler_.RunFor(500ms);
   LoseCommits({});
   ExpectStopBeforeAnyWrite("");
@@ -241,9 +241,8 @@ TEST_P(LostCommitsTest, StopLastsUntilAllControllersRestart) {
     scheduler_.RunFor(1s);
   }
   ExpectStopBeforeAnyWrite("");
-  for (const NodeId node : topology_.ListControllers()) cluster_.Kill(node, Crash::kProcess, 1s);
-  TrainBatches(3);
-  EXPECT_TRUE(ScoreRow(1).ok());
+  for (const NodeId node : cluster_.ListNodes()) cluster_.Kill(node, Crash::kPower, 1s);
+  ExpectStopBeforeAnyWrite("");
 }
 
 TEST_P(LostCommitsTest, LateGatewayIsAheadOfTheFork) {

@@ -88,6 +88,7 @@ class Client:
         self._pool = GatewayPool([Gateway(url.strip(), token, ca_file) for url in urls])
         self._retry_timeout = retry_timeout
         self._cluster_id = ""
+        self._newest_commit = (0, "")  # Its version and its token.
         self._cached_model: dict[str, Any] | None = None
 
     def __enter__(self) -> Self:
@@ -222,10 +223,13 @@ class Client:
         attempt_timeout = gateway_timeout + NETWORK_MARGIN_SECONDS
         required_id = self._cluster_id if needs_same_cluster else ""
         reply = self._pool.send_request(
-            path, body, attempt_timeout, self._retry_timeout, required_id
+            path, body, attempt_timeout, self._retry_timeout, required_id, self._newest_commit[1]
         )
+        commit_token = reply.pop("commit_token")
         self._cluster_id = self._cluster_id or reply["cluster_id"]
         if reply["cluster_id"] not in ("", self._cluster_id):
             message = f"cluster {reply['cluster_id']!r} answered, and not {self._cluster_id!r}"
             warnings.warn(message, ClusterChangedWarning, stacklevel=3)
+        elif (version := commit_token.partition(":")[0]).isdecimal():
+            self._newest_commit = max(self._newest_commit, (int(version), commit_token))
         return reply

@@ -22,6 +22,7 @@ MAX_BACKOFF_SECONDS = 1.0
 MAX_IDLE_SECONDS = 60.0
 STALE_SCORE_AGE_MS = 2000
 CLUSTER_ID_HEADER = "Neurocut-Cluster-Id"
+COMMIT_HEADER = "Neurocut-Commit"
 
 
 def read_clock() -> float:
@@ -81,13 +82,21 @@ class Gateway:
         self._idle_connections: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
 
     def send_request(
-        self, path: str, body: bytes | None, timeout: float, cluster_id: str = ""
+        self,
+        path: str,
+        body: bytes | None,
+        timeout: float,
+        cluster_id: str = "",
+        commit_token: str = "",
     ) -> Any:
         """Makes one attempt, and returns the JSON of a successful response, with its "cluster_id".
 
-        If `cluster_id` is given, any other cluster refuses the request.
+        If `cluster_id` is given, any other cluster refuses the request. The result also has a
+        "commit_token". A cluster that lacks the commit of `commit_token` refuses the request.
         """
         headers = self._headers | {CLUSTER_ID_HEADER: cluster_id} if cluster_id else self._headers
+        if commit_token:
+            headers = headers | {COMMIT_HEADER: commit_token}
         connection = self._take_connection()
         is_connected = False
         try:
@@ -109,11 +118,13 @@ class Gateway:
             raise NeurocutError(code, f"{self._url}: {error}", is_connected) from error
         self._idle_connections.append((connection, time.monotonic(), os.getpid()))
         responding_id = response.getheader(CLUSTER_ID_HEADER, "")
-        if cluster_id and responding_id and responding_id != cluster_id:
+        # A gateway that has just started answers 503 until it is sure of its cluster id.
+        if cluster_id and responding_id not in ("", cluster_id) and response.status != 503:
             message = f"{self._url} belongs to cluster {responding_id!r}, and not to {cluster_id!r}"
             raise NeurocutError("cluster_changed", message, may_be_applied=response.status != 400)
         document = self._parse_response(response.status, content)
         document["cluster_id"] = responding_id
+        document["commit_token"] = response.getheader(COMMIT_HEADER, "")
         if path == "/v1/score":
             elapsed_header = response.getheader("Neurocut-Elapsed-Ms", "")
             document["version_age_ms"] = compute_score_age(
@@ -178,6 +189,7 @@ class GatewayPool:
         attempt_timeout: float,
         retry_timeout: float,
         cluster_id: str = "",
+        commit_token: str = "",
     ) -> Any:
         """Tries every gateway at least once, and starts no later round after `retry_timeout`."""
         deadline = time.monotonic() + retry_timeout
@@ -188,7 +200,7 @@ class GatewayPool:
             for remaining_count in reversed(range(len(self._gateways))):
                 try:
                     return self._gateways[index].send_request(
-                        path, body, attempt_timeout, cluster_id
+                        path, body, attempt_timeout, cluster_id, commit_token
                     )
                 except NeurocutError as error:
                     may_be_applied = error.may_be_applied = may_be_applied or error.may_be_applied

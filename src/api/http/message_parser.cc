@@ -66,6 +66,8 @@ class MessageReader final : public http::basic_parser<kIsRequest> {
       message_.inference_header_length.assign(value.data(), value.size());
     } else if (beast::iequals(name_text, kClusterIdFieldName)) {
       message_.cluster_id.assign(value.data(), value.size());
+    } else if (beast::iequals(name_text, kCommitFieldName)) {
+      message_.commit_token.assign(value.data(), value.size());
     } else if (beast::iequals(name_text, kElapsedFieldName)) {
       std::from_chars(value.begin(), value.end(), message_.elapsed_ms);
     }
@@ -136,6 +138,7 @@ class BeastParser final : public HttpParser {
     message_.authority.clear();
     message_.authorization.clear();
     message_.cluster_id.clear();
+    message_.commit_token.clear();
     message_.inference_header_length.clear();
     message_.elapsed_ms = 0;
     message_.expects_continue = false;

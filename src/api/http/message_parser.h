@@ -15,6 +15,8 @@ namespace neurocut::api {
 inline constexpr char kElapsedFieldName[] = "Neurocut-Elapsed-Ms";
 // In every response. A request that has it is refused by any other cluster.
 inline constexpr char kClusterIdFieldName[] = "Neurocut-Cluster-Id";
+// See runtime::CommitTokens.
+inline constexpr char kCommitFieldName[] = "Neurocut-Commit";
 
 // The parts of a message that neurocut uses. The strings keep their capacity between messages.
 struct HttpMessage {
@@ -24,6 +26,7 @@ struct HttpMessage {
   std::string authorization;
   std::string inference_header_length;  // The Inference-Header-Content-Length field.
   std::string cluster_id;               // The kClusterIdFieldName field.
+  std::string commit_token;             // The kCommitFieldName field.
   int status_code = 0;
   uint32_t elapsed_ms = 0;  // The kElapsedFieldName field, or 0.
   bool is_http_1_0 = false;

@@ -1,6 +1,8 @@
 // Which gateways a client talks to, and with which credentials.
 #pragma once
 
+#include <cstdint>
+#include <cstdlib>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -41,9 +43,24 @@ class ClusterIdentity {
     return id_;
   }
 
+  // The newest that this cluster has sent, or "". See runtime::CommitTokens.
+  std::string GetCommitToken() const {
+    const std::lock_guard lock(mutex_);
+    return commit_token_;
+  }
+  void ObserveCommitToken(const std::string& token) {
+    const uint64_t version = std::strtoull(token.c_str(), nullptr, 10);
+    const std::lock_guard lock(mutex_);
+    if (version <= commit_version_) return;
+    commit_version_ = version;
+    commit_token_ = token;
+  }
+
  private:
   mutable std::mutex mutex_;
   std::string id_;
+  uint64_t commit_version_ = 0;
+  std::string commit_token_;
 };
 
 // A copyable description of one gateway.

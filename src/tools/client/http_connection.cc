@@ -26,12 +26,15 @@ class PipelinedConnection final : public HttpConnection {
   ~PipelinedConnection() override { *is_alive_ = false; }
 
   void Get(std::string_view path, Handler on_response) override {
-    header_.assign("GET ").append(path).append(GetCommonHeader()).append("\r\n");
+    header_.assign("GET ").append(path).append(GetCommonHeader());
+    AppendCommitToken();
+    header_.append("\r\n");
     AppendRequest({}, std::move(on_response));
   }
 
   void Post(std::string_view path, std::string_view json_body, Handler on_response) override {
     header_.assign("POST ").append(path).append(GetCommonHeader());
+    AppendCommitToken();
     header_.append("Content-Type: application/json\r\nContent-Length: ");
     header_.append(fmt::format_int(json_body.size()).c_str()).append("\r\n\r\n");
     AppendRequest(json_body, std::move(on_response));
@@ -55,6 +58,12 @@ class PipelinedConnection final : public HttpConnection {
     return common_header_;
   }
 
+  void AppendCommitToken() {
+    const std::string token = endpoint_.cluster->GetCommitToken();
+    if (token.empty()) return;
+    header_.append(api::kCommitFieldName).append(": ").append(token).append("\r\n");
+  }
+
   // Another cluster answers with 200 only if the request was sent before the first response.
   StatusOr<HttpResponse> MakeResponse(const api::HttpMessage& message) const {
     if (message.status_code == 200 && !message.cluster_id.empty() &&
@@ -64,6 +73,7 @@ class PipelinedConnection final : public HttpConnection {
                        "{} belongs to cluster {:?}, but cluster {:?} answered before",
                        endpoint_.url.ToString(), message.cluster_id, endpoint_.cluster->GetId());
     }
+    if (message.status_code == 200) endpoint_.cluster->ObserveCommitToken(message.commit_token);
     return HttpResponse{message.status_code, message.body, message.elapsed_ms * 1ms};
   }
 

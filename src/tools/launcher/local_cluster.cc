@@ -188,10 +188,12 @@ Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& 
   RETURN_IF_ERROR(transport::OpenPosixDirectory(cluster.paths.GetResizeDirectory()).status());
   cluster.paths.is_resizing = true;
   RETURN_IF_ERROR(cluster::WriteClusterFile(cluster.paths.GetClusterFile(), cluster.config));
-  RETURN_IF_ERROR(export_cluster(cluster, network_directory));
+  ASSIGN_OR_RETURN(std::string public_id, export_cluster(cluster, network_directory));
   cluster.paths.is_resizing = false;
 
   cluster.config = public_config;
+  // The new layout's log has no record of an accepted loss, which may have changed the id.
+  cluster.config.cluster_id = std::move(public_id);
   ReplaceServers(placement, cluster.config);
   cluster.ports = {};
   RETURN_IF_ERROR(ReserveAllPorts(cluster));

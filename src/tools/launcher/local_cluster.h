@@ -47,7 +47,9 @@ struct LocalCluster {
 };
 
 // Runs the nodes of a cluster, exports its network into a directory, and stops the nodes.
-using ClusterExporter = std::function<Status(const LocalCluster&, const std::filesystem::path&)>;
+// Returns the cluster id that clients see.
+using ClusterExporter =
+    std::function<StatusOr<std::string>(const LocalCluster&, const std::filesystem::path&)>;
 
 // Locks the data directory, creates, checks or resizes its configuration, and reserves its ports.
 StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,

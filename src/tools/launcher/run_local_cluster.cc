@@ -60,7 +60,7 @@ Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>&
 
 Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
                       const FileDescriptor& ready_pipe) {
-  ASSIGN_OR_RETURN(const std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
+  ASSIGN_OR_RETURN(std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
   const runtime::Topology topology = cluster::BuildTopology(cluster.config);
   const TimePoint start_time = BootClock::now();
   TimePoint progress_time = start_time + kProgressInterval;
@@ -71,6 +71,9 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
       if (supervisor.IsFailing(node)) failing_nodes.push_back(node);
     }
     RETURN_IF_ERROR(CheckFailingNodes(cluster, failing_nodes));
+    // A gateway has an outdated cluster id until it learns of an accepted loss.
+    const auto identity = std::make_shared<ClusterIdentity>();
+    for (Endpoint& gateway : all_gateways) gateway.cluster = identity;
     std::vector<Endpoint> gateways;
     for (uint32_t index = 0; index < topology.gateway_count; ++index) {
       if (!supervisor.IsFailing(topology.GetGateway(index)))
@@ -128,8 +131,12 @@ void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
 }
 
 std::vector<std::string> ListNodeArguments(const UpOptions& options) {
-  if (options.accept_bare_majority) return {"--accept-bare-majority"};
-  return {};
+  std::vector<std::string> arguments;
+  if (options.accept_bare_majority) arguments.emplace_back("--accept-bare-majority");
+  if (!options.accepted_cluster_id.empty()) {
+    arguments.push_back("--accept-lost-commits=" + options.accepted_cluster_id);
+  }
+  return arguments;
 }
 
 // Snapshot files number the parameters by partition, so another layout cannot use them.
@@ -153,8 +160,9 @@ Status CheckSnapshotsMayBeDeleted(const std::vector<Endpoint>& gateways) {
       absl::StrJoin(versions, ", "));
 }
 
-Status ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
-                       const std::filesystem::path& directory, const FileDescriptor& ready_pipe) {
+StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
+                                      const std::filesystem::path& directory,
+                                      const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
@@ -162,7 +170,7 @@ Status ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
   RETURN_IF_ERROR(CheckSnapshotsMayBeDeleted(gateways));
   PrintLine("Resizing: exporting the network, without its automatic snapshots");
   RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
-  if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return OkStatus();
+  if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return gateways.front().cluster->GetId();
   return MakeError(StatusCode::kCancelled, "stopped before the resize was committed");
 }
 
@@ -183,7 +191,7 @@ Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
       config.CountNodes(runtime::Role::kController), config.CountNodes(runtime::Role::kGateway)));
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
-  supervisor.ClearNodeArguments();  // --accept-bare-majority applies to this start only.
+  supervisor.ClearNodeArguments();  // They apply to this start only.
   PrintEndpoints(cluster);
   if (ready_pipe.is_open()) {
     RETURN_IF_ERROR(RedirectOutput(cluster.paths));

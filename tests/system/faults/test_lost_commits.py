@@ -1,7 +1,5 @@
 """All controllers return with old disks, while other nodes have seen later commits."""
 
-import re
-
 import pytest
 from harness.processes import wait_until
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
@@ -68,26 +66,3 @@ def test_cluster_stops_until_the_newest_disks_return(
     cluster.start_nodes(*copies)
     cluster.wait_until_healthy()
     assert cluster.get_gateway().get_model_state() == expected_state
-
-
-def test_newer_checkpoints_stop_the_cluster_until_the_loss_is_accepted(create_scenario):
-    cluster, copies = start_and_copy_controllers(create_scenario, checkpoint_interval_ms=8000)
-    train_batches(cluster, 3)
-    cluster.wait_for_checkpoint()
-    cluster.stop()
-    for name, copy_directory in copies.items():
-        cluster.restore_disk(name, copy_directory)
-    cluster.start_nodes(*cluster.nodes)
-    check_stop(cluster)
-
-    detail = cluster.get_gateway().fetch_json("/v1/status")["detail"]
-    last_version = int(re.search(r"their log ends at version (\d+)", detail)[1])
-    cluster.stop()
-    for name in cluster.list_names("server"):
-        for path in cluster.list_checkpoint_files(name):
-            if int(path.name.split("-")[-1]) > last_version:
-                path.unlink()
-    cluster.start()
-    assert cluster.get_gateway().get_status()["applied_rows"] == ROWS_PER_BATCH
-    train_batches(cluster, 3)
-    assert cluster.get_gateway().get_status()["applied_rows"] == 4 * ROWS_PER_BATCH
