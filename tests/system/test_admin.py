@@ -57,7 +57,8 @@ def test_admin_state_survives_a_crash_and_reaches_an_export(start_cluster, tmp_p
         == output
     )
     assert gateway.score_rows(PROBE_ROWS)["logits"] == expected["logits"]
-    assert gateway.train_batch(make_batch(0, producer_id="faulty"))["duplicate"]
+    resent = gateway.send_until_decided("/v1/train", make_batch(0, producer_id="faulty"))
+    assert (resent.status_code, resent.body["error"]["code"]) == (409, "batch_rolled_back")
     assert 'Producer "faulty" is paused' in cluster.run_client("training", "resume").stdout
     history = cluster.run_client("training", "show").stdout
     names = re.findall(r"^20\d\d-\S+Z  version \d+  (\w+)", history, re.MULTILINE)

@@ -128,6 +128,23 @@ def test_producer_keeps_a_sequence_whose_acknowledgement_was_lost(start_cluster,
     assert producer.send_batch(*get_rows_and_labels(1)).sequence == 1
 
 
+def test_producer_goes_on_after_an_invalid_batch_whose_response_was_lost(
+    start_cluster, monkeypatch
+):
+    producer = Producer(Client(start_cluster(servers=1).list_urls(), retry_timeout=0), "ledger")
+
+    def reset_connection(*_arguments, **_options):
+        raise NeurocutError("unavailable", "connection reset", may_be_applied=True)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Gateway, "send_request", reset_connection)
+        with pytest.raises(NeurocutError, match="connection reset"):
+            producer.send_batch({"amount": "12,50"}, [0])
+    with pytest.raises(NeurocutError, match="invalid_argument"):
+        producer.send_batch({"amount": "12,50"}, [0])
+    assert producer.send_batch({"amount": 12.5}, [0]).sequence == 0
+
+
 @pytest.mark.parametrize("has_state_file", [False, True])
 def test_killed_consumer_loses_and_repeats_no_row(start_cluster, tmp_path, has_state_file):
     cluster = start_cluster(servers=2, gateways=2)

@@ -6,6 +6,18 @@ from neurocut.client import Acknowledgement, Client, encode_json
 from neurocut.errors import NeurocutError
 from neurocut.rows import Rows, convert_value, encode_rows, iterate_rows
 
+# Resending the batch cannot resolve its outcome after these. Should an earlier attempt still be
+# applied, the cluster refuses other content for its sequence.
+FINAL_BATCH_CODES = frozenset(
+    {
+        "invalid_argument",
+        "limit_exceeded",
+        "batch_conflict",
+        "batch_content_unknown",
+        "batch_rolled_back",
+    }
+)
+
 
 class Producer:
     """Gives the batches of one producer id consecutive sequences. Not thread-safe.
@@ -54,7 +66,9 @@ class Producer:
                 return_scores=return_scores,
             )
         except NeurocutError as error:
-            if not error.may_be_applied:
+            if error.code in FINAL_BATCH_CODES:
+                self._unconfirmed_content = None
+            elif not error.may_be_applied:
                 self._unconfirmed_content = previous_content
             raise
         self._unconfirmed_content = None
