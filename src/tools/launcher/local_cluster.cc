@@ -10,6 +10,7 @@
 #include "model/load_network.h"
 #include "plan/sizing.h"
 #include "roles/wait_until.h"
+#include "tools/launcher/model_mirror.h"
 #include "tools/launcher/resize.h"
 #include "transport/posix_directory.h"
 
@@ -150,6 +151,7 @@ Status WriteNewConfig(const fs::path& model, const model::Network& network,
                       cluster::ClusterConfig& config, const fs::path& directory) {
   ASSIGN_OR_RETURN(const auto layers, cluster::BuildLayerAssignment(config, network.settings()));
   ASSIGN_OR_RETURN(config.model_path, cluster::InstallModel(model, network, layers, directory));
+  RETURN_IF_ERROR(WriteModelMirror(directory / config.model_path));
   if (config.is_secure()) {
     const fs::path authority = directory / "authority";
     RETURN_IF_ERROR(cluster::CreateAuthorityFiles(authority, config.cluster_id));
@@ -225,6 +227,7 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
                      DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
+    RepairModel(paths.GetConfigDirectory() / cluster.config.model_path);
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
     ASSIGN_OR_RETURN(const auto placement, ChooseNewPlacement(options, cluster));

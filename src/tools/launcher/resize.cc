@@ -8,6 +8,7 @@
 #include "cluster/model_copy.h"
 #include "model/load_network.h"
 #include "plan/sizing.h"
+#include "tools/launcher/model_mirror.h"
 
 namespace neurocut::tools {
 namespace {
@@ -143,6 +144,7 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
       paths.GetResizedConfigDirectory(), [&](const fs::path& staging) {
         ASSIGN_OR_RETURN(config.model_path,
                          cluster::InstallModel(network_directory, *network, layers, staging));
+        RETURN_IF_ERROR(WriteModelMirror(staging / config.model_path));
         if (config.is_secure()) {
           RETURN_IF_ERROR(CopyCredentials(paths.GetConfigDirectory(), config, staging));
         }
