@@ -31,8 +31,7 @@ Status RunCalibrate(const std::filesystem::path& directory) {
   }
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(directory));
   const model::GlobalParameters old_parameters = model::GetInitialGlobalParameters(settings);
-  model::CalibrateThresholds(std::bind_front(&model::Network::GetConnections, network.get()),
-                             kCalibrationRowCount, settings.inputs_per_row, settings);
+  model::CalibrateThresholds(*network, kCalibrationRowCount, settings);
   settings.has_weighted_regulation = true;
   const model::GlobalParameters new_parameters = model::GetInitialGlobalParameters(settings);
   if (model.digest)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "model/directory/network_writer.h"
@@ -93,6 +94,13 @@ class Importer {
     for (const auto& [count, layer_index] :
          {std::pair(shape.row_count, layers[0]), std::pair(shape.column_count, layers[1])}) {
       RETURN_IF_ERROR(model::CheckRange("the size of the matrix", count, 1, max_count));
+      if (const uint64_t stated = stated_sizes_.try_emplace(layer_index, count).first->second;
+          options_.has_layer_files && stated != count) {
+        return MakeError(kInvalid,
+                         "the matrix is {} by {}, so layer {} has {} neurons, but the previous "
+                         "file gives it {}; check the files' order and --transpose",
+                         shape.row_count, shape.column_count, layer_index, count, stated);
+      }
       for (uint64_t id = 1; id <= count; ++id) {
         RETURN_IF_ERROR(table_.AddNeuron({id, layer_index}).status());
       }
@@ -241,6 +249,7 @@ class Importer {
   const ImportOptions& options_;
   EdgeSpool edges_;  // Their sources and targets are indices into table_.
   NeuronTable table_;
+  std::map<uint32_t, uint64_t> stated_sizes_;        // By layer, from the matrices so far.
   std::vector<model::NeuronId> neuron_ids_;          // By index into table_.
   std::vector<uint32_t> indices_;                    // By neuron id; kUnusedId for padding.
   std::vector<model::NeuronParameters> parameters_;  // By neuron id.
