@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/process_probe.h"
+#include "state/checkpoint_retention.h"
 
 namespace neurocut::roles {
 namespace {
@@ -35,7 +36,7 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
       snapshot_copier_(environment_, checkpoint_store_),
       rollback_(environment_, network, replica_, [this] { RequestStatus(); }),
-      scrubber_(environment_, replica_, checkpoint_store_,
+      scrubber_(environment_, replica_, checkpoint_store_, checkpoint_writer_,
                 [this] { synchronizer_.LoadInitialNetwork(); }),
       locator_(environment_.topology()),
       seen_record_(std::move(seen_record)),
@@ -188,13 +189,8 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   }
   desired_state_ = desired_state;
   synchronizer_.HandleDesiredState(desired_state);
-  std::vector<Version> retained_versions = {Version(desired_state.oldest_needed_version()),
-                                            Version(desired_state.fallback_candidate_version())};
-  for (const uint64_t version : desired_state.snapshot_versions()) {
-    retained_versions.emplace_back(version);
-  }
-  checkpoint_store_.RemoveBefore(Version(desired_state.newest_complete_version()),
-                                 std::move(retained_versions));
+  state::CheckpointRetention retention(desired_state);
+  checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions));
   for (const wire::CheckpointLocation& copy : desired_state.surplus_snapshots()) {
     checkpoint_store_.RemoveSurplusCopy(PartitionId(copy.partition()), copy.state());
   }
@@ -303,6 +299,9 @@ void ServerNode::SendStatus() {
   status.set_is_following(synchronizer_.is_following());
   checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());
   status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
+  for (const Version version : checkpoint_writer_.sent_versions()) {
+    status.add_sent_checkpoint_versions(version.value());
+  }
   status.set_scrubbed_checkpoint_version(scrubber_.GetScrubbedCheckpointVersion().value());
   report.set_corruption_count(scrubber_.corruption_count());
   status.set_has_disk_error(checkpoint_store_.has_disk_error());

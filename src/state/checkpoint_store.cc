@@ -215,8 +215,11 @@ void CheckpointStore::ScrubNextChunkIfDue() {
   if (files_.empty() || environment_.GetTime() < next_scrub_time_) return;
   next_scrub_time_ = kDistantFuture;
   if (scrub_offset_ == 0 || !IsListed(scrubbed_header_)) {
-    const auto next = files_.upper_bound(GetKey(scrubbed_header_));
-    scrubbed_header_ = (next == files_.end() ? files_.begin() : next)->second.header;
+    std::erase_if(unscrubbed_keys_, [this](Key key) { return !files_.contains(key); });
+    if (unscrubbed_keys_.empty()) {
+      for (const auto& [key, file] : files_) unscrubbed_keys_.insert(key);
+    }
+    scrubbed_header_ = files_.at(unscrubbed_keys_.extract(unscrubbed_keys_.begin()).value()).header;
     scrub_offset_ = 0;
   }
   runtime::RunJobWithResult(

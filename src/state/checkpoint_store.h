@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -83,6 +84,9 @@ class CheckpointStore {
   std::map<Key, File> files_;
   std::map<uint64_t, Stream> streams_;  // By stream id.
 
+  // The rest of this pass. Later files wait for the next one, or a busy writer would never let the
+  // scrub return to the old files.
+  std::set<Key> unscrubbed_keys_;
   wire::CheckpointHeader scrubbed_header_;
   uint64_t scrub_offset_ = 0;                 // 0 between files.
   TimePoint next_scrub_time_ = kDistantPast;  // kDistantFuture during a read.

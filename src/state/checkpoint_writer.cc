@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/checkpoint_retention.h"
+
 namespace neurocut::state {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr uint32_t kMinLimitPercent = 50;
 }  // namespace
 
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
+  const CheckpointRetention retention(desired_state);
+  std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });
   if (!desired_state.has_checkpoint_target() ||
       runtime::IsInitialState(desired_state.checkpoint_target()))
     return;
@@ -67,6 +71,7 @@ void CheckpointWriter::Reset() {
   request_.reset();
   stream_.reset();
   chain_.reset();
+  sent_versions_.clear();
 }
 
 TimePoint CheckpointWriter::Advance() {
@@ -147,6 +152,10 @@ void CheckpointWriter::PollCheckpointReplicas() {
 }
 
 void CheckpointWriter::EndStream() {
+  if (std::ranges::any_of(stream_->request.checkpoint_replicas,
+                          [this](NodeId server) { return server != environment_.self(); })) {
+    sent_versions_.insert(stream_->request.state->version());
+  }
   if (stream_->parent) {
     ++chain_->increment_count;
     chain_->increment_byte_count += stream_->byte_count;

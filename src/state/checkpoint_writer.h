@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "state/checkpoint_store.h"
@@ -20,6 +21,8 @@ class CheckpointWriter {
       : environment_(environment), replica_(replica), store_(store) {}
 
   bool is_writing() const { return stream_.has_value() || request_.has_value(); }
+  // The retained checkpoints that the present replica has stored on a remote replica.
+  const std::set<Version>& sent_versions() const { return sent_versions_; }
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack);
@@ -70,6 +73,7 @@ class CheckpointWriter {
   std::optional<Request> request_;
   std::optional<Stream> stream_;
   std::optional<Chain> chain_;
+  std::set<Version> sent_versions_;
 };
 
 }  // namespace neurocut::state

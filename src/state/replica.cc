@@ -65,6 +65,14 @@ StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
   return nullptr;
 }
 
+Duration Replica::GetLag(const ReplicaState& state) const {
+  const auto successor =
+      std::ranges::upper_bound(history_, state.version(), {},
+                               [](const HistoryEntry& entry) { return entry.state->version(); });
+  if (successor == history_.end()) return {};
+  return history_.back().creation_time - successor->creation_time;
+}
+
 void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
   const ThreadPool::BackgroundPause pause(threads_);
   partition_->PrepareDeltas(state.version(), std::move(deltas));

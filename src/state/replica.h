@@ -78,6 +78,8 @@ class Replica {
   StateHandle FindCommitted(const wire::StateId& id) const;
   // The state that followed `id`, or nullptr.
   StateHandle FindSuccessor(const wire::StateId& id) const;
+  // The time from the successor of `state`, which must be readable, to the newest state.
+  Duration GetLag(const ReplicaState& state) const;
 
   // Holds `deltas` to the newest state, invisibly. This discards an earlier prepared state: a later
   // attempt on the same base starts only once the earlier one can no longer commit.

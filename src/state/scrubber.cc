@@ -13,10 +13,12 @@ constexpr Duration kMinScanInterval = 1s;
 }  // namespace
 
 Scrubber::Scrubber(runtime::Environment& environment, Replica& replica,
-                   CheckpointStore& checkpoints, std::function<void()> discard_replica)
+                   CheckpointStore& checkpoints, const CheckpointWriter& writer,
+                   std::function<void()> discard_replica)
     : environment_(environment),
       replica_(replica),
       checkpoints_(checkpoints),
+      writer_(writer),
       discard_replica_(std::move(discard_replica)),
       partition_(environment.topology().GetPartition(environment.self())) {}
 
@@ -78,7 +80,10 @@ Status Scrubber::ComputePacedSlice() {
   Progress& progress = *progress_;
   progress.next_slice_time = now + kSliceInterval;
   if (!progress.index_check && !progress.range_check) {
-    progress.pending_checkpoint_version = checkpoints_.GetNewestVersion(partition_);
+    const std::set<Version>& sent_versions = writer_.sent_versions();
+    progress.pending_checkpoint_version =
+        std::max(checkpoints_.GetNewestVersion(partition_),
+                 sent_versions.empty() ? Version() : *sent_versions.rbegin());
     if (progress.part_index == 0) {
       progress.scan_start_time = now;
       progress.index_check.emplace(replica_.partition().store());

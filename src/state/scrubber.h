@@ -6,6 +6,7 @@
 
 #include "engine/range_digests.h"
 #include "state/checkpoint_store.h"
+#include "state/checkpoint_writer.h"
 #include "state/replica.h"
 
 namespace neurocut::state {
@@ -16,7 +17,7 @@ class Scrubber {
  public:
   // The reference arguments must outlive this object. `discard_replica` must close the replica.
   Scrubber(runtime::Environment& environment, Replica& replica, CheckpointStore& checkpoints,
-           std::function<void()> discard_replica);
+           const CheckpointWriter& writer, std::function<void()> discard_replica);
 
   uint64_t corruption_count() const { return corruption_count_; }
   // All memory has been checked since this server's checkpoints up to this version were written.
@@ -57,6 +58,7 @@ class Scrubber {
   runtime::Environment& environment_;
   Replica& replica_;
   CheckpointStore& checkpoints_;
+  const CheckpointWriter& writer_;
   std::function<void()> discard_replica_;
   const PartitionId partition_;
   std::optional<Progress> progress_;

@@ -7,15 +7,33 @@ namespace {
 constexpr Duration kDigestTimePerConnection = 100ns;
 // Sending a larger one would block the node, so the reader copies a snapshot instead.
 constexpr size_t kMaxRollbackDeltaBytes = 32 << 20;
+// A reply has several steps, so that a reader catches up although its round trip exceeds a step.
+constexpr size_t kMaxReplyBytes = 4 << 20;
+constexpr int kMaxLaterStepCount = 255;
 
 }  // namespace
+
+// States within max_pause_duration are kept for every server, with or without a lease.
+bool StateSource::ExceedsMemoryLimit(const ReplicaState& state) {
+  const engine::Partition& partition = replica_.partition();
+  return replica_.GetLag(state) > environment_.tuning().max_pause_duration &&
+         partition.GetMemoryBytes() - partition.store().GetMemoryBytes() >
+             replica_.GetSpareMemoryBytes();
+}
 
 void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
   replica_.CommitThrough(CommittedStateId(request.after()));
   if (StateHandle state = replica_.FindCommitted(request.after())) {
-    leases_[reader] = {std::move(state),
-                       environment_.GetTime() + environment_.tuning().max_pause_duration, true};
-  } else if (replica_.is_open() && replica_.newest()->id.version() > request.after().version()) {
+    const Duration max_pause = environment_.tuning().max_pause_duration;
+    const Duration lag = replica_.GetLag(*state);
+    const Duration min_lag = std::min(lag, leases_[reader].min_lag);
+    if (lag - min_lag <= max_pause && !ExceedsMemoryLimit(*state)) {
+      leases_[reader] = {std::move(state), environment_.GetTime() + max_pause, true, min_lag};
+      return;
+    }
+    leases_.erase(reader);
+  }
+  if (replica_.is_open() && replica_.newest()->id.version() > request.after().version()) {
     wire::Envelope message;
     *message.mutable_delta_reply()->mutable_after() = request.after();
     environment_.Send(reader, message);
@@ -32,7 +50,9 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
     if (request.has_state()) replica_.CommitThrough(CommittedStateId(request.state()));
     state = request.has_state() ? replica_.FindCommitted(request.state()) : replica_.newest();
   }
-  if (state) {
+  if (state && ExceedsMemoryLimit(*state)) {
+    leases_.erase(reader);
+  } else if (state) {
     const engine::Partition& partition = replica_.partition();
     engine::SnapshotChunk chunk = partition.ReadSnapshotChunk(
         state->version(), engine::SnapshotScope::kSinceLoad, request.cursor());
@@ -50,26 +70,36 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
   environment_.Send(reader, message);
 }
 
+size_t StateSource::FillStep(const ReplicaState& base, const ReplicaState& next,
+                             wire::DeltaReply& reply) {
+  *reply.mutable_after() = base.id;
+  const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next.version());
+  size_t byte_count = 0;
+  for (const std::string& delta : deltas) byte_count += delta.size();
+  if (next.rollback_id && byte_count > kMaxRollbackDeltaBytes) return byte_count;
+  *reply.mutable_state() = next.id;
+  reply.set_digest(next.digest);
+  *reply.mutable_range_changes() = next.range_changes;
+  reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
+  reply.set_is_newest(next.id == replica_.newest()->id);
+  return byte_count;
+}
+
 void StateSource::Advance() {
   if (leases_.empty()) return;
   const TimePoint now = environment_.GetTime();
   std::erase_if(leases_, [now](const auto& entry) { return entry.second.expiry_time < now; });
   for (auto& [reader, lease] : leases_) {
     if (!lease.awaits_delta) continue;
-    const StateHandle next = replica_.FindSuccessor(lease.state->id);
+    StateHandle next = replica_.FindSuccessor(lease.state->id);
     if (!next) continue;
     wire::Envelope message;
     wire::DeltaReply& reply = *message.mutable_delta_reply();
-    *reply.mutable_after() = lease.state->id;
-    const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next->version());
-    size_t byte_count = 0;
-    for (const std::string& delta : deltas) byte_count += delta.size();
-    if (!next->rollback_id || byte_count <= kMaxRollbackDeltaBytes) {
-      *reply.mutable_state() = next->id;
-      reply.set_digest(next->digest);
-      *reply.mutable_range_changes() = next->range_changes;
-      reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
-      reply.set_is_newest(next == replica_.newest());
+    size_t byte_count = FillStep(*lease.state, *next, reply);
+    while (next != replica_.newest() && byte_count < kMaxReplyBytes &&
+           reply.later_steps_size() < kMaxLaterStepCount) {
+      const StateHandle base = std::exchange(next, replica_.FindSuccessor(next->id));
+      byte_count += FillStep(*base, *next, *reply.add_later_steps());
     }
     environment_.Send(reader, message);
     lease.awaits_delta = false;

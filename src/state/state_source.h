@@ -14,7 +14,8 @@ class StateSource {
   StateSource(runtime::Environment& environment, Replica& replica)
       : environment_(environment), replica_(replica) {}
 
-  // The reply waits until the replica has a state after the requested one.
+  // The reply waits until the replica has a state after the requested one. A reader that falls
+  // further behind is refused, and so is any reader whose old state takes too much memory.
   void HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request);
   void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
 
@@ -28,7 +29,12 @@ class StateSource {
     StateHandle state;
     TimePoint expiry_time;
     bool awaits_delta = false;
+    Duration min_lag = Duration::max();  // Over the reader's delta requests since its snapshot.
   };
+
+  bool ExceedsMemoryLimit(const ReplicaState& state);
+  // Returns the bytes of the deltas. `reply` gets no state if they are too large to send.
+  size_t FillStep(const ReplicaState& base, const ReplicaState& next, wire::DeltaReply& reply);
 
   runtime::Environment& environment_;
   Replica& replica_;

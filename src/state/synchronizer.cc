@@ -142,24 +142,29 @@ void Synchronizer::RequestDelta() {
 void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
   if (!replica_.is_open() || transfer_) return;
   retry_time_ = kDistantPast;
-  if (reply.after() != replica_.newest()->id) return;
-  if (!reply.has_state()) {
-    needs_snapshot_ = true;
-    is_following_ = false;
-    return;
+  if (!ApplyStep(reply)) return;
+  bool is_newest = reply.is_newest();
+  for (const wire::DeltaReply& step : reply.later_steps()) {
+    if (!ApplyStep(step)) return;
+    is_newest = step.is_newest();
   }
-  if (reply.state().version() <= reply.after().version()) return;
-  if (const Status status = replica_.Append({reply.state(), reply.digest(), reply.range_changes()},
-                                            {reply.deltas().begin(), reply.deltas().end()});
-      !status.ok()) {
+  if (is_newest && !is_following_) report_progress_();
+  is_following_ = is_newest;
+}
+
+bool Synchronizer::ApplyStep(const wire::DeltaReply& reply) {
+  if (reply.after() != replica_.newest()->id) return false;
+  if (reply.has_state()) {
+    if (reply.state().version() <= reply.after().version()) return false;
+    const Status status = replica_.Append({reply.state(), reply.digest(), reply.range_changes()},
+                                          {reply.deltas().begin(), reply.deltas().end()});
+    if (status.ok()) return true;
     // Either end may be corrupt, and a snapshot is verified as a whole.
     environment_.Log(runtime::Severity::kWarning, GetMessage(status));
-    needs_snapshot_ = true;
-    is_following_ = false;
-    return;
   }
-  if (reply.is_newest() && !is_following_) report_progress_();
-  is_following_ = reply.is_newest();
+  needs_snapshot_ = true;
+  is_following_ = false;
+  return false;
 }
 
 void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {

@@ -22,7 +22,7 @@ class Synchronizer {
                size_t thread_count, std::function<void()> release_replica,
                std::function<void()> report_progress, std::function<void()> on_loaded);
 
-  // Whether the replica trails a peer by one delta at most.
+  // Whether the replica trails a peer by one round trip at most.
   bool is_following() const { return is_following_; }
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
@@ -45,6 +45,8 @@ class Synchronizer {
 
   void ChooseRequest();
   void RequestDelta();
+  // Returns false unless the replica has advanced by that step.
+  bool ApplyStep(const wire::DeltaReply& reply);
   void StartTransfer(NodeId source, bool reads_checkpoint);
   void SendTransferRequest();
   void FailTransfer();

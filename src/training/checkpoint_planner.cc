@@ -68,12 +68,21 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
                                            bool requires_scrub) const {
   if (runtime::IsInitialState(checkpoint.state())) return true;
   const runtime::Topology& topology = environment_.topology();
-  const uint64_t min_version = requires_scrub ? checkpoint.state().version() : 0;
+  const uint64_t version = checkpoint.state().version();
+  const uint64_t min_version = requires_scrub ? version : 0;
+  std::vector<std::vector<NodeId>> holders;  // By partition. Needed only after a disk error.
+  const auto get_holders = [&](PartitionId partition) -> const std::vector<NodeId>& {
+    if (holders.empty()) holders = std::move(membership_.ListHolders({checkpoint.state()}).front());
+    return holders[partition.value()];
+  };
   for (PartitionId partition; partition.value() < topology.partition_count;
        partition = partition.GetNext()) {
     const auto is_checkpoint_replica = [&](NodeId server) {
-      return membership_.HoldsCheckpoint(server, partition, checkpoint.state()) &&
-             membership_.FindStatus(server)->scrubbed_checkpoint_version() >= min_version;
+      const wire::ServerStatus* status = membership_.FindStatus(server);
+      if (status == nullptr || status->scrubbed_checkpoint_version() < min_version) return false;
+      return membership_.HoldsCheckpoint(server, partition, checkpoint.state()) ||
+             (std::ranges::count(status->sent_checkpoint_versions(), version) != 0 &&
+              !get_holders(partition).empty());
     };
     if (std::ranges::none_of(topology.ListGroupMembers(partition), is_checkpoint_replica))
       return false;
@@ -93,6 +102,15 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
              !(status->failures().is_disk_stalled() && has_working_disk);
     });
   });
+}
+
+bool CheckpointPlanner::RunsInRequiredDomains() const {
+  std::vector<NodeId> servers;
+  for (NodeId server; server.value() < environment_.topology().server_count();
+       server = server.GetNext()) {
+    if (membership_.FindStatus(server) != nullptr) servers.push_back(server);
+  }
+  return membership_.SpansRequiredDomains(servers);
 }
 
 void CheckpointPlanner::Advance(const wire::Record& head) {
@@ -118,7 +136,7 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
   }
   if (!under_replicated.empty()) {
     is_target_complete_ = false;
-    if (!has_settled || IsBeingWritten(under_replicated)) return;
+    if (!has_settled || IsBeingWritten(under_replicated) || !RunsInRequiredDomains()) return;
     // A remote replica may be cut off from its writer, although both reach the coordinator.
     for (const PartitionId partition : under_replicated) ReplaceRemoteReplicas(partition);
     return StartCheckpoint(head);
@@ -130,6 +148,9 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
 }
 
 void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
+  if (target_ && target_->state() != head.state()) {
+    previous_target_version_ = target_->state().version();
+  }
   target_.emplace();
   target_->set_version(head.version());
   *target_->mutable_state() = head.state();
@@ -140,28 +161,39 @@ void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
 }
 
 void CheckpointPlanner::FillRecord(wire::Record& record) {
-  if (!is_target_complete_ || is_target_committed_) return;
-  is_target_committed_ = true;
-  if (fallback_candidate_.version() <= record.previous_checkpoint().version() ||
-      !IsHeldInEveryGroup(fallback_candidate_, /*requires_scrub=*/false) ||
-      IsHeldInEveryGroup(record.checkpoint(), /*requires_scrub=*/true)) {
-    fallback_candidate_ = record.checkpoint();
+  if (!fallback_candidate_) fallback_candidate_ = record.fallback_candidate();
+  wire::Checkpoint& candidate = *fallback_candidate_;
+  if (is_target_complete_ && !std::exchange(is_target_committed_, true)) {
+    if (candidate.version() <= record.previous_checkpoint().version() ||
+        !IsHeldInEveryGroup(candidate, /*requires_scrub=*/false) ||
+        IsHeldInEveryGroup(record.checkpoint(), /*requires_scrub=*/true)) {
+      candidate = record.checkpoint();
+    }
+    if (IsHeldInEveryGroup(candidate, /*requires_scrub=*/true)) {
+      *record.mutable_previous_checkpoint() = candidate;
+    }
+    *record.mutable_checkpoint() = *target_;
+    committing_version_ = target_->state().version();
   }
-  if (IsHeldInEveryGroup(fallback_candidate_, /*requires_scrub=*/true)) {
-    *record.mutable_previous_checkpoint() = fallback_candidate_;
+  record.clear_fallback_candidate();
+  if (candidate.version() > record.previous_checkpoint().version()) {
+    *record.mutable_fallback_candidate() = candidate;
   }
-  *record.mutable_checkpoint() = *target_;
 }
 
 void CheckpointPlanner::FillRetention(const wire::Record& head,
                                       wire::DesiredState& desired_state) const {
   desired_state.set_oldest_needed_version(head.previous_checkpoint().state().version());
-  desired_state.set_fallback_candidate_version(fallback_candidate_.state().version());
+  desired_state.set_fallback_candidate_version(
+      (fallback_candidate_ ? *fallback_candidate_ : head.fallback_candidate()).state().version());
   desired_state.set_newest_complete_version(head.checkpoint().state().version());
+  desired_state.set_abandoned_before_version(previous_target_version_);
+  desired_state.set_committing_version(committing_version_);
 }
 
 void CheckpointPlanner::Reset() {
-  fallback_candidate_.Clear();
+  fallback_candidate_.emplace();
+  previous_target_version_ = 0;
   target_.reset();
   is_target_committed_ = true;
 }

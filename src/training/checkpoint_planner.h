@@ -48,10 +48,11 @@ class CheckpointPlanner {
   std::vector<NodeId> ChooseWriters(PartitionId partition) const;
   bool HasWorkingDisk(NodeId server, bool accepts_stalled_disk = false) const;
   bool IsMissingOnHealthyServer(const wire::StateId& state) const;
-  // Whether each group has a member that holds `checkpoint`, and that has been scrubbed since it
-  // wrote that if `requires_scrub`.
+  // Whether each group has a member that holds `checkpoint` or has sent it to a remote replica that
+  // does, and that has been scrubbed since it wrote that if `requires_scrub`.
   bool IsHeldInEveryGroup(const wire::Checkpoint& checkpoint, bool requires_scrub) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
+  bool RunsInRequiredDomains() const;
   void StartCheckpoint(const wire::Record& head);
   // The servers of other groups that get a copy from the first of `members`, a group's writers.
   std::vector<NodeId> ChooseRemoteReplicas(const std::vector<NodeId>& members) const;
@@ -63,8 +64,12 @@ class CheckpointPlanner {
   std::vector<std::vector<NodeId>> writers_;  // By partition.
   // For each partition, the server after which the search for remote replicas starts.
   std::vector<NodeId> remote_replica_search_starts_;
-  // The next previous_checkpoint. It stays the same for as long as the scrubs take.
-  wire::Checkpoint fallback_candidate_;
+  // The next previous_checkpoint. It stays the same for as long as the scrubs take. Until this
+  // coordinator has filled a record, it is that of the head.
+  std::optional<wire::Checkpoint> fallback_candidate_;
+  // State versions. The target before target_ is the parent of its increments.
+  uint64_t previous_target_version_ = 0;
+  uint64_t committing_version_ = 0;  // Of the last checkpoint that FillRecord entered.
   std::optional<wire::Checkpoint> target_;
   TimePoint target_time_;
   Version requested_version_;

@@ -10,9 +10,10 @@ class SimulatedDisk::File final : public runtime::WritableFile {
 
   Status Append(std::string_view bytes) override {
     RETURN_IF_ERROR(disk_.BeginWrite());
-    inode_->content.append(disk_.is_full_ ? bytes.substr(0, bytes.size() / 2) : bytes);
-    return disk_.is_full_ ? MakeError(StatusCode::kResourceExhausted, "{}", kFullMessage)
-                          : OkStatus();
+    const bool is_full =
+        disk_.is_full_ || (disk_.capacity_ && disk_.CountBytes() + bytes.size() > *disk_.capacity_);
+    inode_->content.append(is_full ? bytes.substr(0, bytes.size() / 2) : bytes);
+    return is_full ? MakeError(StatusCode::kResourceExhausted, "{}", kFullMessage) : OkStatus();
   }
   Status Sync() override { return disk_.SyncInode(*inode_); }
 

@@ -37,6 +37,8 @@ class SimulatedDisk final : public runtime::Directory {
   void set_remaining_write_count(std::optional<uint32_t> count) { remaining_write_count_ = count; }
   // While the disk is full, an append writes half of its bytes and fails.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // An append that would exceed `byte_count` in all files fails in the same way.
+  void set_capacity(uint64_t byte_count) { capacity_ = byte_count; }
   // A planted bug: syncs report success and do nothing.
   void set_ignores_syncs(bool ignores_syncs) { ignores_syncs_ = ignores_syncs; }
 
@@ -68,6 +70,7 @@ class SimulatedDisk final : public runtime::Directory {
   std::vector<NameChange> unsynced_changes_;
   std::optional<uint32_t> remaining_write_count_;
   bool is_full_ = false;
+  std::optional<uint64_t> capacity_;
   bool ignores_syncs_ = false;
 };
 

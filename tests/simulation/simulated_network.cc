@@ -29,6 +29,7 @@ SimulatedNetwork::Transit SimulatedNetwork::DrawTransit(NodeId sender, NodeId re
   if (sender == receiver) return {};
   Random& random = scheduler_.random();
   Transit transit{DrawDelay()};
+  if (sender == distant_node_ || receiver == distant_node_) transit.delay += distant_delay_;
   if (const Cut* cut = FindCut(sender, receiver)) {
     if (cut->kind == CutKind::kDelay) transit.delay += cut->end_time - scheduler_.now();
     transit.is_lost = cut->kind != CutKind::kDelay;

@@ -40,6 +40,11 @@ class SimulatedNetwork {
   // Cuts the direction from `senders` to `receivers` only.
   void AddCut(const std::vector<NodeId>& senders, const std::vector<NodeId>& receivers,
               CutKind kind, Duration duration);
+  // Adds `delay` to each message from or to `node`, and to no others.
+  void SetDistantNode(NodeId node, Duration delay) {
+    distant_node_ = node;
+    distant_delay_ = delay;
+  }
   // Whether both directions work.
   bool IsConnected(NodeId first, NodeId second) const;
 
@@ -61,6 +66,8 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   LinkConditions conditions_;
   std::vector<Cut> cuts_;
+  NodeId distant_node_;
+  Duration distant_delay_{};
 };
 
 }  // namespace neurocut::simulation

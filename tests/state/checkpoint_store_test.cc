@@ -156,5 +156,17 @@ TEST_F(CheckpointStoreTest, NewerFormatHaltsTheServer) {
   EXPECT_TRUE(absl::IsUnimplemented(environment_.halt_error()));
 }
 
+TEST_F(CheckpointStoreTest, ScrubReturnsToOldFilesWhileNewOnesArriveFaster) {
+  for (uint64_t version = 40; version < 80; version += 2) {
+    if (version == 50) disk_.FlipBit(GetName(10), disk_.GetFileSize(GetName(10)).value() - 1);
+    ASSERT_TRUE(Write(MakeState(version), std::nullopt));
+    ASSERT_TRUE(Write(MakeState(version + 1), std::nullopt));
+    store_->ScrubNextChunkIfDue();
+    environment_.RunAllJobs();
+    environment_.AdvanceTime(1s);
+  }
+  EXPECT_FALSE(store_->Holds(PartitionId(0), MakeState(10)));
+}
+
 }  // namespace
 }  // namespace neurocut::state

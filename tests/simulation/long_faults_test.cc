@@ -1,0 +1,116 @@
+// Disks, logs and memory stay bounded during a fault of any length, and service returns after it.
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+const wire::Record& GetHead(Simulation& run) { return run.cluster.decision().record(); }
+
+uint64_t GetFallbackVersion(Simulation& run) {
+  return GetHead(run).previous_checkpoint().version();
+}
+
+SimulatedDisk& GetDisk(Simulation& run, uint32_t server) {
+  return run.cluster.GetMachine(NodeId(server)).disk;
+}
+
+// Runs for `duration`, and returns the most bytes that the server's disk held at once.
+uint64_t MeasurePeakBytes(Simulation& run, uint32_t server, Duration duration) {
+  uint64_t peak_bytes = 0;
+  for (Duration elapsed{}; elapsed < duration; elapsed += 200ms) {
+    run.scheduler.RunFor(200ms);
+    peak_bytes = std::max(peak_bytes, GetDisk(run, server).CountBytes());
+  }
+  return peak_bytes;
+}
+
+void ExpectLogTrimming(Simulation& run) {
+  const uint64_t version = GetHead(run).version();
+  EXPECT_TRUE(run.scheduler.RunUntil([&] { return GetFallbackVersion(run) > version; }, 60s));
+}
+
+// No checkpoint can complete while server 1 is the only one of its domain, and fails.
+void ExpectBoundedSurvivor(absl::FunctionRef<void(Simulation&, Duration)> start_fault) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [&](Simulation& run) {
+    const uint64_t capacity = 4 * MeasurePeakBytes(run, 0, 30s);
+    GetDisk(run, 0).set_capacity(capacity);
+    start_fault(run, 120s);
+    EXPECT_LT(MeasurePeakBytes(run, 0, 120s), capacity * 3 / 4);
+    GetDisk(run, 1).set_full(false);
+    ExpectLogTrimming(run);
+  });
+}
+
+TEST(LongFaultsTest, DiskStaysBoundedWhileTheOtherDomainIsDown) {
+  ExpectBoundedSurvivor([](Simulation& run, Duration duration) {
+    run.cluster.Kill(NodeId(1), Crash::kProcess, duration);
+  });
+}
+
+TEST(LongFaultsTest, DiskStaysBoundedWhileTheOtherDomainsDiskIsFull) {
+  ExpectBoundedSurvivor([](Simulation& run, Duration) { GetDisk(run, 1).set_full(true); });
+}
+
+TEST(LongFaultsTest, DiskThatAbandonedCheckpointsFilledRecoversUnaided) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    GetDisk(run, 0).set_capacity(2 * MeasurePeakBytes(run, 0, 30s));
+    GetDisk(run, 1).set_full(true);
+    run.scheduler.RunFor(90s);
+    GetDisk(run, 1).set_full(false);
+    ExpectLogTrimming(run);
+  });
+}
+
+TEST(LongFaultsTest, LogIsTrimmedWhileOnlyRemoteReplicasHoldAPartition) {
+  RunScenario({.partition_count = 3, .replica_count = 1}, [](Simulation& run) {
+    GetDisk(run, 0).set_full(true);
+    run.scheduler.RunFor(10s);
+    ExpectLogTrimming(run);
+    // The remote copies are now all that a recovery has.
+    run.LoseAllPower(1s);
+    run.ExpectService();
+    GetDisk(run, 0).set_full(false);
+  });
+}
+
+TEST(LongFaultsTest, LogIsTrimmedAlthoughCoordinatorsChangeDuringEveryScrub) {
+  RunScenario({.partition_count = 1, .checkpoint_interval = 500ms}, [](Simulation& run) {
+    // The servers appear to need 10 s longer for each scan.
+    std::map<NodeId, std::map<TimePoint, uint64_t>> scrubbed_versions;
+    run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+      if (!message.has_server_status()) return true;
+      wire::ServerStatus& status = *message.mutable_server_status();
+      std::map<TimePoint, uint64_t>& versions = scrubbed_versions[sender];
+      versions.emplace(kDistantPast, 0);
+      versions[run.scheduler.now()] = status.scrubbed_checkpoint_version();
+      status.set_scrubbed_checkpoint_version(
+          std::prev(versions.upper_bound(run.scheduler.now() - 10s))->second);
+      return true;
+    });
+    run.scheduler.RunFor(3s);
+    const uint64_t version = GetHead(run).version();
+    for (int index = 0; index < 12; ++index) {
+      run.cluster.Pause(run.cluster.GetCoordinator(), 1500ms);
+      run.scheduler.RunFor(4s);
+    }
+    EXPECT_GT(GetFallbackVersion(run), version);
+    run.cluster.set_interceptor(nullptr);
+  });
+}
+
+TEST(LongFaultsTest, DistantServerRejoinsWhileStepsCommitFasterThanItsRoundTrip) {
+  RunScenario({.partition_count = 1}, [](Simulation& run) {
+    for (int index = 0; index < 4; ++index) run.clients.AddProducer({.interval = 2ms});
+    run.cluster.network().SetDistantNode(NodeId(2), 20ms);
+    run.cluster.Kill(NodeId(2), Crash::kProcess, 2s);
+    run.scheduler.RunFor(2s);
+    const auto is_in_view = [&] {
+      return runtime::ServerSet(GetHead(run).view()).Contains(NodeId(2));
+    };
+    ASSERT_FALSE(is_in_view());
+    EXPECT_TRUE(run.scheduler.RunUntil(is_in_view, 10s));
+  });
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
