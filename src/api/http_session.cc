@@ -26,6 +26,13 @@ void AppendErrorHeader(StatusCode code, Operation operation, std::string& output
   }
 }
 
+// Probes and the status must also answer a client whose commit is lost.
+bool UsesHistory(Operation operation) {
+  using enum Operation;
+  return operation == kScore || operation == kInfer || operation == kTrain ||
+         operation == kProducer || operation == kExport || operation == kAdminAction;
+}
+
 }  // namespace
 
 HttpSession::HttpSession(ThreadContext& thread, transport::Stream& stream)
@@ -144,38 +151,59 @@ PendingRequest& HttpSession::AddRequest() {
 
 Status HttpSession::StartRequest() {
   HttpMessage& message = parser_->message();
+  const runtime::CommitTokens* tokens = server_.options.commit_tokens;
   if (!message.cluster_id.empty() && message.cluster_id != server_.options.cluster_id) {
+    if (tokens != nullptr && !tokens->HasVersion()) {
+      return absl::UnavailableError(
+          "the request is for another cluster id than this gateway's, which no controller has "
+          "confirmed yet");
+    }
     return MakeError(StatusCode::kInvalidArgument,
                      "the request is for cluster {}, but this gateway belongs to cluster {}, whose "
                      "versions and applied batches differ",
                      QuoteExcerpt(message.cluster_id), QuoteExcerpt(server_.options.cluster_id));
   }
+  if (tokens == nullptr || message.commit_token.empty() || !UsesHistory(operation_)) {
+    return StartOperation(operation_, message);
+  }
+  if (const std::optional<Status> status = tokens->CheckToken(message.commit_token)) {
+    return status->ok() ? StartOperation(operation_, message) : *status;
+  }
+  std::string token = message.commit_token;
+  pipeline_.StartAfterTokenCheck(
+      std::move(token), [this, operation = operation_, message = std::move(message)]() mutable {
+        return StartOperation(operation, message);
+      });
+  return OkStatus();
+}
+
+Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
   if (const std::optional<ModelPath> model = ParseModelPath(message.target)) {
     RETURN_IF_ERROR(CheckModelName(model->name, model->version, server_.options.model_name));
   }
-  if (operation_ == Operation::kScore) {
+  if (operation == Operation::kScore) {
     pipeline_.StartRows(BodyType::kScoreJson, message.body);
-  } else if (operation_ == Operation::kTrain) {
+  } else if (operation == Operation::kTrain) {
     pipeline_.StartRows(BodyType::kTrainJson, message.body);
-  } else if (operation_ == Operation::kInfer) {
+  } else if (operation == Operation::kInfer) {
     pipeline_.StartRows(BodyType::kRestInference, message.body, message.inference_header_length);
-  } else if (operation_ == Operation::kReady || operation_ == Operation::kModelReady) {
+  } else if (operation == Operation::kReady || operation == Operation::kModelReady) {
     pipeline_.StartReadinessProbe();
-  } else if (operation_ == Operation::kExport) {
+  } else if (operation == Operation::kExport) {
     wire::ExportRequest request;
     if (!request.ParseFromString(message.body)) {
       return absl::InvalidArgumentError("the body is not an ExportRequest message");
     }
     pipeline_.StartExport(std::move(request));
-  } else if (operation_ == Operation::kAdminAction) {
+  } else if (operation == Operation::kAdminAction) {
     ASSIGN_OR_RETURN(runtime::AdminCall call, ParseAdminRequest(message.body));
     pipeline_.StartAdminRequest(std::move(call));
-  } else if (operation_ == Operation::kAdminState) {
+  } else if (operation == Operation::kAdminState) {
     pipeline_.StartAdminRequest({});
-  } else if (operation_ == Operation::kProducer) {
+  } else if (operation == Operation::kProducer) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
     pipeline_.StartProducerQuery(std::move(producer_id));
-  } else if (operation_ == Operation::kStatus || operation_ == Operation::kMetrics) {
+  } else if (operation == Operation::kStatus || operation == Operation::kMetrics) {
     pipeline_.StartStatusQuery();
   }
   return OkStatus();
@@ -223,6 +251,10 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     (request.has_inference_path ? AppendRestError : AppendErrorReply)(*status, thread_.body);
   }
   output.append(kClusterIdFieldName).append(": ").append(server_.options.cluster_id).append("\r\n");
+  if (const runtime::CommitTokens* tokens = server_.options.commit_tokens;
+      tokens != nullptr && code == StatusCode::kOk && UsesHistory(request.operation)) {
+    output.append(kCommitFieldName).append(": ").append(tokens->GetToken()).append("\r\n");
+  }
   if (is_last) {
     output += "Connection: close\r\n";
   } else if (request.is_http_1_0) {

@@ -34,6 +34,7 @@ class HttpSession final : public Session {
 
   PendingRequest& AddRequest();
   Status StartRequest();
+  Status StartOperation(Operation operation, HttpMessage& message);
 
   void AppendResponse(const PendingRequest& request, bool is_last, TimePoint now);
   void AppendBody(const PendingRequest& request, TimePoint now);

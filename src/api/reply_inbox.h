@@ -53,6 +53,12 @@ class ReplyInbox : public std::enable_shared_from_this<ReplyInbox> {
     };
   }
 
+  std::move_only_function<void(Status)> MakeStatusHandler(uint64_t ticket) {
+    return [inbox = shared_from_this(), ticket](Status status) {
+      inbox->Deliver(ticket, std::move(status));
+    };
+  }
+
   // Replaces the content of `deliveries`.
   void TakeDeliveries(std::vector<Delivery>& deliveries) {
     deliveries.clear();

@@ -49,7 +49,7 @@ RequestPipeline::~RequestPipeline() {
 
 bool RequestPipeline::IsFull() const {
   const HttpLimits& limits = server_.options.limits;
-  return is_parsing_ || requests_.size() >= limits.max_pipelined_requests ||
+  return is_parsing_ || deferred_start_ || requests_.size() >= limits.max_pipelined_requests ||
          row_count_ >= limits.max_pipelined_rows || query_count_ >= limits.max_pipelined_queries ||
          byte_count_ >= limits.max_connection_bytes / 2;
 }
@@ -147,6 +147,13 @@ void RequestPipeline::StartAdminRequest(runtime::AdminCall call) {
   server_.service.Administer(std::move(call), MakeHandler<wire::AdminReply>(requests_.size() - 1));
 }
 
+void RequestPipeline::StartAfterTokenCheck(std::string token,
+                                           std::move_only_function<Status()> start) {
+  deferred_start_ = std::move(start);
+  server_.options.commit_tokens->AwaitCheck(
+      std::move(token), thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1)));
+}
+
 void RequestPipeline::KeepBody(std::string body) {
   SetSize(requests_.back(), 0, body.size());
   requests_.back().body = std::move(body);
@@ -204,6 +211,13 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
   const size_t request_index = request_number - first_request_number_;
   PendingRequest& request = requests_[request_index];
   request.ticket = 0;
+  if (deferred_start_ && &request == &requests_.back()) {
+    auto start = std::exchange(deferred_start_, nullptr);
+    Status status = std::get<Status>(std::move(reply));
+    if (status.ok()) status = start();
+    if (!status.ok()) request.reply = std::move(status);
+    return true;
+  }
   if (auto* body = std::get_if<ParsedBody>(&reply)) {
     is_parsing_ = false;
     SubmitBody(request_index, std::move(*body), BootClock::now());

@@ -67,6 +67,8 @@ class RequestPipeline {
   void StartProducerQuery(std::string producer_id);
   void StartExport(wire::ExportRequest request);
   void StartAdminRequest(runtime::AdminCall call);
+  // Calls `start`, which starts the request, once `token` has passed CommitTokens::AwaitCheck.
+  void StartAfterTokenCheck(std::string token, std::move_only_function<Status()> start);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
 
@@ -105,6 +107,7 @@ class RequestPipeline {
   size_t byte_count_ = 0;
   size_t reported_byte_count_ = 0;  // This pipeline's part of ServerContext::buffered_bytes.
   bool is_parsing_ = false;         // In the background.
+  std::move_only_function<Status()> deferred_start_;  // Of the newest request.
   VersionFloor version_floor_;
   std::stop_source cancellation_;
 };

@@ -6,10 +6,11 @@
 
 namespace neurocut::roles {
 
-GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings)
+GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings,
+                         wire::RecordId seen_record)
     : environment_(environment),
       locator_(environment_.topology()),
-      versions_(environment_),
+      versions_(environment_, std::move(seen_record)),
       graph_(settings, environment_.topology().assignment),
       roles_(environment_.topology(), environment_.tuning()),
       router_(environment_, graph_, roles_),

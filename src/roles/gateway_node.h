@@ -24,8 +24,9 @@ namespace neurocut::roles {
 // must follow a GatewayService call. Handlers run on that thread and must not call back into it.
 class GatewayNode final : public runtime::Node, public runtime::GatewayService {
  public:
-  // The arguments must outlive this object.
-  GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings);
+  // The reference arguments must outlive this object. `seen_record` is from before a restart.
+  GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings,
+              wire::RecordId seen_record = {});
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
@@ -33,6 +34,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
 
   // The public interfaces add to them, from any thread, and the node reports them.
   const std::shared_ptr<runtime::TrafficCounters>& traffic() const { return traffic_; }
+  replication::VersionReader& versions() { return versions_; }
 
   void Score(runtime::ScoreRequest request,
              runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {

@@ -16,6 +16,7 @@
 #include "consensus/etcd_consensus.h"
 #include "model/directory/applied_batch_table_file.h"
 #include "model/load_network.h"
+#include "replication/lineage.h"
 #include "roles/cluster_file_watcher.h"
 #include "roles/controller_node.h"
 #include "roles/data_directory.h"
@@ -23,6 +24,7 @@
 #include "roles/posting_gateway_service.h"
 #include "roles/replacement_files.h"
 #include "roles/server_node.h"
+#include "roles/witnessing_nodes.h"
 #include "transport/event_loop.h"
 #include "transport/posix_directory.h"
 #include "transport/revocation_list.h"
@@ -158,9 +160,12 @@ Status RunServer(const NodeContext& context) {
     malloc_trim(0);  // Releases the read buffers, up to 150 MB, and every other free page.
     TouchHeap(std::min<size_t>(64 << 20, 128 * local_neuron_count));
   };
-  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count,
-                    prepare_heap);
-  return RunLoop(context, server);
+  ASSIGN_OR_RETURN(const auto root, transport::OpenPosixDirectory(context.options.data_directory));
+  ASSIGN_OR_RETURN(wire::RecordId seen_record, replication::WitnessFile::ReadRecordId(*root));
+  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count, prepare_heap,
+                    std::move(seen_record));
+  WitnessingServer node(context.loop, *root, server);
+  return RunLoop(context, node);
 }
 
 StatusOr<replication::AppliedBatchTable> LoadInitialAppliedBatchTable(const NodeContext& context) {
@@ -199,7 +204,9 @@ Status RunController(const NodeContext& context) {
       context.loop, context.network.settings(), *log, *consensus,
       {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms),
        .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
-                     context.config.snapshot_budget_mb * uint64_t{1'000'000}}},
+                     context.config.snapshot_budget_mb * uint64_t{1'000'000}},
+       .cluster_id = context.config.cluster_id,
+       .accepted_cluster_id = context.options.accepted_cluster_id},
       std::move(initial_applied_batch_table));
   ControllerProcess process(controller, *consensus);
   return RunLoop(context, process, consensus.get());
@@ -219,9 +226,10 @@ std::vector<api::MetricSample> CollectTransportMetrics(const transport::EventLoo
 
 // The first signal drains `server` and then stops `loop`. A second one stops `loop` at once.
 void DrainOnSignal(boost::asio::signal_set& signals, api::HttpServer& server,
-                   transport::EventLoop& loop) {
+                   transport::EventLoop& loop, bool& is_draining) {
   signals.async_wait([&](boost::system::error_code error, int) {
     if (error) return;
+    is_draining = true;
     loop.Log(runtime::Severity::kInfo, "draining client connections");
     server.Drain([&loop](size_t open_connection_count) {
       loop.Post([&loop, open_connection_count] {
@@ -235,7 +243,14 @@ void DrainOnSignal(boost::asio::signal_set& signals, api::HttpServer& server,
   });
 }
 
-Status RunGateway(const NodeContext& context) {
+// `restart_loss` is the accepted loss for which the gateway starts again, on entry and on return.
+Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>& restart_loss) {
+  ASSIGN_OR_RETURN(const auto root, transport::OpenPosixDirectory(context.options.data_directory));
+  ASSIGN_OR_RETURN(wire::RecordId seen_record, replication::WitnessFile::ReadRecordId(*root));
+  if (restart_loss) {
+    seen_record.Clear();
+    *seen_record.mutable_accepted_loss() = *std::exchange(restart_loss, std::nullopt);
+  }
   api::HttpServerOptions http_options{
       .address = {ChooseListenHost(context.options, context.node), context.node.http_port},
       // The event loop is one of the node's threads.
@@ -243,7 +258,8 @@ Status RunGateway(const NodeContext& context) {
       .tls = context.tls,
       .settings = context.network.settings(),
       .topology = context.loop.topology(),
-      .cluster_id = context.config.cluster_id,
+      .cluster_id =
+          replication::GetPublicClusterId(context.config.cluster_id, seen_record.accepted_loss()),
       .model_name = context.config.model_name,
       .model_fingerprint = context.network.GetFingerprint(),
       .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); },
@@ -255,26 +271,28 @@ Status RunGateway(const NodeContext& context) {
     ASSIGN_OR_RETURN(http_options.tokens, cluster::ReadTokens(context.config_directory /
                                                               context.config.credentials_path));
   }
-  GatewayNode gateway(context.loop, context.network.settings());
+  GatewayNode gateway(context.loop, context.network.settings(), std::move(seen_record));
+  WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id);
   http_options.traffic = gateway.traffic();
+  http_options.commit_tokens = &node.tokens();
   PostingGatewayService service(context.loop, gateway);
   ASSIGN_OR_RETURN(const auto http_server,
                    api::HttpServer::Start(std::move(http_options), service));
   boost::asio::signal_set signals(context.loop.io_context(), SIGTERM, SIGINT);
-  DrainOnSignal(signals, *http_server, context.loop);
-  return RunLoop(context, gateway);
+  bool is_draining = false;
+  DrainOnSignal(signals, *http_server, context.loop, is_draining);
+  RETURN_IF_ERROR(RunLoop(context, node));
+  if (!is_draining) restart_loss = node.new_accepted_loss();
+  return OkStatus();
 }
 
-Status RunRole(const NodeContext& context) {
+Status RunRole(const NodeContext& context, std::optional<wire::AcceptedLoss>& restart_loss) {
   if (context.node.role == runtime::Role::kServer) return RunServer(context);
   return context.node.role == runtime::Role::kController ? RunController(context)
-                                                         : RunGateway(context);
+                                                         : RunGateway(context, restart_loss);
 }
 
-}  // namespace
-
-Status RunNode(const NodeOptions& options) {
-  RetainFreedMemory();
+Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>& restart_loss) {
   std::signal(SIGHUP, SIG_IGN);  // Until the watcher handles it.
   ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
                    cluster::ReadClusterFile(options.cluster_file));
@@ -324,7 +342,18 @@ Status RunNode(const NodeOptions& options) {
   }
   const NodeContext context{options, config,           node, *network,
                             *loop,   config_directory, tls,  thread_count};
-  return RecordIfReplaced(RunRole(context), options.data_directory, counts);
+  return RecordIfReplaced(RunRole(context, restart_loss), options.data_directory, counts);
+}
+
+}  // namespace
+
+Status RunNode(const NodeOptions& options) {
+  RetainFreedMemory();
+  std::optional<wire::AcceptedLoss> restart_loss;
+  do {
+    RETURN_IF_ERROR(RunNodeOnce(options, restart_loss));
+  } while (restart_loss);
+  return OkStatus();
 }
 
 }  // namespace neurocut::roles

@@ -16,6 +16,7 @@ struct NodeOptions {
   std::string listen_host;
   uint32_t thread_count = 0;          // 0 selects the cluster file's value.
   bool accept_bare_majority = false;  // See EtcdOptions.
+  std::string accepted_cluster_id;    // See ControllerOptions.
 };
 
 // Returns on SIGTERM or SIGINT, or with the error that stopped the node. Changes process-wide

@@ -25,7 +25,16 @@ void AddNodeCommand(CLI::App& app) {
                   "Threads (default: from the cluster file, else this node's share of the cores)")
       ->check(CLI::Range(1U, cluster::kMaxThreadCount));
   AddBareMajorityFlag(command, options->accept_bare_majority);
+  AddLostCommitsOption(command, options->accepted_cluster_id);
   SetCommandAction(command, [options] { return roles::RunNode(*options); });
+}
+
+void AddLostCommitsOption(CLI::App& command, std::string& cluster_id) {
+  command
+      .add_option("--accept-lost-commits", cluster_id,
+                  "Give up the commits that the controllers lack, and draw a new cluster id. It "
+                  "has an effect only while the cluster has the given id")
+      ->type_name("CLUSTER_ID");
 }
 
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {

@@ -1,17 +1,36 @@
 """All controllers return with old disks, while other nodes have seen later commits."""
 
+import http.client
+import re
+import shutil
+import subprocess
+
 import pytest
+from harness.fault_cluster import FaultCluster
 from harness.processes import wait_until
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
+from neurocut import Client, ClusterChangedWarning, NeurocutError
 
 LOSS_MESSAGE = "the controllers have lost commits"
 ROWS_PER_BATCH = 50
 
 
+class RunbookCluster(FaultCluster):
+    """Controllers start with `controller_options` too."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.controller_options = {}
+
+    def get_node_options(self, name):
+        is_controller = self.nodes[name]["role"] == "controller"
+        return super().get_node_options(name) | (self.controller_options if is_controller else {})
+
+
 def start_and_copy_controllers(create_scenario, checkpoint_interval_ms=3_600_000):
     """Returns the cluster, and the copy of each controller's disk, which has one applied batch."""
     cluster = create_scenario(
-        model_text=PAYMENT_MODEL, checkpoint_interval_ms=checkpoint_interval_ms
+        RunbookCluster, model_text=PAYMENT_MODEL, checkpoint_interval_ms=checkpoint_interval_ms
     ).cluster
     cluster.start()
     cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))
@@ -66,3 +85,209 @@ def test_cluster_stops_until_the_newest_disks_return(
     cluster.start_nodes(*copies)
     cluster.wait_until_healthy()
     assert cluster.get_gateway().get_model_state() == expected_state
+
+
+def restore_controllers(cluster, copies):
+    for name, copy_directory in copies.items():
+        cluster.restore_disk(name, copy_directory)
+
+
+def wait_for_loss_message(cluster):
+    def get_loss_message():
+        detail = cluster.get_gateway().fetch_json("/v1/status")["detail"]
+        return detail if LOSS_MESSAGE in detail else None
+
+    return wait_until(get_loss_message, "the status reports the loss")
+
+
+def accept_loss(cluster):
+    """Follows steps 1 and 2 of "To accept the loss" in docs/operations.md."""
+    old_id = re.search(r"--accept-lost-commits (\w+)", wait_for_loss_message(cluster))[1]
+    names = cluster.list_names("controller")
+    cluster.kill_nodes(*names)
+    cluster.controller_options["accept_lost_commits"] = old_id
+    cluster.start_nodes(*names)
+
+    def has_new_id(gateway):
+        try:
+            return gateway.fetch_json("/v1/status")["cluster_id"] != old_id
+        except (OSError, http.client.HTTPException):
+            return False  # The gateway closes its connections.
+
+    gateways = [cluster.get_gateway(index) for index in range(len(cluster.list_urls()))]
+    wait_until(lambda: all(map(has_new_id, gateways)), "the status has a new cluster id")
+
+
+def get_cluster_id(cluster):
+    [cluster_id] = {
+        cluster.get_gateway(index).get_status()["cluster_id"]
+        for index in range(len(cluster.list_urls()))
+    }
+    return cluster_id
+
+
+def open_client(cluster):
+    options = cluster.get_client_options()
+    token = options["token_file"].read_text()
+    return Client(cluster.list_urls(), token=token, ca_file=options["ca_file"])
+
+
+def send_batch(client, sequence):
+    batch = make_batch(sequence, ROWS_PER_BATCH)
+    return client.train_batch("ledger", sequence, batch["transactions"], batch["labels"])
+
+
+def test_stop_outlasts_every_process_and_every_witness(create_scenario):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    train_batches(cluster, 3)
+    cluster.kill_nodes(*copies)
+    restore_controllers(cluster, copies)
+    cluster.start_nodes(*copies)
+    check_stop(cluster)
+    paths = [cluster.get_data_directory(name) / "log/lost-commit" for name in copies]
+    wait_until(lambda: all(path.exists() for path in paths), "the controllers store the loss")
+    cluster.stop()
+    for name in cluster.nodes.keys() - copies.keys():
+        cluster.wipe_disk(name)
+    cluster.start_nodes(*cluster.nodes)
+    check_stop(cluster)
+
+
+@pytest.mark.parametrize("wiped_role", ["server", "gateway"])
+def test_disks_of_either_other_role_show_the_loss(create_scenario, wiped_role):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    train_batches(cluster, 3)
+    witness = "gateway-0" if wiped_role == "server" else "server-0"
+    version = cluster.get_gateway().get_status()["version"]
+    wait_until(
+        lambda: cluster.get_gateway().get_status()["version"] > version + 10,
+        f"{witness} has seen several later versions",
+    )
+    cluster.stop()
+    restore_controllers(cluster, copies)
+    for name in cluster.list_names(wiped_role):
+        cluster.wipe_disk(name)
+    cluster.start_nodes(*cluster.nodes)
+    check_stop(cluster)
+
+
+@pytest.mark.parametrize("restarts_every_node", [False, True])
+def test_accepting_the_loss_changes_the_cluster_id(create_scenario, restarts_every_node):
+    cluster, copies = start_and_copy_controllers(create_scenario, checkpoint_interval_ms=8000)
+    train_batches(cluster, 3)
+    cluster.wait_for_checkpoint()
+    with open_client(cluster) as old_client:
+        seen_version = old_client.score_rows(PROBE_ROWS).version
+        names = list(cluster.nodes if restarts_every_node else copies)
+        cluster.kill_nodes(*names)
+        restore_controllers(cluster, copies)
+        cluster.start_nodes(*names)
+        check_stop(cluster)
+
+        accept_loss(cluster)
+        cluster.wait_until_healthy()
+        new_id = get_cluster_id(cluster)
+        assert old_client.cluster_id != new_id
+        with pytest.raises(NeurocutError, match="cluster_changed"):
+            send_batch(old_client, 4)
+        with pytest.raises(NeurocutError, match="cluster_changed"):
+            old_client.score_rows(PROBE_ROWS, min_version=seen_version)
+        with pytest.warns(ClusterChangedWarning):
+            old_client.score_rows(PROBE_ROWS)
+    with open_client(cluster) as client:
+        assert client.get_applied_sequences("ledger") == [range(1)]
+        for sequence in range(1, 4):
+            send_batch(client, sequence)
+
+        # The option stays on the controllers' command lines, and has no second effect.
+        cluster.stop()
+        for name in ("server-0", "gateway-0"):
+            cluster.wipe_disk(name)
+        cluster.start()
+        assert get_cluster_id(cluster) == new_id
+        assert client.get_applied_sequences("ledger") == [range(4)]
+    assert list(cluster.get_data_directory("server-1").glob("checkpoints/lost-checkpoint-*"))
+
+
+def lose_two_controllers(create_scenario):
+    """Returns a cluster that runs on an old controller-2 and an empty controller-1."""
+    cluster, _ = start_and_copy_controllers(create_scenario)
+    version = cluster.get_gateway().get_status()["version"]
+    wait_until(
+        lambda: all(node["version"] >= version for node in cluster.fetch_report()["nodes"][6:9]),
+        "every controller has the first batch",
+    )
+    cluster.kill_nodes("controller-2")
+    train_batches(cluster, 3)
+    cluster.kill_nodes("controller-0", "controller-1")
+    cluster.wipe_disk("controller-1")
+    cluster.controller_options["accept_bare_majority"] = True
+    return cluster
+
+
+def test_stop_ends_when_a_controller_returns_with_the_commits(create_scenario):
+    cluster = lose_two_controllers(create_scenario)
+    cluster.start_nodes("controller-1", "controller-2")
+    wait_for_loss_message(cluster)
+    cluster.start_nodes("controller-0")
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_status()["applied_rows"] == 4 * ROWS_PER_BATCH
+    assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
+
+
+def test_controller_returns_with_lost_commits_after_the_cluster_went_on(create_scenario):
+    cluster = lose_two_controllers(create_scenario)
+    names = [*cluster.list_names("server"), *cluster.list_names("gateway")]
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.wipe_disk(name)
+    cluster.start_nodes(*names, "controller-1", "controller-2")
+    cluster.get_gateway().train_batch(make_batch(7, ROWS_PER_BATCH))
+    cluster.start_nodes("controller-0")
+
+    accept_loss(cluster)
+    cluster.wait_for_log_line("start it with an empty one", "controller-0")
+    cluster.kill_nodes("controller-0")
+    cluster.wipe_disk("controller-0")
+    cluster.start_nodes("controller-0")
+    cluster.wait_until_healthy()
+    assert get_cluster_id(cluster) != cluster.read_config()["cluster_id"]
+    with open_client(cluster) as client:
+        assert client.get_applied_sequences("ledger") == [range(1), range(7, 8)]
+
+
+def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    cluster.stop()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, tmp_path / "old"], check=True)
+    cluster.start()
+    with Client(cluster.list_urls()) as client:
+        for sequence in range(30):
+            seen_version = send_batch(client, sequence).version
+        cluster.stop()
+        cluster.start()
+        assert client.get_applied_sequences("ledger") == [range(30)]
+
+        cluster.stop()
+        shutil.rmtree(cluster.directory)
+        (tmp_path / "old").rename(cluster.directory)
+        cluster.start()
+        # The first round is before the version's number is reused, and the second after.
+        for _ in range(2):
+            with pytest.raises(NeurocutError, match="lost_commits"):
+                client.score_rows(PROBE_ROWS)
+            with pytest.raises(NeurocutError, match="lost_commits"):
+                send_batch(client, 30)
+            wait_until(
+                lambda: cluster.get_gateway().get_status()["version"] > seen_version + 30,
+                "the versions are reused",
+            )
+        assert cluster.get_gateway().get_status()["applied_rows"] == 0
+
+        cluster.stop()
+        cluster.start(accept_lost_commits=client.cluster_id)
+        with pytest.warns(ClusterChangedWarning):
+            new_id = client.score_rows(PROBE_ROWS).cluster_id
+    cluster.stop()
+    cluster.start(servers=2, replicas=2)
+    assert get_cluster_id(cluster) == new_id
