@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <cstring>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,46 @@ Status ReadMetadata(JsonValue& value, std::string& metadata) {
                      2 * runtime::kMinProducerMetadataBytes);
   }
   metadata = absl::HexStringToBytes({text.data(), text.size()});
+  return OkStatus();
+}
+
+Status ReadProducerId(JsonValue& value, std::string& producer_id) {
+  std::string_view text;
+  if (value.get_string().get(text)) {
+    return MakeError(StatusCode::kInvalidArgument, "producer_id must be a string");
+  }
+  producer_id = text;
+  return OkStatus();
+}
+
+Status ReadAnchor(JsonValue& value, std::vector<wire::Anchor>& anchors) {
+  if (anchors.size() == runtime::kMaxAnchorCount) {
+    return MakeError(StatusCode::kOutOfRange, "the batch exceeds the limit of {} anchors",
+                     runtime::kMaxAnchorCount);
+  }
+  wire::Anchor& anchor = anchors.emplace_back();
+  RETURN_IF_ERROR(
+      ReadObject(value, RequireDistinctKeys([&](std::string_view key, JsonValue& member) {
+                   if (key == "producer_id")
+                     return ReadProducerId(member, *anchor.mutable_producer_id());
+                   if (key == "producer_metadata")
+                     return ReadMetadata(member, *anchor.mutable_producer_metadata());
+                   return MakeUnknownKeyError(key);
+                 })));
+  return ValidateProducerId(anchor.producer_id());
+}
+
+Status ValidateAnchors(const runtime::TrainRequest& request) {
+  if (request.anchors.empty()) return OkStatus();
+  if (!request.only_if_first) {
+    return MakeError(StatusCode::kInvalidArgument, "anchors require only_if_first");
+  }
+  std::set<std::string_view> producer_ids = {request.producer_id};
+  for (const wire::Anchor& anchor : request.anchors) {
+    if (producer_ids.insert(anchor.producer_id()).second) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the producer_ids of the batch and its anchors must be distinct");
+  }
   return OkStatus();
 }
 
@@ -99,6 +140,7 @@ class OnDemandParser final : public JsonRequestParser {
   StatusOr<runtime::TrainRequest> ParseTrainRequest(std::string& body) override {
     TrainParameters parameters;
     std::string producer_metadata;
+    std::vector<wire::Anchor> anchors;
     builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
@@ -106,13 +148,10 @@ class OnDemandParser final : public JsonRequestParser {
         std::string& labels = parameters.labels.emplace();
         return ReadArray(value, key, [&](JsonValue& label) { return ReadLabel(label, labels); });
       }
-      if (key == "producer_id") {
-        std::string_view text;
-        if (value.get_string().get(text)) {
-          return MakeError(StatusCode::kInvalidArgument, "producer_id must be a string");
-        }
-        parameters.producer_id = text;
-        return OkStatus();
+      if (key == "producer_id") return ReadProducerId(value, parameters.producer_id.emplace());
+      if (key == "anchors") {
+        return ReadArray(value, key,
+                         [&](JsonValue& anchor) { return ReadAnchor(anchor, anchors); });
       }
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
@@ -124,6 +163,8 @@ class OnDemandParser final : public JsonRequestParser {
     ASSIGN_OR_RETURN(runtime::TrainRequest request,
                      builder_.BuildTrainRequest(std::move(parameters)));
     request.producer_metadata = std::move(producer_metadata);
+    request.anchors = std::move(anchors);
+    RETURN_IF_ERROR(ValidateAnchors(request));
     return request;
   }
 

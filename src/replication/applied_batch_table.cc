@@ -181,6 +181,13 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
       resident_range_count_ += producer.range_count();
       idempotency_records_.AddRecord({batch.sequence(), batch.content_hash(), record.version(),
                                       producer.index(), elapsed_seconds});
+      for (const wire::Anchor& anchor : batch.anchors()) {
+        wire::Batch first_batch;
+        first_batch.set_producer_metadata(anchor.producer_metadata());
+        MakeResident(anchor.producer_id())
+            .AddBatch(first_batch, record.version(), rollback_history_.GetLastRollbackVersion());
+        ++resident_range_count_;
+      }
     }
   }
   for (const wire::Batch& batch : record.omitted_batches()) {

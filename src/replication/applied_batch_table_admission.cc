@@ -4,7 +4,7 @@ namespace neurocut::replication {
 
 StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) {
   AppliedBatchTable::BatchEffect effect = applied_batch_table_.PredictEffect(batch);
-  RETURN_IF_ERROR(CheckLimits(batch, effect, {}));
+  RETURN_IF_ERROR(CheckLimits(batch, effect, AddAnchors(batch, {})));
   // A batch that is adjacent to an admitted one still counts as a range, because the step may
   // reject that one.
   if (const auto found = max_range_counts_.find(batch.producer_id());
@@ -12,7 +12,8 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
     effect.range_count = found->second;
     effect.is_resident = true;
   }
-  if (!CheckLimits(batch, effect, growth_).ok()) return false;
+  if (!CheckLimits(batch, effect, AddAnchors(batch, growth_)).ok()) return false;
+  growth_ = AddAnchors(batch, growth_);
   if (effect.range_count == 0) ++growth_.producer_count;
   if (!effect.is_resident) {
     ++growth_.resident_producer_count;
@@ -22,6 +23,13 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
   growth_.resident_range_count += added_range_count;
   max_range_counts_[batch.producer_id()] = effect.range_count + added_range_count;
   return true;
+}
+
+AppliedBatchTableAdmission::Growth AppliedBatchTableAdmission::AddAnchors(const wire::Batch& batch,
+                                                                          Growth growth) {
+  const size_t count = batch.anchors_size();
+  return {growth.producer_count + count, growth.resident_producer_count + count,
+          growth.resident_range_count + count};
 }
 
 Status AppliedBatchTableAdmission::CheckLimits(const wire::Batch& batch,

@@ -43,6 +43,8 @@ class AppliedBatchTableAdmission {
     size_t resident_range_count = 0;
   };
 
+  // Each anchor is a new producer with one range.
+  static Growth AddAnchors(const wire::Batch& batch, Growth growth);
   Status CheckLimits(const wire::Batch& batch, AppliedBatchTable::BatchEffect effect,
                      Growth growth) const;
 

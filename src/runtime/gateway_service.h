@@ -71,6 +71,8 @@ struct TrainRequest {
   uint32_t max_step_rows = 0;     // See wire::Submission.
   // Of the transactions' field values, which `rows` does not determine. Absent for raw inputs.
   std::optional<uint64_t> field_value_hash;
+  // Only with only_if_first, which then also fails if one of these producers exists.
+  std::vector<wire::Anchor> anchors;
 };
 
 struct TrainReply {

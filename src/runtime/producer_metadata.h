@@ -7,5 +7,7 @@ namespace neurocut::runtime {
 
 inline constexpr size_t kMinProducerMetadataBytes = 16;
 inline constexpr size_t kMaxProducerMetadataBytes = 64;
+// Each anchor of the batch has such bytes too; see wire::Anchor.
+inline constexpr size_t kMaxAnchorCount = 128;
 
 }  // namespace neurocut::runtime

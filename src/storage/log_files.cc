@@ -209,6 +209,7 @@ wire::Batch CopyWithoutRows(const wire::Batch& batch) {
   header.set_content_hash(batch.content_hash());
   header.set_only_if_first(batch.only_if_first());
   if (!batch.producer_metadata().empty()) header.set_producer_metadata(batch.producer_metadata());
+  *header.mutable_anchors() = batch.anchors();
   header.set_row_count(batch.labels().size());
   header.set_row_byte_count(batch.rows().size());
   return header;

@@ -106,6 +106,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.set_sequence(request.sequence);
   batch.set_only_if_first(request.only_if_first);
   batch.set_producer_metadata(std::move(request.producer_metadata));
+  batch.mutable_anchors()->Add(request.anchors.begin(), request.anchors.end());
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);

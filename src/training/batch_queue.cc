@@ -45,16 +45,21 @@ class StepRowLimits {
 };
 
 // The batches of a step have no order, so an only_if_first batch must not share one with another
-// batch of its producer.
+// batch of its producer or of one of its anchors.
 class FirstBatchIsolation {
  public:
   bool DefersBatch(const wire::Batch& batch) const {
     const auto found = has_first_batch_.find(batch.producer_id());
-    return found != has_first_batch_.end() && (found->second || batch.only_if_first());
+    if (found != has_first_batch_.end() && (found->second || batch.only_if_first())) return true;
+    return std::ranges::any_of(batch.anchors(), [this](const wire::Anchor& anchor) {
+      return has_first_batch_.contains(anchor.producer_id());
+    });
   }
 
   void AddBatch(const wire::Batch& batch) {
     has_first_batch_.try_emplace(batch.producer_id(), batch.only_if_first());
+    for (const wire::Anchor& anchor : batch.anchors())
+      has_first_batch_[anchor.producer_id()] = true;
   }
 
  private:
@@ -165,11 +170,17 @@ void BatchQueue::CountWaiting(const LoggedBatch& batch, int64_t sign) {
 bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
                                              std::span<const Waiter> waiters) {
   if (!applied_batch_table_.IsApplied(batch)) {
-    if (!batch.only_if_first() || !applied_batch_table_.HasProducer(batch.producer_id()))
-      return false;
+    if (!batch.only_if_first()) return false;
+    const bool has_used_anchor = std::ranges::any_of(batch.anchors(), [this](const auto& anchor) {
+      return applied_batch_table_.HasProducer(anchor.producer_id());
+    });
+    if (!has_used_anchor && !applied_batch_table_.HasProducer(batch.producer_id())) return false;
     for (const Waiter& waiter : waiters) {
       AddOutcome(unassigned_answers_, waiter, wire::Outcome::CONFLICT)
-          .set_message("only_if_first is set, but this producer_id has another applied batch");
+          .set_message(
+              has_used_anchor
+                  ? "only_if_first is set, but the producer_id of an anchor is in use"
+                  : "only_if_first is set, but this producer_id has another applied batch");
       ++unassigned_answer_count_;
     }
     return true;
