@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -100,10 +102,23 @@ class FakeService final : public runtime::GatewayService {
     }
   }
 
-  // Of all applied batches, in the order of application.
+  Version GetVersion() {
+    const std::lock_guard lock(mutex_);
+    return version_;
+  }
+
+  // Undoes the batches after `version`.
+  void RollBack(Version version) {
+    const std::lock_guard lock(mutex_);
+    for (AppliedBatch& batch : applied_batches_) batch.is_undone |= batch.version > version;
+  }
+
+  // Of all applied batches that are not undone, in the order of application.
   std::vector<float> GetAppliedLogits() {
     const std::lock_guard lock(mutex_);
-    return ComputeFakeLogits(applied_rows_);
+    std::string rows;
+    for (const AppliedBatch& batch : applied_batches_) rows += batch.is_undone ? "" : batch.rows;
+    return ComputeFakeLogits(rows);
   }
 
   void Score(runtime::ScoreRequest request,
@@ -122,7 +137,10 @@ class FakeService final : public runtime::GatewayService {
     const Status outcome = TakeOutcome();
     if (!outcome.ok() && outcome.code() != StatusCode::kDeadlineExceeded) return on_reply(outcome);
     const auto& idempotency_records = idempotency_records_[request.producer_id];
-    if (request.only_if_first && !idempotency_records.empty() &&
+    const bool has_used_anchor = std::ranges::any_of(request.anchors, [this](const auto& anchor) {
+      return metadata_.contains(anchor.producer_id());
+    });
+    if (request.only_if_first && (has_used_anchor || !idempotency_records.empty()) &&
         !idempotency_records.contains(request.sequence)) {
       return on_reply(absl::AlreadyExistsError("not the first batch"));
     }
@@ -138,7 +156,11 @@ class FakeService final : public runtime::GatewayService {
     if (is_new) {
       metadata_.emplace(request.producer_id, request.producer_metadata);
       version_ = version_.GetNext();
-      applied_rows_ += request.rows;
+      applied_batches_.push_back({request.producer_id, version_, request.rows});
+      for (const wire::Anchor& anchor : request.anchors) {
+        metadata_.emplace(anchor.producer_id(), anchor.producer_metadata());
+        idempotency_records_[anchor.producer_id()][0] = {.version = version_};
+      }
     }
     if (!outcome.ok()) return on_reply(outcome);
     runtime::TrainReply reply{version_, *entry->second.version, !is_new};
@@ -162,10 +184,23 @@ class FakeService final : public runtime::GatewayService {
       }
       reply.ranges.back().set_last(sequence);
     }
+    std::array<bool, 2> has_batches{};  // By is_undone.
+    for (const AppliedBatch& batch : applied_batches_) {
+      has_batches[batch.is_undone] |= batch.producer_id == producer_id;
+    }
+    if (has_batches[1]) {
+      reply.rolled_back = has_batches[0] ? wire::ProducerState::SOME : wire::ProducerState::ALL;
+    }
     on_reply(std::move(reply));
   }
 
  private:
+  struct AppliedBatch {
+    std::string producer_id;
+    Version version;
+    std::string rows;
+    bool is_undone = false;
+  };
   struct IdempotencyRecord {
     std::string content;
     std::optional<Version> version;  // Absent once the idempotency record has expired.
@@ -187,7 +222,7 @@ class FakeService final : public runtime::GatewayService {
   Version version_{1};
   std::map<std::string, std::map<uint64_t, IdempotencyRecord>> idempotency_records_;
   std::map<std::string, std::string> metadata_;  // By producer id.
-  std::string applied_rows_;
+  std::vector<AppliedBatch> applied_batches_;
 };
 
 class GatewayFixture : public testing::Test {

@@ -130,6 +130,8 @@ class CsvReader final : public TableReader {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }
     columns_.StartRow(record.line_number, row);
+    row.may_be_truncated = !lines_.has_line_feed() && parser_.records().empty() &&
+                           start_.lines.empty() && uses_.back().slot != columns_.field_count();
     for (size_t index = 0; index < uses_.size(); ++index) {
       const ColumnUse& use = uses_[index];
       if (use.id_index) row.ids[*use.id_index] = cells[index];

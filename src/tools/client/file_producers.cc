@@ -1,23 +1,19 @@
 #include "tools/client/file_producers.h"
 
-#include <absl/strings/numbers.h>
+#include <absl/strings/escaping.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/bytes.h"
 #include "base/random.h"
+#include "model/rows.h"
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
 namespace {
 
-constexpr uint64_t kShuffledBit = uint64_t{1} << 63;
 constexpr size_t kMaxPipelinedQueries = 256;
-
-std::string FormatHex(uint64_t high, uint64_t low) {
-  return fmt::format("{:016x}{:016x}", high, low);
-}
+constexpr int kBatchIndexBits = 32;
 
 std::string FormatProducerPath(const std::string& producer_id) {
   std::string path = "/v1/producers/";
@@ -29,13 +25,24 @@ std::string FormatProducerPath(const std::string& producer_id) {
 
 StatusOr<ProducerDescription> ParseProducer(const StatusOr<std::string>& response) {
   return ConvertResponse(response, [](const nlohmann::json& json) {
+    using enum ProducerDescription::UndoneBatches;
     ProducerDescription producer{.version = json.at("version"),
-                                 .metadata = json.value("metadata", "")};
+                                 .metadata = absl::HexStringToBytes(json.value("metadata", ""))};
     for (const nlohmann::json& range : json.at("ranges")) {
       producer.ranges.push_back({range.at("first"), range.at("last")});
     }
+    // "unrecorded" is no evidence of a rollback, and would refuse the file for ever.
+    const std::string rolled_back = json.at("rolled_back");
+    if (rolled_back != "none" && rolled_back != "unrecorded") {
+      producer.undone_batches = rolled_back == "all" ? kAll : kSome;
+    }
     return producer;
   });
+}
+
+ProducerDescription::Range GetSequences(const FilePart& part) {
+  const uint64_t first = GetFirstSequence(part.GetBatchRows());
+  return {first, first + (part.rows.size() - 1) / part.GetBatchRows()};
 }
 
 }  // namespace
@@ -51,50 +58,65 @@ StatusOr<ProducerDescription> FetchProducer(BlockingClient& client,
   return ParseProducer(client.Get(FormatProducerPath(producer_id)));
 }
 
-StatusOr<std::optional<WholeFileProducer>> FindWholeFileProducer(BlockingClient& client,
-                                                                 RowSpool& spool,
-                                                                 uint64_t max_appended_row_count) {
-  std::optional<WholeFileProducer> found;
-  uint64_t row_count = spool.row_count();
-  const uint64_t end_row_count = row_count - std::min(row_count, max_appended_row_count + 1);
-  while (!found && row_count > end_row_count) {
-    std::vector<WholeFileProducer> candidates;
-    for (; row_count > end_row_count && candidates.size() < kMaxPipelinedQueries; --row_count) {
-      ASSIGN_OR_RETURN(const Hash128 hash, spool.ReadTextHash(row_count));
-      candidates.push_back({"file-" + FormatHex(hash.high, hash.low), row_count});
-      client.EnqueueGet(FormatProducerPath(candidates.back().id));
+StatusOr<std::vector<ProducerDescription>> FetchProducers(
+    BlockingClient& client, std::span<const std::string> producer_ids) {
+  std::vector<ProducerDescription> producers;
+  while (producers.size() < producer_ids.size()) {
+    const size_t count = std::min(producer_ids.size() - producers.size(), kMaxPipelinedQueries);
+    for (const std::string& producer_id : producer_ids.subspan(producers.size(), count)) {
+      client.EnqueueGet(FormatProducerPath(producer_id));
     }
-    for (const WholeFileProducer& candidate : candidates) {
-      ASSIGN_OR_RETURN(const ProducerDescription producer, ParseProducer(client.AwaitResponse()));
-      if (!found && !producer.ranges.empty() && producer.metadata.empty()) found = candidate;
+    for (size_t index = 0; index < count; ++index) {
+      ASSIGN_OR_RETURN(producers.emplace_back(), ParseProducer(client.AwaitResponse()));
     }
   }
-  return found;
+  return producers;
 }
 
-StatusOr<std::string> ComputePartId(RowSpool& spool, uint64_t first_row_index, int probe_index) {
-  const uint64_t key_row_count = uint64_t{1} << probe_index;
-  ASSIGN_OR_RETURN(
-      const Hash128 prefix_hash,
-      spool.ReadPrefixHash(std::min(first_row_index + key_row_count, spool.row_count())));
-  const Hash128 hash = HashBytes128(
-      ViewBytes(std::array{prefix_hash.high, prefix_hash.low, first_row_index, key_row_count}));
-  return "file-" + FormatHex(hash.high, hash.low);
+uint64_t GetFirstSequence(uint32_t batch_rows) {
+  return batch_rows == kDefaultBatchRows ? 0 : uint64_t{batch_rows} << kBatchIndexBits;
 }
 
-StatusOr<std::string> EncodePartMetadata(RowSpool& spool, PartMetadata metadata) {
-  ASSIGN_OR_RETURN(const Hash128 prefix_hash, spool.ReadPrefixHash(metadata.end_row_index));
-  return FormatHex(metadata.end_row_index | (metadata.is_shuffled ? kShuffledBit : 0),
-                   prefix_hash.low);
+uint32_t FilePart::GetBatchRows() const {
+  const uint64_t batch_rows = producer.ranges.front().first >> kBatchIndexBits;
+  return batch_rows == 0 ? kDefaultBatchRows
+                         : std::min<uint64_t>(batch_rows, model::kMaxRowsPerRequest);
 }
 
-StatusOr<std::optional<PartMetadata>> MatchPartMetadata(RowSpool& spool, const std::string& text) {
-  uint64_t high = 0;
-  if (!absl::SimpleHexAtoi(text.substr(0, text.size() / 2), &high)) return std::nullopt;
-  const PartMetadata metadata = {high & ~kShuffledBit, (high & kShuffledBit) != 0};
-  if (metadata.end_row_index > spool.row_count()) return std::nullopt;
-  ASSIGN_OR_RETURN(const std::string expected_text, EncodePartMetadata(spool, metadata));
-  return text == expected_text ? std::optional(metadata) : std::nullopt;
+bool FilePart::OwnsAllSequences() const {
+  const ProducerDescription::Range sequences = GetSequences(*this);
+  return sequences.first <= producer.ranges.front().first &&
+         producer.ranges.back().last <= sequences.last;
+}
+
+bool FilePart::IsComplete() const { return producer.HasApplied(GetSequences(*this)); }
+
+std::string FormatDerivedId(Hash128 hash) {
+  return fmt::format("{}{:016x}{:016x}", kDerivedIdPrefix, hash.high, hash.low);
+}
+
+std::string ComputePartId(const RowSpool& spool, std::string_view previous_part_id,
+                          uint64_t first_row_index, int probe_index) {
+  const std::span<const uint64_t> hashes = spool.row_hashes().subspan(first_row_index);
+  std::string bytes;
+  AppendValue(bytes, HashBytes128(previous_part_id));
+  AppendValue(bytes, probe_index);
+  bytes += ViewBytes(hashes.first(std::min(uint64_t{1} << probe_index, hashes.size())));
+  return FormatDerivedId(HashBytes128(bytes));
+}
+
+StatusOr<PartMetadata> PartMetadata::Create(RowSpool& spool, RowInterval rows, bool is_shuffled) {
+  ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool.ReadPrefix(rows.end));
+  const bool may_be_truncated = rows.end == spool.row_count() && spool.may_be_truncated();
+  return PartMetadata{
+      rows, prefix.hashes, may_be_truncated ? OtherColumnHashes() : prefix.other_columns,
+      static_cast<uint32_t>(rows.size() > 1 ? spool.row_hashes()[rows.begin + 1] : 0), is_shuffled};
+}
+
+std::optional<PartMetadata> PartMetadata::Parse(std::string_view bytes) {
+  const auto metadata = ByteReader(bytes).ReadValue<PartMetadata>();
+  const bool is_valid = bytes.size() == sizeof(metadata) && metadata.rows.begin < metadata.rows.end;
+  return is_valid ? std::optional(metadata) : std::nullopt;
 }
 
 std::vector<uint64_t> MakePartPermutation(uint64_t row_count) {

@@ -1,19 +1,27 @@
 // How the rows of a file map to producers (journal/file-producer-ids.md).
 //
-// A part is a run of consecutive rows with one producer. The producer's id follows from the rows up
-// to the start of the part, so a longer file finds it too. Its metadata says where the part ends,
-// and has the hash of the rows up to there.
+// A part is a run of consecutive rows with one producer. The producer's id follows from the part
+// before it and from its own first row, so a longer file finds it too. Its metadata says where the
+// part ends, and has the hash of the rows up to there.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/hash128.h"
 #include "tools/client/blocking_client.h"
 #include "tools/client/row_spool.h"
 
 namespace neurocut::tools {
+
+inline constexpr uint32_t kDefaultBatchRows = 100;
+inline constexpr std::string_view kDerivedIdPrefix = "file-";
+// From the probe whose key has all rows on, only another program can have taken the id.
+inline constexpr int kMaxProbeCount = 48;
 
 // The reply to GET /v1/producers/ID.
 struct ProducerDescription {
@@ -21,44 +29,78 @@ struct ProducerDescription {
     uint64_t first = 0;
     uint64_t last = 0;
   };
+  enum class UndoneBatches { kNone, kSome, kAll };  // By rollbacks. kSome also stands for unknown.
 
+  bool is_used() const { return !ranges.empty(); }
   bool HasApplied(Range sequences) const;
 
   uint64_t version = 0;
   std::vector<Range> ranges;
-  std::string metadata;  // Hexadecimal; empty if absent.
+  std::string metadata;  // Bytes; empty if absent.
+  UndoneBatches undone_batches = UndoneBatches::kNone;
 };
 
 StatusOr<ProducerDescription> FetchProducer(BlockingClient& client, const std::string& producer_id);
+// Pipelines the queries.
+StatusOr<std::vector<ProducerDescription>> FetchProducers(
+    BlockingClient& client, std::span<const std::string> producer_ids);
 
-// Before parts existed, a file had one producer without metadata, whose id hashed all its rows.
-struct WholeFileProducer {
-  std::string id;
-  uint64_t row_count = 0;
-};
+// The sequences of a part record its batch size, so that a later run can cut the file at the same
+// rows. They start at 0 for the default size, and at batch_rows * 2^32 for any other.
+uint64_t GetFirstSequence(uint32_t batch_rows);
 
-// Returns that of the longest prefix of `spool` that has one. It sends one query for each prefix,
-// so it tries only those that lack at most `max_appended_row_count` rows.
-StatusOr<std::optional<WholeFileProducer>> FindWholeFileProducer(BlockingClient& client,
-                                                                 RowSpool& spool,
-                                                                 uint64_t max_appended_row_count);
+struct FilePart {
+  // These require a used producer.
+  uint32_t GetBatchRows() const;
+  // Whether all applied sequences belong to the part's batches.
+  bool OwnsAllSequences() const;
+  bool IsComplete() const;
 
-// Different files can start alike, so a part has a series of candidate ids, and takes the first
-// that is unused or its own. The id of `probe_index` also depends on the part's first
-// 2^probe_index rows.
-StatusOr<std::string> ComputePartId(RowSpool& spool, uint64_t first_row_index, int probe_index);
-
-struct PartMetadata {
-  uint64_t end_row_index = 0;  // Exclusive.
+  std::string producer_id;
+  RowInterval rows;
   bool is_shuffled = false;
+  ProducerDescription producer;
 };
 
-StatusOr<std::string> EncodePartMetadata(RowSpool& spool, PartMetadata metadata);
-// Returns nullopt if `text` describes other rows than the spool's.
-StatusOr<std::optional<PartMetadata>> MatchPartMetadata(RowSpool& spool, const std::string& text);
+std::string FormatDerivedId(Hash128 hash);
+
+// Different files can start alike, so a file's first part has a series of candidate ids, and takes
+// the first that is unused or its own. The id of `probe_index` depends on the part's first
+// 2^probe_index rows. `previous_part_id` is empty for the first part.
+std::string ComputePartId(const RowSpool& spool, std::string_view previous_part_id,
+                          uint64_t first_row_index, int probe_index);
+
+// Stored as it is. The hashes are of the rows from the file's first on.
+struct PartMetadata {
+  static StatusOr<PartMetadata> Create(RowSpool& spool, RowInterval rows, bool is_shuffled);
+  static std::optional<PartMetadata> Parse(std::string_view bytes);
+
+  RowInterval rows;
+  RowHashes hashes;
+  OtherColumnHashes other_columns;  // All 0 if the last row may be truncated.
+  uint32_t second_row_hash = 0;     // Of the part; 0 if it has one row.
+  uint32_t is_shuffled = 0;
+};
+static_assert(sizeof(PartMetadata) == 56);
 
 // The order in which a shuffled part sends its rows. A later run completes the part in the same
 // order, so this must never change.
 std::vector<uint64_t> MakePartPermutation(uint64_t row_count);
+
+// The order in which a part sends its rows. Immutable, and so thread-safe.
+class SendOrder {
+ public:
+  explicit SendOrder(const FilePart& part)
+      : first_row_index_(part.rows.begin),
+        permutation_(MakePartPermutation(part.is_shuffled ? part.rows.size() : 0)) {}
+
+  uint64_t GetRowIndex(uint64_t offset) const {
+    return first_row_index_ + (permutation_.empty() ? offset : permutation_[offset]);
+  }
+
+ private:
+  uint64_t first_row_index_;
+  std::vector<uint64_t> permutation_;
+};
 
 }  // namespace neurocut::tools

@@ -15,6 +15,9 @@ class LabelOrderChecker {
   void AddRow(bool label, uint64_t line_number);
   // Fails for a run that a random order would not have, and that is long enough to matter.
   Status CheckOrder() const;
+  // For the last rows of a file that has `file_row_counts` by label, if only they are shuffled.
+  // Fails for such a run whose label would still be over twice as common as in the file.
+  Status CheckShuffle(std::array<uint64_t, 2> file_row_counts) const;
 
  private:
   struct Run {
@@ -23,6 +26,8 @@ class LabelOrderChecker {
     uint64_t first_line_number = 0;
     uint64_t last_line_number = 0;
   };
+
+  static bool IsGroup(const Run& run, std::array<uint64_t, 2> row_counts);
 
   Run current_run_;
   // By label.

@@ -28,6 +28,9 @@ StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
   ASSIGN_OR_RETURN(ModelDescription description, FetchModelReply(client));
   // Only the model's text says how the fields are encoded.
   ASSIGN_OR_RETURN(model::TomlReader reader, model::TomlReader::Parse(description.toml_text));
+  description.defaults_version = model::ReadDefaultsVersion(reader, model::kFirstDefaultsVersion);
+  description.max_visits_per_row = reader.ReadInteger("network.max_visits_per_row", 1, INT64_MAX)
+                                       .value_or(description.max_visits_per_row);
   auto features = model::ReadFeatureSettings(reader, model::kLatestDefaultsVersion);
   if (features && description.features) {
     RETURN_IF_ERROR(model::ValidateFeatureSettings(*features, description.input_count));

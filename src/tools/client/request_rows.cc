@@ -11,8 +11,7 @@ StatusOr<RequestRowReader> RequestRowReader::Open(const std::string& path,
   options.features =
       model.features.value_or(model::FeatureSettings{.numeric = {"indices", "values"}});
   ASSIGN_OR_RETURN(auto table, TableReader::Open(path, options));
-  RequestRowReader reader(std::move(table), options.features,
-                          model.features ? "transactions" : "inputs");
+  RequestRowReader reader(std::move(table), options, model.features ? "transactions" : "inputs");
   if (!model.features) {
     reader.raw_input_parser_ =
         api::JsonRequestParser::Create({.layers = {{.end = model.input_count}}});

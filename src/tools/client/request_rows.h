@@ -25,6 +25,7 @@ class RequestRowReader {
   static StatusOr<RequestRowReader> Open(const std::string& path, const ModelDescription& model,
                                          TableOptions options);
 
+  const TableOptions& options() const { return options_; }
   // "transactions" or "inputs".
   std::string_view request_key() const { return request_key_; }
 
@@ -40,13 +41,17 @@ class RequestRowReader {
   Status ReportOmissions(const NoteHandler& on_note) const;
 
  private:
-  RequestRowReader(std::unique_ptr<TableReader> table, const model::FeatureSettings& features,
+  RequestRowReader(std::unique_ptr<TableReader> table, const TableOptions& options,
                    std::string_view request_key)
-      : table_(std::move(table)), writer_(features), request_key_(request_key) {}
+      : table_(std::move(table)),
+        options_(options),
+        writer_(options.features),
+        request_key_(request_key) {}
 
   Status ValidateRawInputs(const RequestRow& row);
 
   std::unique_ptr<TableReader> table_;
+  TableOptions options_;
   TransactionWriter writer_;
   std::string_view request_key_;
   // The gateway's parser. Only for raw inputs, because the table reader validates fields.

@@ -1,13 +1,18 @@
 #include "tools/client/row_identity.h"
 
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include <array>
+#include <charconv>
 #include <cmath>
 #include <limits>
 
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "model/categories.h"
+#include "tools/client/cell_text.h"
 
 namespace neurocut::tools {
 namespace {
@@ -19,39 +24,138 @@ double RoundDecimals(double value) {
   return whole + std::nearbyint((value - whole) * kScale) / kScale + 0.0;
 }
 
-// It writes the float32 value 0.1 as 0.1 to CSV, and as 0.1000000015 to JSON.
-double CanonicalizeNumber(double value) {
-  const double rounded = RoundDecimals(value);
-  if (std::abs(rounded) > std::numeric_limits<float>::max()) return rounded;
-  const auto narrowed = static_cast<float>(rounded);
-  if (RoundDecimals(narrowed) != rounded) return rounded;
-  return RoundDecimals(api::ParseFiniteNumber(fmt::to_string(narrowed)).value_or(rounded));
+bool FitsFloat32(double value) { return std::abs(value) <= std::numeric_limits<float>::max(); }
+
+double ParseShortestText(float value) {
+  return api::ParseFiniteNumber(fmt::to_string(value)).value_or(value);
 }
 
-void AppendText(std::string& bytes, std::string_view text) {
-  AppendVarint(bytes, text.size() + 1);
-  bytes += text;
+// Returns the float32 whose shortest text `value` was parsed from, or else `value`.
+double RestoreFloat32(double value) {
+  if (!FitsFloat32(value) || RoundDecimals(value) == value) return value;
+  const auto narrowed = static_cast<float>(value);
+  return ParseShortestText(narrowed) == value ? narrowed : value;
+}
+
+// A program that saves a table again may change a number's last digits. Every rounding has
+// boundaries, and such a change crosses one of float32's for fewer than 1 value in 10 million.
+double CoarsenNumber(double value) {
+  constexpr double kMinInexactInteger = 1e15;
+  value = CanonicalizeNumber(value);
+  const bool is_exact = value == std::trunc(value) && std::abs(value) < kMinInexactInteger;
+  return is_exact || !FitsFloat32(value) ? value : static_cast<float>(value);
+}
+
+std::optional<int64_t> ParseIsoMilliseconds(std::string_view text) {
+  constexpr size_t kDateSize = 10;
+  if (text.size() < kDateSize || text[4] != '-') return std::nullopt;
+  if (text.ends_with(" UTC")) text.remove_suffix(4);
+  std::string spelling(text);
+  if (spelling.size() > kDateSize) spelling[kDateSize] = 'T';
+  std::ranges::replace(spelling, ',', '.');
+  for (const char* format : {"%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%dT%H:%M:%E*S %Ez", "%Y-%m-%d",
+                             "%Y-%m-%dT%H:%M", "%Y-%m-%dT%H:%M %Ez"}) {
+    absl::Time time;
+    if (absl::ParseTime(format, spelling, &time, nullptr)) return absl::ToUnixMillis(time);
+  }
+  return std::nullopt;
+}
+
+// The bytes that the two RowHashes hash.
+class RowBytes {
+ public:
+  void AppendText(std::string_view text) {
+    for (std::string& bytes : bytes_) {
+      AppendVarint(bytes, text.size() + 1);
+      bytes += text;
+    }
+  }
+
+  void AppendNumber(std::string_view text) {
+    const std::optional<double> number = api::ParseFiniteNumber(text);
+    if (!number) return AppendText(text);
+    const double as_float64 = CoarsenNumber(*number);
+    const double restored = RestoreFloat32(*number);
+    for (std::string& bytes : bytes_) AppendVarint(bytes, 0);
+    AppendValue(bytes_[0], restored == *number ? as_float64 : CoarsenNumber(restored));
+    AppendValue(bytes_[1], as_float64);
+  }
+
+  RowHashes ComputeHashes() const { return {HashBytes(bytes_[0]), HashBytes(bytes_[1])}; }
+
+ private:
+  std::array<std::string, 2> bytes_;
+};
+
+// The column's type is unknown. An integer keeps all its digits, and pandas writes a time to JSON
+// as Unix milliseconds.
+std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma) {
+  const std::optional<std::string> number_text =
+      has_decimal_comma ? ReplaceDecimalComma(text) : std::nullopt;
+  if (number_text) text = *number_text;
+  if (const std::optional<int64_t> time = ParseIsoMilliseconds(text)) return fmt::to_string(*time);
+  std::string buffer;
+  text = model::CanonicalizeCategory(text, buffer).value_or(text);
+  const std::optional<double> number =
+      text.contains('.') ? api::ParseFiniteNumber(text) : std::nullopt;
+  return number ? fmt::to_string(CoarsenNumber(RestoreFloat32(*number))) : std::string(text);
 }
 
 }  // namespace
 
-Hash128 ExtendPrefixHash(Hash128 prefix_hash, const TableRow& row, size_t categorical_count) {
-  std::string bytes;
-  std::string category_buffer;
-  AppendValue(bytes, prefix_hash);
-  AppendValue(bytes, row.label);
+// pandas writes the float32 value 0.1 as 0.1 to CSV, and as 0.1000000015 to JSON.
+double CanonicalizeNumber(double value) {
+  const double rounded = RoundDecimals(value);
+  if (!FitsFloat32(rounded)) return rounded;
+  const auto narrowed = static_cast<float>(rounded);
+  return RoundDecimals(narrowed) == rounded ? RoundDecimals(ParseShortestText(narrowed)) : rounded;
+}
+
+std::optional<int64_t> ParseUnixMilliseconds(std::string_view text) {
+  if (const std::optional<int64_t> time = ParseIsoMilliseconds(text)) return time;
+  constexpr int64_t kEndMilliseconds = 5'000'000'000'000;
+  int64_t ticks = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), ticks);
+  if (error != std::errc() || ticks < 0 || (end != text.end() && *end != '.')) return std::nullopt;
+  if (ticks < kEndMilliseconds / 1000) return 1000 * ticks;
+  while (ticks >= kEndMilliseconds) ticks /= 1000;
+  return ticks;
+}
+
+RowHashes HashRow(const TableRow& row, const TableOptions& options) {
+  const size_t categorical_count = options.features.categorical.size();
+  RowBytes bytes;
+  std::string buffer;
+  bytes.AppendText(row.label ? "1" : "0");
   for (size_t index = 0; index < row.values.size(); ++index) {
     const std::string& text = row.values[index];
-    if (index < categorical_count) {
-      AppendText(bytes, model::CanonicalizeCategory(text, category_buffer).value_or(text));
-    } else if (const std::optional<double> number = api::ParseFiniteNumber(text)) {
-      AppendVarint(bytes, 0);
-      AppendValue(bytes, CanonicalizeNumber(*number));
+    if (options.has_array_values) {
+      for (const auto token : absl::StrSplit(text, absl::ByAnyChar("[,]"))) {
+        bytes.AppendNumber({token.data(), token.size()});
+      }
+    } else if (index >= categorical_count) {
+      bytes.AppendNumber(text);
+    } else if (index + options.features.timestamp_count < categorical_count) {
+      bytes.AppendText(model::CanonicalizeCategory(text, buffer).value_or(text));
     } else {
-      AppendText(bytes, text);  // An absent value, or an array of raw inputs.
+      // In whole seconds, which every unit keeps.
+      const std::optional<int64_t> time = ParseUnixMilliseconds(text);
+      bytes.AppendText(time ? fmt::to_string(*time / 1000) : text);
     }
   }
-  return HashBytes128(bytes);
+  return bytes.ComputeHashes();
+}
+
+void OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options) {
+  uint64_t sum = 0;
+  for (const auto& [name, text] : row.other_cells) {
+    // A column without a name is the index that pandas writes to CSV only.
+    if (name.empty() || IsAbsentCell(text)) continue;
+    const uint64_t name_hash = HashBytes(NormalizeText(name));
+    if (name_hashes_.insert(name_hash).second) hashes_.names += name_hash;
+    sum += HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma), name_hash);
+  }
+  hashes_.values = HashBytes(ViewBytes(std::array{hashes_.values, sum}));
 }
 
 }  // namespace neurocut::tools

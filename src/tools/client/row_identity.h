@@ -1,17 +1,50 @@
-// Decides which rows of two files are the same. Producer ids and their metadata depend on this, so
-// after any change a file that was applied before it is applied again.
+// Decides which rows of two files are the same. Producer ids, their metadata and anchors depend on
+// this, so after any change a file that was applied before it is applied again.
 #pragma once
 
-#include <cstddef>
+#include <absl/container/flat_hash_set.h>
 
-#include "base/hash128.h"
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
 #include "tools/client/table_reader.h"
 
 namespace neurocut::tools {
 
-// Returns the hash of the rows up to `row`, given that of the rows before it. It is the same for
-// the spellings that CSV and JSON Lines writers give to one value. The first `categorical_count`
-// values of `row` are categories.
-Hash128 ExtendPrefixHash(Hash128 prefix_hash, const TableRow& row, size_t categorical_count);
+// Rounds to 10 decimal digits, and maps a float32 to the value of its shortest text.
+double CanonicalizeNumber(double value);
+
+// For a text that model::ParseTimeOfWeek accepts. A time without a UTC offset is read in UTC.
+std::optional<int64_t> ParseUnixMilliseconds(std::string_view text);
+
+// Of a row's fields and label. At least one of the two is the same for the spellings that CSV and
+// JSON Lines writers give to one value. They differ only for a number with over 10 decimal digits
+// that is the shortest text of a float32, because its rounding depends on the writer's type.
+struct RowHashes {
+  uint64_t as_float32 = 0;
+  uint64_t as_float64 = 0;
+};
+
+// `options` are those of the row's reader.
+RowHashes HashRow(const TableRow& row, const TableOptions& options);
+
+// Of the columns that are neither fields nor the label, such as transaction ids.
+struct OtherColumnHashes {
+  uint64_t names = 0;  // Of those that have a value; 0 if there are none.
+  uint64_t values = 0;
+};
+
+// The result is independent of the order of the columns. Not thread-safe.
+class OtherColumnHasher {
+ public:
+  void AddRow(const TableRow& row, const TableOptions& options);
+  // Of all rows so far.
+  OtherColumnHashes hashes() const { return hashes_; }
+
+ private:
+  absl::flat_hash_set<uint64_t> name_hashes_;
+  OtherColumnHashes hashes_;
+};
 
 }  // namespace neurocut::tools

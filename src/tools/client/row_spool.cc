@@ -1,20 +1,20 @@
 #include "tools/client/row_spool.h"
 
 #include <unistd.h>
-#define XXH_STATIC_LINKING_ONLY
-#include <xxhash.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "base/files.h"
-#include "tools/client/row_identity.h"
 
 namespace neurocut::tools {
 namespace {
 
 struct RowHeader {
-  uint64_t json_size;
+  uint64_t byte_count;  // Of EncodeValues.
   uint64_t line_number;
   uint64_t label;
 };
@@ -33,42 +33,58 @@ std::FILE* OpenTemporaryFile() {
   return fdopen(descriptor, "w+");
 }
 
+void EncodeValues(const TableRow& row, std::string& bytes) {
+  bytes.clear();
+  for (const std::string& value : row.values) {
+    AppendVarint(bytes, value.size());
+    bytes += value;
+  }
+  for (const size_t slot : row.decimal_comma_slots) AppendVarint(bytes, slot);
+}
+
+uint64_t ExtendHash(uint64_t prefix_hash, uint64_t row_hash) {
+  return HashBytes(ViewBytes(std::array{prefix_hash, row_hash}));
+}
+
 }  // namespace
 
-StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader, size_t categorical_count) {
+StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   RowSpool spool;
+  spool.options_ = reader.options();
   spool.row_file_.reset(OpenTemporaryFile());
   spool.prefix_file_.reset(OpenTemporaryFile());
   std::FILE* file = spool.row_file_.get();
   if (file == nullptr || spool.prefix_file_ == nullptr) return MakeFileError();
   Prefix prefix;
-  // This hash is part of stored producer ids. If it changes, their files are applied again.
-  XXH3_state_t hash_state;
-  XXH3_128bits_reset(&hash_state);
+  OtherColumnHasher other_columns;
+  std::string bytes;
   for (RequestRow row;;) {
     ASSIGN_OR_RETURN(const bool has_row, reader.ReadRow(row));
     if (!has_row) break;
-    const RowHeader header = {row.json.size(), row.line_number, row.label};
-    prefix.byte_count += sizeof(header) + row.json.size();
-    prefix.hash = ExtendPrefixHash(prefix.hash, reader.table_row(), categorical_count);
-    XXH3_128bits_update(&hash_state, row.json.data(), row.json.size());
-    XXH3_128bits_update(&hash_state, row.label ? "1" : "0", 1);
-    const XXH128_hash_t text_hash = XXH3_128bits_digest(&hash_state);
-    prefix.text_hash = {text_hash.high64, text_hash.low64};
+    EncodeValues(reader.table_row(), bytes);
+    const RowHeader header = {bytes.size(), row.line_number, row.label};
+    const RowHashes hashes = HashRow(reader.table_row(), spool.options_);
+    other_columns.AddRow(reader.table_row(), spool.options_);
+    prefix = {prefix.byte_count + sizeof(header) + bytes.size(),
+              {ExtendHash(prefix.hashes.as_float32, hashes.as_float32),
+               ExtendHash(prefix.hashes.as_float64, hashes.as_float64)},
+              other_columns.hashes()};
     if (std::fwrite(&prefix, sizeof(prefix), 1, spool.prefix_file_.get()) != 1 ||
         std::fwrite(&header, sizeof(header), 1, file) != 1 ||
-        std::fwrite(row.json.data(), row.json.size(), 1, file) != 1) {
+        std::fwrite(bytes.data(), 1, bytes.size(), file) != bytes.size()) {
       return MakeFileError();
     }
-    ++spool.row_count_;
+    spool.row_hashes_.push_back(hashes.as_float32);
     spool.positive_count_ += row.label ? 1 : 0;
+    spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
+    spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
 }
 
 StatusOr<RowSpool::Prefix> RowSpool::ReadPrefix(uint64_t row_count) {
-  NEUROCUT_CHECK(row_count <= row_count_);
+  NEUROCUT_CHECK(row_count <= row_hashes_.size());
   Prefix prefix;
   if (row_count == 0) return prefix;
   if (std::fseek(prefix_file_.get(), static_cast<int64_t>((row_count - 1) * sizeof(prefix)),
@@ -79,32 +95,54 @@ StatusOr<RowSpool::Prefix> RowSpool::ReadPrefix(uint64_t row_count) {
   return prefix;
 }
 
-StatusOr<Hash128> RowSpool::ReadPrefixHash(uint64_t row_count) {
-  ASSIGN_OR_RETURN(const Prefix prefix, ReadPrefix(row_count));
-  return prefix.hash;
-}
-
-StatusOr<Hash128> RowSpool::ReadTextHash(uint64_t row_count) {
-  ASSIGN_OR_RETURN(const Prefix prefix, ReadPrefix(row_count));
-  return prefix.text_hash;
-}
-
 Status RowSpool::SeekToRow(uint64_t row_index) {
   ASSIGN_OR_RETURN(const Prefix prefix, ReadPrefix(row_index));
   const auto offset = static_cast<int64_t>(prefix.byte_count);
   return std::fseek(row_file_.get(), offset, SEEK_SET) == 0 ? OkStatus() : MakeFileError();
 }
 
-Status RowSpool::ReadRow(uint64_t row_index, RequestRow& row) {
+Status RowSpool::ReadRow(uint64_t row_index, TableRow& row) {
   if (row_index != next_row_index_) RETURN_IF_ERROR(SeekToRow(row_index));
   next_row_index_ = row_index + 1;
   RowHeader header{};
   if (std::fread(&header, sizeof(header), 1, row_file_.get()) != 1) return MakeFileError();
-  row.json.resize(header.json_size);
-  if (std::fread(row.json.data(), row.json.size(), 1, row_file_.get()) != 1) return MakeFileError();
+  buffer_.resize(header.byte_count);
+  if (std::fread(buffer_.data(), 1, buffer_.size(), row_file_.get()) != buffer_.size()) {
+    return MakeFileError();
+  }
+  ByteReader reader(buffer_);
+  row.values.resize(options_.features.categorical.size() + options_.features.numeric.size());
+  for (std::string& value : row.values) value = reader.ReadBytes(reader.ReadVarint());
+  row.decimal_comma_slots.clear();
+  while (!reader.empty()) row.decimal_comma_slots.push_back(reader.ReadVarint());
   row.line_number = header.line_number;
   row.label = header.label != 0;
   return OkStatus();
+}
+
+StatusOr<std::string> RowSpool::FormatLines(std::vector<RowInterval> intervals) {
+  intervals = MergeIntervals(std::move(intervals));
+  std::string text = intervals.size() == 1 && intervals[0].size() == 1 ? "line " : "lines ";
+  TableRow row;
+  for (const RowInterval& interval : intervals) {
+    RETURN_IF_ERROR(ReadRow(interval.begin, row));
+    text += fmt::format("{}{}", &interval == intervals.data() ? "" : ", ", row.line_number);
+    if (interval.size() == 1) continue;
+    RETURN_IF_ERROR(ReadRow(interval.end - 1, row));
+    text += fmt::format(" to {}", row.line_number);
+  }
+  return text;
+}
+
+std::vector<RowInterval> MergeIntervals(std::vector<RowInterval> intervals) {
+  std::ranges::sort(intervals, {}, &RowInterval::begin);
+  std::vector<RowInterval> merged;
+  for (const RowInterval& interval : intervals) {
+    if (interval.begin >= interval.end) continue;
+    if (merged.empty() || merged.back().end < interval.begin) merged.push_back(interval);
+    merged.back().end = std::max(merged.back().end, interval.end);
+  }
+  return merged;
 }
 
 }  // namespace neurocut::tools

@@ -3,50 +3,74 @@
 #include <cstdint>
 #include <cstdio>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
-#include "base/hash128.h"
 #include "tools/client/request_rows.h"
+#include "tools/client/row_identity.h"
 
 namespace neurocut::tools {
+
+// The row indices [begin, end).
+struct RowInterval {
+  uint64_t size() const { return end - begin; }
+
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
 
 // A validated copy of all rows of an input, in unnamed temporary files. It lets a pipe be
 // validated and hashed before any row is sent, and it cannot change between the two passes.
 // Not thread-safe.
 class RowSpool {
  public:
-  // Reads `reader` to its end. The model has `categorical_count` categorical fields.
-  static StatusOr<RowSpool> Create(RequestRowReader& reader, size_t categorical_count);
+  // Stands for the rows from the first to some row.
+  struct Prefix {
+    uint64_t byte_count = 0;  // In row_file_.
+    RowHashes hashes;
+    OtherColumnHashes other_columns;
+  };
 
-  uint64_t row_count() const { return row_count_; }
+  // Reads `reader` to its end.
+  static StatusOr<RowSpool> Create(RequestRowReader& reader);
+
+  const TableOptions& options() const { return options_; }
+  uint64_t row_count() const { return row_hashes_.size(); }
   uint64_t positive_count() const { return positive_count_; }
+  // The size of the longest RequestRow::json.
+  size_t max_json_size() const { return max_json_size_; }
+  // TableRow::may_be_truncated of the last row.
+  bool may_be_truncated() const { return may_be_truncated_; }
+  // RowHashes::as_float32 of each row.
+  std::span<const uint64_t> row_hashes() const { return row_hashes_; }
 
-  // Of the first `row_count` rows; see row_identity.h.
-  StatusOr<Hash128> ReadPrefixHash(uint64_t row_count);
-  // Of the labels and the JSON text of the first `row_count` rows.
-  StatusOr<Hash128> ReadTextHash(uint64_t row_count);
-  // Fastest for consecutive indices.
-  Status ReadRow(uint64_t row_index, RequestRow& row);
+  StatusOr<Prefix> ReadPrefix(uint64_t row_count);
+  // Sets all but the ids and the other cells. Fastest for consecutive indices.
+  Status ReadRow(uint64_t row_index, TableRow& row);
+  // Returns a text such as "lines 2 to 40, 77", of the union of `intervals`, which has a row.
+  StatusOr<std::string> FormatLines(std::vector<RowInterval> intervals);
 
  private:
   struct FileCloser {
     void operator()(std::FILE* file) const { std::fclose(file); }
   };
-  struct Prefix {
-    uint64_t byte_count = 0;  // In row_file_.
-    Hash128 hash;
-    Hash128 text_hash;
-  };
 
   RowSpool() = default;
   Status SeekToRow(uint64_t row_index);
-  StatusOr<Prefix> ReadPrefix(uint64_t row_count);
 
+  TableOptions options_;
   std::unique_ptr<std::FILE, FileCloser> row_file_;
   std::unique_ptr<std::FILE, FileCloser> prefix_file_;  // The Prefix that ends with each row.
   uint64_t next_row_index_ = 0;                         // At the position of row_file_.
-  uint64_t row_count_ = 0;
+  std::string buffer_;
+  std::vector<uint64_t> row_hashes_;
   uint64_t positive_count_ = 0;
+  size_t max_json_size_ = 0;
+  bool may_be_truncated_ = false;
 };
+
+// Sorts `intervals`, joins those that overlap or are adjacent, and drops empty ones.
+std::vector<RowInterval> MergeIntervals(std::vector<RowInterval> intervals);
 
 }  // namespace neurocut::tools

@@ -53,6 +53,8 @@ struct TableRow {
   std::vector<size_t> decimal_comma_slots;
   bool label = false;
   uint64_t line_number = 0;
+  // The input ends in this row, without a line feed, and a part of its last cell would be valid.
+  bool may_be_truncated = false;
   std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is neither a field nor the label.
   // Valid until the reader's next row.

@@ -14,7 +14,7 @@
 namespace neurocut::tools {
 
 struct TrainSummary {
-  std::string producer_id;  // Of the last rows; see file_producers.h.
+  std::string producer_id;  // The given one, or that of the last rows; see file_producers.h.
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
   uint64_t applied_row_count = 0;
@@ -44,8 +44,9 @@ struct TrainFileOptions {
 // Small steps learn better and large steps finish sooner, so this grows with the square root.
 uint64_t ChooseStepRows(uint64_t row_count);
 
-// Validates the whole input, and then sends the batches that are not applied yet.
-// After an error, another call with the same input applies the rest. `client` must not be reused.
+// Validates the whole input, and then sends the batches that are not applied yet. Succeeds only if
+// the model then has each row once. Fails with kAlreadyExists, before it sends a new row, if that
+// is in doubt. After any error, another call applies no row twice, and `client` must not be reused.
 StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription& model,
                                  const TrainFileOptions& options);
 

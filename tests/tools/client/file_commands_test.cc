@@ -65,9 +65,9 @@ TEST_F(FileCommandsTest, SecondRunSkipsEveryRow) {
 }
 
 TEST_F(FileCommandsTest, InterruptedRunResumesWithAnotherBatchSize) {
-  service.SetOutcomes({kOk, kOk, kOutOfRange});
+  service.SetOutcomes({kOk, kOk, kPermissionDenied});
   EXPECT_THAT(Train(FormatRows(kRowCount), {.batch_rows = 30, .max_rows_in_flight = 90}).status(),
-              api::IsError(kOutOfRange, "lines 61 to 90"));
+              api::IsError(kPermissionDenied, "lines 61 to 90"));
   EXPECT_GE(Train(FormatRows(kRowCount)).value().skipped_row_count, 60);
   ExpectEachRowAppliedOnce();
 }
@@ -77,7 +77,7 @@ TEST_F(FileCommandsTest, ConcurrentFirstRunsAgreeOnOneBatchSize) {
   bool has_other_run = false;
   const auto start_other_run = [&](const TrainSummary&) {
     if (std::exchange(has_other_run, true)) return;
-    service.SetOutcomes({kOk, kOutOfRange});
+    service.SetOutcomes({kOk, kPermissionDenied});
     EXPECT_FALSE(Train(FormatRows(kRowCount), {.batch_rows = 30, .max_rows_in_flight = 30}).ok());
   };
   const TrainSummary summary =
@@ -99,7 +99,33 @@ TEST_F(FileCommandsTest, ChosenProducerIdDetectsOtherContent) {
   const TrainFileOptions train = {.producer_id = "day 1/\xc3\xa9"};
   ASSERT_TRUE(Train(FormatRows(10), train).ok());
   EXPECT_EQ(Train(FormatRows(10), train).value().skipped_row_count, 10);
-  EXPECT_EQ(Train(FormatRows(11), train).status().code(), kAlreadyExists);
+  EXPECT_EQ(Train(FormatRows(9), train).status().code(), kAlreadyExists);
+}
+
+TEST_F(FileCommandsTest, InterruptedRunWithAProducerIdIsCompletedAfterRowsWereAppended) {
+  service.SetOutcomes({kOk, kPermissionDenied});
+  EXPECT_FALSE(Train(FormatRows(900), {.producer_id = "monday", .max_rows_in_flight = 100}).ok());
+  EXPECT_EQ(Train(FormatRows(kRowCount), {.producer_id = "monday"}).value().skipped_row_count, 100);
+  ExpectEachRowAppliedOnce();
+}
+
+TEST_F(FileCommandsTest, BatchOverALimitIsTheOnlyOneLeftOutAndItsLinesAreListed) {
+  service.SetOutcomes({kOk, kOk, kOutOfRange});
+  EXPECT_THAT(Train(FormatRows(kRowCount), {.max_rows_in_flight = 100}).status(),
+              api::IsError(kOutOfRange, "All rows are applied except lines 201 to 300."));
+  const std::string rows = FormatRows(300).substr(FormatRows(200).size());
+  ASSERT_TRUE(Train(rows, {.producer_id = "remainder"}).ok());
+  ExpectEachRowAppliedOnce();
+}
+
+TEST_F(FileCommandsTest, RollbackDuringARunFailsIt) {
+  const Version initial_version = service.GetVersion();
+  const auto roll_back = [&](const TrainSummary& summary) {
+    if (summary.applied_row_count == 200) service.RollBack(initial_version);
+  };
+  EXPECT_THAT(
+      Train(FormatRows(kRowCount), {.max_rows_in_flight = 100, .on_progress = roll_back}).status(),
+      api::IsError(kAlreadyExists, "a rollback may have undone some of lines 1 to 1010"));
 }
 
 TEST_F(FileCommandsTest, InvalidFileAppliesNothing) {

@@ -1,7 +1,11 @@
 // Which rows `neurocut train` recognizes as applied.
+#include <numeric>
+
+#include "base/bytes.h"
 #include "base/random.h"
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
+#include "tools/client/file_anchors.h"
 #include "tools/client/train_file.h"
 
 namespace neurocut::tools {
@@ -60,12 +64,12 @@ TEST_F(TrainIdentityTest, GrowingFileAppliesEachRowOnceDespiteInterruptions) {
   for (int run = 0; run < 60; ++run) {
     row_count += random.DrawBool(0.3) ? 1 : 1 + random.DrawBelow(150);
     std::deque<StatusCode> outcomes(random.DrawBelow(6), kOk);
-    outcomes.push_back(kOutOfRange);
+    outcomes.push_back(run % 2 == 0 ? kOutOfRange : kPermissionDenied);
     service.SetOutcomes(outcomes);
     TrainFileOptions train = {.batch_rows = 10 + random.DrawBelow(90), .max_rows_in_flight = 200};
     if (random.DrawBool(0.5)) train.table.row_order = RowOrder::kShuffled;
     const Status status = TrainText(FormatRows(row_count), train).status();
-    ASSERT_TRUE(status.ok() || status.code() == kOutOfRange) << status;
+    ASSERT_TRUE(status.ok() || status.code() == outcomes.back()) << status;
   }
   service.SetOutcomes({});
   const TrainSummary summary = TrainText(FormatRows(row_count)).value();
@@ -85,17 +89,29 @@ TEST_F(TrainIdentityTest, FrameIsTheSameAsCsvAndAsJsonLines) {
   EXPECT_EQ(TrainText(kFrameJsonLines).value().skipped_row_count, 3);
 }
 
-TEST_F(TrainIdentityTest, FilesThatOnlyStartAlikeAreAppliedOnceWithAWarning) {
+TEST_F(TrainIdentityTest, TableIsTheSameWithFifteenSignificantDigits) {
+  Random random(1);
+  std::string exact_text(kHeader);
+  std::string rounded_text(kHeader);
+  for (int index = 0; index < 5000; ++index) {
+    const double amount = random.DrawBelow(10'000'000) / 12'935.0;
+    exact_text += fmt::format("c,t,{},{}\n", amount, index % 2);
+    rounded_text += fmt::format("c,t,{:.15g},{}\n", amount, index % 2);
+  }
+  ASSERT_TRUE(TrainText(exact_text).ok());
+  EXPECT_EQ(TrainText(rounded_text).value().skipped_row_count, 5000);
+}
+
+TEST_F(TrainIdentityTest, FilesThatStartAlikeAreRefusedUnlessOnlyTheFirstRowIsShared) {
   ASSERT_TRUE(TrainText(FormatRows(300)).ok());
   for (const std::string& text :
-       {FormatRows(299) + "other,t,1,0\n", FormatRows(1) + "other,t,1,0\n", FormatRows(150),
+       {FormatRows(299) + "other,t,1,0\n", FormatRows(2) + "other,t,1,0\n", FormatRows(150),
         FormatRows(1)}) {
-    notes.clear();
-    EXPECT_EQ(TrainText(text).value().skipped_row_count, 0);
-    EXPECT_THAT(std::exchange(notes, ""), HasSubstr("are applied as new"));
-    EXPECT_EQ(TrainText(text).value().applied_row_count, 0);
-    EXPECT_THAT(notes, Not(HasSubstr("Warning")));
+    EXPECT_THAT(TrainText(text).status(), api::IsError(kAlreadyExists, "repeat rows"));
   }
+  EXPECT_EQ(CountAppliedRows(), 300);
+  EXPECT_EQ(TrainText(FormatRows(1) + "other,t,1,0\n").value().applied_row_count, 2);
+  EXPECT_EQ(TrainText(FormatRows(1) + "other,t,1,0\n").value().applied_row_count, 0);
 }
 
 TEST_F(TrainIdentityTest, ConcurrentRunOfAShorterFileKeepsItsRows) {
@@ -113,22 +129,18 @@ TEST_F(TrainIdentityTest, ReusedProducerIdIsRefusedAfterItsIdempotencyRecordsExp
   const TrainFileOptions train = {.producer_id = "daily"};
   ASSERT_TRUE(TrainText(FormatRows(200), train).ok());
   service.ExpireIdempotencyRecords();
-  for (const std::string& text : {FormatRows(200, 1000), FormatRows(100), FormatRows(300),
-                                  FormatRows(199) + "other,t,1,0\n"}) {
+  for (const std::string& text :
+       {FormatRows(200, 1000), FormatRows(100), FormatRows(199) + "other,t,1,0\n"}) {
     EXPECT_THAT(TrainText(text, train).status(), api::IsError(kAlreadyExists, "was used for"));
   }
   EXPECT_EQ(TrainText(FormatRows(200), train).value().skipped_row_count, 200);
   EXPECT_EQ(CountAppliedRows(), 200);
 }
 
-TEST_F(TrainIdentityTest, ProducerWithoutMetadataIsTrustedOnlyWhileItHasIdempotencyRecords) {
-  const TrainFileOptions train = {
-      .producer_id = "daily", .batch_rows = 100, .max_rows_in_flight = 500};
+TEST_F(TrainIdentityTest, ProducerWithoutMetadataIsRefused) {
   ApplyBatch("daily", R"({"customer":"c0","terminal":"t","amount":1})");
-  EXPECT_EQ(TrainText(FormatRows(1), train).value().skipped_row_count, 1);
-  service.ExpireIdempotencyRecords();
-  EXPECT_THAT(TrainText(FormatRows(500, 1000), train).status(),
-              api::IsError(kAlreadyExists, "no longer known"));
+  EXPECT_THAT(TrainText(FormatRows(500), {.producer_id = "daily"}).status(),
+              api::IsError(kAlreadyExists, "it applied up to the first 100 rows"));
   EXPECT_EQ(CountAppliedRows(), 1);
 }
 
@@ -147,21 +159,66 @@ TEST_F(TrainIdentityTest, WholeFileIdIsRecognizedAfterRowsWereAppended) {
   }
 }
 
-TEST_F(TrainIdentityTest, AmbiguousOverlapsAreReported) {
+TEST_F(TrainIdentityTest, SkippedRowsOfAnEarlierFileAreReported) {
   ASSERT_TRUE(TrainText(FormatRows(2)).ok());
-  notes.clear();
   EXPECT_EQ(TrainText(FormatRows(10)).value().skipped_row_count, 2);
   EXPECT_THAT(notes, HasSubstr("Rows 1 to 2 equal an earlier file"));
-  EXPECT_THAT(notes, Not(HasSubstr("sliding window")));
-  EXPECT_EQ(TrainText(FormatRows(10, 5)).value().applied_row_count, 10);
-  EXPECT_THAT(notes, HasSubstr("sliding window"));
+}
+
+TEST_F(TrainIdentityTest, OverlapWithAnInterruptedRunAsksToFinishIt) {
+  service.SetOutcomes({kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(FormatRows(500), {.max_rows_in_flight = 100}).ok());
+  EXPECT_THAT(TrainText(FormatRows(500, 300)).status(),
+              api::IsError(kAlreadyExists, "first finish that run"));
+  ASSERT_TRUE(TrainText(FormatRows(500)).ok());
+  EXPECT_THAT(TrainText(FormatRows(500, 300)).status(),
+              api::IsError(kAlreadyExists, "train lines 202 to 501 as a separate file"));
+}
+
+TEST_F(TrainIdentityTest, LongExtractAndConcatenationAreRefused) {
+  ASSERT_TRUE(TrainText(FormatRows(5000), {.batch_rows = 5000}).ok());
+  EXPECT_EQ(TrainText(FormatRows(1007, 2000)).status().code(), kAlreadyExists);
+  ASSERT_TRUE(TrainText(FormatRows(71, 30'000)).ok());
+  EXPECT_THAT(TrainText(FormatRows(40'000, 10'000)).status(),
+              api::IsError(kAlreadyExists, "lines 20002 to 20072 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, IndependentFilesOfFewDistinctRowsAreApplied) {
+  Random random(1);
+  for (int file_index = 0; file_index < 40; ++file_index) {
+    std::string text(kHeader);
+    for (int index = 0; index < 200; ++index) {
+      text += fmt::format("c{},t,1,{:d}\n", random.DrawBelow(20), random.DrawBool(0.1));
+    }
+    ASSERT_EQ(TrainText(text).value().applied_row_count, 200);
+  }
 }
 
 TEST_F(TrainIdentityTest, PartIdAndMetadataAreStable) {
   const std::string producer_id = TrainText(kFrameCsv).value().producer_id;
-  EXPECT_EQ(producer_id, "file-2be771ba094eab35b7d1bb12a80b9c8f");
+  EXPECT_EQ(producer_id, "file-49e9e1b227d72c2feca05eae8b78dee0");
   EXPECT_THAT(BlockingClient({GetEndpoint()}).Get("/v1/producers/" + producer_id).value(),
-              HasSubstr(R"("metadata":"00000000000000038b205312c0065a08")"));
+              HasSubstr("00000000000000000300000000000000cceeb65761242d11cceeb65761242d11"
+                        "000000000000000040f1e68c0dc6a945bbd48b4100000000"));
+}
+
+TEST_F(TrainIdentityTest, AnchorsAreStable) {
+  std::vector<uint64_t> row_hashes(100);
+  std::iota(row_hashes.begin(), row_hashes.end(), 0);
+  BlockingClient client({GetEndpoint()});
+  std::string bytes;
+  const auto anchors = FileAnchors(row_hashes).ListUnusedAnchors(client, "part", {10, 100});
+  for (const Anchor& anchor : anchors.value()) bytes += anchor.producer_id + anchor.metadata;
+  EXPECT_EQ(HashBytes(bytes), 18164643932846052073U);
+}
+
+TEST_F(TrainIdentityTest, PartOfTheSecondReleaseIsRecognized) {
+  ASSERT_TRUE(BlockingClient({GetEndpoint()})
+                  .Post("/v1/train", R"({"producer_id":"file-2be771ba094eab35b7d1bb12a80b9c8f",
+                        "producer_metadata":"00000000000000038b205312c0065a08",
+                        "sequence":0,"transactions":[{}],"labels":[0]})")
+                  .ok());
+  EXPECT_EQ(TrainText(kFrameJsonLines).value().skipped_row_count, 3);
 }
 
 TEST_F(TrainIdentityTest, MalformedProducerMetadataIsRefused) {

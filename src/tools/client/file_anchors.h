@@ -1,0 +1,55 @@
+// Finds rows that a file shares with an earlier one, wherever they are in either
+// (journal/file-producer-ids.md).
+//
+// The window of a row is the shortest run that ends with it and has 8 distinct rows. An anchor is a
+// producer without rows whose id is a window's hash, and whose metadata names the part that has the
+// window. A part stores the window with the lowest hash of each of its prefixes, of each of its
+// suffixes and of each long interval. Two more anchors are independent of the order of the rows.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tools/client/file_producers.h"
+
+namespace neurocut::tools {
+
+struct Anchor {
+  std::string producer_id;
+  std::string metadata;  // Bytes.
+};
+
+// Rows that repeat those of an earlier file, up to the end of one of its parts.
+struct Overlap {
+  std::string producer_id;  // Of that part; empty if it was too long for an anchor.
+  uint64_t part_row_count = 0;
+  // Exact if no row was inserted or removed near the ends. Empty if the order differs.
+  RowInterval rows;
+};
+
+// Not thread-safe.
+class FileAnchors {
+ public:
+  // `row_hashes` are those of a whole file, and must outlive this object.
+  explicit FileAnchors(std::span<const uint64_t> row_hashes);
+
+  bool has_windows() const { return has_windows_; }
+
+  // Returns the anchors of a new part that no earlier one has stored.
+  StatusOr<std::vector<Anchor>> ListUnusedAnchors(BlockingClient& client,
+                                                  const std::string& producer_id,
+                                                  RowInterval rows) const;
+
+  // Returns one entry for each part of another file that has some of the rows after `parts`.
+  StatusOr<std::vector<Overlap>> FindOverlaps(BlockingClient& client,
+                                              std::span<const FilePart> parts) const;
+
+ private:
+  std::span<const uint64_t> row_hashes_;
+  std::vector<uint64_t> window_hashes_;  // By the index of the last row.
+  bool has_windows_ = false;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,157 @@
+#include "tools/client/known_parts.h"
+
+#include <algorithm>
+
+#include "api/http/json_text.h"
+#include "tools/client/released_parts.h"
+
+namespace neurocut::tools {
+namespace {
+
+// One edit can change every window of a shorter part.
+constexpr uint64_t kMinAnchoredRowCount = 32;
+
+enum class Match {
+  kSameRows,
+  kSameStart,  // The part may be another version of the file.
+  kUnrelated,  // At most the first row is the same, or anchors show the rest.
+};
+
+// Completes `part` from its producer's metadata.
+StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
+  const std::optional<PartMetadata> stored = PartMetadata::Parse(part.producer.metadata);
+  if (!stored || stored->rows.begin != part.rows.begin) return Match::kUnrelated;
+  part.rows = stored->rows;
+  part.is_shuffled = stored->is_shuffled != 0;
+  const RowInterval rows = {part.rows.begin, std::min(part.rows.end, spool.row_count())};
+  ASSIGN_OR_RETURN(const PartMetadata own, PartMetadata::Create(spool, rows, part.is_shuffled));
+  if (own.hashes.as_float32 != stored->hashes.as_float32 &&
+      own.hashes.as_float64 != stored->hashes.as_float64) {
+    const bool is_anchored = has_windows && rows.size() >= kMinAnchoredRowCount;
+    const bool is_same_start = !is_anchored && own.second_row_hash == stored->second_row_hash;
+    return rows.begin > 0 || rows.size() == 1 || is_same_start ? Match::kSameStart
+                                                               : Match::kUnrelated;
+  }
+  if (own.other_columns.names == 0 || own.other_columns.names != stored->other_columns.names ||
+      own.other_columns.values == stored->other_columns.values) {
+    return Match::kSameRows;
+  }
+  if (rows.end == 1 && spool.row_count() > 1) return Match::kUnrelated;
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({rows}));
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "an earlier run sent the fields and labels of {}, but with other values in the columns that "
+      "are not fields. If the rows are new events, give the file a new --producer-id. If they are "
+      "the same events, remove the columns that changed",
+      lines);
+}
+
+Status MakeUsedNameError(const FilePart& part) {
+  const std::string name = api::QuoteExcerpt(part.producer_id);
+  if (!part.producer.metadata.empty()) {
+    return MakeError(
+        StatusCode::kAlreadyExists,
+        "producer {} was used for other content. Train the file without --producer-id, "
+        "which checks it for rows that are applied, or with a new one, which applies all",
+        name);
+  }
+  const ProducerDescription::Range range = part.producer.ranges.front();
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "producer {} was used by another program or by the first release, so its content cannot be "
+      "compared. If that run had other rows, give the file a new --producer-id.{}",
+      name,
+      range.first != GetFirstSequence(part.GetBatchRows()) || part.producer.ranges.size() > 1
+          ? ""
+          : fmt::format(" If it was `neurocut train` of this file, it applied up to the first {} "
+                        "rows; train any others as a separate file",
+                        (range.last - range.first + 1) * part.GetBatchRows()));
+}
+
+// Returns whether it added a part.
+StatusOr<bool> FindNextPart(BlockingClient& client, RowSpool& spool, bool has_windows,
+                            KnownParts& known) {
+  const uint64_t begin = known.GetEndRowIndex();
+  const bool uses_name = known.name && begin == 0;
+  for (int probe_index = 0; probe_index < kMaxProbeCount; ++probe_index) {
+    FilePart part{.rows = {begin, begin}};
+    part.producer_id = uses_name
+                           ? *known.name
+                           : ComputePartId(spool, begin == 0 ? "" : known.parts.back().producer_id,
+                                           begin, probe_index);
+    ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
+    if (!part.producer.is_used()) {
+      known.unused_producer_id = part.producer_id;
+      return false;
+    }
+    ASSIGN_OR_RETURN(const Match match, ComparePart(spool, has_windows, part));
+    if (match != Match::kSameRows && !uses_name) {
+      if (match == Match::kSameStart) known.different_part = std::move(part);
+      continue;
+    }
+    if (match != Match::kSameRows) {
+      ASSIGN_OR_RETURN(auto released, MatchReleasedFirstPart(spool, *known.name, part.producer));
+      if (!released) return MakeUsedNameError(part);
+      part = *std::move(released);
+    }
+    known.parts.push_back(std::move(part));
+    known.different_part.reset();
+    return true;
+  }
+  return MakeError(StatusCode::kAlreadyExists,
+                   "all {} candidate producer ids of this file are in use; give a --producer-id",
+                   kMaxProbeCount);
+}
+
+// Returns `parts`, those of the second release after them, and those of this release after these.
+StatusOr<KnownParts> FollowAllParts(BlockingClient& client, RowSpool& spool, bool has_windows,
+                                    std::vector<FilePart> parts) {
+  KnownParts known{.parts = std::move(parts)};
+  ASSIGN_OR_RETURN(ReleasedParts released,
+                   FindReleasedParts(client, spool, known.GetEndRowIndex()));
+  std::ranges::move(released.parts, std::back_inserter(known.parts));
+  known.different_part = std::move(released.different_part);
+  RETURN_IF_ERROR(ExtendKnownParts(client, spool, has_windows, known));
+  return known;
+}
+
+StatusOr<KnownParts> FindDerivedParts(BlockingClient& client, RowSpool& spool,
+                                      const ModelDescription& model, bool has_windows) {
+  ASSIGN_OR_RETURN(KnownParts known, FollowAllParts(client, spool, has_windows, {}));
+  // The first release had the first defaults, and exports keep those.
+  const uint64_t min_row_count =
+      std::max(known.GetEndRowIndex() + 1,
+               model.defaults_version == model::kFirstDefaultsVersion ? 0 : spool.row_count());
+  ASSIGN_OR_RETURN(auto whole_file, FindWholeFilePart(client, spool, min_row_count));
+  if (!whole_file) return known;
+  return FollowAllParts(client, spool, has_windows, {*std::move(whole_file)});
+}
+
+}  // namespace
+
+StatusOr<KnownParts> FindKnownParts(BlockingClient& client, RowSpool& spool,
+                                    const ModelDescription& model,
+                                    const std::optional<std::string>& name, bool has_windows) {
+  if (!name) return FindDerivedParts(client, spool, model, has_windows);
+  // A derived id that a run has printed stands for the whole file, and not only for its own part.
+  if (name->starts_with(kDerivedIdPrefix)) {
+    ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(client, *name));
+    if (producer.is_used()) {
+      ASSIGN_OR_RETURN(KnownParts derived, FindDerivedParts(client, spool, model, has_windows));
+      if (std::ranges::count(derived.parts, *name, &FilePart::producer_id) > 0) return derived;
+    }
+  }
+  KnownParts known{.name = name};
+  RETURN_IF_ERROR(ExtendKnownParts(client, spool, has_windows, known));
+  return known;
+}
+
+Status ExtendKnownParts(BlockingClient& client, RowSpool& spool, bool has_windows,
+                        KnownParts& known) {
+  for (bool is_found = true; is_found && known.GetEndRowIndex() < spool.row_count();) {
+    ASSIGN_OR_RETURN(is_found, FindNextPart(client, spool, has_windows, known));
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,65 @@
+// Sends the batches of a file's parts.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tools/client/file_anchors.h"
+#include "tools/client/train_file.h"
+
+namespace neurocut::tools {
+
+// Not thread-safe. The constructor's arguments must outlive it.
+class PartSender {
+ public:
+  PartSender(BlockingClient& client, RowSpool& spool, const TrainFileOptions& options,
+             std::string_view request_key, TrainSummary& summary);
+
+  // For a new part.
+  uint32_t ChooseBatchRows(const FilePart& part) const;
+
+  // Sends all batches of `part`, whose producer was unused, and updates part.producer. Of
+  // concurrent runs, the cluster lets one start the part and store `anchors`. The others get false,
+  // and have sent no other batch.
+  StatusOr<bool> SendNewPart(FilePart& part, std::span<const Anchor> anchors);
+  // Sends the batches that part.producer lacks.
+  Status SendKnownPart(const FilePart& part);
+
+  // Fails if a batch has exceeded a limit. The batches after it were still sent, because the rows
+  // that are missing must be few enough to list.
+  Status CheckRefusedBatches();
+
+ private:
+  struct Batch {
+    RowInterval offsets;  // In the part's order of sending.
+    std::vector<bool> labels;
+    uint64_t first_line_number = 0;
+    uint64_t last_line_number = 0;
+  };
+
+  uint64_t GetStepRows(const FilePart& part) const;
+  // From the row at `offset` in the order of sending on.
+  Status SendBatches(const FilePart& part, const SendOrder& order, uint64_t offset);
+  // `extra_members` is JSON text that ends with a comma.
+  StatusOr<Batch> EnqueueBatch(const FilePart& part, const SendOrder& order, uint32_t batch_rows,
+                               uint64_t offset, std::string_view extra_members = {});
+  // Returns false for a duplicate.
+  StatusOr<bool> AwaitBatch(const FilePart& part, const Batch& batch);
+  Status AwaitLaterBatch(const FilePart& part, const SendOrder& order, const Batch& batch);
+
+  BlockingClient& client_;
+  RowSpool& spool_;
+  const TrainFileOptions& options_;
+  std::string_view request_key_;
+  TrainSummary& summary_;
+  TransactionWriter writer_;
+  TableRow row_;
+  Status first_refusal_;
+  std::vector<RowInterval> refused_rows_;
+};
+
+}  // namespace neurocut::tools

@@ -1,0 +1,207 @@
+#include "tools/client/train_checks.h"
+
+#include <algorithm>
+
+#include "api/http/json_text.h"
+#include "api/limits.h"
+#include "tools/client/label_order.h"
+
+namespace neurocut::tools {
+namespace {
+
+using enum ProducerDescription::UndoneBatches;
+
+// Returns the rows of `rows` that are in none of `intervals`.
+std::vector<RowInterval> SubtractIntervals(RowInterval rows, std::vector<RowInterval> intervals) {
+  std::vector<RowInterval> remainder;
+  for (const RowInterval& interval : MergeIntervals(std::move(intervals))) {
+    remainder.push_back({rows.begin, interval.begin});
+    rows.begin = std::max(rows.begin, interval.end);
+  }
+  remainder.push_back(rows);
+  return MergeIntervals(std::move(remainder));
+}
+
+// Returns the rows of the applied batches.
+std::vector<RowInterval> ListAppliedRows(const FilePart& part) {
+  if (part.IsComplete()) return {part.rows};
+  const uint32_t batch_rows = part.GetBatchRows();
+  const SendOrder order(part);
+  std::vector<RowInterval> rows;
+  for (uint64_t offset = 0; offset < part.rows.size(); ++offset) {
+    const uint64_t sequence = GetFirstSequence(batch_rows) + offset / batch_rows;
+    if (!part.producer.HasApplied({sequence, sequence})) continue;
+    rows.push_back({order.GetRowIndex(offset), order.GetRowIndex(offset) + 1});
+  }
+  return rows;
+}
+
+// Returns advice if the model lacks some rows of the part that `overlap` names.
+StatusOr<std::optional<std::string>> ExplainMissingRows(BlockingClient& client,
+                                                        const Overlap& overlap) {
+  if (overlap.producer_id.empty()) {
+    return "That run had a --producer-id. If it has not finished or was rolled back, the model "
+           "lacks some of them.";
+  }
+  FilePart part{.producer_id = overlap.producer_id, .rows = {0, overlap.part_row_count}};
+  ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
+  const std::string name = api::QuoteExcerpt(part.producer_id);
+  if (part.producer.undone_batches != kNone) {
+    return fmt::format("A rollback has undone {} rows of its producer {}.",
+                       part.producer.undone_batches == kAll ? "all" : "some", name);
+  }
+  if (part.producer.is_used() && part.IsComplete()) return std::nullopt;
+  return fmt::format(
+      "Its producer {} has not applied all its {} rows, so first finish that run with its own "
+      "file.",
+      name, overlap.part_row_count);
+}
+
+Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
+                 std::string_view request_key) {
+  const TransactionWriter writer(spool.options().features);
+  std::string body = fmt::format(R"({{"timeout_ms":10000,"{}":[)", request_key);
+  TableRow row;
+  for (uint64_t row_index = rows.begin; row_index < rows.end; ++row_index) {
+    RETURN_IF_ERROR(spool.ReadRow(row_index, row));
+    writer.AppendTransaction(row, body);
+    body += ',';
+  }
+  body.back() = ']';
+  return client.Post("/v1/score", body + "}").status();
+}
+
+// Each row also needs a label and two commas, and a first batch has anchors.
+constexpr size_t kRowOverheadBytes = 3;
+constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
+
+uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
+  return kMaxRowBytesPerBatch / (spool.max_json_size() + kRowOverheadBytes);
+}
+
+}  // namespace
+
+Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
+  std::vector<RowInterval> undone_rows;
+  for (const FilePart& part : known.parts) {
+    if (!part.OwnsAllSequences()) {
+      return MakeError(StatusCode::kAlreadyExists,
+                       "producer {} also has batches from another program; going on could apply "
+                       "rows twice",
+                       api::QuoteExcerpt(part.producer_id));
+    }
+    if (part.producer.undone_batches == kAll) undone_rows.push_back(part.rows);
+    if (part.producer.undone_batches != kSome) continue;
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({part.rows}));
+    return MakeError(
+        StatusCode::kAlreadyExists,
+        "a rollback may have undone some of {}, and the cluster does not record which. "
+        "Roll back to a snapshot from before them, and run this command again for "
+        "advice; or give a new --producer-id, which learns the other rows twice",
+        lines);
+  }
+  if (undone_rows.empty()) return OkStatus();
+  std::vector<RowInterval> learned_rows;
+  for (const FilePart& part : known.parts) {
+    if (part.producer.undone_batches != kNone) continue;
+    std::ranges::copy(ListAppliedRows(part), std::back_inserter(learned_rows));
+  }
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(undone_rows));
+  std::string subject = "the file";
+  if (!learned_rows.empty()) {
+    ASSIGN_OR_RETURN(subject,
+                     spool.FormatLines(SubtractIntervals({0, spool.row_count()}, learned_rows)));
+    subject += " as a separate file";
+  }
+  return MakeError(StatusCode::kAlreadyExists,
+                   "a rollback has undone {}. To learn them again, train {} with a new "
+                   "--producer-id, and keep that id for rows that are appended later",
+                   lines, subject);
+}
+
+Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& known,
+                     std::vector<Overlap> overlaps) {
+  const RowInterval new_rows = {known.GetEndRowIndex(), spool.row_count()};
+  if (const std::optional<FilePart>& part = known.different_part;
+      part && std::ranges::count(overlaps, part->producer_id, &Overlap::producer_id) == 0) {
+    overlaps.push_back({part->producer_id,
+                        part->rows.size(),
+                        {new_rows.begin, std::min(part->rows.end, new_rows.end)}});
+  }
+  if (overlaps.empty()) return OkStatus();
+  std::vector<RowInterval> repeated_rows;
+  std::optional<std::string> advice;
+  for (const Overlap& overlap : overlaps) {
+    repeated_rows.push_back(overlap.rows);
+    if (!advice) {
+      ASSIGN_OR_RETURN(advice, ExplainMissingRows(client, overlap));
+    }
+  }
+  std::string cause = "repeat rows that an earlier run sent, perhaps with changes";
+  if (MergeIntervals(repeated_rows).empty()) {
+    repeated_rows = {new_rows};
+    cause = "include rows that an earlier run sent in another order";
+  } else if (const auto remainder = SubtractIntervals(new_rows, repeated_rows);
+             !advice && !remainder.empty()) {
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(remainder));
+    advice = fmt::format("If no row was inserted or removed, train {} as a separate file.", lines);
+  }
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(repeated_rows));
+  return MakeError(StatusCode::kAlreadyExists,
+                   "{} {}. {} To apply every row of the file regardless, give a new --producer-id",
+                   lines, cause,
+                   advice.value_or("Train any rows that it lacked as a separate file."));
+}
+
+Status CheckShuffledRows(RowSpool& spool, RowInterval rows) {
+  LabelOrderChecker checker;
+  TableRow row;
+  for (uint64_t row_index = rows.begin; row_index < rows.end; ++row_index) {
+    RETURN_IF_ERROR(spool.ReadRow(row_index, row));
+    checker.AddRow(row.label, row.line_number);
+  }
+  return checker.CheckShuffle({spool.row_count() - spool.positive_count(), spool.positive_count()});
+}
+
+Status CheckBatchSizes(RowSpool& spool, const FilePart& part, uint32_t batch_rows) {
+  const uint64_t max_batch_rows = CountRowsThatAlwaysFit(spool);
+  if (batch_rows <= max_batch_rows) return OkStatus();
+  const TransactionWriter writer(spool.options().features);
+  const SendOrder order(part);
+  TableRow row;
+  std::string text;
+  for (uint64_t offset = 0; offset < part.rows.size(); ++offset) {
+    if (offset % batch_rows == 0) text.clear();
+    RETURN_IF_ERROR(spool.ReadRow(order.GetRowIndex(offset), row));
+    writer.AppendTransaction(row, text);
+    text.append(kRowOverheadBytes, ' ');
+    if (text.size() <= kMaxRowBytesPerBatch) continue;
+    return MakeError(StatusCode::kOutOfRange,
+                     "the batch with line {} would exceed the limit of {} bytes for a request; {}",
+                     row.line_number, api::HttpLimits().max_body_bytes,
+                     max_batch_rows == 0 ? "remove the longest row"
+                                         : fmt::format("pass --batch-rows {}", max_batch_rows));
+  }
+  return OkStatus();
+}
+
+Status CheckWorkLimit(BlockingClient& client, RowSpool& spool, RowInterval rows,
+                      std::string_view request_key) {
+  uint64_t request_rows = std::clamp<uint64_t>(CountRowsThatAlwaysFit(spool), 1, 250);
+  while (rows.size() > 0) {
+    const RowInterval request = {rows.begin, std::min(rows.begin + request_rows, rows.end)};
+    const Status status = ScoreRows(client, spool, request, request_key);
+    if (absl::IsPermissionDenied(status)) break;
+    if (status.ok()) {
+      rows.begin = request.end;
+    } else if (absl::IsOutOfRange(status) && request.size() > 1) {
+      request_rows = (request.size() + 1) / 2;  // Narrows the error to one line.
+    } else {
+      ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({request}));
+      return AddContext(status, lines);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::tools

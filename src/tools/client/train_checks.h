@@ -1,0 +1,34 @@
+// The reasons for which `neurocut train` refuses a valid file. Each error names the lines, and what
+// to do.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "tools/client/file_anchors.h"
+#include "tools/client/known_parts.h"
+
+namespace neurocut::tools {
+
+// Fails if a rollback has undone rows of `known`, or if another program has used a part's producer.
+Status CheckKnownParts(RowSpool& spool, const KnownParts& known);
+
+// Fails unless `overlaps` is empty and `known` has no different part.
+Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& known,
+                     std::vector<Overlap> overlaps);
+
+// Fails if `rows`, the last of the file, have a group of one label that their shuffle cannot
+// dilute.
+Status CheckShuffledRows(RowSpool& spool, RowInterval rows);
+
+// Fails if a batch of `part` would exceed the limit of a request's body.
+Status CheckBatchSizes(RowSpool& spool, const FilePart& part, uint32_t batch_rows);
+
+// Scores `rows`, and fails if one exceeds the model's work limit at the present version. Does
+// nothing if the token lacks the score right.
+Status CheckWorkLimit(BlockingClient& client, RowSpool& spool, RowInterval rows,
+                      std::string_view request_key);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,241 @@
+"""Exit code 0 of `neurocut train` means that the model has each row of the file once.
+
+A refusal applies nothing, and each test follows its advice.
+"""
+
+import random
+import re
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.processes import TIMEOUT_SECONDS, build_command
+from harness.tables import make_table, write_table
+from harness.workload import PAYMENT_MODEL, make_batch
+
+ROWS = make_table("rows", 1500)
+
+
+class Trainer:
+    def __init__(self, cluster, directory):
+        self.cluster = cluster
+        self.path = directory / "rows.csv"
+
+    def count_applied_rows(self):
+        return self.cluster.get_gateway().get_status()["applied_rows"]
+
+    def train_file(self, path, **options):
+        return self.cluster.run_client("train", path, label="fraud", **options)
+
+    def train_rows(self, rows, **options):
+        return self.train_file(write_table(self.path, rows), **options)
+
+    def get_refusal(self, path, **options):
+        row_count = self.count_applied_rows()
+        result = self.train_file(path, check=False, **options)
+        assert (result.returncode, self.count_applied_rows()) == (1, row_count), result.stderr
+        return result.stderr.splitlines()[-1]
+
+    def get_refusal_of_rows(self, rows, **options):
+        return self.get_refusal(write_table(self.path, rows), **options)
+
+    def start_run(self, **options):
+        url = self.cluster.list_urls()[0]
+        command = build_command("train", self.path, label="fraud", url=url, **options)
+        return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+
+    def create_snapshot(self):
+        self.cluster.run_client("snapshot", "create")
+        listing = self.cluster.get_gateway().fetch_json("/v1/admin/state")
+        return max(snapshot["version"] for snapshot in listing["snapshots"])
+
+
+@pytest.fixture
+def start_trainer(start_cluster, tmp_path):
+    def start_new_trainer(model_text=PAYMENT_MODEL):
+        model = tmp_path / "trained.toml"
+        model.write_text(model_text)
+        return Trainer(start_cluster(model=model, servers=1), tmp_path)
+
+    return start_new_trainer
+
+
+@pytest.fixture
+def trainer(start_trainer):
+    return start_trainer()
+
+
+def select_advised_rows(rows, error):
+    """`rows` start on line 2."""
+    lines = re.search(r"train lines? ([\d, to]+) as a separate file", error)[1]
+    intervals = [[int(number) for number in text.split(" to ")] for text in lines.split(", ")]
+    return [row for interval in intervals for row in rows[interval[0] - 2 : interval[-1] - 1]]
+
+
+def wait_until_retrying(process):
+    assert any(line.startswith("Retrying") for line in process.stderr)
+
+
+def test_a_changed_copy_is_refused(trainer):
+    rows = ROWS[:1000]
+    trainer.train_rows(rows)
+    for index in 0, 500, 999:
+        corrected_row = rows[index] | {"fraud": 1 - rows[index]["fraud"]}
+        error = trainer.get_refusal_of_rows([*rows[:index], corrected_row, *rows[index + 1 :]])
+        assert "lines 2 to 1001 repeat rows" in error
+    for copy in [*rows[:990], ROWS[-1], *rows[990:]], rows[:900], rows[:5], rows[980:]:
+        assert "repeat rows" in trainer.get_refusal_of_rows(copy)
+    for copy in rows[::-1], sorted(ROWS[:1050], key=lambda row: row["amount"]):
+        assert "in another order" in trainer.get_refusal_of_rows(copy)
+    trainer.train_rows(rows[:900], producer_id="again")
+    assert trainer.count_applied_rows() == 1900
+
+
+def test_a_sliding_window_is_learned_once_by_the_advice(trainer):
+    trainer.train_rows(ROWS[:600])
+    for begin, end in (100, 700), (120, 720), (710, 1000), (0, 1500):
+        error = trainer.get_refusal_of_rows(ROWS[begin:end][1:])
+        trainer.train_rows(select_advised_rows(ROWS[begin:end][1:], error))
+        assert trainer.count_applied_rows() == end
+
+
+def test_a_file_of_a_named_run_is_not_learned_again(trainer):
+    trainer.train_rows(ROWS[:500], producer_id="monday")
+    trainer.train_rows(select_advised_rows(ROWS, trainer.get_refusal_of_rows(ROWS)))
+    assert trainer.count_applied_rows() == len(ROWS)
+
+
+def test_different_files_may_share_rows(trainer):
+    files = [ROWS[:500], ROWS[:1] + ROWS[500:1000], ROWS[497:500] + ROWS[1000:] + ROWS[:2]]
+    for rows in 2 * files:
+        trainer.train_rows(rows)
+    assert trainer.count_applied_rows() == sum(map(len, files))
+
+
+def test_equal_fields_with_other_ids_are_refused(trainer):
+    trainer.train_rows(ROWS)
+    rows = [row | {"id": f"february-{index}"} for index, row in enumerate(ROWS)]
+    assert "columns that are not fields" in trainer.get_refusal_of_rows(rows)
+    trainer.train_rows([{key: row[key] for key in row if key != "id"} for row in rows])
+    assert trainer.count_applied_rows() == len(ROWS)
+    trainer.train_rows(rows, producer_id="february")
+    assert trainer.count_applied_rows() == 2 * len(ROWS)
+
+
+def test_rows_that_a_rollback_undid_are_refused(trainer):
+    trainer.train_rows(ROWS[:500])
+    version = trainer.create_snapshot()
+    trainer.train_rows(ROWS[:1000])
+    trainer.cluster.run_client("rollback", to_version=version)
+    assert "Skipped 500 rows" in trainer.train_rows(ROWS[:500]).stdout
+    error = trainer.get_refusal_of_rows(ROWS[:1200])
+    assert "a rollback has undone lines 502 to 1001" in error
+    assert select_advised_rows(ROWS[:1200], error) == ROWS[500:1200]
+    assert "Applied 700 rows" in trainer.train_rows(ROWS[500:1200], producer_id="again").stdout
+    assert "Applied 300 rows" in trainer.train_rows(ROWS[500:], producer_id="again").stdout
+
+    trainer.cluster.run_client("rollback", to_version=0)
+    assert "train the file with a new --producer-id" in trainer.get_refusal_of_rows(ROWS)
+
+
+def test_an_older_run_of_a_growing_file_loses_to_a_newer_one(trainer):
+    trainer.cluster.run_client("training", "pause")
+    write_table(trainer.path, ROWS[:1000])
+    with trainer.start_run() as process:
+        try:
+            wait_until_retrying(process)
+            process.send_signal(signal.SIGSTOP)
+            trainer.cluster.run_client("training", "resume")
+            trainer.train_rows(ROWS)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        error = process.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert (process.returncode, trainer.count_applied_rows()) == (0, len(ROWS)), error
+
+
+def test_one_of_concurrent_overlapping_windows_is_applied(trainer, tmp_path):
+    paths = [write_table(tmp_path / f"{i}.csv", ROWS[100 * i :][:1000]) for i in range(5)]
+    with ThreadPoolExecutor(len(paths)) as threads:
+        results = list(threads.map(lambda path: trainer.train_file(path, check=False), paths))
+    assert sorted(result.returncode for result in results) == [0, 1, 1, 1, 1]
+    assert trainer.count_applied_rows() == 1000
+
+
+def test_a_partly_written_last_line_costs_one_row(trainer):
+    rows = [{"fraud": row["fraud"]} | row | {"amount": 123.25} for row in ROWS]
+    text = write_table(trainer.path, rows).read_text()
+    for line_count, missing_size, expected_row_count in (501, 1, 500), (1001, 5, 1000):
+        trainer.path.write_text("".join(text.splitlines(True)[:line_count])[:-missing_size])
+        for _ in range(2):
+            trainer.train_file(trainer.path)
+            assert trainer.count_applied_rows() == expected_row_count
+    trainer.train_rows(rows)
+    assert trainer.count_applied_rows() == len(rows) + 1
+
+
+def test_the_printed_producer_id_stands_for_the_whole_file(trainer):
+    trainer.train_rows(ROWS[:1000])
+    producer_id = re.search(r"as producer (\S+)", trainer.train_rows(ROWS).stdout)[1]
+    assert "Skipped 1500 rows" in trainer.train_rows(ROWS, producer_id=producer_id).stdout
+    assert "other content" in trainer.get_refusal_of_rows(ROWS[1000:], producer_id=producer_id)
+
+
+def test_the_producer_id_of_another_program_is_refused(trainer):
+    trainer.cluster.get_gateway().train_batch(make_batch(7, producer_id="ledger"))
+    assert "another program" in trainer.get_refusal_of_rows(ROWS, producer_id="ledger")
+
+
+def test_an_appended_group_of_one_label_is_refused_despite_shuffle(trainer):
+    rows = make_table("first", 3000)
+    trainer.train_rows(rows)
+    rows += [row | {"fraud": 1} for row in make_table("chargebacks", 120)]
+    assert "lines 3002 to 3121 are all positive" in trainer.get_refusal_of_rows(rows, shuffle=True)
+    trainer.train_rows(rows + ROWS, shuffle=True)
+    assert trainer.count_applied_rows() == len(rows + ROWS)
+
+
+def test_a_batch_over_the_body_limit_is_refused_first(start_trainer):
+    field = 4000 * "f"
+    trainer = start_trainer(PAYMENT_MODEL.replace('["amount"]', f'["amount", "{field}"]'))
+    rows = [row | {field: ""} for row in make_table("narrow", 9000)]
+    rows += [row | {field: 1} for row in make_table("wide", 9000)]
+    error = trainer.get_refusal_of_rows(rows, batch_rows=9000)
+    trainer.train_rows(rows, batch_rows=re.search(r"pass --batch-rows (\d+)", error)[1])
+    assert trainer.count_applied_rows() == len(rows)
+
+
+def test_a_row_over_the_work_limit_is_refused_first(start_trainer, tmp_path):
+    trainer = start_trainer("[network]\nneurons = 20_000\nmax_visits_per_row = 20_000\n")
+    generator = random.Random(1)
+    rows = [
+        {"indices": [generator.randrange(10_000)], "values": [1], "fraud": index % 2}
+        for index in range(400)
+    ]
+    costly_row = {"indices": list(range(10_000)), "values": 10_000 * [1], "fraud": 0}
+    path = tmp_path / "rows.jsonl"
+    assert "line 301:" in trainer.get_refusal(
+        write_table(path, [*rows[:300], costly_row, *rows[300:]])
+    )
+    trainer.train_file(write_table(path, rows))
+    assert trainer.count_applied_rows() == len(rows)
+
+
+def test_a_table_is_the_same_in_each_format_of_pandas(start_trainer, tmp_path):
+    import numpy as np
+    import pandas as pd
+
+    trainer = start_trainer(PAYMENT_MODEL.replace("[network]", 'timestamps = ["time"]\n[network]'))
+    frame = pd.DataFrame(ROWS)
+    # The shortest text of the second value ends in a 5 at the 11th decimal digit.
+    amounts = [1, 0.00020164295, *np.random.default_rng(1).normal(0, 0.001, len(frame) - 2)]
+    frame["amount"] = np.array(amounts, dtype="float32")
+    frame["time"] = pd.date_range("2024-04-01 00:00:00.5", periods=len(frame), freq="601s")
+    frame["settled"] = frame["time"].dt.normalize()
+    frame.to_csv(trainer.path)
+    trainer.train_file(trainer.path)
+    path = tmp_path / "rows.jsonl"
+    for copy in frame, pd.read_csv(trainer.path, index_col=0, float_precision="round_trip"):
+        for date_format in "epoch", "iso":
+            copy.to_json(path, orient="records", lines=True, date_format=date_format)
+            assert "Skipped 1500 rows" in trainer.train_file(path).stdout

@@ -1,0 +1,86 @@
+"""`neurocut train` recognizes the files that each release trained (store_trained_files.py)."""
+
+import json
+import tarfile
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from harness.cluster import Cluster
+from harness.tables import make_table, write_table
+
+STORED_DIRECTORY = Path(__file__).parent / "stored/files"
+
+
+@pytest.fixture(params=["69dee94", "d6211c7"])
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def cluster(release, tmp_path, manage_cluster):
+    with tarfile.open(STORED_DIRECTORY / f"{release}.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    cluster = manage_cluster(Cluster(tmp_path / "data"))
+    cluster.start()
+    return cluster
+
+
+@pytest.fixture
+def tables(cluster, tmp_path):
+    return json.loads((tmp_path / "tables.json").read_text())
+
+
+@pytest.fixture
+def train_rows(cluster, tmp_path):
+    def run_train(rows, suffix=".csv", delimiter=",", **options):
+        """Returns the exit code and the number of rows that the run applied."""
+        gateway = cluster.get_gateway()
+        initial_row_count = gateway.get_status()["applied_rows"]
+        path = write_table(tmp_path / f"rows{suffix}", rows, delimiter)
+        result = cluster.run_client("train", path, label="fraud", check=False, **options)
+        print(result.stderr)
+        return result.returncode, gateway.get_status()["applied_rows"] - initial_row_count
+
+    return run_train
+
+
+def append_rows(rows, row_count):
+    return rows + [row | {"time": "2025-01-01"} for row in make_table(rows[0]["id"], row_count)]
+
+
+def test_files_are_skipped_completed_and_extended(release, cluster, tables, train_rows):
+    for name in "plain", "grown":
+        assert train_rows(tables[name]) == (0, 0)
+        assert train_rows(append_rows(tables[name], 50)) == (0, 50)
+        assert train_rows(append_rows(tables[name], 70)) == (0, 20)
+    assert train_rows(tables["comma"], delimiter=";", decimal_comma=True) == (0, 0)
+    # The first release stored nothing about the content of a named producer.
+    assert train_rows(tables["named"], producer_id="monday") == (int(release == "69dee94"), 0)
+    assert train_rows(append_rows(tables["interrupted"], 10))[0] == 0
+    row_count = sum(map(len, tables.values())) + 2 * 70 + 10
+    assert cluster.get_gateway().get_status()["applied_rows"] == row_count
+
+
+def test_files_are_recognized_as_json_lines(tables, train_rows):
+    def convert_time(text):
+        return 1000 * int(datetime.fromisoformat(text).replace(tzinfo=UTC).timestamp())
+
+    for name in "plain", "grown":
+        rows = [row | {"time": convert_time(row["time"])} for row in tables[name]]
+        assert train_rows(rows, ".jsonl") == (0, 0)
+        assert train_rows(append_rows(rows, 50), ".jsonl") == (0, 50)
+        assert train_rows(append_rows(tables[name], 50)) == (0, 0)
+
+
+def test_a_file_with_the_same_first_row_does_not_hide_a_trained_file(tables, train_rows):
+    train_rows(tables["plain"][:1])
+    assert train_rows(append_rows(tables["plain"], 200)) == (0, 200)
+
+
+@pytest.mark.parametrize("release", ["d6211c7"])
+def test_an_edited_file_is_refused(tables, train_rows):
+    """The first release's producer ids do not show that two files start alike."""
+    for name in "plain", "grown":
+        assert train_rows(tables[name][:-1]) == (1, 0)
+        assert train_rows(tables[name][:50] + tables[name][51:]) == (1, 0)

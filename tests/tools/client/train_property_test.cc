@@ -1,0 +1,209 @@
+// Whatever happens to a file between and during runs, no row is in the model twice, and a run that
+// succeeds leaves each row of the file in it. After a refusal, its advice is followed.
+#include <absl/strings/str_split.h>
+
+#include <map>
+#include <regex>
+#include <set>
+
+#include "api/json_request_parser.h"
+#include "base/random.h"
+#include "tests/api/fake_service.h"
+#include "tests/tools/client/temporary_file.h"
+#include "tools/client/train_file.h"
+
+namespace neurocut::tools {
+namespace {
+
+using enum StatusCode;
+
+struct Row {
+  uint64_t customer = 0;
+  bool label = false;
+  float logit = 0;  // Of the fake service. No other row has it.
+};
+
+using Rows = std::vector<Row>;
+
+class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamInterface<int> {
+ protected:
+  void AppendRows(Rows& rows, uint64_t count) {
+    const auto parser = api::JsonRequestParser::Create(options.settings);
+    for (const size_t end = rows.size() + count; rows.size() < end; ++next_customer_) {
+      std::string body = fmt::format(R"({{"transactions":[{{"customer":{}}}]}})", next_customer_);
+      const float logit = api::ComputeFakeLogits(parser->ParseScoreRequest(body)->rows).at(0);
+      if (logits_.insert(logit).second)
+        rows.push_back({next_customer_, random.DrawBool(0.5), logit});
+    }
+  }
+
+  // Row i is on line i + 2 in each format.
+  std::string FormatRows(const Rows& rows) {
+    const bool is_csv = random.DrawBool(0.5);
+    std::string text = is_csv ? "y,customer,id" : "";
+    for (const Row& row : rows) {
+      text += is_csv ? fmt::format("\n{0:d},{1}.0,x{1}", row.label, row.customer)
+                     : fmt::format(
+                           "\n"
+                           R"({{"id":"x{1}","customer":{1},"y":{0}}})",
+                           row.label, row.customer);
+    }
+    return random.DrawBool(0.5) ? text + "\n" : text;
+  }
+
+  Status TrainRows(const Rows& rows, std::function<void()> on_progress = [] {}) {
+    const TemporaryFile file(FormatRows(rows));
+    const auto batch_rows = static_cast<uint32_t>(10 + random.DrawBelow(60));
+    const TrainFileOptions train = {
+        .path = file.path(),
+        .table = {.label_column = "y",
+                  .row_order = random.DrawBool(0.3) ? RowOrder::kShuffled : RowOrder::kFile},
+        .producer_id = producer_id,
+        .batch_rows = batch_rows,
+        .max_rows_in_flight = batch_rows,
+        .on_progress = [&](const TrainSummary&) { on_progress(); }};
+    BlockingClient client({GetEndpoint()}, {.retry_timeout = 60s});
+    Status status = TrainFile(client, FetchModelDescription(client).value(), train).status();
+    ExpectCounts(status.ok() ? rows : Rows());
+    return status;
+  }
+
+  void ExpectCounts(const Rows& learned_rows) {
+    std::map<float, int> counts;
+    for (const float logit : service.GetAppliedLogits()) ASSERT_EQ(++counts[logit], 1);
+    for (const Row& row : learned_rows) ASSERT_EQ(counts[row.logit], 1) << row.customer;
+  }
+
+  // Returns all rows if `error` advises no separate file.
+  static Rows SelectAdvisedRows(const Rows& rows, const Status& error) {
+    const std::string message(GetMessage(error));
+    std::smatch match;
+    if (!std::regex_search(message, match, std::regex("train lines? ([0-9, to]+) as a sep"))) {
+      return rows;
+    }
+    Rows selected;
+    const std::string intervals = match[1];
+    for (const auto interval : absl::StrSplit(intervals, ", ")) {
+      const std::vector<std::string> lines = absl::StrSplit(interval, " to ");
+      selected.insert(selected.end(), rows.begin() + (std::stoi(lines.front()) - 2),
+                      rows.begin() + (std::stoi(lines.back()) - 1));
+    }
+    return selected;
+  }
+
+  Rows EditRows(Rows rows) {
+    const auto position = static_cast<ptrdiff_t>(random.DrawBelow(rows.size()));
+    switch (random.DrawBelow(5)) {
+      case 0:
+        rows[position].label = !rows[position].label;
+        break;
+      case 1:
+        AppendRows(rows, 1);
+        std::rotate(rows.begin() + position, rows.end() - 1, rows.end());
+        break;
+      case 2:
+        rows.erase(rows.begin() + position);
+        break;
+      case 3:
+        rows.resize(position + 1);
+        break;
+      default:
+        std::ranges::reverse(rows);
+    }
+    return rows;
+  }
+
+  void InterruptRun() {
+    std::deque<StatusCode> outcomes(random.DrawBelow(4), kOk);
+    if (random.DrawBool(0.3)) outcomes.push_back(kDeadlineExceeded);
+    outcomes.push_back(kPermissionDenied);
+    service.SetOutcomes(outcomes);
+    const Status status = TrainRows(file_rows);
+    EXPECT_TRUE(status.ok() || status.code() == kPermissionDenied) << status;
+    service.SetOutcomes({});
+  }
+
+  // A run of a longer copy starts during this one.
+  void OverlapRuns() {
+    const Rows shorter_rows = file_rows;
+    AppendRows(file_rows, random.DrawBelow(50));
+    int countdown = static_cast<int>(random.DrawBelow(6));
+    const Status status = TrainRows(shorter_rows, [&] {
+      if (countdown-- == 0) {
+        EXPECT_EQ(TrainRows(file_rows), OkStatus());
+      }
+    });
+    EXPECT_TRUE(status.ok() || status.code() == kAlreadyExists) << status;
+  }
+
+  void SlideWindow() {
+    ASSERT_EQ(TrainRows(file_rows), OkStatus());
+    const auto overlap_size = static_cast<ptrdiff_t>(8 + random.DrawBelow(file_rows.size() - 8));
+    Rows window(file_rows.end() - overlap_size, file_rows.end());
+    AppendRows(window, 40 + random.DrawBelow(100));
+    producer_id.reset();
+    const Status status = TrainRows(window);
+    ASSERT_EQ(status.code(), kAlreadyExists);
+    file_rows = SelectAdvisedRows(window, status);
+    ASSERT_EQ(TrainRows(file_rows), OkStatus()) << status;
+    ExpectCounts(window);
+  }
+
+  void RollBack() {
+    uint64_t version = service.GetVersion().value();
+    Status status;
+    do {
+      version -= random.DrawBelow(std::min<uint64_t>(version, 8));
+      service.RollBack(Version(version));
+      status = TrainRows(file_rows);
+    } while (GetMessage(status).contains("Roll back to a snapshot from before"));
+    if (status.ok()) return;
+    ASSERT_THAT(status, api::IsError(kAlreadyExists, "a rollback has undone"));
+    producer_id = fmt::format("run-{}", next_customer_++);
+    ASSERT_EQ(TrainRows(SelectAdvisedRows(file_rows, status)), OkStatus());
+    ExpectCounts(file_rows);
+    // An overlap with rows that were learned again gets no exact advice, so a new file starts.
+    file_rows.clear();
+    AppendRows(file_rows, 100);
+    ASSERT_EQ(TrainRows(file_rows).code(), kAlreadyExists);
+    producer_id = random.DrawBool(0.5) ? std::nullopt : std::optional(*producer_id + "-next");
+    ASSERT_EQ(TrainRows(file_rows), OkStatus());
+  }
+
+  Random random{static_cast<uint64_t>(GetParam())};
+  Rows file_rows;
+  std::optional<std::string> producer_id;
+
+ private:
+  uint64_t next_customer_ = 0;
+  std::set<float> logits_;
+};
+
+TEST_P(TrainPropertyTest, EachRowIsInTheModelOnce) {
+  AppendRows(file_rows, 100);
+  ASSERT_EQ(TrainRows(file_rows), OkStatus());
+  for (int step = 0; step < 20 && !HasFailure(); ++step) {
+    const uint64_t action = random.DrawBelow(6);
+    SCOPED_TRACE(fmt::format("step {}, action {}", step, action));
+    if (action < 3) AppendRows(file_rows, random.DrawBool(0.3) ? 1 : random.DrawBelow(120));
+    if (action == 0) {
+      EXPECT_EQ(TrainRows(file_rows), OkStatus());
+    }
+    if (action == 1) InterruptRun();
+    if (action == 2) OverlapRuns();
+    if (action == 3) {
+      const Rows edited_rows = EditRows(file_rows);
+      const Status status = TrainRows(edited_rows);
+      EXPECT_TRUE(status.ok() || status.code() == kAlreadyExists) << status;
+      if (status.ok() && edited_rows.size() + 1 >= file_rows.size()) file_rows = edited_rows;
+    }
+    if (action == 4) SlideWindow();
+    if (action == 5) RollBack();
+  }
+  EXPECT_EQ(TrainRows(file_rows), OkStatus());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TrainPropertyTest, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace neurocut::tools
