@@ -84,6 +84,14 @@ TEST(TensorValidationTest, BinaryBooleanMustBeZeroOrOne) {
   EXPECT_THAT(ParseBinaryElement("BOOL", uint8_t{2}).status(), IsError(kInvalid, "datatype BOOL"));
 }
 
+TEST(TensorValidationTest, JsonElementOfFp32IsRoundedToFloat32) {
+  const auto encode_amount = [](std::string_view datatype, std::string_view data) {
+    return ParseRestInputs(FormatTensor(datatype, data, "[1]", "amount")).value().rows;
+  };
+  EXPECT_EQ(encode_amount("FP32", "[19.9999999]"), encode_amount("FP32", "[20]"));
+  EXPECT_NE(encode_amount("FP64", "[19.9999999]"), encode_amount("FP64", "[20]"));
+}
+
 TEST(TensorValidationTest, FloatCategoryMustBeExactInItsDatatype) {
   EXPECT_EQ(ParseBinaryElement("FP32", 0.1F).value().rows,
             ParseBinaryElement("FP64", 0.1).value().rows);

@@ -56,6 +56,16 @@ class ElementReader {
     return FormatNumber(static_cast<int64_t>(bits << shift) >> shift);
   }
 
+  // Like ReadText. An FP32 element has the same value whether it was sent as text or in binary.
+  StatusOr<std::string_view> ReadNumber() {
+    const std::string_view text = ReadText();
+    const bool is_float32 =
+        tensor_.datatype.kind == kFloat && tensor_.datatype.element_bytes == sizeof(float);
+    if (!is_float32 || tensor_.encoding.kind != kBytes || text.empty()) return text;
+    ASSIGN_OR_RETURN(const float value, ParseFloat32(text));
+    return FormatNumber(double{value});
+  }
+
   // Like ReadText. Only the datatype tells whether a float has enough digits to be an id.
   StatusOr<std::string_view> ReadCategory() {
     const std::string_view text = ReadText();
@@ -148,7 +158,7 @@ Status ConvertFieldTensors(std::span<const Tensor> tensors, RequestBuilder& buil
     Status status;
     for (auto& [field, reader] : columns) {
       const StatusOr<std::string_view> text =
-          field->is_numeric ? reader.ReadText() : reader.ReadCategory();
+          field->is_numeric ? reader.ReadNumber() : reader.ReadCategory();
       status.Update(text.ok() ? builder.SetField(*field, *text)
                               : AddFieldContext(text.status(), *field));
     }
