@@ -62,7 +62,10 @@ groups:
           summary: Server {{ $labels.node }} is saturated, an outlier, or keeps leaving the view.
 
       - alert: NeurocutNoSpareReplica
-        expr: max by (job) (neurocut_min_healthy_replicas < neurocut_replicas) <= 1
+        expr: |
+          min by (job) (
+            max by (job, partition) (neurocut_partition_healthy_replicas < neurocut_partition_replicas)
+          ) <= 1
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -32,9 +32,9 @@ tests:
         values: 1x58 0x1
       - series: 'neurocut_server_is_slow{job="neurocut", node="s1"}'
         values: 0x58 1x1
-      - series: 'neurocut_replicas{job="neurocut"}'
+      - series: 'neurocut_partition_replicas{job="neurocut", partition="0"}'
         values: 1x60
-      - series: 'neurocut_min_healthy_replicas{job="neurocut"}'
+      - series: 'neurocut_partition_healthy_replicas{job="neurocut", partition="0"}'
         values: 1x60
       - series: 'neurocut_nodes{job="neurocut", role="controller", health="healthy"}'
         values: 4x60
@@ -80,8 +80,17 @@ tests:
         values: 0x60
       - series: 'neurocut_server_is_slow{job="neurocut", node="s1"}'
         values: 1x60
-      - series: 'neurocut_replicas{job="neurocut"}'
+      # The smallest group is not the one that has lost servers.
+      - series: 'neurocut_partition_replicas{job="neurocut", partition="0"}'
+        values: 1x60
+      - series: 'neurocut_partition_healthy_replicas{job="neurocut", partition="0"}'
+        values: 1x60
+      - series: 'neurocut_partition_replicas{job="neurocut", partition="1"}'
         values: 3x60
+      - series: 'neurocut_partition_healthy_replicas{job="neurocut", partition="1"}'
+        values: 1x60
+      - series: 'neurocut_replicas{job="neurocut"}'
+        values: 1x60
       - series: 'neurocut_min_healthy_replicas{job="neurocut"}'
         values: 1x60
       - series: 'neurocut_nodes{job="neurocut", role="controller", health="healthy"}'
