@@ -58,6 +58,8 @@ class Network {
   virtual const ModelSettings& settings() const = 0;
   // Changes whenever a setting or an initial parameter changes.
   virtual uint64_t GetFingerprint() const = 0;
+  // Also changes if a stored network assigns its neurons to other partitions.
+  virtual uint64_t GetPartitionedFingerprint() const { return GetFingerprint(); }
   // Exact for a stored network, and within 1% for a large generated one.
   virtual uint64_t EstimateConnectionCount() const = 0;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/bytes.h"
 #include "model/directory/destination_file.h"
 #include "model/directory/network_writer.h"
 #include "model/directory/sorted_parts.h"
@@ -92,6 +93,9 @@ class StoredNetwork final : public Network {
   const ModelSettings& settings() const override { return model_.settings; }
   uint64_t GetFingerprint() const override {
     return CombineHashes(HashSettings(settings()), model_.contents->SumPartDigests());
+  }
+  uint64_t GetPartitionedFingerprint() const override {
+    return HashBytes(ViewBytes(model_.contents->part_digests), GetFingerprint());
   }
   uint64_t EstimateConnectionCount() const override { return model_.contents->connection_count; }
 
