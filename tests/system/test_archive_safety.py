@@ -2,12 +2,19 @@
 
 import re
 import shutil
+import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
-from harness.processes import get_error_output, run_neurocut
+from harness.processes import (
+    TIMEOUT_SECONDS,
+    build_command,
+    get_error_output,
+    run_neurocut,
+    wait_until,
+)
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS
 from test_archive import AuditedCluster
 
@@ -92,6 +99,23 @@ def test_an_export_is_edited_as_documented_but_not_by_damage(start_cluster, tmp_
     assert "delete that key if you edited them" in get_error_output("inspect", path.parent)
     delete_settings_checksum(path)
     start_cluster(model=path.parent, servers=1).get_gateway().score_rows(PROBE_ROWS)
+
+
+def test_follow_ends_at_a_resize(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=1), tmp_path)
+    cluster = audited.cluster
+    audited.train_and_score()
+    command = build_command("archive", audited.archive, url=cluster.list_urls()[0], follow=True)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as follower:
+        try:
+            wait_until((audited.archive / "incomplete-steps").exists, "the follower copies")
+            cluster.stop()
+            cluster.start(servers=2)
+            assert "use a new directory" in follower.communicate(timeout=TIMEOUT_SECONDS)[1]
+        finally:
+            follower.kill()
+    assert follower.returncode == 1
+    assert not list_snapshots(audited.archive)
 
 
 def test_pruning_keeps_what_a_later_rollback_needs(start_cluster, tmp_path):

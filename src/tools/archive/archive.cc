@@ -167,11 +167,14 @@ Status Archive::EnsureCreated(const fs::path& path, const archive::Manifest& man
                      "a new directory",
                      path.string(), archive.manifest.cluster_id(), manifest.cluster_id());
   }
-  if (archive.manifest.fingerprint() == manifest.fingerprint()) {
-    const bool lacks_model = archive.manifest.generated_model_text().empty() &&
-                             archive.manifest.directory_model_text().empty();
-    return lacks_model ? WriteManifest(path, manifest) : OkStatus();
-  }
+  RETURN_IF_ERROR(archive.CheckFingerprint(manifest.fingerprint()));
+  const bool lacks_model = archive.manifest.generated_model_text().empty() &&
+                           archive.manifest.directory_model_text().empty();
+  return lacks_model ? WriteManifest(path, manifest) : OkStatus();
+}
+
+Status Archive::CheckFingerprint(const std::string& cluster_fingerprint) const {
+  if (manifest.fingerprint() == cluster_fingerprint) return OkStatus();
   return MakeError(
       StatusCode::kInvalidArgument,
       "the cluster has started a new log since {} was created, as it does in a resize; "

@@ -24,6 +24,8 @@ struct Archive {
   // Creates the archive if `path` is absent or empty. Otherwise it must have the same manifest.
   static Status EnsureCreated(const std::filesystem::path& path, const archive::Manifest& manifest);
 
+  // Fails unless the cluster still has the log that the archive was created for.
+  Status CheckFingerprint(const std::string& cluster_fingerprint) const;
   std::filesystem::path GetSnapshotPath(uint64_t version) const;
   // Reads and checks the whole snapshot.
   StatusOr<std::unique_ptr<model::Network>> LoadSnapshot(uint64_t version) const;

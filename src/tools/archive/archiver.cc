@@ -65,6 +65,13 @@ StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterI
   return manifest;
 }
 
+// A resize keeps the cluster id, and may happen while a request is being resent. So this follows
+// each response whose content is stored.
+Status CheckSameLog(BlockingClient& client, const Archive& archive) {
+  ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
+  return archive.CheckFingerprint(model.fingerprint);
+}
+
 // An export reports a directory that could not be removed.
 void RemoveIncompleteSnapshots(const fs::path& archive_path) {
   std::error_code ignored;
@@ -75,12 +82,14 @@ void RemoveIncompleteSnapshots(const fs::path& archive_path) {
   }
 }
 
-// Returns the settings of the snapshot. It reads only the path of `archive`.
+// Returns the settings of the snapshot. It reads only the path and the manifest of `archive`.
 StatusOr<model::ModelSettings> WriteSnapshot(const std::vector<Endpoint>& endpoints,
                                              const Archive& archive) {
   RemoveIncompleteSnapshots(archive.path);
   const fs::path export_path = archive.path / kIncompleteSnapshotName;
   ASSIGN_OR_RETURN(model::ModelFile model, ExportNetwork(endpoints, export_path));
+  BlockingClient client(endpoints);
+  RETURN_IF_ERROR(CheckSameLog(client, archive));
   const fs::path path = archive.GetSnapshotPath(model.settings.initial_version.value());
   if (std::rename(export_path.c_str(), path.c_str()) != 0) return MakeSystemError("create", path);
   RETURN_IF_ERROR(SyncPath(archive.path));
@@ -147,6 +156,7 @@ class Archiver {
       return MakeResponseError("expected blocks of the log");
     }
     if (!reply.log().error().empty()) return absl::UnavailableError(reply.log().error());
+    RETURN_IF_ERROR(CheckSameLog(client_, archive_));
     return std::move(*reply.mutable_log());
   }
 
