@@ -6,6 +6,7 @@ import http.server
 import os
 import re
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -162,3 +163,29 @@ def test_status_and_admin_paths_pass_while_no_gateway_is_ready(
     for path in ("/v1/status", "/metrics", "/v2/health/live"):
         assert proxy.send_request(path).status_code == 200
     assert "action is missing" in proxy.send_request("/v1/admin/actions", {}).text
+
+
+def test_nginx_serves_grpc_while_gateways_restart_in_turn(create_deployment, start_proxy):
+    deployment = create_deployment()
+    deployment.start()
+    host = start_proxy("nginx", deployment)
+    proxy = dataclasses.replace(deployment.get_gateway(), url=f"https://{host}:8444")
+    for index in range(2):
+        deployment.stop_node(f"gateway-{index}", signal.SIGTERM)
+        for _ in range(4):
+            assert call_grpc_method(proxy, "inference.GRPCInferenceService/ServerMetadata")[0] == 0
+        deployment.start_node(f"gateway-{index}")
+        deployment.get_gateway(index).wait_until_healthy()
+
+
+def test_nginx_stops_using_a_hung_gateway(create_deployment, start_proxy, capfd):
+    deployment = create_deployment()
+    deployment.start()
+    deployment.get_gateway(1).wait_until_healthy()
+    deployment.processes["gateway-0"].send_signal(signal.SIGSTOP)
+    host = start_proxy("nginx", deployment)
+    proxy = dataclasses.replace(deployment.get_gateway(), url=f"https://{host}:8443")
+    for _ in range(20):
+        proxy.score_rows([{}])
+    # Round robin alone would try it for every second score.
+    assert 1 <= capfd.readouterr().err.count("upstream timed out") < 5
