@@ -30,6 +30,7 @@ class FakeEnvironment final : public runtime::Environment {
   NodeId self() const override { return self_; }
   const runtime::Topology& topology() const override { return topology_; }
   const runtime::Tuning& tuning() const override { return tuning_; }
+  runtime::Tuning& mutable_tuning() { return tuning_; }
   TimePoint GetTime() const override { return time_; }
   uint64_t DrawRandomBits() override { return random_.DrawBits(); }
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override {
@@ -46,7 +47,7 @@ class FakeEnvironment final : public runtime::Environment {
 
  private:
   const runtime::Topology topology_;
-  const runtime::Tuning tuning_;
+  runtime::Tuning tuning_;
   const NodeId self_;
   TimePoint time_{1000s};
   Random random_{1};

@@ -75,5 +75,21 @@ TEST_F(SlowReaderTest, ReaderThatGainsGroundIsServedHoweverFarItIsBehind) {
   }
 }
 
+TEST_F(SlowReaderTest, SnapshotEndsOnceItsOldVersionsExceedTheSpareMemory) {
+  environment_.mutable_tuning().min_spare_memory_bytes = 0;
+  wire::SnapshotRequest request;
+  *request.mutable_state() = position_;
+  const auto receives_chunk = [&] {
+    source_.HandleSnapshotRequest(NodeId(1), request);
+    return environment_.TakeMessages().at(0).message.snapshot_reply().has_state();
+  };
+  for (int chunk = 0; receives_chunk(); ++chunk) {
+    ASSERT_LT(chunk, 100);
+    CommitSteps(10);
+  }
+  CommitSteps(1);
+  EXPECT_EQ(replica_.FindCommitted(position_), nullptr);
+}
+
 }  // namespace
 }  // namespace neurocut::state

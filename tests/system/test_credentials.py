@@ -138,6 +138,27 @@ def test_local_cluster_rotates_its_token_and_authority(start_cluster, tmp_path):
         dataclasses.replace(cluster.get_gateway(), ca_file=old_authority).send_request("/v1/model")
 
 
+def test_resize_does_not_revive_keys_of_the_old_authority(start_cluster):
+    cluster = start_cluster(secure=True, servers=2, replicas=1)
+    cluster.stop()
+    cluster.start(servers=1)
+    cluster.stop()
+    run_neurocut("credentials", cluster.cluster_file.parent, new_authority=True)
+    cluster.start(servers=2)
+    cluster.get_gateway().train_batch(make_batch(0))
+
+
+def test_local_credentials_wait_for_a_stop_and_for_an_interrupted_resize(start_cluster):
+    cluster = start_cluster(secure=True, servers=1)
+    directory, token = cluster.cluster_file.parent, cluster.get_gateway().token
+    assert "neurocut down" in get_error_output("credentials", directory, new_authority=True)
+    cluster.stop()
+    # The state after a resize's commit point.
+    shutil.copytree(directory, cluster.directory / "resize.partial/cluster")
+    assert "interrupted" in get_error_output("credentials", directory, new_authority=True)
+    assert (directory / "authority/admin.token").read_text().strip() == token
+
+
 def test_replaced_keys_do_not_open_etcd(create_machines):
     cluster = create_machines()
     cluster.start()

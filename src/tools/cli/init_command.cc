@@ -10,7 +10,9 @@
 #include "cluster/node_placement.h"
 #include "model/load_network.h"
 #include "plan/sizing.h"
+#include "roles/directory_lock.h"
 #include "tools/cli/command.h"
+#include "tools/launcher/local_paths.h"
 
 namespace neurocut::tools {
 namespace {
@@ -121,6 +123,25 @@ Status RunInit(InitOptions options) {
   return OkStatus();
 }
 
+// Returns nullopt unless `directory` belongs to `neurocut up`. A resize takes the credentials that
+// it found before its commit point, so it would undo a later change.
+StatusOr<std::optional<roles::DirectoryLock>> LockLocalCluster(const std::string& directory) {
+  std::error_code ignored;
+  const LocalPaths paths{std::filesystem::canonical(directory, ignored).parent_path()};
+  if (!std::filesystem::equivalent(directory, paths.GetConfigDirectory(), ignored) ||
+      !PathExists(paths.root / "neurocut.lock")) {
+    return std::nullopt;
+  }
+  StatusOr<roles::DirectoryLock> lock = roles::DirectoryLock::Acquire(paths.root);
+  if (!lock.ok()) return AddContext(lock.status(), "run `neurocut down` first");
+  if (PathExists(paths.GetResizeDirectory())) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "a resize of {} was interrupted; run `neurocut up` and `neurocut down` first",
+                     paths.root.string());
+  }
+  return *std::move(lock);
+}
+
 }  // namespace
 
 void AddInitCommand(CLI::App& app) {
@@ -203,6 +224,7 @@ void AddCredentialsCommand(CLI::App& app) {
   command.add_flag("--new-authority", options->creates_authority,
                    "First replace the authority, every certificate and every token");
   SetCommandAction(command, [options]() -> Status {
+    ASSIGN_OR_RETURN(const auto lock, LockLocalCluster(options->directory));
     RETURN_IF_ERROR(cluster::UpdateCredentials(options->directory, options->creates_authority));
     fmt::print("{}\nClients use {}/client.\n",
                options->creates_authority

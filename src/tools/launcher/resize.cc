@@ -32,8 +32,11 @@ Status CopyCredentials(const fs::path& source, const cluster::ClusterConfig& con
                      error.message());
   }
   const fs::path credentials = destination / config.credentials_path;
+  ASSIGN_OR_RETURN(const cluster::ClusterConfig old_config,
+                   cluster::ReadClusterFile(source / cluster::kClusterFileName));
   for (const cluster::NodeConfig& node : config.nodes) {
-    if (PathExists(cluster::GetTlsFiles(credentials, node.name).certificate)) continue;
+    // The files of a server that an earlier resize removed may be of an earlier authority.
+    if (old_config.FindNode(node.name).ok()) continue;
     RETURN_IF_ERROR(cluster::WriteNodeCredentials(destination / "authority", node, credentials));
   }
   return OkStatus();
