@@ -26,8 +26,8 @@ struct ServingMember {
 // Runs on the io_context's thread. Destruction calls no handler.
 class RegisterClient : public runtime::ConsensusRegister {
  public:
-  // etcd refuses requests over 1.5 MiB.
-  static constexpr size_t kMaxValueBytes = 1 << 20;
+  // etcd refuses requests over 1.5 MiB. The largest admin state must fit (training/admin_state.h).
+  static constexpr size_t kMaxValueBytes = 1'500'000;
 
   RegisterClient(boost::asio::io_context& io_context, std::optional<transport::TlsContext> tls)
       : io_context_(io_context), tls_(std::move(tls)) {}

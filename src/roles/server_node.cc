@@ -30,8 +30,8 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       state_source_(environment_, replica_),
       export_source_(environment_, replica_),
       synchronizer_(
-          environment_, network, replica_, thread_count, [this] { ReleaseReplica(); },
-          [this] { RequestStatus(); }, std::move(on_loaded)),
+          environment_, network, replica_, export_source_, thread_count,
+          [this] { ReleaseReplica(); }, [this] { RequestStatus(); }, std::move(on_loaded)),
       checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
       snapshot_copier_(environment_, checkpoint_store_),
@@ -249,7 +249,6 @@ void ServerNode::ReleaseReplica() {
   stages_.DiscardAll();
   attempts_.Abandon();
   state_source_.DiscardLeases();
-  export_source_.DiscardLeases();
   checkpoint_writer_.Reset();
   rollback_.Reset();
   scrubber_.Reset();

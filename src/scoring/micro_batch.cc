@@ -4,25 +4,16 @@
 
 #include "dataflow/work_limit.h"
 #include "runtime/identifiers.h"
-#include "runtime/server_set.h"
 
 namespace neurocut::scoring {
 namespace {
 
-// Whether some group's servers in the view of `newest` may all lack the state of `record`, as after
-// a rollback that replaced the view. Passes go only to those servers.
-bool HasLeftView(const runtime::Topology& topology, const wire::Record& record,
-                 const wire::Record& newest) {
-  if (newest.view() == record.view() || newest.state() == record.state()) return false;
-  const runtime::ServerSet old_view(record.view());
-  const runtime::ServerSet new_view(newest.view());
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    if (std::ranges::none_of(new_view.ListGroupMembers(topology, PartitionId(index)),
-                             [&](NodeId server) { return old_view.Contains(server); })) {
-      return true;
-    }
-  }
-  return false;
+// Only a rollback gives a later checkpoint an earlier state. It may have replaced the view with
+// servers that lack the state of `record`, and passes go only to those.
+bool IsRolledBack(const wire::Record& record, const wire::Record& newest) {
+  const wire::Checkpoint& checkpoint = newest.previous_checkpoint();
+  return checkpoint.version() > record.version() &&
+         checkpoint.state().version() < record.state().version();
 }
 
 }  // namespace
@@ -154,8 +145,8 @@ void MicroBatch::AdvanceJob(TimePoint now) {
   }
   if (!read_result_ || job_version_.version > context_.versions.snapshot().current.version) return;
   if (now - GetReplyVersion().committed_after >= runtime::kMaxVersionAge ||
-      (!job_->is_finished() && HasLeftView(context_.environment.topology(), job_->record(),
-                                           *context_.versions.GetPassVersion().record))) {
+      (!job_->is_finished() &&
+       IsRolledBack(job_->record(), *context_.versions.GetPassVersion().record))) {
     job_.reset();
   } else if (job_->is_finished()) {
     AnswerRequests(now);

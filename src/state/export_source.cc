@@ -1,9 +1,11 @@
 #include "state/export_source.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/bytes.h"
 #include "engine/export_chunk.h"
+#include "engine/snapshot.h"
 
 namespace neurocut::state {
 namespace {
@@ -17,14 +19,13 @@ constexpr size_t kMaxQueuedReadCount = 128;  // A gateway resends a read that is
 }  // namespace
 
 void ExportSource::HandleLease(const wire::ExportLease& lease) {
-  if (!replica_.is_open()) return;
   const TimePoint expiry_time =
       environment_.GetTime() + environment_.tuning().GetExportLeaseDuration();
   if (lease.is_released()) {
     leases_.erase(lease.export_id());
   } else if (const auto found = leases_.find(lease.export_id()); found != leases_.end()) {
     found->second.expiry_time = expiry_time;
-  } else if (lease.has_state()) {
+  } else if (lease.has_state() && replica_.is_open()) {
     replica_.CommitThrough(CommittedStateId(lease.state()));
     if (StateHandle state = replica_.FindCommitted(lease.state())) {
       leases_.emplace(
@@ -42,23 +43,59 @@ uint64_t ExportSource::GetMemoryBytes() const {
   return byte_count;
 }
 
+bool ExportSource::MergeLeaseSlice(Lease& lease) {
+  if (lease.merged_state == replica_.newest()) return false;
+  const std::span old_values =
+      replica_.partition().GetOverwrittenValues(lease.merged_state->version());
+  lease.merged_change_count +=
+      lease.undo_table.MergeSlice(old_values.subspan(lease.merged_change_count));
+  if (lease.merged_change_count == old_values.size()) {
+    lease.merged_state = replica_.FindSuccessor(lease.merged_state->id);
+    lease.merged_change_count = 0;
+  }
+  return true;
+}
+
+void ExportSource::SuspendLeases() {
+  for (auto& [export_id, lease] : leases_) {
+    while (MergeLeaseSlice(lease)) {
+    }
+    lease.merged_state.reset();
+  }
+  EnforceMemoryLimit();
+}
+
+void ExportSource::SaveOverwrittenValues(const engine::Partition& partition,
+                                         std::string_view chunk) {
+  if (leases_.empty()) return;
+  const StatusOr<std::vector<engine::Change>> changes = engine::DecodeSnapshotChunk(chunk);
+  // The partition then refuses the chunk too.
+  if (!changes.ok() || !partition.store().ValidateChanges(*changes).ok()) return;
+  std::vector<engine::Change> old_values;
+  for (const auto [index, value] : *changes) {
+    const float old_value = partition.store().cells[index].value;
+    if (std::bit_cast<uint32_t>(old_value) != std::bit_cast<uint32_t>(value)) {
+      old_values.push_back({index, old_value});
+    }
+  }
+  for (auto& [export_id, lease] : leases_) {
+    for (std::span remaining(old_values); !remaining.empty();) {
+      remaining = remaining.subspan(lease.undo_table.MergeSlice(remaining));
+    }
+  }
+  EnforceMemoryLimit();
+}
+
+void ExportSource::ResumeLeases() {
+  for (auto& [export_id, lease] : leases_) lease.merged_state = replica_.newest();
+}
+
 bool ExportSource::MergeSlice(bool is_idle) {
-  if (leases_.empty()) return false;
+  if (leases_.empty() || !replica_.is_open()) return false;
   const TimePoint start_time = environment_.GetTime();
   if (!is_idle && start_time < next_busy_merge_time_) return false;
   bool has_merged = false;
-  for (auto& [export_id, lease] : leases_) {
-    if (lease.merged_state == replica_.newest()) continue;
-    const std::span old_values =
-        replica_.partition().GetOverwrittenValues(lease.merged_state->version());
-    lease.merged_change_count +=
-        lease.undo_table.MergeSlice(old_values.subspan(lease.merged_change_count));
-    if (lease.merged_change_count == old_values.size()) {
-      lease.merged_state = replica_.FindSuccessor(lease.merged_state->id);
-      lease.merged_change_count = 0;
-    }
-    has_merged = true;
-  }
+  for (auto& [export_id, lease] : leases_) has_merged |= MergeLeaseSlice(lease);
   if (!has_merged) return false;
   const TimePoint end_time = environment_.GetTime();
   next_busy_merge_time_ = end_time + kBusyMergeDelayFactor * (end_time - start_time);
@@ -67,7 +104,8 @@ bool ExportSource::MergeSlice(bool is_idle) {
 }
 
 void ExportSource::EnforceMemoryLimit() {
-  if (GetMemoryBytes() <= replica_.GetSpareMemoryBytes()) return;
+  if (replica_.is_open()) max_byte_count_ = replica_.GetSpareMemoryBytes();
+  if (GetMemoryBytes() <= max_byte_count_) return;
   leases_.erase(std::ranges::max_element(
       leases_, {}, [](const auto& entry) { return entry.second.undo_table.GetMemoryBytes(); }));
   environment_.Log(runtime::Severity::kWarning,
@@ -89,6 +127,7 @@ bool ExportSource::ServeRead(bool is_idle) {
   wire::ExportReply& reply = *message.mutable_export_reply();
   reply.set_request_id(request.request_id());
   if (const auto found = leases_.find(request.export_id()); found != leases_.end()) {
+    if (!replica_.is_open()) return true;  // The gateway asks again.
     const engine::Partition& partition = replica_.partition();
     const Lease& lease = found->second;
     const engine::ExportChunk chunk =

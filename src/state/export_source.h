@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <string_view>
 
 #include "engine/undo_table.h"
 #include "state/replica.h"
@@ -27,23 +28,32 @@ class ExportSource {
   void DiscardExpiredLeases();
   void DiscardLeases() { leases_.clear(); }
 
+  // These keep the leases while the replica is closed, and a snapshot overwrites its partition.
+  // Call the first before it closes, the second before each chunk, and the third once it is open.
+  void SuspendLeases();
+  void SaveOverwrittenValues(const engine::Partition& partition, std::string_view chunk);
+  void ResumeLeases();
+
  private:
   struct Lease {
     // Has the steps from the exported state to merged_state, and the first merged_change_count
     // changes of the next one.
     engine::UndoTable undo_table;
-    StateHandle merged_state;
+    StateHandle merged_state;  // Null while the replica is closed.
     size_t merged_change_count = 0;
     TimePoint expiry_time;
   };
 
   bool MergeSlice(bool is_idle);
+  // Returns false if the lease has every step.
+  bool MergeLeaseSlice(Lease& lease);
   bool ServeRead(bool is_idle);
   void EnforceMemoryLimit();
 
   runtime::Environment& environment_;
   Replica& replica_;
   std::map<uint64_t, Lease> leases_;  // By export id.
+  uint64_t max_byte_count_ = 0;       // Of all leases, as of when the replica was last open.
   std::deque<std::pair<NodeId, wire::ExportRequest>> reads_;
   TimePoint next_busy_read_time_ = kDistantPast;
   TimePoint next_busy_merge_time_ = kDistantPast;

@@ -34,6 +34,12 @@ uint64_t Replica::GetSpareMemoryBytes() const {
                   environment_.tuning().min_spare_memory_bytes);
 }
 
+bool Replica::HoldsRolledBackState() const {
+  return std::ranges::any_of(history_ | std::views::drop(1), [](const HistoryEntry& entry) {
+    return entry.state->rollback_id.has_value();
+  });
+}
+
 void Replica::Open(std::unique_ptr<engine::Partition> partition, ReplicaState state) {
   partition_ = std::move(partition);
   if (runtime::IsInitialState(state.id)) initial_digest_ = state.digest;

@@ -64,6 +64,8 @@ class Replica {
   const std::optional<ReplicaState>& prepared() const { return prepared_; }
   // The partition's share of the initial network's digest.
   model::Digest initial_digest() const { return initial_digest_; }
+  // Whether a state from before a rollback that this server prepared is still readable.
+  bool HoldsRolledBackState() const;
   // The limit for the old values of all exports, and again for those of a rollback.
   uint64_t GetSpareMemoryBytes() const;
 

@@ -15,6 +15,8 @@ void RollbackPreparer::HandleDesiredState(const wire::DesiredState& desired_stat
     return;
   }
   if (!rollback_) {
+    // The old values of the last rollback may take all the spare memory, until they are trimmed.
+    if (replica_.HoldsRolledBackState()) return;
     rollback_.emplace(Rollback{.id = target.id(),
                                .base = replica_.newest(),
                                .start_time = environment_.GetTime(),

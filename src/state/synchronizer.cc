@@ -7,12 +7,13 @@
 namespace neurocut::state {
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
-                           Replica& replica, size_t thread_count,
+                           Replica& replica, ExportSource& exports, size_t thread_count,
                            std::function<void()> release_replica,
                            std::function<void()> report_progress, std::function<void()> on_loaded)
     : environment_(environment),
       network_(network),
       replica_(replica),
+      exports_(exports),
       thread_count_(thread_count),
       release_replica_(std::move(release_replica)),
       report_progress_(std::move(report_progress)),
@@ -95,6 +96,7 @@ NodeId Synchronizer::ChooseSource(
 
 void Synchronizer::LoadInitialNetwork() {
   release_replica_();
+  exports_.DiscardLeases();
   if (replica_.is_open()) unfinished_partition_ = replica_.Close();
   transfer_.reset();
   is_following_ = false;
@@ -201,6 +203,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
       return FailTransfer();
     }
     release_replica_();
+    exports_.SuspendLeases();
     newest_written_version_ = replica_.newest()->version();
     unfinished_partition_ = replica_.Close();
   }
@@ -211,6 +214,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
       newest_written_version_ < std::min(version, Version(desired_state_->last_rollback_version()));
   if (newest_written_version_ > version || may_hold_undone_steps) return LoadInitialNetwork();
   newest_written_version_ = version;
+  exports_.SaveOverwrittenValues(*unfinished_partition_, reply.chunk());
   if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());
       !status.ok()) {
     RejectCopy(*transfer_, reply.state(), status);
@@ -266,6 +270,7 @@ void Synchronizer::VerifySnapshot(ReplicaState state) {
         has_rejected_copy_ = false;
         replica_.Open(std::move(restored.partition),
                       {state.id, state.digest, {}, std::move(restored.range_digests)});
+        exports_.ResumeLeases();
         if (desired_state_ && desired_state_->is_restoring()) desired_state_.reset();
         report_progress_();
       });

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/network.h"
+#include "state/export_source.h"
 #include "state/replica.h"
 
 namespace neurocut::state {
@@ -16,10 +17,10 @@ namespace neurocut::state {
 class Synchronizer {
  public:
   // The reference arguments must outlive this object. `release_replica` must discard every user of
-  // the replica's partition, and `report_progress` asks for a status message soon.
+  // the replica's partition but `exports`, and `report_progress` asks for a status message soon.
   // `on_loaded`, if set, is called after each load of the initial network.
   Synchronizer(runtime::Environment& environment, const model::Network& network, Replica& replica,
-               size_t thread_count, std::function<void()> release_replica,
+               ExportSource& exports, size_t thread_count, std::function<void()> release_replica,
                std::function<void()> report_progress, std::function<void()> on_loaded);
 
   // Whether the replica trails a peer by one round trip at most.
@@ -58,6 +59,7 @@ class Synchronizer {
   runtime::Environment& environment_;
   const model::Network& network_;
   Replica& replica_;
+  ExportSource& exports_;
   size_t thread_count_;
   std::function<void()> release_replica_;
   std::function<void()> report_progress_;

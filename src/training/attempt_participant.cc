@@ -167,6 +167,10 @@ bool AttemptParticipant::ComputeSlice() {
     Abandon();
   }
   if (!attempt_) return false;
+  // The handle would keep the old values of the last step for as long as nothing trains.
+  if (attempt_->base && attempt_->phase > Phase::kPreparingDeltas && HasPromotedResult()) {
+    attempt_->base.reset();
+  }
   LeaveWaitingPhases();
   if (attempt_->phase == Phase::kSendingGradients) {
     SendGradients();

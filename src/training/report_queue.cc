@@ -88,7 +88,8 @@ void ReportQueue::SendAnswer(uint64_t request_id, const Query& query,
   for (wire::NodeReport& node : *reply.mutable_report()->mutable_nodes()) {
     if (node.health() == wire::NodeReport::HEALTHY &&
         !IsConfirmedSince(NodeId(node.node()), query.arrival_time)) {
-      node.set_health(wire::NodeReport::DOWN);
+      node.set_health(wire::NodeReport::LAGGING);
+      node.set_lag_reason("no answer to a probe");
     }
   }
   environment_.Send(query.gateway, message);

@@ -114,6 +114,26 @@ TEST(ExportTest, ContinuesOnAReplicaThatCaughtUpFromDeltas) {
   });
 }
 
+TEST(ExportTest, ContinuesAfterEveryReplicaHasCaughtUpFromASnapshot) {
+  RunScenario({.replica_count = 2}, [](Simulation& run) {
+    const wire::ExportReply start = CallExport(run, {}).value();
+    int copy_count = 0;
+    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      copy_count += message.snapshot_reply().is_last() ? 1 : 0;
+      return true;
+    });
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      run.scheduler.RunFor(1s);
+      run.cluster.Pause(server, 6s);
+      run.ExpectHealth();
+    }
+    run.cluster.set_interceptor({});
+    EXPECT_GE(copy_count, 2);
+    run.scheduler.RunFor(4s);
+    ExpectExportedVersion(run, start);
+  });
+}
+
 TEST(ExportTest, FailsOnceEveryReplicaOfAPartitionHasRestarted) {
   RunScenario({.replica_count = 2}, [](Simulation& run) {
     const wire::ExportReply start = CallExport(run, {}).value();

@@ -98,7 +98,32 @@ TEST(RestorePointTest, ScoreInFlightSurvivesTheReplacementOfTheView) {
     run.cluster.set_interceptor({});
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
   };
-  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 1, MakeSmallModel);
+  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 4, MakeSmallModel);
+}
+
+TEST(RestorePointTest, SecondRollbackStartsAfterTheOldValuesOfTheFirstAreFreed) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    admin.Commit(MakeAdminRequest(Request::PAUSE));
+    const wire::StateId first_base = GetHead(run).state();
+    admin.Commit(MakeRollback(run.model->settings().initial_version.value()));
+    admin.Commit(MakeRollback(snapshot.version()));
+    // A server sends the delta after a state for as long as it holds that state.
+    std::optional<bool> holds_first_base;
+    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      if (message.has_delta_reply()) holds_first_base = message.delta_reply().has_state();
+      return !message.has_delta_reply();
+    });
+    wire::Envelope message;
+    *message.mutable_delta_request()->mutable_after() = first_base;
+    run.cluster.Deliver(NodeId(1), NodeId(0), message);
+    run.scheduler.RunFor(100ms);
+    run.cluster.set_interceptor({});
+    EXPECT_EQ(holds_first_base, false);
+    admin.FinishRequests();
+  };
+  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
 }
 
 // The gateway has found the link broken before the rollback starts.
