@@ -321,7 +321,7 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
       .listen_address = {ChooseListenHost(options, node), node.port},
       .tls = tls,
       .cluster_id = cluster::GetLayoutId(config),
-      .model_fingerprint = network->GetFingerprint(),
+      .model_fingerprint = network->GetPartitionedFingerprint(),
       .stop_on_signals = node.role != runtime::Role::kGateway,
       .replacement_counts = counts,
       .on_replacement = [&](const transport::ReplacementCounts& new_counts) {
