@@ -18,6 +18,7 @@ using Request = wire::AdminRequest;
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 constexpr size_t kMaxBodyBytes = 4096;
 constexpr size_t kMaxRequestIdBytes = 128;
+constexpr uint64_t kMaxRetentionMegabytes = 1'000'000'000;
 
 std::string GetActionName(Request::Kind kind) {
   return absl::AsciiStrToLower(Request::Kind_Name(kind));
@@ -31,6 +32,7 @@ std::string_view GetVersionKey(Request::Kind kind) {
 
 bool AcceptsKey(Request::Kind kind, std::string_view key) {
   if (key == "action" || key == "request_id" || key == "seen_version") return true;
+  if (key == "retain_mb") return kind == Request::SET_RETENTION;
   if (key == "final") return kind == Request::PAUSE;
   if (key == "producer_id") return kind == Request::PAUSE || kind == Request::RESUME;
   if (key == "to_version" || key == "allow_downtime") return kind == Request::ROLLBACK;
@@ -53,7 +55,7 @@ Status ReadKind(JsonValue& value, Request& request) {
   }
   return MakeError(kInvalid,
                    "action is {}; it must be pause, resume, create_snapshot, delete_snapshot, "
-                   "rollback or set_rates",
+                   "rollback, set_rates or set_retention",
                    QuoteExcerpt(name));
 }
 
@@ -92,6 +94,14 @@ Status ReadMember(std::string_view key, JsonValue& value, runtime::AdminCall& ca
     }
     return OkStatus();
   }
+  if (key == "retain_mb") {
+    uint64_t megabytes = 0;
+    RETURN_IF_ERROR(ReadInteger(value, key, megabytes));
+    request.set_retention_megabytes(megabytes);
+    if (megabytes <= kMaxRetentionMegabytes) return OkStatus();
+    return MakeError(kInvalid, "retain_mb is {}; the limit is {}", megabytes,
+                     kMaxRetentionMegabytes);
+  }
   if (key != "allow_downtime" && key != "final") {
     return ReadRateMember(key, value, *request.mutable_rates());
   }
@@ -118,6 +128,7 @@ Json DescribeRequest(const Request& request) {
   if (!request.producer_id().empty()) json["producer_id"] = request.producer_id();
   if (const std::string key(GetVersionKey(request.kind())); !key.empty())
     json[key] = request.version();
+  if (request.kind() == Request::SET_RETENTION) json["retain_mb"] = request.retention_megabytes();
   if (request.is_final()) json["final"] = true;
   if (request.allows_downtime()) json["allow_downtime"] = true;
   const auto& reflection = *wire::RateChange::GetReflection();
@@ -194,6 +205,9 @@ StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body) {
       !key.empty() && std::ranges::count(keys, key) == 0) {
     return MakeError(kInvalid, "{} is missing", key);
   }
+  if (request.kind() == Request::SET_RETENTION && std::ranges::count(keys, "retain_mb") == 0) {
+    return MakeError(kInvalid, "retain_mb is missing");
+  }
   if (request.is_final() && !request.producer_id().empty()) {
     return MakeError(kInvalid, "a final pause takes no producer_id");
   }
@@ -209,6 +223,7 @@ void AppendAdminReply(const wire::AdminReply& reply, std::string& output) {
   json["paused_producers"] =
       std::vector(state.paused_producer_ids().begin(), state.paused_producer_ids().end());
   json["rates"] = DescribeRates(reply.rates());
+  json["retain_mb"] = state.has_retention_megabytes() ? Json(state.retention_megabytes()) : Json();
   json["snapshot_budget_bytes"] = reply.snapshot_budget_bytes();
   json["snapshots"] = Json::array();
   for (int index = 0; index < state.snapshots_size(); ++index) {

@@ -288,7 +288,13 @@ void LogReplica::StoreAppliedBatchTableAndTrim() {
   });
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
-      [this, oldest] { return files_.RemoveBefore(oldest); },
+      [this, oldest, state = applied_batch_table_.admin_state()] {
+        if (state.has_retention_megabytes()) {
+          RETURN_IF_ERROR(
+              files_.SetRetentionLimit(state.retention_megabytes() * storage::kBytesPerMegabyte));
+        }
+        return files_.RemoveBefore(oldest);
+      },
       [this](const Status& status) {
         if (!status.ok()) environment_.Halt(AddContext(status, "cannot trim the training log"));
       });

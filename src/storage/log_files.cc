@@ -176,7 +176,6 @@ Status LogFiles::RemoveBefore(Version version) {
 }
 
 StatusOr<LogFileSummaries> LogFiles::PrepareRead(const wire::LogRead& read) {
-  RETURN_IF_ERROR(retained_.SetLimit(read.retention_bytes()));
   LogFileSummaries needed_files;
   for (const LogFileSummaries* files : {&retained_.files(), &std::as_const(files_)}) {
     for (auto file = files->lower_bound(read.cursor().file_number()); file != files->end();

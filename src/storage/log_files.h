@@ -67,13 +67,17 @@ class LogFiles {
   Status StoreAppliedBatchTable(const wire::AppliedBatchTableSnapshot& applied_batch_table);
   // Removes or retains the files that hold nothing of `version` or later.
   Status RemoveBefore(Version version);
-  // Stores the read's retention limit, and returns the files for ReadBlocks.
+  // Stores the limit on the retained files, and removes the oldest ones beyond it.
+  Status SetRetentionLimit(uint64_t byte_count) { return retained_.SetLimit(byte_count); }
+  // Returns the files for ReadBlocks.
   StatusOr<LogFileSummaries> PrepareRead(const wire::LogRead& read);
 
   StatusOr<wire::Segment> ReadSegment(LogLocation location) const;
   StatusOr<wire::LogReadReply> ReadBlocks(const LogFileSummaries& files,
                                           const wire::LogRead& read) const {
-    return ReadLogBlocks(directory_, files, read);
+    ASSIGN_OR_RETURN(wire::LogReadReply reply, ReadLogBlocks(directory_, files, read));
+    reply.set_retention_bytes(retained_.max_byte_count());
+    return reply;
   }
 
  private:

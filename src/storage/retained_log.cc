@@ -76,7 +76,7 @@ Status RetainedLog::Open(std::span<const std::string> file_names) {
 }
 
 Status RetainedLog::SetLimit(uint64_t byte_count) {
-  if (std::exchange(max_byte_count_, byte_count) == byte_count) return OkStatus();
+  if (max_byte_count_.exchange(byte_count) == byte_count) return OkStatus();
   // First, because a lower limit may be the remedy for a full disk.
   RETURN_IF_ERROR(RemoveExcessFiles());
   ASSIGN_OR_RETURN(BlockWriter writer, BlockWriter::Create(directory_, "retention.tmp"));

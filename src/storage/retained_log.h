@@ -2,6 +2,7 @@
 // calls block on the disk.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -12,6 +13,8 @@
 #include "wire/export.pb.h"
 
 namespace neurocut::storage {
+
+inline constexpr uint64_t kBytesPerMegabyte = 1'000'000;
 
 // The version of a block is that of its record, or the last_version of its segment.
 struct LogFileSummary {
@@ -33,6 +36,7 @@ class RetainedLog {
   explicit RetainedLog(runtime::Directory& directory) : directory_(directory) {}
 
   const LogFileSummaries& files() const { return files_; }
+  uint64_t max_byte_count() const { return max_byte_count_; }  // Thread-safe.
 
   // Call first. After kDataLoss, the limit is the size of the present files.
   Status Open(std::span<const std::string> file_names);
@@ -46,7 +50,7 @@ class RetainedLog {
   runtime::Directory& directory_;
   LogFileSummaries files_;
   uint64_t byte_count_ = 0;
-  uint64_t max_byte_count_ = 0;
+  std::atomic<uint64_t> max_byte_count_ = 0;
 };
 
 // Returns the needed blocks among about the next megabyte of `files` after the cursor, and skips

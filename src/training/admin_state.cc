@@ -45,7 +45,8 @@ Status CheckFinalPause(const wire::AdminRequest& request, const wire::AdminState
   using Request = wire::AdminRequest;
   if (!state.has_final_pause() || request.is_final() ||
       (request.kind() == Request::RESUME && request.producer_id().empty()) ||
-      request.kind() == Request::CREATE_SNAPSHOT || request.kind() == Request::DELETE_SNAPSHOT) {
+      request.kind() == Request::CREATE_SNAPSHOT || request.kind() == Request::DELETE_SNAPSHOT ||
+      request.kind() == Request::SET_RETENTION) {
     return OkStatus();
   }
   return absl::InvalidArgumentError(

@@ -287,6 +287,9 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
           runtime::ChangeRates(runtime::GetRates(parts_.settings, head), request.rates()));
       return OkStatus();
     }
+    case Request::SET_RETENTION:
+      state.set_retention_megabytes(request.retention_megabytes());
+      return OkStatus();
     default:
       return absl::InvalidArgumentError("the coordinator does not know this admin action");
   }

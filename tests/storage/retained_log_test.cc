@@ -15,8 +15,8 @@ constexpr uint64_t kSmallFileCharge = 64 << 10;
 // Returns the versions of the records from `first_version` on.
 std::vector<uint64_t> ReadVersions(LogFiles& files, uint64_t retained_file_count,
                                    uint64_t first_version = 0) {
+  EXPECT_EQ(files.SetRetentionLimit(retained_file_count * kSmallFileCharge), OkStatus());
   wire::LogRead read;
-  read.set_retention_bytes(retained_file_count * kSmallFileCharge);
   read.add_versions()->set_first(first_version);
   read.mutable_versions(0)->set_last(UINT64_MAX);
   std::vector<uint64_t> versions;

@@ -8,6 +8,7 @@
 #include "model/load_network.h"
 #include "roles/directory_lock.h"
 #include "tools/archive/log_copier.h"
+#include "tools/archive/retention_limit.h"
 #include "tools/client/json_response.h"
 #include "tools/client/model_description.h"
 #include "tools/export/exporter.h"
@@ -115,11 +116,19 @@ class Archiver {
       if (!reported_version_) ReportNewGaps();
       RETURN_IF_ERROR(CopyLog());
       RETURN_IF_ERROR(AdvanceSnapshot());
+      RETURN_IF_ERROR(LowerLimitIfSafe());
       if (options_.is_stop_requested() || (!options_.is_following && IsUpToDate())) break;
       if (BootClock::now() >= publish_time_ + kPublishInterval) RETURN_IF_ERROR(PublishSteps());
       std::this_thread::sleep_for(kPollInterval);
     }
     RETURN_IF_ERROR(PublishSteps());
+    if (IsLimitTooHigh() && !options_.is_following) {
+      return MakeError(
+          StatusCode::kUnavailable,
+          "the controllers still retain {} MB, because one that may have missing steps did not "
+          "answer, or the change was not confirmed; run the command again",
+          *retention_megabytes_);
+    }
     if (snapshot_.valid()) options_.on_note("Finishing a snapshot; a second signal abandons it");
     return ArchiverResult{archive_.DescribeVersions(archive_.GetNewestVersion()), has_new_gap_};
   }
@@ -145,7 +154,6 @@ class Archiver {
   }
 
   StatusOr<wire::LogReadReply> ReadLog(wire::LogRead read) {
-    read.set_retention_bytes(options_.retention_bytes);
     wire::ExportRequest request;
     request.set_action(wire::ExportRequest::READ_LOG);
     *request.mutable_log_read() = std::move(read);
@@ -177,6 +185,14 @@ class Archiver {
   Status CopyLog() {
     const StatusOr<ClusterPosition> position = FetchPosition(client_);
     if (!position.ok()) return TolerateError(position.status());
+    if (!retention_megabytes_) {
+      const StatusOr<uint64_t> limit = RaiseRetentionLimit(
+          endpoints_, options_.retention_megabytes, position->controller_indices,
+          std::bind_front(&Archiver::ReadLog, this));
+      if (!limit.ok()) return TolerateError(limit.status());
+      retention_megabytes_ = *limit;
+    }
+    controller_count_ = position->controller_count;
     if (!start_version_) start_version_ = position->version;
     for (const uint32_t index : position->controller_indices) {
       const uint64_t previous_version = GetNewestStepVersion();
@@ -192,6 +208,21 @@ class Archiver {
     return TolerateError(MakeError(StatusCode::kUnavailable,
                                    "no controller has a step after version {}",
                                    GetNewestStepVersion()));
+  }
+
+  bool IsLimitTooHigh() const {
+    return options_.retention_megabytes && retention_megabytes_ > options_.retention_megabytes;
+  }
+
+  // A lower limit deletes log files, so whatever the controllers have is first copied and synced.
+  Status LowerLimitIfSafe() {
+    if (!IsLimitTooHigh() || !IsUpToDate() || !copier_.HasSearchedControllers(controller_count_))
+      return OkStatus();
+    RETURN_IF_ERROR(PublishSteps());
+    const Status status = SetRetentionLimit(endpoints_, *options_.retention_megabytes);
+    if (!status.ok()) return TolerateError(status);
+    retention_megabytes_ = options_.retention_megabytes;
+    return OkStatus();
   }
 
   bool IsSnapshotDue() const {
@@ -255,6 +286,8 @@ class Archiver {
   BlockingClient& client_;
   Archive& archive_;
   LogCopier copier_;
+  std::optional<uint64_t> retention_megabytes_;  // The cluster's limit, once it has been raised.
+  uint32_t controller_count_ = 0;
   std::optional<uint64_t> start_version_;
   std::optional<uint64_t> reported_version_;  // Gaps up to it are not new.
   bool has_new_gap_ = false;

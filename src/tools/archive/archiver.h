@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,7 @@ namespace neurocut::tools {
 
 struct ArchiverOptions {
   std::filesystem::path path;
-  uint64_t retention_bytes = 0;     // For each controller; see wire::LogRead.
+  std::optional<uint64_t> retention_megabytes;  // See RaiseRetentionLimit.
   uint64_t snapshot_row_count = 0;  // The applied rows after which the next snapshot is due.
   bool is_following = false;        // Go on until is_stop_requested returns true.
   std::function<bool()> is_stop_requested;

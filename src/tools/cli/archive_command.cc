@@ -16,7 +16,7 @@ namespace {
 struct ArchiveCommandOptions {
   ClientOptions client;
   std::string path;
-  uint64_t retention_megabytes = 1000;
+  std::optional<uint64_t> retention_megabytes;
   uint64_t snapshot_row_count = 100'000'000;
   bool is_following = false;
   bool is_checking = false;
@@ -59,7 +59,7 @@ Status RunArchive(const ArchiveCommandOptions& options) {
   }
   const ArchiverOptions archiver_options{
       .path = options.path,
-      .retention_bytes = options.retention_megabytes * 1'000'000,
+      .retention_megabytes = options.retention_megabytes,
       .snapshot_row_count = options.snapshot_row_count,
       .is_following = options.is_following,
       .is_stop_requested = [] { return has_stop_signal.load(); },
@@ -92,8 +92,8 @@ void AddArchiveCommand(CLI::App& app) {
       ->excludes(check);
   command
       .add_option("--retain-mb", options->retention_megabytes,
-                  "MB of trimmed log that each controller keeps from now on, for later runs")
-      ->capture_default_str()
+                  "MB of trimmed log that each controller keeps from now on, for later runs; by "
+                  "default the present limit, or 1000 if that is 0")
       ->check(CLI::Range(0, 1'000'000'000));
   command
       .add_option("--snapshot-rows", options->snapshot_row_count,

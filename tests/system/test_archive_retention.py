@@ -1,0 +1,64 @@
+"""The limit on the log that the controllers retain for an archive."""
+
+import shutil
+import tarfile
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.processes import wait_until
+from test_archive import AuditedCluster
+
+
+def list_retained_files(cluster, name="controller-*"):
+    return list(cluster.directory.glob(f"nodes/{name}/*/retained-*"))
+
+
+def read_stored_limits(cluster):
+    """Each controller's file ends with its limit in bytes."""
+    paths = cluster.directory.glob("nodes/controller-*/*/retention")
+    return {int.from_bytes(path.read_bytes()[-8:], "little") // 10**6 for path in paths}
+
+
+def test_a_lower_limit_deletes_only_what_the_run_has_copied(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
+    audited.update_archive()
+    audited.train_and_score()
+    audited.train_until_log_is_trimmed()
+    audited.update_archive(retain_mb=0)
+    audited.assert_reproduces(audited.replies[0])
+    wait_until(
+        lambda: audited.train_batch() and not list_retained_files(audited.cluster),
+        "the retained files are deleted",
+    )
+
+
+def test_an_omitted_option_keeps_the_limit(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
+    audited.update_archive(retain_mb=5000)
+    audited.update_archive()
+    audited.train_until_log_is_trimmed()
+    assert read_stored_limits(audited.cluster) == {5000}
+
+
+def test_an_omitted_option_keeps_the_limit_of_an_earlier_release(manage_cluster, tmp_path):
+    with tarfile.open(Path(__file__).parent / "stored/audit/d6211c7.tar.xz") as stored:
+        stored.extractall(tmp_path)
+    cluster = manage_cluster(Cluster(tmp_path / "frozen/cluster"))
+    cluster.start()
+    AuditedCluster(cluster, tmp_path / "frozen").update_archive()
+    assert read_stored_limits(cluster) == {5000}
+    assert cluster.get_gateway().fetch_json("/v1/admin/state")["retain_mb"] == 5000
+
+
+def test_a_controller_with_a_new_disk_retains_its_log(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, checkpoint_interval_ms=200)
+    audited = AuditedCluster(cluster, tmp_path)
+    audited.update_archive()
+    audited.train_until_log_is_trimmed()
+    cluster.get_gateway().wait_until_healthy()
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "nodes/controller-0")
+    cluster.start()
+    cluster.get_gateway().wait_until_healthy()
+    audited.train_until_log_is_trimmed()
+    assert list_retained_files(cluster, "controller-0")
