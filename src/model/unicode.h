@@ -9,4 +9,8 @@ namespace neurocut::model {
 // a tensor, are returned unchanged.
 std::string NormalizeUnicode(std::string_view text);
 
+// Returns the form in which texts that differ only in letter case are equal. Bytes that are not
+// UTF-8 are returned unchanged.
+std::string FoldUnicodeCase(std::string_view text);
+
 }  // namespace neurocut::model

@@ -7,6 +7,7 @@
 
 #include "api/http/json_text.h"
 #include "model/categories.h"
+#include "model/unicode.h"
 
 namespace neurocut::tools {
 namespace {
@@ -19,7 +20,9 @@ constexpr auto kAbsentMarkers =
 }  // namespace
 
 std::string NormalizeText(std::string_view text) {
-  return absl::AsciiStrToLower(absl::StripAsciiWhitespace({text.data(), text.size()}));
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  if (std::ranges::all_of(stripped, absl::ascii_isascii)) return absl::AsciiStrToLower(stripped);
+  return model::FoldUnicodeCase({stripped.data(), stripped.size()});
 }
 
 bool IsAbsentCell(std::string_view text) {

@@ -9,7 +9,7 @@
 
 namespace neurocut::tools {
 
-// Lower case, without surrounding white space.
+// Case-folded, without surrounding white space.
 std::string NormalizeText(std::string_view text);
 
 // True for an empty cell, and for a marker such as NA, NaN or None in any letter case.

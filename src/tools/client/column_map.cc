@@ -14,6 +14,8 @@ namespace neurocut::tools {
 namespace {
 
 constexpr size_t kMaxListedColumns = 100;
+// Bounds the memory for objects whose keys are data.
+constexpr size_t kMaxIgnoredColumns = 100'000;
 // Two unrelated optional keys with this many rows each are disjoint in 1 of 92,378 orders.
 constexpr uint64_t kMinRenamedRowCount = 10;
 
@@ -29,8 +31,13 @@ Status MakeDuplicateError(std::string_view name) {
 }  // namespace
 
 bool ColumnMap::Occurrences::AddLine(uint64_t line_number) {
-  if (std::exchange(last_line_number, line_number) == line_number) return false;
-  if (count++ == 0) first_line_number = line_number;
+  if (last_line_number == line_number) return false;
+  if (count++ == 0) {
+    first_line_number = line_number;
+  } else if (line_number - last_line_number > gap_line_numbers.second - gap_line_numbers.first) {
+    gap_line_numbers = {last_line_number, line_number};
+  }
+  last_line_number = line_number;
   return true;
 }
 
@@ -87,13 +94,13 @@ StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
 
 void ColumnMap::AddIgnoredColumn(std::string_view column) {
   if (!has_field_ && !first_ignored_column_) first_ignored_column_ = column;
-  auto entry = std::ranges::find_if(ignored_columns_,
-                                    [&](const auto& ignored) { return ignored.first == column; });
-  if (entry == ignored_columns_.end()) {
-    if (ignored_columns_.size() == kMaxListedColumns) return;
-    entry = ignored_columns_.emplace(entry, column, Occurrences());
+  auto entry = ignored_column_indices_.find(absl::string_view(column.data(), column.size()));
+  if (entry == ignored_column_indices_.end()) {
+    if (ignored_columns_.size() == kMaxIgnoredColumns) return;
+    entry = ignored_column_indices_.emplace(std::string(column), ignored_columns_.size()).first;
+    ignored_columns_.emplace_back(column, Occurrences());
   }
-  entry->second.AddLine(line_number_);
+  ignored_columns_[entry->second].second.AddLine(line_number_);
 }
 
 Status ColumnMap::FinishColumns() const {
@@ -119,6 +126,18 @@ Status ColumnMap::CheckRenamedFields() const {
   for (size_t slot = 0; slot < field_count_; ++slot) {
     const Occurrences& field = slot_occurrences_[slot];
     for (const auto& [name, other] : ignored_columns_) {
+      // The key fills most of the field's longest gap, and the field most of the other lines.
+      const auto [before_gap, after_gap] = field.gap_line_numbers;
+      if (before_gap < other.first_line_number && other.last_line_number < after_gap &&
+          other.count >= kMinRenamedRowCount && 2 * other.count > after_gap - before_gap &&
+          2 * field.count + other.count > line_count_) {
+        return MakeError(
+            StatusCode::kInvalidArgument,
+            "the field {} is absent from lines {} to {}, and the unknown key {} is only "
+            "there; rename the key, or write the field as null where it is absent",
+            api::QuoteExcerpt(names_[slot]), before_gap + 1, after_gap - 1,
+            api::QuoteExcerpt(name));
+      }
       const bool is_disjoint = field.last_line_number < other.first_line_number ||
                                other.last_line_number < field.first_line_number;
       if (field.count == 0 || !is_disjoint) continue;
@@ -194,7 +213,8 @@ std::vector<std::string> ColumnMap::ListMissingFields() const {
 Status ColumnMap::ReportSummary(const NoteHandler& on_note) const {
   if (!ignored_columns_.empty()) {
     on_note("Leaving out columns that are not fields of the model: " +
-            JoinNames(ignored_columns_ | std::views::keys));
+            JoinNames(ignored_columns_ | std::views::keys | std::views::take(kMaxListedColumns)) +
+            (ignored_columns_.size() > kMaxListedColumns ? ", and more" : ""));
   }
   if (const std::vector<std::string> fields = ListMissingFields(); !fields.empty()) {
     if (fields.size() == field_count_) {

@@ -44,8 +44,8 @@ class ColumnMap {
   StatusOr<ColumnUse> AddColumn(std::string_view column);
   // Fails if the label or an id column is missing, or if there are ignored columns but no field.
   Status FinishColumns() const;
-  // Call it after the last JSON object. Fails if an ignored key replaces a field from some line on,
-  // or up to some line.
+  // Call it after the last JSON object. Fails if an ignored key replaces a field in one part of the
+  // file.
   Status CheckRenamedFields() const;
 
   void StartRow(uint64_t line_number, TableRow& row) const;
@@ -62,6 +62,8 @@ class ColumnMap {
     uint64_t count = 0;
     uint64_t first_line_number = 0;
     uint64_t last_line_number = 0;
+    // The two consecutive ones that are furthest apart.
+    std::pair<uint64_t, uint64_t> gap_line_numbers;
 
     // Returns false if the line has listed the column already.
     bool AddLine(uint64_t line_number);
@@ -83,6 +85,7 @@ class ColumnMap {
   std::vector<Occurrences> slot_occurrences_;
   std::vector<Occurrences> id_occurrences_;
   std::vector<std::pair<std::string, Occurrences>> ignored_columns_;
+  absl::flat_hash_map<std::string, size_t> ignored_column_indices_;
   uint64_t line_count_ = 0;  // Calls of StartColumns.
   // Of the current header or object.
   uint64_t line_number_ = 0;

@@ -33,6 +33,7 @@ class CsvReader final : public TableReader {
     NEUROCUT_CHECK(has_record);
     header_ = std::move(record.cells);
     header_line_number_ = record.line_number;
+    header_cell_count_ = header_.size();
     while (header_.back().empty()) header_.pop_back();
     const Status status = MapColumns();
     return status.ok() ? status : lines_.AddLocation(status, header_line_number_);
@@ -115,17 +116,34 @@ class CsvReader final : public TableReader {
     });
   }
 
-  Status ConvertRecord(const CsvRecord& record, TableRow& row) {
+  // Rows may end in empty cells that the header lacks, but only all alike: an unquoted delimiter in
+  // a row whose last cell is empty gives such a cell too.
+  Status CheckCellCount(const CsvRecord& record) {
     const std::vector<std::string>& cells = record.cells;
-    if (cells.size() < header_.size() || !std::all_of(cells.begin() + header_.size(), cells.end(),
-                                                      std::mem_fn(&std::string::empty))) {
+    const auto is_empty_from = [&cells](size_t index) {
+      return std::all_of(cells.begin() + index, cells.end(), std::mem_fn(&std::string::empty));
+    };
+    constexpr std::string_view kAdvice =
+        "; quote a cell that contains the delimiter, such as a decimal comma";
+    if (cells.size() < header_.size() || !is_empty_from(header_.size())) {
       return MakeError(StatusCode::kInvalidArgument,
                        "the row has {} cells, but the header has {}{}", cells.size(),
-                       header_.size(),
-                       cells.size() > header_.size()
-                           ? "; quote a cell that contains the delimiter, such as a decimal comma"
-                           : "");
+                       header_.size(), cells.size() > header_.size() ? kAdvice : "");
     }
+    const size_t cell_count = std::max(cells.size(), header_cell_count_);
+    if (cell_count == row_cell_count_ || is_empty_from(0)) return OkStatus();
+    if (row_cell_count_ != 0) {
+      return MakeError(StatusCode::kInvalidArgument, "the row has {} cells, but line {} has {}{}",
+                       cells.size(), first_row_line_number_, row_cell_count_, kAdvice);
+    }
+    row_cell_count_ = cell_count;
+    first_row_line_number_ = record.line_number;
+    return OkStatus();
+  }
+
+  Status ConvertRecord(const CsvRecord& record, TableRow& row) {
+    const std::vector<std::string>& cells = record.cells;
+    RETURN_IF_ERROR(CheckCellCount(record));
     if (IsHeader(cells)) {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }
@@ -160,7 +178,11 @@ class CsvReader final : public TableReader {
   CsvRecord record_;  // Of the last row.
   const bool is_point_ambiguous_;
   std::vector<std::string> header_;  // Without trailing empty cells.
+  size_t header_cell_count_ = 0;     // With them.
   uint64_t header_line_number_ = 0;
+  // Of the first row that has a value.
+  size_t row_cell_count_ = 0;
+  uint64_t first_row_line_number_ = 0;
   std::vector<ColumnUse> uses_;  // One for each column.
   size_t used_slot_count_ = 0;
   uint64_t empty_row_count_ = 0;

@@ -30,6 +30,12 @@ LabelParser::LabelParser(const std::optional<std::string>& positive_value,
   for (const std::string& value : negative_values) AddLabel(value);
 }
 
+Status LabelParser::CheckLabelsDiffer() const {
+  if (std::ranges::count(labels_, labels_.front().key, &Label::key) == 1) return OkStatus();
+  return MakeError(kInvalid, "the label {} is given as both --positive and --negative",
+                   api::QuoteExcerpt(labels_.front().text));
+}
+
 StatusOr<bool> LabelParser::ParseLabel(std::string_view text, uint64_t line_number) {
   size_t index = std::ranges::find_if(
                      labels_, [text](const Label& label) { return label.last_spelling == text; }) -

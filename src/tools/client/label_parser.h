@@ -20,6 +20,9 @@ class LabelParser {
   LabelParser(const std::optional<std::string>& positive_value,
               const std::vector<std::string>& negative_values);
 
+  // Fails if the positive value is also a negative one.
+  Status CheckLabelsDiffer() const;
+
   // Fails for an absent label, and for one outside the set.
   StatusOr<bool> ParseLabel(std::string_view text, uint64_t line_number);
 

@@ -124,6 +124,7 @@ StatusOr<std::unique_ptr<TableReader>> OpenInFileOrder(const std::string& path,
 
 StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::string& path,
                                                          TableOptions options) {
+  RETURN_IF_ERROR(LabelParser(options.positive_value, options.negative_values).CheckLabelsDiffer());
   const RowOrder order = options.row_order;
   ASSIGN_OR_RETURN(auto table, OpenInFileOrder(path, std::move(options)));
   return ApplyRowOrder(std::move(table), order);
