@@ -118,8 +118,20 @@ Version BatchForwarder::GetKnownVersion() const {
   return std::max(versions_.GetPassVersion().current.version, outcome_version_);
 }
 
+// Only commits let the controllers trim their logs. Without them, batches wait here, so an outage
+// of any length adds only the segments of its first seconds.
+bool BatchForwarder::AreCommitsStalled() {
+  if (!versions_.snapshot().record) return true;
+  const TimePoint now = environment_.GetTime();
+  if (const Version version = GetKnownVersion(); version != last_known_version_) {
+    version_change_time_ = last_known_version_ ? now : versions_.snapshot().current.committed_after;
+    last_known_version_ = version;
+  }
+  return now > version_change_time_ + environment_.tuning().GetPropagationTimeout();
+}
+
 TimePoint BatchForwarder::WriteSegments() {
-  if (unwritten_request_ids_.empty() || !versions_.snapshot().record) return kDistantFuture;
+  if (AreCommitsStalled() || unwritten_request_ids_.empty()) return kDistantFuture;
   const TimePoint due_time =
       write_time_ + environment_.topology().gateway_count * kWriteIntervalPerGateway;
   if (environment_.GetTime() < due_time) return due_time;
@@ -189,6 +201,7 @@ void BatchForwarder::SubmitBatches() {
   while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
     Answer(requests_.begin(), MakeUnknownOutcome("no step committed within the timeout"));
   }
+  std::erase_if(unwritten_request_ids_, [this](uint64_t id) { return !requests_.contains(id); });
   wire::Envelope message;
   for (auto& [id, request] : requests_) {
     if (request.submit_time <= now && request.phase == Phase::kWriting) {

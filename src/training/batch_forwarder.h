@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "replication/coordinator_locator.h"
@@ -61,6 +62,7 @@ class BatchForwarder {
   // Call it before the refused request is answered.
   void LimitProducer(const std::string& producer_id);
   Version GetKnownVersion() const;
+  bool AreCommitsStalled();
   TimePoint WriteSegments();
   void SubmitBatches();
   void Rewrite(Request& request);
@@ -84,6 +86,8 @@ class BatchForwarder {
   std::vector<uint64_t> unwritten_request_ids_;
   TimePoint write_time_ = kDistantPast;  // Of the last segment.
   Version outcome_version_;              // The newest that the coordinator has named.
+  std::optional<Version> last_known_version_;
+  TimePoint version_change_time_ = kDistantPast;  // When last_known_version_ became known.
 };
 
 }  // namespace neurocut::training
