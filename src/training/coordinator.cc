@@ -209,6 +209,7 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
       runtime::Severity::kWarning,
       fmt::format("cannot compute a step of {} batches: {}", batch_count, failure.reason));
   queue_.BisectFailedBatches(batch_count, failure.reason);
+  if (batch_count == 1) failure_classifier_.ObserveRefusedBatch();
 }
 
 void Coordinator::WithdrawStep() {

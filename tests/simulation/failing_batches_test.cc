@@ -6,31 +6,35 @@
 namespace neurocut::simulation {
 namespace {
 
-enum class Symptom { kError, kHang };
+enum class Symptom { kError, kHang, kCrash };
 
 // Breaks every training pass that has a batch of a producer for which `is_failing` holds.
 void BreakBatches(Simulation& run, Symptom symptom, bool (*is_failing)(const std::string&)) {
   using BatchLocation = std::pair<runtime::SegmentKey, uint32_t>;
   using PassKey = std::pair<wire::AttemptId, uint32_t>;
-  run.cluster.set_interceptor(
-      [=, batches = std::set<BatchLocation>(), passes = std::set<PassKey>()](
-          NodeId, NodeId, wire::Envelope& message) mutable {
-        for (const wire::Submission& submission : message.submissions().submissions()) {
-          if (!is_failing(submission.batch().producer_id())) continue;
-          batches.emplace(runtime::GetSegmentKey(submission.segment()), submission.position());
-        }
-        for (const wire::TrainingRequest::Pass& pass : message.training_request().passes()) {
-          for (const wire::BatchSlice& slice : pass.slices()) {
-            if (!batches.contains({runtime::GetSegmentKey(slice.segment()), slice.position()}))
-              continue;
-            passes.emplace(message.training_request().attempt(), pass.number());
-          }
-        }
-        const wire::StageRequest& request = message.stage_request();
-        if (!passes.contains({request.attempt(), request.rank()})) return true;
-        message.mutable_stage_request()->clear_payload();
-        return symptom == Symptom::kError;
-      });
+  run.history.AllowFailingBatches();
+  run.cluster.set_interceptor([=, &run, batches = std::set<BatchLocation>(),
+                               passes = std::set<PassKey>()](NodeId, NodeId receiver,
+                                                             wire::Envelope& message) mutable {
+    for (const wire::Submission& submission : message.submissions().submissions()) {
+      if (!is_failing(submission.batch().producer_id())) continue;
+      batches.emplace(runtime::GetSegmentKey(submission.segment()), submission.position());
+    }
+    for (const wire::TrainingRequest::Pass& pass : message.training_request().passes()) {
+      for (const wire::BatchSlice& slice : pass.slices()) {
+        if (!batches.contains({runtime::GetSegmentKey(slice.segment()), slice.position()}))
+          continue;
+        passes.emplace(message.training_request().attempt(), pass.number());
+      }
+    }
+    const wire::StageRequest& request = message.stage_request();
+    if (!passes.contains({request.attempt(), request.rank()})) return true;
+    message.mutable_stage_request()->clear_payload();
+    if (symptom == Symptom::kCrash) {
+      run.scheduler.Schedule(0s, [=, &run] { run.cluster.Kill(receiver, Crash::kProcess, 500ms); });
+    }
+    return symptom == Symptom::kError;
+  });
 }
 
 // Returns the clients' counters for `duration`.
@@ -85,6 +89,15 @@ TEST_P(FailingBatchesTest, BatchThatHangsItsPassesIsRefused) {
   });
 }
 
+TEST_P(FailingBatchesTest, BatchThatCrashesItsServersIsRefused) {
+  RunScenario({.replica_count = GetParam()}, [](Simulation& run) {
+    BreakBatches(run, Symptom::kCrash, IsFirstProducer);
+    EXPECT_TRUE(run.scheduler.RunUntil(
+        [&] { return run.clients.counters().failed_batch_count != 0; }, 60s));
+    run.cluster.set_interceptor(nullptr);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, FailingBatchesTest, testing::Values(1, 3));
 
 TEST(FailingServerTest, ErrorsOfOneServerRefuseNoBatch) {
@@ -100,6 +113,31 @@ TEST(FailingServerTest, ErrorsOfOneServerRefuseNoBatch) {
     EXPECT_EQ(counters.failed_batch_count, 0);
     run.cluster.set_interceptor(nullptr);
   });
+}
+
+// Each attempt loses one server of another group, at a backward request.
+TEST(FailingServerTest, ServersThatStopInSuccessionRefuseNoBatch) {
+  for (const Crash crash : {Crash::kProcess, Crash::kPower}) {
+    RunScenario({.partition_count = 8}, [crash](Simulation& run) {
+      std::set<PartitionId> degraded_partitions;
+      wire::AttemptId failed_attempt;
+      run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+        if (!message.stage_request().is_backward() ||
+            message.stage_request().attempt() <= failed_attempt ||
+            !degraded_partitions.insert(run.cluster.topology().GetPartition(receiver)).second) {
+          return true;
+        }
+        failed_attempt = message.stage_request().attempt();
+        run.scheduler.Schedule(0s, [=, &run] { run.cluster.Kill(receiver, crash, 30s); });
+        return false;
+      });
+      run.scheduler.RunFor(20s);
+      run.cluster.set_interceptor(nullptr);
+      EXPECT_EQ(degraded_partitions.size(), 8);
+      EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+      EXPECT_GT(run.clients.counters().acknowledged_batch_count, 0);
+    });
+  }
 }
 
 }  // namespace

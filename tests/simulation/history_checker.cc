@@ -243,6 +243,8 @@ void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Versi
     default:
       expect(absl::IsResourceExhausted(reply.status()) || absl::IsUnavailable(reply.status()),
              GetMessage(reply.status()));
+      expect(allows_failing_batches_ || !GetMessage(reply.status()).contains("could not compute"),
+             GetMessage(reply.status()));
   }
   expect(--content.unrefused_request_count != 0 || !content.applied_version,
          "was refused although it was applied");

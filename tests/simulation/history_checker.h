@@ -33,6 +33,8 @@ class HistoryChecker final : public Observer {
   }
   // The longest time without a commit since the last call.
   Duration TakeMaxCommitGap();
+  // Unless a test calls this, every batch can be computed, so none may be refused as failing.
+  void AllowFailingBatches() { allows_failing_batches_ = true; }
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override;
@@ -108,6 +110,7 @@ class HistoryChecker final : public Observer {
   wire::Decision decision_;
   Version seen_version_;
   Duration max_commit_gap_{};
+  bool allows_failing_batches_ = false;
 };
 
 }  // namespace neurocut::simulation

@@ -12,6 +12,9 @@ constexpr Duration kMaxRestoreDuration = 5s;
 constexpr Duration kMaxStatusLag = 2s;
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr size_t kProbesPerBatch = 5;
+// Less than Tuning::request_timeout, and enough for a gateway to repeat a lost submission.
+constexpr Duration kBatchTimeout = 5s;
 
 }  // namespace
 
@@ -62,6 +65,28 @@ void LivenessChecker::SendProbe() {
               });
         });
   }
+  if (probes_.size() % kProbesPerBatch == 0) SendBatches(probe, request.rows);
+}
+
+void LivenessChecker::SendBatches(const std::shared_ptr<Probe>& probe, const std::string& rows) {
+  const runtime::Topology& topology = simulation_.cluster.topology();
+  probe->is_trained.resize(topology.gateway_count);
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    const runtime::TrainRequest batch{fmt::format("probe-{}", index),
+                                      probes_.size() / kProbesPerBatch, rows, std::string(1, '\0')};
+    simulation_.history.ObserveTrainRequest(batch);
+    const auto handle_reply =
+        [probe, index, batch, &simulation = simulation_,
+         floor = simulation_.history.seen_version()](const StatusOr<runtime::TrainReply>& reply) {
+          simulation.history.CheckTrainReply(batch, floor, reply);
+          probe->is_trained[index] = (reply.ok() || absl::IsOutOfRange(reply.status())) &&
+                                     simulation.scheduler.now() <= probe->time + kBatchTimeout;
+        };
+    simulation_.cluster.CallGateway(topology.GetGateway(index),
+                                    [batch, handle_reply](runtime::GatewayService& gateway) {
+                                      gateway.Train(batch, handle_reply);
+                                    });
+  }
 }
 
 Duration LivenessChecker::RunAndCheck(TimePoint end_time) {
@@ -71,21 +96,25 @@ Duration LivenessChecker::RunAndCheck(TimePoint end_time) {
     scheduler.RunFor(kProbeInterval);
   }
   scheduler.RunFor(end_time - scheduler.now());
-  const Duration max_outage = CheckService();
+  const Duration max_outage = std::max(CheckService(&Probe::is_served, kProbeTimeout, "served"),
+                                       CheckService(&Probe::is_trained, kBatchTimeout, "trained"));
   for (uint32_t index = 0; index < simulation_.cluster.topology().gateway_count; ++index) {
     CheckStatus(index);
   }
   return max_outage;
 }
 
-Duration LivenessChecker::CheckService() {
+Duration LivenessChecker::CheckService(std::vector<bool> Probe::* results, Duration timeout,
+                                       std::string_view verb) {
   std::ranges::sort(fault_times_);
   Duration max_outage{};
   for (const auto& probe : probes_) {
-    const auto served_count = std::ranges::count(probe->is_served, true);
+    if (((*probe).*results).empty() || probe->time + timeout > simulation_.scheduler.now())
+      continue;
+    const auto served_count = std::ranges::count((*probe).*results, true);
     if (served_count >= min_gateway_count_) continue;
     const TimePoint fault_time =
-        *std::prev(std::ranges::upper_bound(fault_times_, probe->time + kProbeTimeout));
+        *std::prev(std::ranges::upper_bound(fault_times_, probe->time + timeout));
     Duration replay_duration{};
     Duration restore_duration{};
     for (const auto& other : probes_) {
@@ -99,9 +128,9 @@ Duration LivenessChecker::CheckService() {
     max_outage = std::max(max_outage, outage);
     simulation_.scheduler.Expect(
         outage < kMaxOutage,
-        "no liveness: {} gateways served at {:.1f} s, expected {}; the last fault was at {:.1f} s, "
+        "no liveness: {} gateways {} at {:.1f} s, expected {}; the last fault was at {:.1f} s, "
         "and recoveries took {:.1f} s",
-        served_count, ToSeconds(probe->time.time_since_epoch()), min_gateway_count_,
+        served_count, verb, ToSeconds(probe->time.time_since_epoch()), min_gateway_count_,
         ToSeconds(fault_time.time_since_epoch()), ToSeconds(recovery_duration));
     if (outage >= kMaxOutage) break;
   }

@@ -2,14 +2,17 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
 
-// Probes every gateway with scores and status requests, and checks that
-//   1. enough gateways serve from 5 s after each fault on, not counting the time of a recovery, and
+// Probes every gateway with scores, batches and status requests, and checks that
+//   1. enough gateways score and train from 5 s after each fault on, not counting the time of a
+//      recovery, and
 //   2. a gateway that serves no score says so in its status.
 class LivenessChecker final : private Observer {
  public:
@@ -20,7 +23,7 @@ class LivenessChecker final : private Observer {
   // A fault starts or ends at `time`.
   void AddFaultTime(TimePoint time) { fault_times_.push_back(time); }
   // Runs the simulation until `end_time`, and records a failure if a check fails. Returns the
-  // longest time from a fault to a probe with too few served scores, without recoveries.
+  // longest time from a fault to a probe with too few answers, without recoveries.
   Duration RunAndCheck(TimePoint end_time);
 
  private:
@@ -30,14 +33,18 @@ class LivenessChecker final : private Observer {
     bool is_replaying = false;  // A recovery has replayed a step since the previous probe.
     // For each gateway.
     std::vector<bool> is_served;
-    std::vector<bool> can_score;  // By its status.
+    std::vector<bool> can_score;   // By its status.
+    std::vector<bool> is_trained;  // Empty if the probe has no batches.
   };
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override;
   void OnDecision(const wire::Decision& decision, bool is_late) override;
   void SendProbe();
-  Duration CheckService();
+  void SendBatches(const std::shared_ptr<Probe>& probe, const std::string& rows);
+  // Checks the probes' `results`, which were due after `timeout`. `verb` is for the message.
+  Duration CheckService(std::vector<bool> Probe::* results, Duration timeout,
+                        std::string_view verb);
   void CheckStatus(uint32_t gateway_index);
 
   Simulation& simulation_;
