@@ -33,11 +33,18 @@ void RollbackPreparer::HandleSnapshotReply(wire::SnapshotReply& reply) {
 }
 
 void RollbackPreparer::FillStatus(wire::ServerStatus& status) const {
-  if (!rollback_ || rollback_->phase < Phase::kPrepared) return;
+  if (!rollback_) return;
+  const bool is_stalled =
+      rollback_->phase == Phase::kReadingInitialValues &&
+      environment_.GetTime() > rollback_->read_start_time + environment_.tuning().progress_timeout;
+  if (!is_stalled && rollback_->phase < Phase::kPrepared) return;
+  const Status error =
+      is_stalled ? absl::DeadlineExceededError("a read of the initial network has not returned")
+                 : rollback_->error;
   wire::RollbackResult& result = *status.mutable_rollback();
   *result.mutable_id() = rollback_->id;
-  result.set_error_code(rollback_->error.raw_code());
-  result.mutable_error()->assign(GetMessage(rollback_->error));
+  result.set_error_code(error.raw_code());
+  result.mutable_error()->assign(GetMessage(error));
 }
 
 bool RollbackPreparer::IsPreparedStateOwned() const {
@@ -127,6 +134,7 @@ void RollbackPreparer::ListOmittedCells() {
   std::vector<engine::CellAddress> cells = rollback_->delta->ListOmittedCells();
   if (cells.empty()) return;
   rollback_->phase = Phase::kReadingInitialValues;
+  rollback_->read_start_time = environment_.GetTime();
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kCompute,
       [&network = network_, slice = rollback_->slice, partition = replica_.partition().id(),

@@ -27,6 +27,8 @@ class RollbackPreparer {
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleSnapshotReply(wire::SnapshotReply& reply);
+  // While a read of the initial network takes long, it reports kDeadlineExceeded, which is not
+  // final.
   void FillStatus(wire::ServerStatus& status) const;
   // Returns false if there was nothing to do.
   bool ComputeSlice();
@@ -53,6 +55,7 @@ class RollbackPreparer {
     TimePoint start_time;
     SharedSlice slice;
     Phase phase = Phase::kChoosingSource;
+    TimePoint read_start_time;                 // In kReadingInitialValues.
     std::optional<CheckpointReader> reader;    // Absent for the initial network.
     std::vector<engine::Change> chunk_values;  // Those of the last chunk that `delta` lacks.
     bool has_last_chunk = false;

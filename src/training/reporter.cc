@@ -96,6 +96,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   }
   if (status == nullptr) return;
   entry.set_has_disk_error(status->has_disk_error());
+  if (status->failures().is_disk_stalled()) entry.set_lag_reason("stalled disk");
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
                                     status->scored_rows_per_second() / topology.partition_count);
@@ -110,6 +111,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   } else if (head != nullptr && membership_.IsInSync(server) &&
              runtime::ServerSet(head->view()).Contains(server) &&
              membership_.state() == head->state() && !status->has_disk_error() &&
+             !status->failures().is_disk_stalled() &&
              !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
              (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||
               holds(head->previous_checkpoint()))) {

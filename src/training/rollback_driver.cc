@@ -1,6 +1,7 @@
 #include "training/rollback_driver.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 namespace neurocut::training {
@@ -49,29 +50,42 @@ bool RollbackDriver::Supervise(bool is_awaited) {
   return true;
 }
 
-// Removes the servers that have failed from the view, unless a group would be left empty.
+// Removes the servers that have failed or stalled from the view, if their groups have others that
+// are prepared and that the gateways reach.
 bool RollbackDriver::SupervisePreparation() {
   std::vector<NodeId> pending_servers;
   std::vector<NodeId> failed_servers;
+  std::string stall_reason;
   for (uint32_t index = 0; index < topology_.partition_count; ++index) {
-    const std::vector<NodeId> members =
-        membership_.view().ListGroupMembers(topology_, PartitionId(index));
-    size_t failed_count = 0;
-    for (const NodeId server : members) {
+    const size_t earlier_pending_count = pending_servers.size();
+    std::optional<NodeId> failed_member;
+    std::optional<NodeId> stalled_member;
+    bool has_substitute = false;
+    for (const NodeId server : membership_.view().ListGroupMembers(topology_, PartitionId(index))) {
       const wire::ServerStatus* status = membership_.FindStatus(server);
       if (status == nullptr || status->rollback().id() != id_) {
         pending_servers.push_back(server);
-      } else if (status->rollback().error_code() != 0) {
+      } else if (const auto code = static_cast<StatusCode>(status->rollback().error_code());
+                 code == StatusCode::kOk) {
+        has_substitute |= !IsCutOffFromGateway(server);
+      } else {
         failed_servers.push_back(server);
-        if (++failed_count < members.size()) continue;
-        HandleGroupFailure(server, status->rollback());
-        return false;
+        (code == StatusCode::kDeadlineExceeded ? stalled_member : failed_member) = server;
       }
     }
+    if (has_substitute || pending_servers.size() != earlier_pending_count) continue;
+    if (failed_member) {
+      HandleGroupFailure(*failed_member, membership_.FindStatus(*failed_member)->rollback());
+      return false;
+    }
+    if (!stalled_member) continue;
+    pending_servers.push_back(*stalled_member);
+    stall_reason = fmt::format(" ({}: {})", topology_.GetName(*stalled_member),
+                               membership_.FindStatus(*stalled_member)->rollback().error());
   }
   if (!pending_servers.empty()) {
-    pending_reason_ =
-        "the rollback is being prepared on " + runtime::DescribeNodes(topology_, pending_servers);
+    pending_reason_ = "the rollback is being prepared on " +
+                      runtime::DescribeNodes(topology_, pending_servers) + stall_reason;
     return false;
   }
   membership_.Exclude(failed_servers, "it cannot prepare the rollback");
@@ -115,7 +129,11 @@ std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition
   if (!servers.empty()) return servers;
   servers = topology_.ListGroupMembers(partition);
   std::erase_if(servers, is_unusable);
-  // The first half stays. The last members are the trainers, which are idle now.
+  // The first half stays, and with it any server whose disk is stalled. The last members are the
+  // trainers, which are idle now.
+  std::ranges::stable_partition(servers, [this](NodeId server) {
+    return membership_.FindStatus(server)->failures().is_disk_stalled();
+  });
   std::ranges::stable_partition(
       servers, [this](NodeId server) { return membership_.view().Contains(server); });
   if (servers.size() < 2) return {};

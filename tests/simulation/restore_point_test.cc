@@ -126,6 +126,25 @@ TEST(RestorePointTest, SecondRollbackStartsAfterTheOldValuesOfTheFirstAreFreed) 
   RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
 }
 
+TEST(RestorePointTest, RollbackGoesOnWithoutAServerWhoseDiskHangs) {
+  for (ClusterOptions options : {ClusterOptions(), MakeOptionsWithoutSpareMemory(3)}) {
+    options.partition_count = 1;
+    const auto scenario = [](Simulation& run) {
+      AdminClient admin(run);
+      const TimePoint resume_time = run.scheduler.now() + 25s;
+      Machine& machine = run.cluster.GetMachine(NodeId(2));
+      machine.read_resume_time = machine.compute_resume_time = resume_time;
+      run.scheduler.RunFor(4s);
+      EXPECT_EQ(FetchReport(run).nodes(2).health(), wire::NodeReport::LAGGING);
+      admin.Commit(MakeRollback(run.model->settings().initial_version.value()));
+      run.ExpectService();
+      EXPECT_LT(run.scheduler.now(), resume_time);
+      EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    };
+    RunScenario(options, scenario, 1, MakeSmallModel);
+  }
+}
+
 // The gateway has found the link broken before the rollback starts.
 void CutFromGateway(Simulation& run, NodeId server) {
   const NodeId gateway = run.cluster.topology().GetGateway(0);

@@ -127,6 +127,8 @@ void SimulatedProcess::ScheduleJob(runtime::JobQueue queue) {
     start_time = std::max(start_time, machine_.write_resume_time);
   if (queue == runtime::JobQueue::kDiskRead)
     start_time = std::max(start_time, machine_.read_resume_time);
+  if (queue == runtime::JobQueue::kCompute)
+    start_time = std::max(start_time, machine_.compute_resume_time);
   ScheduleWhileAlive(start_time + duration,
                      [queue](SimulatedProcess& process) { process.FinishJob(queue); });
 }

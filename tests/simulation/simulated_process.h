@@ -24,6 +24,7 @@ struct Machine {
   // Disk jobs hang until these times.
   TimePoint write_resume_time = kDistantPast;
   TimePoint read_resume_time = kDistantPast;
+  TimePoint compute_resume_time = kDistantPast;  // Compute jobs read the model's files.
 };
 
 // The effects of a process that reach beyond its machine.

@@ -86,3 +86,12 @@ def test_final_pause_outlasts_a_restart_and_keeps_an_earlier_pause(start_cluster
     assert (state["paused"], state["final_pause"]) == (True, False)
     old.run_client("training", "resume")
     assert not old.get_gateway().train_batch(make_batch(1))["duplicate"]
+
+
+def test_final_export_is_refused_while_there_are_manual_snapshots(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    cluster.get_gateway().train_batch(make_batch(0))
+    cluster.run_client("snapshot", "create")
+    result = cluster.run_client("export", "--final", tmp_path / "network", check=False)
+    assert "cannot keep snapshots" in result.stderr
+    assert not cluster.get_gateway().get_status()["training_paused"]

@@ -1,5 +1,7 @@
 #include "tools/export/final_export.h"
 
+#include <absl/strings/str_join.h>
+
 #include "cluster/files.h"
 #include "tools/client/admin_action.h"
 #include "tools/client/blocking_client.h"
@@ -32,6 +34,24 @@ Status CheckPauseHasLasted(const std::vector<Endpoint>& endpoints, uint64_t paus
 
 }  // namespace
 
+Status CheckNoManualSnapshots(const std::vector<Endpoint>& endpoints, std::string_view advice) {
+  const auto list_manual_versions = [](const nlohmann::json& state) {
+    std::vector<uint64_t> versions;
+    for (const nlohmann::json& snapshot : state.at("snapshots")) {
+      if (!snapshot.at("automatic")) versions.push_back(snapshot.at("version"));
+    }
+    return versions;
+  };
+  ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> versions,
+      ConvertResponse(BlockingClient(endpoints, {.retry_timeout = 30s}).Get(kAdminStatePath),
+                      list_manual_versions));
+  if (versions.empty()) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "a resize cannot keep snapshots, and there are manual ones of versions {}; {}",
+                   absl::StrJoin(versions, ", "), advice);
+}
+
 StatusOr<model::ModelFile> ExportFinalNetwork(const std::vector<Endpoint>& endpoints,
                                               const std::filesystem::path& directory,
                                               ExportLimits limits) {
@@ -39,6 +59,7 @@ StatusOr<model::ModelFile> ExportFinalNetwork(const std::vector<Endpoint>& endpo
   // An unusable `directory` fails before the pause.
   RETURN_IF_ERROR(
       cluster::CreateDirectoryAtomically(directory, [&](const std::filesystem::path& staging) {
+        RETURN_IF_ERROR(CheckNoManualSnapshots(endpoints, "run `neurocut snapshot delete` first"));
         ASSIGN_OR_RETURN(const uint64_t pause_version, CommitFinalPause(endpoints));
         StatusOr<model::ModelFile> written = WriteExport(endpoints, staging, limits);
         if (!written.ok()) {

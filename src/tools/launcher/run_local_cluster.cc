@@ -9,9 +9,7 @@
 #include <cstdio>
 
 #include "cluster/credential_files.h"
-#include "tools/client/blocking_client.h"
-#include "tools/client/json_response.h"
-#include "tools/export/exporter.h"
+#include "tools/export/final_export.h"
 #include "tools/launcher/log_files.h"
 #include "tools/launcher/readiness.h"
 #include "tools/launcher/supervisor.h"
@@ -139,27 +137,6 @@ std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   return arguments;
 }
 
-// Snapshot files number the parameters by partition, so another layout cannot use them.
-Status CheckSnapshotsMayBeDeleted(const std::vector<Endpoint>& gateways) {
-  const auto list_manual_versions = [](const nlohmann::json& state) {
-    std::vector<uint64_t> versions;
-    for (const nlohmann::json& snapshot : state.at("snapshots")) {
-      if (!snapshot.at("automatic")) versions.push_back(snapshot.at("version"));
-    }
-    return versions;
-  };
-  ASSIGN_OR_RETURN(
-      const std::vector<uint64_t> versions,
-      ConvertResponse(BlockingClient(gateways, {.retry_timeout = 30s}).Get("/v1/admin/state"),
-                      list_manual_versions));
-  if (versions.empty()) return OkStatus();
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "a resize cannot keep snapshots, and there are manual ones of versions {}; start the cluster "
-      "with its old layout, and run `neurocut snapshot delete` first",
-      absl::StrJoin(versions, ", "));
-}
-
 StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
                                       const std::filesystem::path& directory,
                                       const FileDescriptor& ready_pipe) {
@@ -167,7 +144,8 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalClust
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
   ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
-  RETURN_IF_ERROR(CheckSnapshotsMayBeDeleted(gateways));
+  RETURN_IF_ERROR(CheckNoManualSnapshots(
+      gateways, "start the cluster with its old layout, and run `neurocut snapshot delete` first"));
   PrintLine("Resizing: exporting the network, without its automatic snapshots");
   RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
   if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return gateways.front().cluster->GetId();
