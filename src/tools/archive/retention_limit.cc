@@ -44,8 +44,9 @@ StatusOr<uint64_t> RaiseRetentionLimit(const std::vector<Endpoint>& endpoints,
                                        std::span<const uint32_t> controller_indices,
                                        const LogCopier::LogReader& read_log) {
   ASSIGN_OR_RETURN(const std::optional<uint64_t> committed_limit, FetchCommittedLimit(endpoints));
-  ASSIGN_OR_RETURN(const uint64_t old_limit,
-                   committed_limit ? *committed_limit : FetchStoredLimit(controller_indices, read_log));
+  ASSIGN_OR_RETURN(const uint64_t old_limit, committed_limit
+                                                 ? *committed_limit
+                                                 : FetchStoredLimit(controller_indices, read_log));
   const uint64_t limit =
       std::max(old_limit, megabytes.value_or(old_limit == 0 ? kDefaultRetentionMegabytes : 0));
   if (limit != committed_limit.value_or(0)) RETURN_IF_ERROR(SetRetentionLimit(endpoints, limit));

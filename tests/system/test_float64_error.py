@@ -1,0 +1,31 @@
+"""How far a score can be from a float64 evaluation (docs/benchmark.md, Accuracy)."""
+
+import math
+
+from harness.processes import run_neurocut
+
+INPUT_VALUE = 1 + 2**-13
+# The first activation needs 26 bits. Each later layer multiplies its rounding error by 128, and
+# the bias returns the rounded value to 0.5.
+WEIGHTS = [0.5 + 2**-13, 128, 128, 128]
+BIASES = [0, -63.5 - 2**-6 - 2**-7, -63.5, -63.5]
+
+
+def test_four_layers_amplify_one_rounding_error_within_the_stated_bound(start_cluster, tmp_path):
+    edges = (f"{index},{index + 1},{weight!r}\n" for index, weight in enumerate(WEIGHTS))
+    (tmp_path / "edges.csv").write_text("".join(edges))
+    biases = (f"{index + 1},{bias!r}\n" for index, bias in enumerate(BIASES))
+    (tmp_path / "biases.csv").write_text("".join(biases))
+    options = {"biases": tmp_path / "biases.csv", "last_layer_output_weight": 1}
+    run_neurocut("import", tmp_path / "edges.csv", output=tmp_path / "network", **options)
+    gateway = start_cluster(model=tmp_path / "network", servers=1).get_gateway()
+    row = {"indices": [0], "values": [INPUT_VALUE]}
+    assert gateway.fetch_json("/v1/score", {"inputs": [row]})["logits"] == [0.5]
+
+    activation, error_bound = INPUT_VALUE, 0
+    for weight, bias in zip(WEIGHTS, BIASES, strict=True):
+        activation = weight * activation + bias
+        error_bound = abs(weight) * error_bound + 2**-24 * 0.51 + 3 * 2**-33
+    assert activation == 0.5 + 2**-5
+    assert activation - 0.5 <= error_bound
+    assert 1 / (1 + math.exp(-activation)) - 1 / (1 + math.exp(-0.5)) > 0.007
