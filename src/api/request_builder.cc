@@ -69,8 +69,8 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
 
 Status RequestBuilder::HashText(const model::Field& field, std::string_view text) {
   std::string buffer;
-  if (has_canonical_categories() && !model::IsTriviallyCanonical(text)) {
-    ASSIGN_OR_RETURN(text, model::CanonicalizeCategory(text, buffer));
+  if (!model::IsTriviallyCanonical(text)) {
+    ASSIGN_OR_RETURN(text, model::CanonicalizeText(field, text, buffer));
   }
   if (!text.empty()) field_value_hash_ += HashBytes(text, field.seed);
   return OkStatus();

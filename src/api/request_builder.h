@@ -48,7 +48,6 @@ class RequestBuilder {
   // Fails for a network that takes raw inputs only.
   Status CheckAcceptsTransactions() const;
   const std::vector<model::Field>& fields() const { return encoder_.fields(); }
-  bool has_canonical_categories() const { return encoder_.has_canonical_categories(); }
   StatusOr<const model::Field*> FindField(std::string_view name) const;
 
   // Sets a field of the present row. A missing value sets no input. A numeric field takes the text

@@ -62,6 +62,7 @@ std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t 
   const std::vector<std::string> timestamps = read_names("features.timestamps");
   features.categorical.insert(features.categorical.end(), timestamps.begin(), timestamps.end());
   features.timestamp_count = timestamps.size();
+  features.verbatim = read_names("features.verbatim");
   features.linear_input_count =
       reader.ReadInteger("features.linear_inputs", 0, kMaxNeuronCount).value_or(0);
   features.encodings.resize(reader.CountTables("features.encodings"));
@@ -108,6 +109,14 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
     RETURN_IF_ERROR(AddContext(ValidateQuantiles(quantiles, is_numeric_by_name[name]),
                                fmt::format("features.encodings, field \"{}\"", name)));
   }
+  used_names.clear();
+  const auto categories =
+      std::span(features.categorical).first(features.categorical.size() - features.timestamp_count);
+  for (const std::string& name : features.verbatim) {
+    RETURN_IF_ERROR(use_name("features.verbatim", name));
+    if (std::ranges::find(categories, name) != categories.end()) continue;
+    return MakeError(kInvalid, "features.verbatim names \"{}\", which is not categorical", name);
+  }
   RETURN_IF_ERROR(CheckRange("the number of crosses", features.crosses.size(), 0, kMaxCrossCount));
   for (size_t index = 0; const FieldCross& cross : features.crosses) {
     const std::string key = fmt::format("features.crosses[{}].fields", index++);
@@ -128,6 +137,11 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   std::string text;
   if (features.linear_input_count > 0) {
     text += fmt::format("linear_inputs = {}\n", features.linear_input_count);
+  }
+  if (!features.verbatim.empty()) {
+    text += "verbatim = [\n";
+    for (const std::string& name : features.verbatim) text += "  " + QuoteTomlString(name) + ",\n";
+    text += "]\n";
   }
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
@@ -166,6 +180,10 @@ std::string FormatFeatureSettings(const FeatureSettings& features) {
 }
 
 void AppendEncodingFingerprint(const FeatureSettings& features, std::string& bytes) {
+  for (const std::string& name : features.verbatim) {
+    bytes += "verbatim";
+    AppendValue(bytes, HashBytes(name));
+  }
   const std::array<uint64_t, 4> counts = {features.timestamp_count, features.linear_input_count,
                                           features.encodings.size(), features.crosses.size()};
   if (std::ranges::max(counts) == 0) return;

@@ -33,16 +33,25 @@ uint64_t HashBucket(const Field& field, double value) {
 
 }  // namespace
 
+StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view text,
+                                            std::string& buffer) {
+  if (!field.is_canonical) return text;
+  return field.is_timestamp ? CanonicalizeTimestamp(text, buffer)
+                            : CanonicalizeCategory(text, buffer);
+}
+
 FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_count)
     : connected_input_count_(input_count - features.linear_input_count),
-      linear_input_count_(features.linear_input_count),
-      has_canonical_categories_(features.has_canonical_categories) {
-  const auto add_fields = [this](const std::vector<std::string>& names, bool is_numeric) {
+      linear_input_count_(features.linear_input_count) {
+  const auto add_fields = [&](const std::vector<std::string>& names, bool is_numeric) {
     for (const std::string& name : names) {
       const auto index = static_cast<uint32_t>(fields_.size());
       field_indices_.emplace(name, index);
-      fields_.push_back(
-          {.name = name, .index = index, .is_numeric = is_numeric, .seed = HashBytes(name)});
+      fields_.push_back({.name = name,
+                         .index = index,
+                         .is_numeric = is_numeric,
+                         .seed = HashBytes(name),
+                         .is_canonical = features.IsCanonical(name)});
     }
   };
   add_fields(features.categorical, false);
@@ -89,9 +98,7 @@ void FeatureEncoder::AddCanonicalCategory(const Field& field, std::string_view t
 Status FeatureEncoder::ParseAndAddText(const Field& field, std::string_view text,
                                        PartialRow& row) const {
   std::string buffer;
-  if (has_canonical_categories_) {
-    ASSIGN_OR_RETURN(text, CanonicalizeCategory(text, buffer));
-  }
+  ASSIGN_OR_RETURN(text, CanonicalizeText(field, text, buffer));
   if (text.empty()) return OkStatus();
   if (!field.is_timestamp) {
     AddCanonicalCategory(field, text, row);

@@ -29,7 +29,13 @@ struct Field {
   uint64_t seed = 0;  // XXH3_64 of the name.
   float weight = 1;
   std::optional<QuantileScale> scale;
+  bool is_canonical = false;  // See FeatureSettings::IsCanonical.
 };
+
+// Returns the form in which a category or timestamp is encoded. It is empty for a missing value,
+// and may refer to `text` or `buffer`. Fails like CanonicalizeCategory and CanonicalizeTimestamp.
+StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view text,
+                                            std::string& buffer);
 
 // The fields of one row that have been encoded so far.
 class PartialRow {
@@ -58,10 +64,8 @@ class FeatureEncoder {
   // Returns nullptr for an unknown name.
   const Field* FindField(std::string_view name) const;
 
-  bool has_canonical_categories() const { return has_canonical_categories_; }
-
   // Adds a client's spelling of a category or a timestamp, or nothing for a missing value. Fails
-  // like CanonicalizeCategory and ParseTimeOfWeek.
+  // like CanonicalizeText and ParseTimeOfWeek.
   Status AddText(const Field& field, std::string_view text, PartialRow& row) const {
     if (field.is_timestamp || !IsTriviallyCanonical(text)) return ParseAndAddText(field, text, row);
     AddCanonicalCategory(field, text, row);
@@ -94,7 +98,6 @@ class FeatureEncoder {
   std::vector<Cross> crosses_;
   uint32_t connected_input_count_;
   uint32_t linear_input_count_;
-  bool has_canonical_categories_;
 };
 
 }  // namespace neurocut::model

@@ -1,6 +1,7 @@
 // The settings of a model: everything about it that training does not change.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -35,6 +36,15 @@ struct FeatureSettings {
   uint32_t linear_input_count = 0;
   std::vector<FieldEncoding> encodings;
   std::vector<FieldCross> crosses;
+  // The categories that are hashed as they are spelled, despite has_canonical_categories.
+  std::vector<std::string> verbatim;
+
+  bool ListsAsVerbatim(const std::string& name) const {
+    return std::ranges::find(verbatim, name) != verbatim.end();
+  }
+  bool IsCanonical(const std::string& name) const {
+    return has_canonical_categories && !ListsAsVerbatim(name);
+  }
 };
 
 // Rates and clips apply to the layer's own neurons and their incoming connections.

@@ -6,6 +6,8 @@
 #include <charconv>
 #include <chrono>
 
+#include "model/categories.h"
+
 namespace neurocut::model {
 namespace {
 
@@ -44,7 +46,7 @@ std::optional<TimeOfWeek> ParseIsoTime(std::string_view text) {
                                          std::chrono::month(read_digits(5, 2)),
                                          std::chrono::day(read_digits(8, 2)));
   const std::optional hour = has_time ? std::optional(read_digits(11, 2)) : std::nullopt;
-  if (!date.ok() || hour > 23U) return std::nullopt;
+  if (!date.ok() || hour > 23U || (has_time && read_digits(14, 2) > 59)) return std::nullopt;
   return TimeOfWeek{ComputeWeekday(date), hour};
 }
 
@@ -63,6 +65,20 @@ std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
 }
 
 }  // namespace
+
+StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer) {
+  StatusOr<std::string_view> canonical = CanonicalizeCategory(text, buffer);
+  if (canonical.ok() || !ParseUnixTime(text)) return canonical;
+  if (text.find("E+") <= std::string_view("1.71194").size()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the Unix time has a spreadsheet's 6 digits, which do not determine the hour; "
+                     "save the column with all its digits");
+  }
+  double ticks = 0;
+  std::from_chars(text.begin(), text.end(), ticks);
+  buffer = std::to_string(static_cast<int64_t>(ticks));
+  return buffer;
+}
 
 StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text) {
   if (const std::optional<TimeOfWeek> time = ParseIsoTime(text)) return *time;

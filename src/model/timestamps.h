@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/status.h"
@@ -15,6 +16,10 @@ struct TimeOfWeek {
 
   bool operator==(const TimeOfWeek&) const = default;
 };
+
+// Like CanonicalizeCategory, but a Unix time in float notation becomes an integer, unless it has
+// the 6 digits of a spreadsheet's 1.71194E+12, which do not determine the hour.
+StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer);
 
 // Accepts an ISO 8601 date or date-time, which is read as written, whatever its UTC offset. Also
 // accepts a Unix time from 1985 to 2128 in seconds, milliseconds, microseconds or nanoseconds,

@@ -67,11 +67,12 @@ class ElementReader {
   }
 
   // Like ReadText. Only the datatype tells whether a float has enough digits to be an id.
-  StatusOr<std::string_view> ReadCategory() {
+  StatusOr<std::string_view> ReadCategory(bool is_timestamp) {
     const std::string_view text = ReadText();
     if (tensor_.datatype.kind != kFloat || text.empty()) return text;
-    return tensor_.datatype.element_bytes == sizeof(float) ? FormatFloatCategory<float>(text)
-                                                           : FormatFloatCategory<double>(text);
+    if (tensor_.datatype.element_bytes == sizeof(float)) return FormatFloatCategory<float>(text);
+    // A float64 determines the hour in every unit.
+    return is_timestamp ? text : FormatFloatCategory<double>(text);
   }
 
  private:
@@ -128,18 +129,18 @@ Status CheckElementCount(const Tensor& tensor, int64_t row_count, int64_t column
                    reader.ok() ? "more" : "fewer", element_count);
 }
 
-Status CheckFieldTensor(const Tensor& tensor, const model::Field& field, const Tensor& first_tensor,
-                        bool has_canonical_categories) {
+Status CheckFieldTensor(const Tensor& tensor, const model::Field& field,
+                        const Tensor& first_tensor) {
   const std::vector<int64_t>& shape = tensor.shape;
   if (shape.size() != 1 && (shape.size() != 2 || shape[1] != 1)) {
     return MakeError(kInvalid, "its shape must be [rows] or [rows, 1]");
   }
   // Without a canonical form 42 differs from 42.0, and a float does not say which one it stands
   // for.
-  if (!field.is_numeric && !has_canonical_categories && tensor.datatype.kind == kFloat) {
+  if (!field.is_numeric && !field.is_canonical && tensor.datatype.kind == kFloat) {
     return MakeError(kInvalid,
                      "a categorical field takes BYTES, BOOL or an integer, not {}, because the "
-                     "model has features.canonical_categories = false",
+                     "model has features.canonical_categories = false or lists it as verbatim",
                      tensor.datatype.name);
   }
   return CheckElementCount(tensor, first_tensor.shape.front(), 1);
@@ -149,16 +150,14 @@ Status ConvertFieldTensors(std::span<const Tensor> tensors, RequestBuilder& buil
   std::vector<std::pair<const model::Field*, ElementReader>> columns;
   for (const Tensor& tensor : tensors) {
     ASSIGN_OR_RETURN(const model::Field* field, builder.FindField(tensor.name));
-    RETURN_IF_ERROR(AddTensorContext(
-        CheckFieldTensor(tensor, *field, tensors.front(), builder.has_canonical_categories()),
-        tensor));
+    RETURN_IF_ERROR(AddTensorContext(CheckFieldTensor(tensor, *field, tensors.front()), tensor));
     columns.emplace_back(field, tensor);
   }
   for (int64_t row_index = 0; row_index < tensors.front().shape.front(); ++row_index) {
     Status status;
     for (auto& [field, reader] : columns) {
       const StatusOr<std::string_view> text =
-          field->is_numeric ? reader.ReadNumber() : reader.ReadCategory();
+          field->is_numeric ? reader.ReadNumber() : reader.ReadCategory(field->is_timestamp);
       status.Update(text.ok() ? builder.SetField(*field, *text)
                               : AddFieldContext(text.status(), *field));
     }

@@ -173,7 +173,8 @@ Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
 
 Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row) {
   std::optional<std::string> number_text;
-  if (options_.has_decimal_comma && slot < options_.features.categorical.size()) {
+  if (options_.has_decimal_comma && slot < options_.features.categorical.size() &&
+      options_.features.IsCanonical(names_[slot])) {
     number_text = ReplaceDecimalComma(text);
   }
   if (number_text) {
@@ -189,11 +190,11 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
   } else if (slot + options_.features.timestamp_count >= options_.features.categorical.size()) {
     if (IsAbsentCell(text)) return OkStatus();
     std::string buffer;
-    ASSIGN_OR_RETURN(row.values[slot], model::CanonicalizeCategory(text, buffer));
+    ASSIGN_OR_RETURN(row.values[slot], model::CanonicalizeTimestamp(text, buffer));
     RETURN_IF_ERROR(model::ParseTimeOfWeek(row.values[slot]).status());
   } else {
     // A gateway would reject the category too, but only after earlier rows were applied.
-    if (options_.features.has_canonical_categories && !model::IsTriviallyCanonical(text)) {
+    if (!model::IsTriviallyCanonical(text) && options_.features.IsCanonical(names_[slot])) {
       std::string buffer;
       RETURN_IF_ERROR(model::CanonicalizeCategory(text, buffer).status());
     }

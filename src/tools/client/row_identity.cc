@@ -135,6 +135,8 @@ RowHashes HashRow(const TableRow& row, const TableOptions& options) {
       }
     } else if (index >= categorical_count) {
       bytes.AppendNumber(text);
+    } else if (options.features.ListsAsVerbatim(options.features.categorical[index])) {
+      bytes.AppendText(text);
     } else if (index + options.features.timestamp_count < categorical_count) {
       bytes.AppendText(model::CanonicalizeCategory(text, buffer).value_or(text));
     } else {

@@ -5,6 +5,7 @@
 #include "api/http/json_text.h"
 #include "api/limits.h"
 #include "tools/client/label_order.h"
+#include "tools/client/spelling_counter.h"
 
 namespace neurocut::tools {
 namespace {
@@ -161,6 +162,31 @@ Status CheckShuffledRows(RowSpool& spool, RowInterval rows) {
     checker.AddRow(row.label, row.line_number);
   }
   return checker.CheckShuffle({spool.row_count() - spool.positive_count(), spool.positive_count()});
+}
+
+Status CheckSpellings(RowSpool& spool, RowInterval rows) {
+  const model::FeatureSettings& features = spool.options().features;
+  std::vector<SpellingCounter> counters(features.categorical.size() - features.timestamp_count);
+  SpellingCounter::LabelCounts row_counts{};
+  TableRow row;
+  for (uint64_t row_index = rows.begin; row_index < rows.end && !counters.empty(); ++row_index) {
+    RETURN_IF_ERROR(spool.ReadRow(row_index, row));
+    ++row_counts[row.label];
+    for (size_t slot = 0; slot < counters.size(); ++slot) {
+      counters[slot].AddCell(row.values[slot], row.label);
+    }
+  }
+  for (size_t slot = 0; slot < counters.size(); ++slot) {
+    const std::string& name = features.categorical[slot];
+    const std::optional<std::string> collision = counters[slot].DescribeCollision(row_counts);
+    if (!collision || !features.IsCanonical(name)) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "in the field {}, {}, but the model reads them as one value. List the field "
+                     "under features.verbatim in the model file, or pass --merge-spellings if they "
+                     "mean the same",
+                     api::QuoteExcerpt(name), *collision);
+  }
+  return OkStatus();
 }
 
 Status CheckBatchSizes(RowSpool& spool, const FilePart& part, uint32_t batch_rows) {

@@ -23,6 +23,9 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
 // dilute.
 Status CheckShuffledRows(RowSpool& spool, RowInterval rows);
 
+// Fails if a categorical field of `rows` has two values that the model cannot tell apart.
+Status CheckSpellings(RowSpool& spool, RowInterval rows);
+
 // Fails if a batch of `part` would exceed the limit of a request's body.
 Status CheckBatchSizes(RowSpool& spool, const FilePart& part, uint32_t batch_rows);
 

@@ -77,6 +77,7 @@ class Trainer {
                      anchors_.ListUnusedAnchors(client_, part.producer_id, part.rows));
     RETURN_IF_ERROR(CheckRowsAreNew());
     if (part.is_shuffled) RETURN_IF_ERROR(CheckShuffledRows(spool_, new_rows));
+    if (!options_.merges_spellings) RETURN_IF_ERROR(CheckSpellings(spool_, new_rows));
     RETURN_IF_ERROR(CheckBatchSizes(spool_, part, sender_.ChooseBatchRows(part)));
     // This counts as score traffic, so it is done only for a limit that ordinary rows may reach.
     if (model_.max_visits_per_row < model::ModelSettings().max_visits_per_row) {

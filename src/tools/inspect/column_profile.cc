@@ -15,6 +15,7 @@
 #include "model/timestamps.h"
 #include "tools/client/cell_text.h"
 #include "tools/client/prediction_metrics.h"
+#include "tools/client/spelling_counter.h"
 #include "tools/inspect/column_type.h"
 
 namespace neurocut::tools {
@@ -53,7 +54,7 @@ bool IsFormattedNumber(std::string_view text) {
 uint32_t EncodeTime(std::string_view text) {
   std::string buffer;
   const StatusOr<model::TimeOfWeek> time =
-      model::ParseTimeOfWeek(model::CanonicalizeCategory(text, buffer).value_or(""));
+      model::ParseTimeOfWeek(model::CanonicalizeTimestamp(text, buffer).value_or(""));
   return time.ok() ? time->hour.value_or(24 + time->weekday) : kAbsentKey;
 }
 
@@ -133,6 +134,7 @@ class Profiler {
       ColumnProfile& column = profile_.columns[index];
       column.has_ambiguous_name |=
           std::exchange(states_[index].last_row_number, profile_.row_count) == profile_.row_count;
+      states_[index].spellings.AddCell(text, row.label);
       const std::optional<double> number = ParseCellNumber(text, has_decimal_comma_);
       if (!number && IsAbsentCell(text)) continue;
       TimeStatistics& times = column.times;
@@ -170,6 +172,8 @@ class Profiler {
     ThreadPool threads(std::clamp<size_t>(states_.size(), 1, CountAvailableCores()));
     threads.RunTasks(states_.size(), [this](size_t index, size_t /*thread_index*/) {
       ColumnProfile& column = profile_.columns[index];
+      column.spelling_collision = states_[index].spellings.DescribeCollision(
+          {profile_.row_count - profile_.positive_count, profile_.positive_count});
       std::vector<SampleCell> cells = ExtractColumn(sample_, index);
       column.exact = ComputeKeyStatistics(cells, &CellKeys::exact);
       column.bucketed = ComputeKeyStatistics(cells, &CellKeys::bucketed);
@@ -188,6 +192,7 @@ class Profiler {
     uint64_t last_row_number = 0;
     std::optional<double> last_number;
     std::optional<double> last_unix_seconds;
+    SpellingCounter spellings;
   };
 
   size_t GetSampleCapacity() const {

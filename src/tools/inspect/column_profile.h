@@ -60,8 +60,9 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  uint64_t long_number_count = 0;  // Of 10 or more digits, whatever their sign.
-  bool has_nested_value = false;   // A JSON object or array.
+  uint64_t long_number_count = 0;                 // Of 10 or more digits, whatever their sign.
+  bool has_nested_value = false;                  // A JSON object or array.
+  std::optional<std::string> spelling_collision;  // SpellingCounter::DescribeCollision.
   TimeStatistics times;
   bool has_only_integers = true;  // In any spelling, such as 1002.0.
   bool has_leading_zero = false;  // Such as 01234.

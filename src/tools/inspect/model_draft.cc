@@ -23,11 +23,16 @@ constexpr uint64_t kMinConnectedInputCount = 100'000;
 constexpr uint64_t kMaxConnectedInputCount = 2'000'000;
 constexpr uint64_t kInputsPerValue = 20;
 constexpr uint64_t kLinearInputCount = 1'000'000;
+// More numbers are quantities, even if 1.1 and 1.10 differ in their labels.
+constexpr uint64_t kMaxVersionNumberCount = 100;
 
 FieldKind ChooseFieldKind(const ColumnProfile& column) {
   if (column.exact.present_count > 0 && column.times.first_invalid_line_number == 0 &&
       IsTimestampColumn(column)) {
     return FieldKind::kTimestamp;
+  }
+  if (column.spelling_collision && column.exact.distinct_count <= kMaxVersionNumberCount) {
+    return FieldKind::kCategorical;
   }
   return ChooseColumnType(column).is_numeric ? FieldKind::kNumeric : FieldKind::kCategorical;
 }
@@ -39,8 +44,10 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   if (column.has_ambiguous_name) return "two columns have this name";
   if (column.has_nested_value)
     return "it holds JSON objects or arrays; give each value its own key";
-  if (column.number_count + column.text_count == 0) return "it has no values";
-  if (exact.distinct_count == 1 && column.number_count + column.text_count == row_count) {
+  if (column.number_count + column.text_count == 0 && !column.spelling_collision)
+    return "it has no values";
+  if (exact.distinct_count == 1 && column.number_count + column.text_count == row_count &&
+      !column.spelling_collision) {
     return "it has one value only";
   }
   const double auc = std::max(exact.auc.value_or(0), column.bucketed.auc.value_or(0));
@@ -108,6 +115,7 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
   ModelDraft draft;
   std::map<FieldKind, std::string> lines_by_kind;
   std::vector<DraftedField> fields;
+  std::vector<std::string> verbatim_names;
   uint64_t value_count = 0;
   for (const ColumnProfile& column : profile.columns) {
     const auto [is_numeric, is_uncertain] = ChooseColumnType(column);
@@ -138,6 +146,12 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
                       is_numeric ? "quantities" : "ids",
                       is_numeric ? "ids, make it categorical" : "quantities, make it numeric"));
     }
+    if (column.spelling_collision && kind == FieldKind::kCategorical) {
+      verbatim_names.push_back(column.name);
+      draft.warnings.push_back(fmt::format(
+          "in {}, {}, so it is verbatim; clients must spell its values as the file does", name,
+          *column.spelling_collision));
+    }
     fields.push_back({&column, kind});
     value_count +=
         kind == FieldKind::kCategorical ? column.exact.distinct_count : model::kQuantileCount;
@@ -148,6 +162,7 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
                      draft.warnings.empty() ? "" : "; ", fmt::join(draft.warnings, "; "));
   }
   model::FeatureSettings encodings = DraftEncodings(fields, profile.sample_labels);
+  encodings.verbatim = std::move(verbatim_names);
   encodings.linear_input_count = kLinearInputCount;
   const uint64_t connected_input_count =
       std::clamp(kInputsPerValue * value_count / 100'000 * 100'000, kMinConnectedInputCount,
