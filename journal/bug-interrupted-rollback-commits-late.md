@@ -15,8 +15,8 @@ corrected command with the same `--request-id` kept the interrupted rollback ali
   10 s until a rollback is abandoned now keep its progress, but cannot commit it.
 - Requests with one id and different contents are separate entries.
 
-`seen_version` is optional over HTTP, because released programs lack it. Without it the gateway attests with its own version, 300 ms after
-the arrival, by which time it has noticed a closed connection, and not for a second after a stall of its own. That leaves one gap: a proxy that
+`seen_version` is optional over HTTP, because released programs lack it. Without it the gateway attests with its own version, once the
+client's socket has acknowledged the first byte of the response, and not for a second after a stall of its own. That leaves one gap: a proxy that
 holds such a request and then forwards it on a connection that it keeps open. Both example proxies close theirs with the client's.
 
 A started action is renewed by any version that was the newest in the last 10 s. The rule for starting would abandon every rollback with downtime,
@@ -25,4 +25,4 @@ during which nothing commits.
 **Tests.** `tests/simulation/admin_request_test.cc` delays each kind of action in a gateway, in the network and in the queue; all its cases but
 `ConcurrentActionsAllCommit` fail without the fix. The random admin workload also sends requests late. `tests/system/test_admin_requests.py` does so with real processes.
 
-**Cost.** A command makes one more request. An HTTP action without `seen_version` takes 300 ms longer. Of concurrent actions with one, all but the first get 504 and are resent.
+**Cost.** A command makes one more request. An HTTP action without `seen_version` takes up to about 200 ms longer. Of concurrent actions with one, all but the first get 504 and are resent.

@@ -16,6 +16,7 @@
 namespace neurocut::api {
 namespace {
 
+constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
 void AppendErrorHeader(StatusCode code, Operation operation, std::string& output) {
   const HttpError& error = FindHttpError(&HttpError::code, code);
   output += fmt::format("HTTP/1.1 {} {}\r\n", error.http_status, error.reason);
@@ -360,19 +361,32 @@ void HttpSession::UpdateFlowControl() {
   }
 }
 
-// A client that has only shut down its sending side must get its responses. So the bytes that start
-// every response are sent early, and a client that has closed answers them with a reset.
+// Every response starts with these bytes. A client that has closed answers them with a reset.
+void HttpSession::SendResponsePrefix(size_t size, TimePoint now) {
+  stream_.Append(kResponsePrefix.substr(sent_prefix_size_, size - sent_prefix_size_));
+  stream_.Flush();
+  sent_prefix_size_ = size;
+  written_at_ = now;
+  output_stale_at_ = kDistantFuture;
+}
+
+// A client that has only shut down its sending side must get its responses.
 bool HttpSession::DetectDisconnect(TimePoint now) {
-  constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
   const transport::PeerState state = stream_.GetPeerState();
-  if (state == transport::PeerState::kHalfClosed && sent_prefix_size_ == 0) {
-    sent_prefix_size_ = kResponsePrefix.size();
-    stream_.Append(kResponsePrefix);
-    stream_.Flush();
-    written_at_ = now;
-    output_stale_at_ = kDistantFuture;
+  if (state == transport::PeerState::kHalfClosed && sent_prefix_size_ < kResponsePrefix.size()) {
+    SendResponsePrefix(kResponsePrefix.size(), now);
   }
   return state == transport::PeerState::kClosed;
+}
+
+// Only a socket that is still open acknowledges a byte. The absence of a reset would prove nothing,
+// because that may be lost.
+void HttpSession::ConfirmClient(TimePoint now) {
+  if (sent_prefix_size_ == 0) return SendResponsePrefix(1, now);
+  if (!stream_.GetTransmitState().has_pending_bytes &&
+      stream_.GetPeerState() != transport::PeerState::kClosed) {
+    pipeline_.ConfirmClient();
+  }
 }
 
 bool HttpSession::HasExpired(TimePoint now) {
@@ -381,7 +395,11 @@ bool HttpSession::HasExpired(TimePoint now) {
     return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
   }
   if (is_closing_) return now >= written_at_ + kLingerTimeout;
-  if (is_paused_ && !pipeline_.empty() && DetectDisconnect(now)) return true;
+  if (pipeline_.needs_client_confirmation()) ConfirmClient(now);
+  if (is_paused_ && !pipeline_.empty() && stream_.GetQueuedByteCount() == 0 &&
+      DetectDisconnect(now)) {
+    return true;
+  }
   if (parser_->IsInMessage() && !is_paused_) {
     receive_deadline_ = std::min(receive_deadline_, now + limits_.receive_timeout);
   }

@@ -40,8 +40,10 @@ class HttpSession final : public Session {
   void AppendBody(const PendingRequest& request, TimePoint now);
   const std::string& GetStatusBody(SharedStatus& status, Operation operation, TimePoint now) const;
   void UpdateFlowControl();
-  // Call it only while a response is due and no output is queued.
+  // Call these only while a response is due and no output is queued.
+  void SendResponsePrefix(size_t size, TimePoint now);
   bool DetectDisconnect(TimePoint now);
+  void ConfirmClient(TimePoint now);
 
   ThreadContext& thread_;
   ServerContext& server_;
@@ -59,7 +61,7 @@ class HttpSession final : public Session {
   bool is_paused_ = false;
   bool has_last_request_ = false;
   bool is_closing_ = false;
-  size_t sent_prefix_size_ = 0;  // The bytes of the next response that DetectDisconnect has sent.
+  size_t sent_prefix_size_ = 0;  // The bytes of the next response that have been sent early.
 
   TimePoint receive_deadline_ = kDistantFuture;  // kDistantFuture between requests.
   TimePoint written_at_ = BootClock::now();

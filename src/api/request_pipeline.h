@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -34,7 +35,8 @@ struct PendingRequest {
   ServiceReply reply;
   runtime::ScoreRequest score;  // Kept for scoring again. Its timeout counts from `received_at`.
   InferenceFormat format;
-  std::string body;  // Only after KeepBody.
+  std::string body;                                      // Only after KeepBody.
+  std::unique_ptr<runtime::AdminCall> unconfirmed_call;  // Until ConfirmClient.
 };
 
 // The requests of one HTTP/1.x connection or one gRPC call. They run concurrently, and their
@@ -66,11 +68,19 @@ class RequestPipeline {
   void StartStatusQuery();
   void StartProducerQuery(std::string producer_id);
   void StartExport(wire::ExportRequest request);
+  // An action without a seen_version may be of any age, so it waits for ConfirmClient.
   void StartAdminRequest(runtime::AdminCall call);
   // Calls `start`, which starts the request, once `token` has passed CommitTokens::AwaitCheck.
   void StartAfterTokenCheck(std::string token, std::move_only_function<Status()> start);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
+
+  // Whether the oldest request waits for ConfirmClient.
+  bool needs_client_confirmation() const {
+    return !requests_.empty() && requests_.front().unconfirmed_call != nullptr;
+  }
+  // Starts that request. Call it once the client has shown that it still waits for the response.
+  void ConfirmClient();
 
   // Returns true if the caller must call Session::WriteResponses.
   bool AcceptReply(uint64_t request_number, ServiceReply reply);

@@ -5,9 +5,6 @@
 namespace neurocut::replication {
 namespace {
 
-// The HTTP server notices within this time that a request was followed by its connection's end.
-constexpr Duration kDisconnectDetectionDelay = 300ms;
-
 Status MakePendingError(const wire::AdminRequest& request, std::string_view reason) {
   if (request.kind() == wire::AdminRequest::READ_STATE) {
     return MakeError(StatusCode::kUnavailable, "the admin state is unknown: {}", reason);
@@ -35,9 +32,8 @@ StatusOr<wire::AdminReply> ConvertReply(const wire::AdminRequest& request, wire:
 void AdminRelay::Administer(runtime::AdminCall call,
                             runtime::ReplyHandler<wire::AdminReply> on_reply) {
   const TimePoint now = environment_.GetTime();
-  Query& query = queries_[environment_.DrawRandomBits()];
-  query = {std::move(call), std::move(on_reply), versions_.StartRead(), now, now};
-  if (query.needs_attestation()) query.send_time += kDisconnectDetectionDelay;
+  queries_[environment_.DrawRandomBits()] = {std::move(call), std::move(on_reply),
+                                             versions_.StartRead(), now, now};
 }
 
 void AdminRelay::HandleReply(wire::QueryReply& reply) {
@@ -58,9 +54,7 @@ std::optional<StatusOr<wire::AdminReply>> AdminRelay::FindOutcome(Query& query) 
   if (query.call.cancellation.stop_requested()) {
     return absl::CancelledError("the connection has ended");
   }
-  if (query.reply && versions_.IsComplete(query.read_id)) {
-    return ConvertReply(request, *std::move(query.reply));
-  }
+  if (query.reply) return ConvertReply(request, *std::move(query.reply));
   if (now >= query.arrival_time + environment_.tuning().request_timeout) {
     return MakePendingError(request, "no coordinator answered in time");
   }
@@ -68,21 +62,21 @@ std::optional<StatusOr<wire::AdminReply>> AdminRelay::FindOutcome(Query& query) 
       now < stall_end_time_ + environment_.tuning().GetReplyTimeout()) {
     return MakePendingError(request, "it has no seen_version, and this gateway has been stalled");
   }
+  if (!versions_.IsComplete(query.read_id) &&
+      now >= query.arrival_time + environment_.tuning().GetReplyTimeout()) {
+    return absl::UnavailableError("no majority of controllers answered this gateway in time");
+  }
   return std::nullopt;
 }
 
 void AdminRelay::SendQuery(uint64_t request_id, Query& query) {
   query.send_time = environment_.GetTime() + environment_.tuning().GetPollInterval();
-  if (query.reply) return;
   wire::Envelope message;
   wire::AdminQuery& admin_query = *message.mutable_admin_query();
   admin_query.set_request_id(request_id);
   *admin_query.mutable_request() = query.call.request;
-  if (query.call.seen_version) {
-    admin_query.set_seen_version(query.call.seen_version->value());
-  } else if (versions_.snapshot().record) {
-    admin_query.set_seen_version(versions_.snapshot().record->version());
-  }
+  admin_query.set_seen_version(
+      query.call.seen_version.value_or(versions_.snapshot().current.version).value());
   // Only the coordinator answers.
   environment_.Multicast(environment_.topology().ListControllers(), message);
 }
@@ -100,8 +94,10 @@ TimePoint AdminRelay::Advance() {
       entry = queries_.erase(entry);
       continue;
     }
-    if (now >= query.send_time) SendQuery(entry->first, query);
-    next_time = std::min(next_time, query.send_time);
+    if (versions_.IsComplete(query.read_id)) {
+      if (now >= query.send_time) SendQuery(entry->first, query);
+      next_time = std::min(next_time, query.send_time);
+    }
     ++entry;
   }
   return next_time;

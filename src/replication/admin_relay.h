@@ -12,7 +12,8 @@ namespace neurocut::replication {
 // Repeats a gateway's admin requests until the coordinator answers, and only while their
 // connections are open. An action needs a recent version that its sender has seen
 // (training/admin_queue.h). For a call without one, the relay attests with its own newest version
-// that the sender waits, unless a stall of this process may have hidden the call's age.
+// what its caller has just confirmed: that the sender waits. It does not after a stall of this
+// process, which may have delayed the call.
 class AdminRelay {
  public:
   // The arguments must outlive this object.
@@ -29,7 +30,7 @@ class AdminRelay {
   struct Query {
     runtime::AdminCall call;
     runtime::ReplyHandler<wire::AdminReply> on_reply;
-    ReadId read_id;
+    ReadId read_id;  // Nothing is sent before this read is complete.
     TimePoint arrival_time;
     TimePoint send_time;  // Of the next message.
     std::optional<wire::AdminReply> reply;

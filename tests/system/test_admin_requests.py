@@ -1,15 +1,23 @@
 """An admin action takes effect once, and only while its sender waits for it."""
 
+import ctypes
+import http.client
+import http.server
+import itertools
 import json
 import socket
+import struct
 import subprocess
+import threading
 from urllib.parse import urlsplit
 
-from harness.processes import build_command, wait_until
+from harness.processes import build_command, run_neurocut, wait_until
 from harness.workload import make_batch
 
 ACTIONS_PATH = "/v1/admin/actions"
 STATE_PATH = "/v1/admin/state"
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+BPF_RETURN = 6
 
 
 def list_request_ids(gateway):
@@ -43,6 +51,48 @@ def test_requests_that_wait_in_a_paused_gateway_are_dropped(start_cluster):
         cluster.run_client("training", "resume", request_id="command")
     wait_for_commits(paused_gateway, 30)
     assert list_request_ids(gateway) == ["command"]
+
+
+def test_action_waits_until_its_client_answers(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    connection = http.client.HTTPConnection(urlsplit(gateway.url).netloc)
+    connection.connect()
+    # The socket drops every packet, so it sends neither an acknowledgement nor a reset.
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    option = struct.pack("HP", 1, ctypes.addressof(program))
+    connection.sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, option)
+    connection.request("POST", ACTIONS_PATH, json.dumps({"action": "pause", "request_id": "a"}))
+    wait_for_commits(gateway, 15)
+    assert list_request_ids(gateway) == []
+    connection.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    assert connection.getresponse().status in (200, 504)
+    connection.close()
+
+
+def test_command_passes_a_round_robin_proxy_with_one_broken_gateway(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    is_broken = itertools.cycle([False, True])
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def forward_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            if next(is_broken):
+                return
+            response = gateway.send_request(self.path, body)
+            self.send_response(response.status_code)
+            self.send_header("Content-Length", len(response.text.encode()))
+            self.end_headers()
+            self.wfile.write(response.text.encode())
+
+        do_GET = do_POST = forward_request  # noqa: N815
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            url = f"http://127.0.0.1:{proxy.server_port}"
+            run_neurocut("training", "pause", url=url, retry_seconds=20)
+        finally:
+            proxy.shutdown()
 
 
 def test_stale_seen_version_gets_504_unless_the_action_has_committed(start_cluster):

@@ -1,5 +1,6 @@
 #include "tools/client/admin_action.h"
 
+#include <optional>
 #include <random>
 #include <thread>
 
@@ -32,8 +33,13 @@ StatusOr<uint64_t> FetchVersion(const Endpoint& endpoint) {
                    endpoint.url.ToString(), detail.empty() ? "" : ": ", detail);
 }
 
-StatusOr<std::string> SendOnce(const Endpoint& endpoint, nlohmann::json request) {
-  ASSIGN_OR_RETURN(request["seen_version"], FetchVersion(endpoint));
+// Fetches `version` if it is empty.
+StatusOr<std::string> SendOnce(const Endpoint& endpoint, nlohmann::json request,
+                               std::optional<uint64_t>& version) {
+  if (!version) {
+    ASSIGN_OR_RETURN(version, FetchVersion(endpoint));
+  }
+  request["seen_version"] = *version;
   return BlockingClient({endpoint}, {.attempt_timeout = kActionTimeout})
       .Post("/v1/admin/actions", request.dump());
 }
@@ -50,14 +56,22 @@ StatusOr<std::string> SendAdminAction(const std::vector<Endpoint>& endpoints,
   request.emplace("request_id", fmt::format("{:08x}{:08x}{:08x}", device(), device(), device()));
   TimePoint deadline = kDistantFuture;
   Status last_error;
+  std::optional<uint64_t> version;
   for (size_t failure_count = 0;;) {
-    StatusOr<std::string> body = SendOnce(endpoints[failure_count % endpoints.size()], request);
+    StatusOr<std::string> body =
+        SendOnce(endpoints[failure_count % endpoints.size()], request, version);
     if (body.ok() || !IsRetryable(body.status())) return body;
     const TimePoint now = BootClock::now();
     deadline = std::min(deadline, now + retry_timeout);
     // A 504 shows that the endpoint works, and that the action is in progress.
     const bool is_pending = absl::IsDeadlineExceeded(body.status());
-    if (!is_pending) ++failure_count;
+    // After a failure the version is kept. Otherwise a round-robin proxy could send every status
+    // to a working gateway, and every action to a broken one.
+    if (is_pending) {
+      version.reset();
+    } else {
+      ++failure_count;
+    }
     if (now >= deadline && (is_pending || failure_count >= endpoints.size())) {
       return MakeError(StatusCode::kDeadlineExceeded, "{}", GetMessage(body.status()));
     }

@@ -15,7 +15,7 @@ inline constexpr uint32_t kDefaultAdminRetrySeconds = 900;
 
 // Sends `request`, a body of POST /v1/admin/actions, until it has a final answer or `retry_timeout`
 // has passed, and returns the body of the reply. It adds a random request_id if there is none, and
-// a new seen_version to each attempt. Prints the causes of retries to the standard error. Fails
+// a recent seen_version. Prints the causes of retries to the standard error. Fails
 // with kDeadlineExceeded if the outcome is unknown.
 StatusOr<std::string> SendAdminAction(const std::vector<Endpoint>& endpoints,
                                       nlohmann::json& request, Duration retry_timeout);
