@@ -46,9 +46,7 @@ and then as JSON Lines: `True` becomes `true`, numbers lose all but 10 decimal d
 | Query the hash of every prefix | Also finds appended files under the first id, but costs the controllers a lookup for each row. |
 | The id hashes the rows up to the first new one, and 16 bytes of producer metadata hold the end and the hash of all rows (chosen) | One query for each earlier run. The same metadata exposes a reused `--producer-id` for ever. |
 
-Two different files can have the same first row. The second then tries ids that cover 2, 4, 8 and more rows. It may
-also be an edited or truncated copy, which 16 bytes cannot tell apart from a coincidence. Refusing it would stop
-unattended jobs whose rows often repeat, so it is applied with a warning.
+Two different files can have the same first row. The second then tries ids that cover 2, 4, 8 and more rows.
 
 Hashing the encoded inputs would have removed all differences in spelling, but amounts in one bucket would then be
 equal, and a new row could be reported as applied.
@@ -56,14 +54,40 @@ equal, and a new row could be reported as applied.
 `--shuffle` first permuted the rows before they were hashed, so an appended row changed every hash. Now only the rows
 of one producer are permuted, when they are sent, and a bit of the metadata tells a later run to do the same.
 
-The first id is still queried, so its files stay applied. It has no metadata, so a longer file finds it only by
-querying the hash of each prefix. One connection gets about 18,000 answers a second, so that search is limited to the last
-100,000 prefixes, and to models that the first release can have created.
+The ids of both releases are still queried, so their files stay applied. The first has no metadata, so a longer file finds it only by
+querying the hash of each prefix. One connection gets about 18,000 answers a second, so that search is limited to models that
+the first release can have created.
 
-A sliding window is still learned twice where it overlaps, with a note. Finding the overlap needs a second key for each file.
-The row with the lowest hash in an overlap is a suffix minimum of the old file and a prefix minimum of the new one, so about
-ln(rows) keys and queries would do. It was not built: each key would be a producer without rows, which the protocol lacks, and
-one file a minute would reach the producer limit in about four years.
+## Overlaps
+
+16 bytes could not tell an edited copy from a file with the same first row, and a sliding window matched nothing. Both were learned twice.
+
+| Option | Result |
+|---|---|
+| Refuse every file with a known first row | Stops unattended jobs whose rows often repeat, and misses sliding windows. |
+| A producer for each content-defined chunk | Needs no new request key, but the producers grow with the rows. |
+| A sketch in each run's metadata | Every run must read all earlier ones. |
+| Anchors: producers without rows, which the first batch creates (chosen) | They reuse the table's pages, exports and query. |
+
+An anchor's id hashes the shortest run with 8 distinct rows, because single rows repeat by chance. The lowest hash of an overlap is a suffix
+minimum of the old file and a prefix minimum of the new one, so a part stores both kinds, about 2 ln(rows) in all. Two concurrent runs of overlapping
+windows thus share an anchor, and the cluster applies only one of their first batches. A part also stores the minimum of each long interval, for extracts. A new
+file queries the minimum of every 64 windows or fewer, which finds an earlier file inside it. Two anchors ignore the order: the sum of the row
+hashes, and the 6 lowest of a file whose rows rarely repeat.
+
+An anchor shows where the files align, but not that the rows between anchors are equal. So the overlap is refused with the
+new lines, and not skipped.
+
+Cost, in three alternating runs on one server of a machine with a load average over 100:
+
+| Rows | Producers, before 1 | Seconds before | After | Seconds of a rerun before | After |
+|---|---|---|---|---|---|
+| 20 | 10, 7, 9 | 0.05, 0.05, 0.04 | 0.05, 0.05, 0.06 | 0.03, 0.03, 0.04 | 0.04, 0.03, 0.04 |
+| 2,000 | 23, 18, 19 | 0.55, 0.46, 0.47 | 0.69, 0.56, 0.52 | 0.04 | 0.04 |
+| 200,000 | 44, 48, 52 | 27.1, 25.8, 23.3 | 25.5, 24.2, 26.2 | 0.37, 0.22, 0.24 | 0.46, 0.27, 0.33 |
+
+So one file of 2,000 rows a minute reaches the limit of 20 million producers in about two years, where it took 38. The command also
+holds two hashes, 16 bytes, in memory for each row.
 
 ## Retries
 

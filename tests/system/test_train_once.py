@@ -100,6 +100,14 @@ def test_a_sliding_window_is_learned_once_by_the_advice(trainer):
         assert trainer.count_applied_rows() == end
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor lies in the overlap")
+@pytest.mark.parametrize(("begin", "end"), [(995, 1500), (500, 510)], ids=["5-rows", "extract"])
+def test_a_short_overlap_is_learned_once(trainer, begin, end):
+    for rows in ROWS[:1000], ROWS[begin:end]:
+        trainer.train_rows(rows, check=False)
+    assert trainer.count_applied_rows() <= max(end, 1000)
+
+
 def test_a_file_of_a_named_run_is_not_learned_again(trainer):
     trainer.train_rows(ROWS[:500], producer_id="monday")
     trainer.train_rows(select_advised_rows(ROWS, trainer.get_refusal_of_rows(ROWS)))
