@@ -9,3 +9,4 @@ A model testing backup and restore found it.
   token and key are refused. It fails on d6211c7, which lacks the command.
 - **The original script** runs the second `init`. A copy that runs the command instead passes, also on a deployment that 69dee94 wrote.
 - **Cost.** None beyond the old procedure's stop of all nodes.
+- **Found in review.** An interrupted run left certificates of two authorities. It now leaves the marker of `replace`, so it must be repeated before any other command (`test_interrupted_move_to_a_new_authority_is_repeated`).

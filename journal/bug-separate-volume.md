@@ -10,3 +10,4 @@ Also `export-to-symlink-fails`. Models testing backup and restore, and the publi
   Emptying those instead could delete files that are not the node's.
 - **Tests.** Seven cases in `tests/system/test_special_paths.py` failed on d6211c7. Both scripts pass.
 - **Cost.** In place, a crash can leave some entries without `model.toml`, which the user must delete.
+- **Found in review.** A new ext4 volume has `lost+found`, which now counts as empty, and `DIR/.` failed late. `test_init_fills_a_new_file_system_or_directory` failed for both.

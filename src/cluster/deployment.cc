@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMarkerFileName = "unfinished-replacement";
+constexpr std::string_view kMarkerFileName = "unfinished-command";
 
 fs::path GetHostDirectory(const fs::path& directory, const std::string& host) {
   return directory / "hosts" / host;
@@ -122,12 +122,20 @@ StatusOr<LockedDeployment> LockDeployment(const fs::path& directory) {
   return LockedDeployment{std::move(lock), std::move(config)};
 }
 
-Status RequireFinishedReplacement(const fs::path& directory) {
+// Fails if a command other than `command` was interrupted.
+Status CheckMarker(const fs::path& directory, const std::string& command) {
   if (!PathExists(directory / kMarkerFileName)) return OkStatus();
-  ASSIGN_OR_RETURN(const std::string options, ReadWholeFile(directory / kMarkerFileName));
+  ASSIGN_OR_RETURN(const std::string unfinished, ReadWholeFile(directory / kMarkerFileName));
+  if (unfinished == command) return OkStatus();
   return MakeError(StatusCode::kFailedPrecondition,
-                   "`neurocut replace {} {}` was interrupted; run it again first",
-                   directory.string(), options);
+                   "`neurocut {} {}` was interrupted; run it again first", unfinished,
+                   directory.string());
+}
+
+Status RemoveMarker(const fs::path& directory) {
+  const fs::path marker = directory / kMarkerFileName;
+  if (unlink(marker.c_str()) != 0) return MakeSystemError("remove", marker);
+  return SyncPath(directory);
 }
 
 // Moves the nodes of `old_host` in `config`, and revokes their certificates.
@@ -161,7 +169,7 @@ Status MoveNodes(const fs::path& directory, const std::string& old_host,
 
 Status WriteDeployment(ClusterConfig& config, const fs::path& model, const model::Network& network,
                        const fs::path& directory) {
-  if (std::error_code ignored; PathExists(directory) && !fs::is_empty(directory, ignored)) {
+  if (PathExists(directory) && !IsEmptyDirectory(directory)) {
     return MakeError(StatusCode::kAlreadyExists,
                      "{} is not empty; a new cluster needs a directory of its own",
                      directory.string());
@@ -195,14 +203,13 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
   // The cluster file is the commit point, and comes first, because it keeps the serial numbers of
   // the certificates that are then deleted. The marker names the command that has not finished.
   const fs::path marker = directory / kMarkerFileName;
-  const std::string options = fmt::format("--old-host {} --new-host {}", old_host, new_host);
-  if (ReadWholeFile(marker).value_or("") != options) {
-    RETURN_IF_ERROR(RequireFinishedReplacement(directory));
-  }
+  const std::string command =
+      fmt::format("replace --old-host {} --new-host {}", old_host, new_host);
+  RETURN_IF_ERROR(CheckMarker(directory, command));
   if (!PathExists(marker) || ListHosts(config).contains(old_host)) {
     RETURN_IF_ERROR(MoveNodes(directory, old_host, new_host, config));
     RETURN_IF_ERROR(ValidateClusterConfig(config));
-    RETURN_IF_ERROR(WriteFileAtomically(marker, options));
+    RETURN_IF_ERROR(WriteFileAtomically(marker, command));
     RETURN_IF_ERROR(WriteClusterFile(directory / kClusterFileName, config));
   }
   if (new_host == old_host) {
@@ -213,23 +220,25 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
     RETURN_IF_ERROR(RemoveHostDirectory(directory, old_host));
   }
   RETURN_IF_ERROR(WriteSharedFiles(config, directory));
-  if (unlink(marker.c_str()) != 0) return MakeSystemError("remove", marker);
-  return SyncPath(directory);
+  return RemoveMarker(directory);
 }
 
 Status UpdateCredentials(const fs::path& directory, bool creates_authority) {
   ASSIGN_OR_RETURN(const LockedDeployment deployment, LockDeployment(directory));
-  RETURN_IF_ERROR(RequireFinishedReplacement(directory));
+  const std::string command = creates_authority ? "credentials --new-authority" : "credentials";
+  RETURN_IF_ERROR(CheckMarker(directory, command));
   const ClusterConfig& config = deployment.config;
   const fs::path authority = directory / "authority";
   if (creates_authority) {
+    RETURN_IF_ERROR(WriteFileAtomically(directory / kMarkerFileName, command));
     RETURN_IF_ERROR(CreateAuthorityFiles(authority, config.cluster_id));
     for (const std::string& host : ListHosts(config)) {
       RETURN_IF_ERROR(WriteHostCredentials(config, directory, host));
     }
   }
   RETURN_IF_ERROR(ReadTokens(authority).status());
-  return WriteSharedFiles(config, directory);
+  RETURN_IF_ERROR(WriteSharedFiles(config, directory));
+  return creates_authority ? RemoveMarker(directory) : OkStatus();
 }
 
 }  // namespace neurocut::cluster

@@ -29,7 +29,8 @@ StatusOr<fs::path> CreateParent(const fs::path& path) {
 // A rename onto the working directory would leave the user's shell in a deleted one.
 bool CanRenameOnto(const fs::path& empty_directory) {
   std::error_code ignored;
-  return !IsMountPoint(empty_directory) && !fs::equivalent(empty_directory, ".", ignored) &&
+  return fs::is_empty(empty_directory, ignored) && !IsMountPoint(empty_directory) &&
+         !fs::equivalent(empty_directory, ".", ignored) &&
          access(empty_directory.parent_path().c_str(), W_OK) == 0;
 }
 
@@ -77,12 +78,15 @@ Status WriteFileAtomically(const fs::path& path, std::string_view content, FileA
 
 Status CreateDirectoryAtomically(const fs::path& path,
                                  const std::function<Status(const fs::path&)>& populate) {
-  if (std::error_code ignored;
-      PathExists(path) && !(is_directory(path, ignored) && is_empty(path, ignored))) {
+  if (PathExists(path) && !IsEmptyDirectory(path)) {
     return MakeError(StatusCode::kAlreadyExists, "{} exists and is not an empty directory",
                      path.string());
   }
-  fs::path destination = path.has_filename() ? path : path.parent_path();
+  fs::path destination = path;
+  while (destination.has_parent_path() && destination != destination.parent_path() &&
+         (!destination.has_filename() || destination.filename() == ".")) {
+    destination = destination.parent_path();
+  }
   if (std::error_code error; fs::exists(fs::symlink_status(destination, error))) {
     destination = fs::canonical(destination, error);
     if (error) {
@@ -103,6 +107,14 @@ Status CreateDirectoryAtomically(const fs::path& path,
     return MakeSystemError("create the directory", destination);
   }
   return SyncPath(parent);
+}
+
+bool IsEmptyDirectory(const fs::path& path) {
+  std::error_code error;
+  const auto is_lost_and_found = [](const fs::path& entry) {
+    return entry.filename() == "lost+found";
+  };
+  return std::ranges::all_of(fs::directory_iterator(path, error), is_lost_and_found) && !error;
 }
 
 bool IsMountPoint(const fs::path& path) {

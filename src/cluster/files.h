@@ -26,6 +26,9 @@ Status CreateDirectoryAtomically(
     const std::filesystem::path& path,
     const std::function<Status(const std::filesystem::path&)>& populate);
 
+// The lost+found of a new file system does not count.
+bool IsEmptyDirectory(const std::filesystem::path& path);
+
 // False also if `path` cannot be examined.
 bool IsMountPoint(const std::filesystem::path& path);
 

@@ -250,3 +250,16 @@ def test_interrupted_replacement_is_repeated(create_machines, new_index):
     cluster.replace_host(**hosts)
     cluster.copy_cluster_file()
     cluster.start()
+
+
+def test_interrupted_move_to_a_new_authority_is_repeated(create_machines):
+    cluster = create_machines()
+    key_file = next(cluster.output_directory.glob("hosts/*/credentials/server-1.key"))
+    key_file.unlink()
+    key_file.mkdir()
+    assert key_file.name in get_error_output(
+        "credentials", cluster.output_directory, new_authority=True
+    )
+    key_file.rmdir()
+    assert "run it again" in get_error_output("credentials", cluster.output_directory)
+    move_to_new_authority(cluster)

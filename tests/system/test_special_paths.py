@@ -97,6 +97,16 @@ def test_export_fills_any_empty_directory(start_cluster, tmp_path, kind):
     assert restored.get_gateway().get_model_state() == cluster.get_gateway().get_model_state()
 
 
+@pytest.mark.parametrize("path", ["volume", "new/."])
+def test_init_fills_a_new_file_system_or_directory(tmp_path, payment_model, path):
+    (tmp_path / "volume/lost+found").mkdir(parents=True)
+    (tmp_path / "hosts.txt").write_text("127.0.0.2 a\n127.0.0.3 b\n127.0.0.4 c\n")
+    run_neurocut(
+        "init", model=payment_model, hosts=tmp_path / "hosts.txt", output=f"{tmp_path}/{path}"
+    )
+    assert (tmp_path / path / "cluster.toml").exists()
+
+
 def create_cluster_on_volume(tmp_path, subdirectory, kind):
     """Returns a cluster whose `subdirectory` is on tmp_path/volume. Starts nothing."""
     cluster = Cluster(tmp_path / "data")
