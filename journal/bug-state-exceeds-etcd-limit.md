@@ -13,3 +13,6 @@ requires it to fit. Limiting the snapshots by their bytes was rejected: deep mod
 **Test.** `AdminStateTest.RecordWithEverythingAtItsLimitFitsTheRegister` fails with the old limit.
 
 **Cost.** None for other models.
+
+**The silent retry.** The coordinator treated the refusal as an unknown outcome, and repeated the write every 10 ms for ever. It now logs the cause and resigns, and logs any other
+call that still fails after 10 s. `GivesUpARecordThatTheRegisterRefusesForItsSize` tests that.

@@ -110,6 +110,11 @@ void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOption
         fmt::format("this gateway reaches no server of partition {} that holds the newest version",
                     reply.unreachable_partition->value());
   }
+  if (reply.current && now - reply.current->committed_after >= runtime::kMaxVersionAge &&
+      json["phase"] == "running") {
+    json["phase"] = "blocked";
+    json["detail"] = "no step has committed in the last 2 seconds; see the controllers' logs";
+  }
   Json& buckets = json["score_latency_buckets"] = Json::array();
   for (const LatencyBucket& bucket : score_latencies) {
     // The infinite bound is written as null.

@@ -1,6 +1,7 @@
 #include "consensus/bootstrap_protocol.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/status.h"
 #include "consensus/copy_order.h"
@@ -21,6 +22,10 @@ constexpr Duration kSuspectedOutageDelay = 1s;
 constexpr Duration kBareMajorityDelay = 5s;
 // How long a proposer waits for reachable controllers beyond the quorum.
 constexpr Duration kPromiseTimeout = 1s;
+// A controller whose disk operation takes longer leaves the proposal to the next one.
+constexpr Duration kMinHostTimeout = 2s;
+// How long a voter waits for one with a lower index to notice the same rejoining controller.
+constexpr Duration kReconfigurationDelay = 1s;
 
 bool IsPresent(const gate::Report* report) { return report != nullptr; }
 
@@ -87,6 +92,8 @@ void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
   report_.set_is_serving(status.is_serving);
   if (status.is_serving) options_.accept_bare_majority = false;
   report_.set_leader_term(status.leader_term);
+  report_.set_is_stalled(status.is_stalled);
+  report_.set_requests_replacement(status.requests_replacement);
   report_.set_requests_cold_start(status.requests_cold_start);
   report_.clear_admission();
   if (status.admission) *report_.mutable_admission() = *status.admission;
@@ -95,7 +102,19 @@ void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
 TimePoint BootstrapProtocol::Advance(TimePoint now) {
   const ReportList reports = ListReports(now);
   report_.set_is_backing_off(now < backoff_end_time_);
-  report_.set_can_propose(CanColdStart(now) && !report_.is_backing_off());
+  if (!is_host_busy_ && busy_start_time_) {
+    last_busy_duration_ = now - *std::exchange(busy_start_time_, std::nullopt);
+  }
+  report_.set_can_propose(CanColdStart(now) && !report_.is_backing_off() && !IsHostHung(now));
+  report_.set_can_reconfigure(
+      IsWorkingVoter(&report_) && std::ranges::any_of(reports, [&](const gate::Report* report) {
+        return IsCandidate(report) || (report && report->phase() == gate::LEARNER);
+      }));
+  if (!report_.can_reconfigure()) {
+    reconfiguration_start_time_.reset();
+  } else if (!reconfiguration_start_time_) {
+    reconfiguration_start_time_ = now;
+  }
 
   uint64_t highest_ballot = std::max(promised_ballot(), generation_.number());
   for (const gate::Report* report : reports) {
@@ -111,6 +130,7 @@ TimePoint BootstrapProtocol::Advance(TimePoint now) {
     ProposeIfNeeded(reports, now);
   }
   if (!is_host_busy_ && report_.phase() == gate::STOPPED) StartMemberIfAdmitted(reports);
+  if (is_host_busy_ && !busy_start_time_) busy_start_time_ = now;
   SendReports(now);
   return next_report_time_;
 }
@@ -141,6 +161,37 @@ bool BootstrapProtocol::IsFounder(const gate::Report* report) const {
          std::ranges::count(generation_.founder_tokens(), report->token()) > 0;
 }
 
+bool BootstrapProtocol::IsWorkingVoter(const gate::Report* report) const {
+  return IsCurrentVoter(report) && report->is_serving() && !report->is_stalled();
+}
+
+// The timeout follows the last operation, so that proposers with slow disks do not preempt each
+// other for ever.
+bool BootstrapProtocol::IsHostHung(TimePoint now) const {
+  return busy_start_time_ &&
+         now - *busy_start_time_ > std::max(kMinHostTimeout, 3 * last_busy_duration_);
+}
+
+bool BootstrapProtocol::IsReconfigurationLeader(TimePoint now) const {
+  if (!report_.can_reconfigure()) return false;
+  const ReportList reports = ListReports(now);
+  return std::ranges::none_of(reports | std::views::take(options_.self_index), [&](auto* report) {
+    return IsWorkingVoter(report) && (report->can_reconfigure() ||
+                                      now - *reconfiguration_start_time_ < kReconfigurationDelay);
+  });
+}
+
+bool BootstrapProtocol::MayReplaceMember(TimePoint now) const {
+  const ReportList reports = ListReports(now);
+  if (!std::ranges::all_of(reports, [&](auto* report) { return IsWorkingVoter(report); })) {
+    return false;
+  }
+  // The raft leader goes last, when the others can elect its successor quickly.
+  return &report_ == std::ranges::min(reports, {}, [](const gate::Report* report) {
+    return std::pair(!report->requests_replacement(), report->leader_term() != 0);
+  });
+}
+
 std::optional<gate::Admission> BootstrapProtocol::FindAdmission(const ReportList& reports,
                                                                 uint64_t token) const {
   for (const gate::Report* report : reports) {
@@ -160,8 +211,12 @@ uint32_t BootstrapProtocol::GetRequiredCopyCount() const {
   return options_.accept_bare_majority ? 1 : majority();
 }
 
+uint32_t BootstrapProtocol::CountReachable(TimePoint now) const {
+  return std::ranges::count_if(ListReports(now), IsPresent);
+}
+
 bool BootstrapProtocol::CanColdStart(TimePoint now) const {
-  return std::ranges::count_if(ListReports(now), IsPresent) >= GetColdStartQuorum();
+  return CountReachable(now) >= GetColdStartQuorum();
 }
 
 Duration BootstrapProtocol::GetRoundTripTime(TimePoint now) const {
@@ -197,9 +252,10 @@ void BootstrapProtocol::StartMemberIfAdmitted(const ReportList& reports) {
 }
 
 void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now) {
-  const bool has_quorum = std::ranges::count_if(reports, [&](const gate::Report* report) {
-                            return IsCurrentVoter(report) || IsFounder(report);
-                          }) >= majority();
+  const bool has_quorum =
+      std::ranges::count_if(reports, [&](const gate::Report* report) {
+        return (IsCurrentVoter(report) && !report->is_stalled()) || IsFounder(report);
+      }) >= majority();
   const bool is_requested = std::ranges::any_of(reports, [&](const gate::Report* report) {
     return IsCurrentVoter(report) && report->requests_cold_start();
   });
@@ -281,7 +337,8 @@ std::string BootstrapProtocol::DescribeState(TimePoint now) const {
   if (report_.phase() == gate::STOPPING) return "reading the disk";
   if (report_.phase() != gate::STOPPED) {
     return fmt::format("{} in generation {}",
-                       report_.is_serving()             ? "voting"
+                       report_.is_stalled()             ? "stalled"
+                       : report_.is_serving()           ? "voting"
                        : report_.phase() == gate::VOTER ? "starting"
                                                         : "catching up",
                        promised_ballot());

@@ -43,6 +43,8 @@ struct MemberStatus {
   bool is_voter = false;
   bool is_serving = false;
   uint64_t leader_term = 0;
+  bool is_stalled = false;
+  bool requests_replacement = false;
   // Set by the reconfiguration leader only.
   std::optional<gate::Admission> admission;
   bool requests_cold_start = false;
@@ -74,6 +76,12 @@ class BootstrapProtocol {
   // True if `report` comes from a controller that waits to be added as a learner.
   bool IsCandidate(const gate::Report* report) const;
   std::optional<gate::Admission> FindAdmission(const ReportList& reports, uint64_t token) const;
+  // True if this controller should change the membership for the controllers that rejoin.
+  bool IsReconfigurationLeader(TimePoint now) const;
+  // True if it is the turn of this controller's member, and all the others work.
+  bool MayReplaceMember(TimePoint now) const;
+  // Includes this controller.
+  uint32_t CountReachable(TimePoint now) const;
   // True if enough controllers are reachable.
   bool CanColdStart(TimePoint now) const;
   // The highest over the reachable controllers.
@@ -93,6 +101,8 @@ class BootstrapProtocol {
   uint32_t GetColdStartQuorum() const;
   uint32_t GetRequiredCopyCount() const;
   bool IsFounder(const gate::Report* report) const;
+  bool IsWorkingVoter(const gate::Report* report) const;
+  bool IsHostHung(TimePoint now) const;
 
   void StopMember(uint64_t ballot);
   void StartMemberIfAdmitted(const ReportList& reports);
@@ -107,6 +117,9 @@ class BootstrapProtocol {
   gate::Report report_;
   gate::Generation generation_;  // The highest known; number 0 if there is none.
   bool is_host_busy_ = false;
+  std::optional<TimePoint> busy_start_time_;
+  Duration last_busy_duration_{};
+  std::optional<TimePoint> reconfiguration_start_time_;  // Since when `can_reconfigure` holds.
 
   // Never stored: a restarted controller must not create a second generation for one ballot.
   uint64_t proposed_ballot_ = 0;

@@ -101,6 +101,15 @@ EtcdRequest EtcdRequest::EncodeRemove(uint64_t member_id) {
   return {"/v3/cluster/member/remove", fmt::format(R"({{"ID":"{}"}})", member_id)};
 }
 
+EtcdRequest EtcdRequest::EncodeUpdate(uint64_t member_id, const std::string& peer_url) {
+  return {"/v3/cluster/member/update",
+          Json{{"ID", std::to_string(member_id)}, {"peerURLs", {peer_url}}}.dump()};
+}
+
+EtcdRequest EtcdRequest::EncodeTransferLeadership(uint64_t member_id) {
+  return {"/v3/maintenance/transfer-leadership", fmt::format(R"({{"targetID":"{}"}})", member_id)};
+}
+
 struct EtcdClient::Connection {
   std::unique_ptr<transport::Stream> stream;
   Handler on_reply;  // Null while the connection is idle.

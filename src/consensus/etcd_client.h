@@ -46,6 +46,9 @@ struct EtcdRequest {
   static EtcdRequest EncodeAddLearner(const std::string& peer_url);
   static EtcdRequest EncodePromote(uint64_t member_id);
   static EtcdRequest EncodeRemove(uint64_t member_id);
+  static EtcdRequest EncodeUpdate(uint64_t member_id, const std::string& peer_url);
+  // Only the raft leader accepts it.
+  static EtcdRequest EncodeTransferLeadership(uint64_t member_id);
 
   std::string_view path;
   std::string body;

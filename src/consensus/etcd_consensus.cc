@@ -20,7 +20,13 @@ constexpr Duration kMinElectionTimeout = 160ms;
 constexpr Duration kMaxElectionTimeout = 10s;
 // An election needs two round trips and two fsyncs within one election timeout.
 constexpr int kElectionTimeoutFactor = 5;
-constexpr Duration kMinStallTimeout = 10s;
+constexpr Duration kLongElectionTimeout = 500ms;
+// A failover then takes longer than a version stays fresh.
+constexpr Duration kUnhealthyElectionTimeout = 2s;
+constexpr Duration kProbeInterval = 1s;
+// A stalled member no longer counts toward the majority whose absence starts a cold start.
+constexpr Duration kMinStallTimeout = 2s;
+constexpr Duration kMinReplacementTimeout = 10s;
 constexpr Duration kProcessCheckInterval = 50ms;
 
 Status ValidateAddresses(const EtcdOptions& options,
@@ -118,7 +124,11 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     if (has_moved && process_) Fail(absl::UnavailableError("this member's address changed"));
   }
 
-  bool IsMemberVoting() const override { return gate_.report().is_serving(); }
+  bool IsMemberVoting() const override {
+    const gate::Report& report = gate_.report();
+    return report.is_serving() && !report.is_stalled() && !report.requests_replacement() &&
+           election_timeout_ < kUnhealthyElectionTimeout;
+  }
 
   std::string DescribeState() const override {
     std::string state = gate_.DescribeState(loop_.GetTime());
@@ -129,8 +139,10 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
  private:
   void AdvanceGate(TimePoint now) {
     if (monitor_) {
-      gate_.HandleMemberStatus(monitor_->status());
-      if (const Status status = CheckMember(now); !status.ok()) Fail(status);
+      MemberStatus member_status = monitor_->status();
+      const Status status = CheckMember(now, member_status);
+      gate_.HandleMemberStatus(member_status);
+      if (!status.ok()) Fail(status);
     }
     gate_time_ = std::min(gate_.Advance(now), now + kProcessCheckInterval);
     if (monitor_) gate_time_ = std::min(gate_time_, monitor_->Advance(now));
@@ -144,23 +156,66 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     }
     register_.SetMembers(gate_.generation(), members);
 
-    if (IsMemberVoting()) last_error_ = OkStatus();
+    if (gate_.report().is_serving()) last_error_ = OkStatus();
     if (std::string state = gate_.DescribeState(now); state != logged_state_) {
       logged_state_ = std::move(state);
       loop_.Log(runtime::Severity::kInfo, "etcd: " + logged_state_);
     }
   }
 
-  Status CheckMember(TimePoint now) {
+  // Sets the fields of `status` that the monitor cannot know. Fails if the member must be replaced.
+  Status CheckMember(TimePoint now, MemberStatus& status) {
     RETURN_IF_ERROR(process_->CheckRunning());
-    // A member cannot simply be started again, so a stalled one is given up only while a cold start
-    // is possible. Time during which this process was paused or cut off does not count.
-    if (!gate_.CanColdStart(now) || now - check_time_ > 1s) stall_start_time_ = now;
+    // Time during which this process was paused or cut off does not count.
+    const uint32_t reachable_count = gate_.CountReachable(now);
+    if (reachable_count < loop_.topology().majority() || now - check_time_ > 1s) {
+      stall_start_time_ = now;
+    }
     check_time_ = now;
     const Duration stall = now - std::max(stall_start_time_, monitor_->progress_time());
-    if (stall < kMinStallTimeout + 20 * election_timeout_) return OkStatus();
-    return MakeError(StatusCode::kUnavailable, "no transaction completed for {:.0f} s: {}",
-                     ToSeconds(stall), GetMessage(monitor_->last_error()));
+    const Duration replacement_timeout = kMinReplacementTimeout + 20 * election_timeout_;
+    // A member that has a leader may only be slow, and a cold start would be slower.
+    const TimePoint leaderless_deadline = now - kMinStallTimeout - 5 * election_timeout_;
+    status.is_stalled =
+        stall > replacement_timeout ||
+        (status.is_serving &&
+         std::max(stall_start_time_, monitor_->leader_loss_time()) < leaderless_deadline);
+
+    // A member cannot simply be started again. A voter that only a broken link keeps from the raft
+    // leader may yet be needed, and its successor could not catch up.
+    if (status.is_voter ? reachable_count < loop_.topology().controller_count
+                        : !gate_.CanColdStart(now)) {
+      replaceable_start_time_ = now;
+    }
+    if (std::min(stall, now - replaceable_start_time_) >= replacement_timeout) {
+      return MakeError(StatusCode::kUnavailable, "no transaction completed for {:.0f} s: {}",
+                       ToSeconds(stall), GetMessage(monitor_->last_error()));
+    }
+    ProbeDiskIfDue(now);
+    status.requests_replacement = needed_election_timeout_ * 3 <= election_timeout_;
+    if (!status.requests_replacement || !gate_.MayReplaceMember(now)) return OkStatus();
+    return MakeError(StatusCode::kUnavailable,
+                     "replacing the member, whose election timeout of {} ms is no longer needed",
+                     election_timeout_ / 1ms);
+  }
+
+  // etcd cannot change its election timeout while it runs, and a long one delays every failover.
+  void ProbeDiskIfDue(TimePoint now) {
+    if (election_timeout_ < kLongElectionTimeout || now < probe_time_) return;
+    probe_time_ = kDistantFuture;
+    runtime::RunJobWithResult(
+        loop_, runtime::JobQueue::kCompute,
+        [this] { return storage_->MeasureSyncLatency("probe"); },
+        [this](StatusOr<Duration> latency) {
+          probe_time_ = loop_.GetTime() + kProbeInterval;
+          needed_election_timeout_ = ChooseElectionTimeout(latency.value_or(kMaxElectionTimeout));
+        });
+  }
+
+  Duration ChooseElectionTimeout(Duration sync_latency) const {
+    return std::clamp(
+        kElectionTimeoutFactor * (sync_latency + gate_.GetRoundTripTime(loop_.GetTime())),
+        kMinElectionTimeout, kMaxElectionTimeout);
   }
 
   void SendReport(uint32_t controller_index, const gate::Report& report) override {
@@ -204,9 +259,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   // Runs on the node's thread, because the child is killed when the thread that forked it ends.
   Status StartProcess(const MemberStorage::PreparedMember& member) {
     const TimePoint now = loop_.GetTime();
-    election_timeout_ =
-        std::clamp(kElectionTimeoutFactor * (member.sync_latency + gate_.GetRoundTripTime(now)),
-                   kMinElectionTimeout, kMaxElectionTimeout);
+    election_timeout_ = needed_election_timeout_ = ChooseElectionTimeout(member.sync_latency);
     const MemberLaunch launch{.controller_index = self_index_,
                               .directory = member.directory,
                               .election_timeout = election_timeout_,
@@ -243,7 +296,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   EtcdOptions options_;
   const std::optional<transport::TlsContext> tls_;
   const uint32_t self_index_;
-  const std::unique_ptr<MemberStorage> storage_;  // While a job runs, only that job uses it.
+  const std::unique_ptr<MemberStorage> storage_;  // Only jobs call its blocking methods.
   BootstrapProtocol gate_;
   RegisterClient register_;
 
@@ -253,6 +306,9 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   Duration election_timeout_{};
   TimePoint check_time_ = kDistantPast;
   TimePoint stall_start_time_ = kDistantPast;
+  TimePoint replaceable_start_time_ = kDistantPast;
+  Duration needed_election_timeout_{};   // By the latest measurement.
+  TimePoint probe_time_ = kDistantPast;  // kDistantFuture during a probe.
 
   // Advance runs after every event of the process, and skips the bootstrap protocol unless it is
   // due.

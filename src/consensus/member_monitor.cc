@@ -12,6 +12,7 @@ constexpr std::string_view kRemovalKey = "removal";
 constexpr Duration kBusyPollInterval = 25ms;
 constexpr Duration kIdlePollInterval = 250ms;
 constexpr Duration kProgressCheckInterval = 2s;
+constexpr Duration kTransferDelay = 2s;
 // A request is lost if the leader changes, so the timeout starts low, and grows for slow disks.
 constexpr Duration kMinRequestTimeout = 1s;
 constexpr int kMaxTimeoutFactor = 8;
@@ -25,7 +26,7 @@ MemberMonitor::MemberMonitor(std::unique_ptr<EtcdClient> client, const Bootstrap
 TimePoint MemberMonitor::Advance(TimePoint now) {
   client_->ExpireRequests(now);
   has_new_reply_ = false;
-  const bool has_reconfiguration_work = HasReconfigurationWork(now);
+  const bool has_reconfiguration_work = gate_.IsReconfigurationLeader(now);
   if (!has_reconfiguration_work) status_.requests_cold_start = false;
   if (has_open_request_) return request_deadline_;
   const bool is_busy =
@@ -55,9 +56,11 @@ void MemberMonitor::Send(const EtcdRequest& request, Continuation on_success) {
 void MemberMonitor::HandleStatus(const EtcdReply& reply) {
   status_.is_voter = !reply.is_learner;
   status_.leader_term = reply.leader_id == client_->member_id() ? reply.term : 0;
-  if (reply.is_learner || reply.leader_id == 0) return;
+  leader_loss_time_ =
+      reply.leader_id == 0 ? std::min(leader_loss_time_, reply_time_) : kDistantFuture;
+  if (reply.is_learner || reply.leader_id == 0 || TransferLeadershipIfNeeded()) return;
   if (status_.is_serving && reply_time_ - progress_time_ < kProgressCheckInterval &&
-      !HasReconfigurationWork(reply_time_)) {
+      !gate_.IsReconfigurationLeader(reply_time_)) {
     return;
   }
   // The member list is a local read. After this transaction it is at least as new as the mark.
@@ -66,23 +69,28 @@ void MemberMonitor::HandleStatus(const EtcdReply& reply) {
          status_.is_serving = true;
          progress_time_ = reply_time_;
          if (reply_time_ - send_time < kMinRequestTimeout / 4) timeout_count_ = 0;
-         if (!HasReconfigurationWork(reply_time_)) return;
+         if (!gate_.IsReconfigurationLeader(reply_time_)) return;
          Send(EtcdRequest::EncodeListMembers(), [this, mark = std::move(mark)](EtcdReply list) {
            ApplyChange(mark, std::move(list.members));
          });
        });
 }
 
-bool MemberMonitor::HasReconfigurationWork(TimePoint now) const {
-  const ReportList reports = gate_.ListReports(now);
-  const auto reconfiguration_leader =
-      std::ranges::find_if(reports, [&](const gate::Report* report) {
-        return gate_.IsCurrentVoter(report) && report->is_serving();
-      });
-  return reconfiguration_leader != reports.end() && *reconfiguration_leader == &gate_.report() &&
-         std::ranges::any_of(reports, [&](const gate::Report* report) {
-           return gate_.IsCandidate(report) || (report && report->phase() == gate::LEARNER);
-         });
+// A learner gets the log only from the raft leader, so it cannot catch up across a broken link.
+bool MemberMonitor::TransferLeadershipIfNeeded() {
+  const ReportList reports = gate_.ListReports(reply_time_);
+  const auto successor = std::ranges::find_if(reports, [&](const gate::Report* report) {
+    return gate_.IsCurrentVoter(report) && report->can_reconfigure();
+  });
+  if (status_.leader_term == 0 || gate_.report().can_reconfigure() || successor == reports.end()) {
+    blocking_start_time_.reset();
+    return false;
+  }
+  if (!blocking_start_time_) blocking_start_time_ = reply_time_;
+  if (reply_time_ - *blocking_start_time_ < kTransferDelay) return false;
+  blocking_start_time_.reset();
+  Send(EtcdRequest::EncodeTransferLeadership((*successor)->member_id()), [](const EtcdReply&) {});
+  return true;
 }
 
 void MemberMonitor::ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members) {
@@ -101,6 +109,9 @@ void MemberMonitor::ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> m
           continue_at_once);
     case kRemove:
       return Send(EtcdRequest::EncodeRemove(change.member_id), continue_at_once);
+    case kRetire:
+      return Send(EtcdRequest::EncodeUpdate(change.member_id, GetRetiredPeerUrl(change.member_id)),
+                  continue_at_once);
     case kAddLearner:
       return AddLearner(change.candidate);
     case kPromote:  // etcd refuses until the learner has caught up.

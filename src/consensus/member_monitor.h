@@ -11,8 +11,8 @@
 namespace neurocut::consensus {
 
 // Talks to this controller's own running member: polls its status, checks that transactions
-// complete, and changes the membership while this controller is the reconfiguration leader (the
-// serving voter with the lowest index). Lives as long as that member. Runs on the node's thread.
+// complete, and changes the membership while this controller is the reconfiguration leader.
+// Lives as long as that member. Runs on the node's thread.
 class MemberMonitor {
  public:
   // `gate` and `host` must outlive the monitor.
@@ -27,6 +27,8 @@ class MemberMonitor {
   const MemberStatus& status() const { return status_; }
   // The time of the last complete transaction through this member, or else of its start.
   TimePoint progress_time() const { return progress_time_; }
+  // Since when the member has known no raft leader, or kDistantFuture.
+  TimePoint leader_loss_time() const { return leader_loss_time_; }
   const Status& last_error() const { return last_error_; }
 
  private:
@@ -37,7 +39,8 @@ class MemberMonitor {
   void HandleStatus(const EtcdReply& reply);
   void ApplyChange(const EtcdReply& mark, std::vector<EtcdMember> members);
   void AddLearner(const Candidate& candidate);
-  bool HasReconfigurationWork(TimePoint now) const;
+  // Returns whether it has sent a request.
+  bool TransferLeadershipIfNeeded();
 
   const std::unique_ptr<EtcdClient> client_;
   const BootstrapProtocol& gate_;
@@ -48,6 +51,9 @@ class MemberMonitor {
   TimePoint request_deadline_;
   TimePoint reply_time_ = kDistantPast;
   TimePoint progress_time_;
+  TimePoint leader_loss_time_ = kDistantFuture;
+  // Since when this raft leader has not reached a rejoining controller that another voter reaches.
+  std::optional<TimePoint> blocking_start_time_;
   Status last_error_;
   int timeout_count_ = 0;  // Since the last fast transaction.
 };

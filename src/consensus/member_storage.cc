@@ -81,9 +81,9 @@ Status MemberStorage::LoadState() {
     state_.set_was_damaged(std::ranges::any_of(kMemberDirectories, [&](const char* name) {
       return access((path_ / name).c_str(), F_OK) == 0;
     }));
-  } else if (!content.ok()) {
+  } else if (!content.ok() && !absl::IsDataLoss(content.status())) {
     return content.status();
-  } else if (const auto bytes = StripChecksum(*content);
+  } else if (const auto bytes = StripChecksum(content.value_or(""));
              !bytes.ok() || !state_.ParseFromString(*bytes)) {
     state_.Clear();
     state_.set_was_damaged(true);
@@ -95,7 +95,8 @@ Status MemberStorage::LoadState() {
                      state_.cluster_id(), cluster_id_);
   }
   if (state_.was_damaged()) {
-    damage_ = MakeError(StatusCode::kDataLoss, "{} was missing or had a checksum mismatch", path);
+    damage_ = MakeError(StatusCode::kDataLoss,
+                        "{} was missing, unreadable or had a checksum mismatch", path);
   }
   return OkStatus();
 }
@@ -158,7 +159,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
       WriteFirstWalFile(member.directory / "member/wal",
                         learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
                                    : EncodeFounderWal(cluster_id_, generation, controller_index)));
-  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
+  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency(kTemporaryFileName));
   RETURN_IF_ERROR(StoreState(state));
   RETURN_IF_ERROR(RemoveUnusedMembers());
   return member;
@@ -173,8 +174,8 @@ Status MemberStorage::RemoveUnusedMembers() {
   return OkStatus();
 }
 
-StatusOr<Duration> MemberStorage::MeasureSyncLatency() {
-  ASSIGN_OR_RETURN(const auto file, directory_->CreateFile(kTemporaryFileName));
+StatusOr<Duration> MemberStorage::MeasureSyncLatency(const std::string& file_name) {
+  ASSIGN_OR_RETURN(const auto file, directory_->CreateFile(file_name));
   Duration lowest = Duration::max();
   for (int sample = 0; sample < kSyncSampleCount; ++sample) {
     const TimePoint start_time = BootClock::now();

@@ -21,6 +21,11 @@ bool AddReports(const BootstrapProtocol& gate, const std::vector<std::string>& p
   return true;
 }
 
+// A Unix socket that does not exist, so that no member sends a packet or looks up a name for it.
+std::string GetRetiredPeerUrl(uint64_t member_id) {
+  return fmt::format("unixs://retired-{:x}:1", member_id);
+}
+
 MembershipChange PlanMembershipChange(const MembershipView& view) {
   using enum MembershipChange::Kind;
   const auto& members = view.members;
@@ -36,15 +41,24 @@ MembershipChange PlanMembershipChange(const MembershipView& view) {
 
   // From here on, all members are voters.
   const bool has_vacancy = members.size() < view.controller_count;
+  const auto is_retired = [](const EtcdMember& member) {
+    return member.peer_url == GetRetiredPeerUrl(member.id);
+  };
+  if (const auto retired = std::ranges::find_if(members, is_retired);
+      retired != members.end() && !has_vacancy) {
+    return {kMarkForRemoval, retired->id};
+  }
+  MembershipChange fallback{view.candidates.empty() ? kNone : kColdStart};
   for (const Candidate& candidate : view.candidates) {
     const auto old_member = std::ranges::find_if(members, [&](const EtcdMember& member) {
-      return member.name == GetMemberName(candidate.controller_index) ||
-             member.peer_url == candidate.peer_url;
+      return !is_retired(member) && (member.name == GetMemberName(candidate.controller_index) ||
+                                     member.peer_url == candidate.peer_url);
     });
     if (old_member == members.end() && has_vacancy) return {kAddLearner, 0, candidate};
     if (old_member != members.end() && !has_vacancy) return {kMarkForRemoval, old_member->id};
+    if (old_member != members.end()) fallback = {kRetire, old_member->id};
   }
-  return {view.candidates.empty() ? kNone : kColdStart};
+  return fallback;
 }
 
 }  // namespace neurocut::consensus

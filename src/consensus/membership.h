@@ -35,12 +35,16 @@ bool AddReports(const BootstrapProtocol& gate, const std::vector<std::string>& p
                 TimePoint now, MembershipView& view);
 
 struct MembershipChange {
-  enum class Kind { kNone, kMarkForRemoval, kRemove, kAddLearner, kPromote, kColdStart };
+  enum class Kind { kNone, kMarkForRemoval, kRemove, kRetire, kAddLearner, kPromote, kColdStart };
 
   Kind kind = Kind::kNone;
   uint64_t member_id = 0;
   Candidate candidate;  // For kAddLearner.
 };
+
+// The peer URL of a retired member. That is a voter whose process has ended, and which has given up
+// its address, so that its controller can rejoin while no voter may be removed.
+std::string GetRetiredPeerUrl(uint64_t member_id);
 
 // Keeps at least controller_count - 1 voters, so that a raft quorum is always a majority of the
 // controllers. Only the marked member is ever removed, and the mark moves by compare-and-swap, so

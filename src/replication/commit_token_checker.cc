@@ -65,6 +65,7 @@ std::optional<Status> CommitTokenChecker::CompareWithSnapshot(std::string_view t
     const bool is_fresh = committed_after > arrival_time - runtime::kMaxVersionAge;
     return has_same_epoch && is_fresh ? std::optional(OkStatus()) : std::nullopt;
   }
+  refused_version_ = version;
   return AttachErrorName(
       MakeError(StatusCode::kInvalidArgument,
                 "the cluster has lost commits: this client has seen a version {} that is not in "
@@ -79,6 +80,13 @@ TimePoint CommitTokenChecker::Advance() {
   if (const wire::RecordId& id = versions_.seen_record_id(); id.hash() != token_hash_) {
     token_hash_ = id.hash();
     token_ = fmt::format("{}:{:016x}:{}", id.version(), id.epoch_id(), cluster_id_);
+  }
+  if (refused_version_ && now >= next_warning_time_) {
+    next_warning_time_ = now + environment_.tuning().stability_window;
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("refusing a client that has seen a version {} which this cluster "
+                                 "lacks; see \"Lost commits\" in docs/operations.md",
+                                 *std::exchange(refused_version_, std::nullopt)));
   }
   const VersionSnapshot& snapshot = versions_.snapshot();
   if (snapshot.record != snapshot_.record) wait_deadline_ = kDistantFuture;

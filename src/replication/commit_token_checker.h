@@ -47,12 +47,14 @@ class CommitTokenChecker final : public runtime::CommitTokens {
   std::string token_;
   std::vector<Waiter> waiters_;
   bool has_new_waiter_ = false;
+  mutable std::optional<uint64_t> refused_version_;  // Of a refusal that is not logged yet.
 
   // Used on the node's thread only.
   uint64_t token_hash_ = 0;
   // Set by the first waiter since the last commit. Later ones share it, so that an outage delays
   // the requests of a connection once, and not each in turn.
   TimePoint wait_deadline_ = kDistantFuture;
+  TimePoint next_warning_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::replication

@@ -68,6 +68,14 @@ void Election::Commit(const wire::Record& record) {
   Write(&record, locator_.epoch());
 }
 
+bool Election::IsCommitOverdue() const {
+  // With slow disks, the growing coordinator timeout ends the takeovers.
+  const runtime::Tuning& tuning = environment_.tuning();
+  return is_committing() && environment_.GetTime() - operation_->start_time >
+                                tuning.GetPropagationTimeout() *
+                                    (GetCoordinatorTimeout() / tuning.GetMinCoordinatorTimeout());
+}
+
 void Election::Resign() {
   is_coordinator_ = false;
   earliest_candidacy_time_ = environment_.GetTime() + GetCoordinatorTimeout() +
@@ -97,7 +105,7 @@ void Election::Write(const wire::Record* record, Epoch epoch) {
 
 void Election::StartOperation(int64_t expected_revision, std::string bytes) {
   operation_ = {expected_revision, std::move(bytes)};
-  operation_->warning_time = environment_.GetTime() + environment_.tuning().stability_window;
+  operation_->start_time = environment_.GetTime();
   if (log_.head() != nullptr) operation_->known_version = Version(log_.head()->version());
 }
 
@@ -161,8 +169,8 @@ void Election::HandleCallError(const Status& error) {
                      fmt::format("resigning: cannot commit a record: {}", GetMessage(error)));
     operation_.reset();
     Resign();
-  } else if (now >= operation_->warning_time) {
-    operation_->warning_time = kDistantFuture;
+  } else if (now - operation_->start_time >= environment_.tuning().stability_window &&
+             !std::exchange(operation_->has_warned, true)) {
     environment_.Log(runtime::Severity::kWarning,
                      fmt::format("still repeating a call of the register: {}", GetMessage(error)));
   }

@@ -33,6 +33,8 @@ class Election {
   // Whether the outcome of the last Commit is still unknown.
   bool is_committing() const { return is_coordinator_ && operation_.has_value(); }
 
+  // Whether that has lasted so long that another controller may reach the register better.
+  bool IsCommitOverdue() const;
   // The one in the register, as last read. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
 
@@ -60,7 +62,8 @@ class Election {
     // The register must not be behind this, the log's head when the operation began.
     std::optional<Version> known_version;
     bool is_claim = false;
-    TimePoint warning_time;  // If it still fails then, its error is logged.
+    TimePoint start_time;
+    bool has_warned = false;
   };
 
   struct AcceptanceRequest {

@@ -274,8 +274,10 @@ void ControllerNode::SendHeartbeatIfDue() {
   // An unconfirmed controller withholds both.
   const std::optional<Version> durable_version =
       history_.is_confirmed() ? log_.durable_version() : std::nullopt;
-  // A coordinator that hears no majority cannot commit, so it must not keep the others from trying.
-  const bool is_coordinator = election_.is_coordinator() && peers_.IsMajorityAlive();
+  // A coordinator that hears no majority, or does not reach etcd, cannot commit. So it must not
+  // keep the others from trying.
+  const bool is_coordinator =
+      election_.is_coordinator() && peers_.IsMajorityAlive() && !election_.IsCommitOverdue();
   const bool has_news =
       heartbeat.is_coordinator() != is_coordinator ||
       (coordinator_ && head != nullptr &&

@@ -32,7 +32,8 @@ class ConsensusRegister {
   // kOutOfRange is final: `bytes` is too large, and was not written.
   virtual void CompareAndSwap(int64_t expected_revision, std::string bytes, Handler on_done) = 0;
 
-  // False while this controller's own member is no part of any quorum. For monitoring only.
+  // False while this controller's own member is no part of any quorum, or needs to be replaced. For
+  // monitoring only.
   virtual bool IsMemberVoting() const { return true; }
 };
 

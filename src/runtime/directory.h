@@ -28,7 +28,8 @@ class Directory {
 
   virtual StatusOr<std::vector<std::string>> ListFiles() = 0;
   virtual StatusOr<uint64_t> GetFileSize(const std::string& name) = 0;
-  // Returns fewer than `size` bytes only at the end of the file.
+  // Returns fewer than `size` bytes only at the end of the file. An unreadable sector in the range
+  // gives kDataLoss.
   virtual StatusOr<std::string> ReadFile(const std::string& name, uint64_t offset,
                                          uint64_t size) = 0;
 

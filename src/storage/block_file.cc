@@ -36,6 +36,23 @@ std::optional<BlockHeader> ParseBlockHeader(std::string_view bytes, uint64_t off
   return header;
 }
 
+// Unreadable sectors read as zeros.
+StatusOr<std::string> ReadAroundBadSectors(runtime::Directory& directory, const std::string& name,
+                                           uint64_t offset, uint64_t size) {
+  constexpr uint64_t kSectorBytes = 512;
+  StatusOr<std::string> bytes = directory.ReadFile(name, offset, size);
+  if (!absl::IsDataLoss(bytes.status())) return bytes;
+  const uint64_t first_sector = offset / kSectorBytes;
+  const uint64_t end_sector = (offset + size + kSectorBytes - 1) / kSectorBytes;
+  if (end_sector - first_sector <= 1) return std::string(size, '\0');
+  const uint64_t middle = (first_sector + end_sector) / 2 * kSectorBytes;
+  ASSIGN_OR_RETURN(std::string left,
+                   ReadAroundBadSectors(directory, name, offset, middle - offset));
+  ASSIGN_OR_RETURN(const std::string right,
+                   ReadAroundBadSectors(directory, name, middle, offset + size - middle));
+  return std::move(left) + right;
+}
+
 }  // namespace
 
 StatusOr<BlockWriter> BlockWriter::Create(runtime::Directory& directory, std::string name,
@@ -96,8 +113,9 @@ StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::strin
                                  uint64_t offset, uint64_t file_size) {
   constexpr uint64_t kWindowSize = 1 << 20;
   for (uint64_t start = offset + 1; start < file_size; start += kWindowSize) {
-    ASSIGN_OR_RETURN(const std::string window,
-                     directory.ReadFile(name, start, kWindowSize + sizeof(BlockHeader) - 1));
+    ASSIGN_OR_RETURN(
+        const std::string window,
+        ReadAroundBadSectors(directory, name, start, kWindowSize + sizeof(BlockHeader) - 1));
     for (size_t index = 0; index + sizeof(BlockHeader) <= window.size(); ++index) {
       if (ParseBlockHeader(std::string_view(window).substr(index), start + index)) {
         return start + index;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::string_view kCheckpointPrefix = "checkpoint-";
 constexpr std::string_view kTemporaryPrefix = "incomplete-";
+constexpr uint64_t kMaxHeaderBytes = 4096;
 
 // Returns the header and the offset of the first chunk.
 StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(runtime::Directory& directory,
@@ -40,7 +41,10 @@ StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
       ASSIGN_OR_RETURN(listing.byte_counts.emplace_back(), directory.GetFileSize(name));
     } else if (absl::IsDataLoss(header.status())) {
       listing.damage_reports.emplace_back(GetMessage(header.status()));
-      RETURN_IF_ERROR(directory.RemoveFile(name));
+      // A read error may be transient, and this may be the last copy.
+      if (directory.ReadFile(name, 0, kMaxHeaderBytes).ok()) {
+        RETURN_IF_ERROR(directory.RemoveFile(name));
+      }
     } else {
       return header.status();
     }

@@ -21,6 +21,12 @@ Status MakeFileError(std::string_view operation, const Path& path, int error_num
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.string()));
 }
 
+// A disk reports a bad sector with EIO, and so does a file system that finds a wrong checksum.
+Status MakeReadError(const Path& path, int error_number = errno) {
+  const Status error = MakeFileError("read", path, error_number);
+  return error_number == EIO ? absl::DataLossError(error.message()) : error;
+}
+
 class OpenFile {
  public:
   static StatusOr<OpenFile> Open(const Path& path, int flags) {
@@ -132,7 +138,7 @@ class PosixDirectory final : public runtime::Directory {
     for (size_t read_bytes = 0; read_bytes < bytes.size();) {
       const ssize_t count = TEMP_FAILURE_RETRY(pread(
           file.descriptor(), &bytes[read_bytes], bytes.size() - read_bytes, offset + read_bytes));
-      if (count < 0) return MakeFileError("read", file.path());
+      if (count < 0) return MakeReadError(file.path());
       if (count == 0) bytes.resize(read_bytes);
       read_bytes += count;
     }

@@ -266,6 +266,8 @@ class Simulation {
       ++cluster.mark_version;
     } else if (change.kind == kRemove && member != members.end()) {
       members.erase(member);
+    } else if (change.kind == kRetire && member != members.end()) {
+      member->peer_url = GetRetiredPeerUrl(member->id);
     } else if (change.kind == kPromote && member != members.end()) {
       promotion_count_ += std::exchange(member->is_learner, false) ? 1 : 0;
     } else if (change.kind == kAddLearner && std::ranges::none_of(members, [&](const auto& each) {

@@ -165,6 +165,8 @@ def test_disks_of_either_other_role_show_the_loss(create_scenario, wiped_role):
     )
     cluster.stop()
     restore_controllers(cluster, copies)
+    for name in cluster.list_names("server"):
+        shutil.rmtree(cluster.get_data_directory(name) / "checkpoints")
     for name in cluster.list_names(wiped_role):
         cluster.wipe_disk(name)
     cluster.start_nodes(*cluster.nodes)

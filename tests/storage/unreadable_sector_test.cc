@@ -1,0 +1,69 @@
+// One sector of a file gives an I/O error.
+#include <gtest/gtest.h>
+
+#include "storage/checkpoint_files.h"
+#include "storage/log_files.h"
+#include "tests/simulation/simulated_disk.h"
+
+namespace neurocut::storage {
+namespace {
+
+class BadSectorDirectory final : public runtime::Directory {
+ public:
+  StatusOr<std::string> ReadFile(const std::string& name, uint64_t offset, uint64_t size) override {
+    if (bad_offset && offset < *bad_offset + 512 && *bad_offset < offset + size) {
+      return absl::DataLossError("Input/output error");
+    }
+    return disk_.ReadFile(name, offset, size);
+  }
+  StatusOr<std::vector<std::string>> ListFiles() override { return disk_.ListFiles(); }
+  StatusOr<uint64_t> GetFileSize(const std::string& name) override {
+    return disk_.GetFileSize(name);
+  }
+  StatusOr<std::unique_ptr<runtime::WritableFile>> CreateFile(const std::string& name) override {
+    return disk_.CreateFile(name);
+  }
+  Status SyncFile(const std::string& name) override { return disk_.SyncFile(name); }
+  Status RenameFile(const std::string& old_name, const std::string& new_name) override {
+    return disk_.RenameFile(old_name, new_name);
+  }
+  Status RemoveFile(const std::string& name) override { return disk_.RemoveFile(name); }
+  Status Sync() override { return disk_.Sync(); }
+
+  std::optional<uint64_t> bad_offset;
+
+ private:
+  simulation::SimulatedDisk disk_;
+};
+
+TEST(UnreadableSectorTest, LogLosesOnlyTheBlocksOfThatSector) {
+  constexpr size_t kRecordCount = 10;
+  BadSectorDirectory directory;
+  LogFiles files(directory);
+  ASSERT_TRUE(files.Open().ok());
+  for (uint64_t version = 1; version <= kRecordCount; ++version) {
+    wire::Record record;
+    record.set_version(version);
+    record.set_view(std::string(1000, 'v'));
+    const LogBlock block{BlockType::kRecord, Version(version), record.SerializeAsString()};
+    ASSERT_TRUE(files.Append({&block, 1}).ok());
+  }
+  for (directory.bad_offset = 0; *directory.bad_offset < 10'000; *directory.bad_offset += 512) {
+    const StatusOr<LogContents> contents = LogFiles(directory).Open();
+    ASSERT_TRUE(contents.ok()) << contents.status();
+    EXPECT_GE(contents->records.size(), kRecordCount - 2);
+    EXPECT_FALSE(contents->damage_reports.empty());
+  }
+}
+
+TEST(UnreadableSectorTest, CheckpointIsNotOfferedAndNotDeleted) {
+  BadSectorDirectory directory;
+  ASSERT_TRUE(CheckpointFileWriter(directory, {}, 1).AppendChunk("chunk", true).ok());
+  directory.bad_offset = 0;
+  EXPECT_TRUE(ScanCheckpoints(directory).value().headers.empty());
+  directory.bad_offset.reset();
+  EXPECT_EQ(ScanCheckpoints(directory).value().headers.size(), 1);
+}
+
+}  // namespace
+}  // namespace neurocut::storage

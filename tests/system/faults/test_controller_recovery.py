@@ -1,0 +1,190 @@
+"""Enough controllers are healthy, so service must return while the fault lasts."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from harness.fault_cluster import FaultCluster
+from harness.namespaces import NamespaceCluster
+from harness.processes import wait_until
+from harness.workload import PAYMENT_MODEL, make_batch
+
+
+def start_cluster_of(create_scenario, cluster_class, controller_count):
+    cluster = create_scenario(
+        cluster_class,
+        model_text=PAYMENT_MODEL,
+        partitions=1,
+        replicas=1,
+        controllers=controller_count,
+        gateways=1,
+    ).cluster
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    return cluster
+
+
+def check_training(cluster):
+    cluster.get_gateway().train_batch(make_batch(1))
+
+
+def wait_for_text(cluster, name, text):
+    """Looks only at the log of the node's present process."""
+    wait_until(lambda: text in cluster.get_log_file(name).read_text(), f"{name} logs {text!r}")
+
+
+def restart_node(cluster, name):
+    cluster.kill_nodes(name)
+    cluster.start_nodes(name)
+
+
+def break_link(cluster, first, second):
+    return cluster.drop_packets({first: [second], second: [first]})
+
+
+@contextlib.contextmanager
+def inject_into_calls(cluster, names, injection, *options):
+    """Applies strace's `injection` to the nodes and their etcd members."""
+    if shutil.which("strace") is None:
+        pytest.skip("needs strace")
+    calls = injection.partition(":")[0]
+    command = ["strace", "-f", "-o", "/dev/null", f"--trace={calls}", f"--inject={injection}"]
+    pids = cluster.list_pids(*names)
+    command += [*options, *(f"--attach={pid}" for pid in pids)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            if not all("attached" in tracer.stderr.readline() for _ in pids):
+                pytest.skip("needs the permission to trace its own processes")
+            yield
+        finally:
+            tracer.kill()
+
+
+def test_restart_while_the_link_between_the_other_two_is_broken(create_scenario):
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 3)
+    with break_link(cluster, "controller-0", "controller-1"):
+        restart_node(cluster, "controller-2")
+        wait_for_text(cluster, "controller-2", "etcd: voting")
+        check_training(cluster)
+
+
+@pytest.mark.parametrize("unreachable_name", ["controller-0", "controller-1"])
+def test_rejoin_through_the_only_reachable_voter(create_scenario, unreachable_name):
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 3)
+    with break_link(cluster, unreachable_name, "controller-2"):
+        restart_node(cluster, "controller-2")
+        wait_for_text(cluster, "controller-2", "etcd: voting")
+        cluster.kill_nodes(unreachable_name)
+        check_training(cluster)
+
+
+def test_coordinator_that_cannot_reach_etcd_is_replaced(create_scenario):
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 3)
+    name = cluster.get_coordinator()
+    port = cluster.nodes[name]["etcd_port"]
+    chains = "".join(
+        f"chain {hook} {{ type filter hook {hook} priority 1; "
+        f'{device} "eth0" tcp dport {port}-{port + 1} drop; }}\n'
+        for hook, device in (("input", "iifname"), ("output", "oifname"))
+    )
+    cluster.run_nft(name, f"table ip etcd {{\n{chains}}}\n")
+    wait_until(lambda: cluster.get_coordinator() != name, "another controller coordinates")
+    check_training(cluster)
+
+
+def test_voter_keeps_its_vote_while_it_cannot_reach_the_raft_leader(create_scenario):
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 5)
+    # Whichever member leads, one of these links cuts it off from another.
+    indices = {0: [1], 1: [0], 2: [3], 3: [2, 4], 4: [3]}
+    cuts = {f"controller-{i}": [f"controller-{j}" for j in peers] for i, peers in indices.items()}
+    with cluster.drop_packets(cuts):
+        # An idle cluster commits at most 10 versions a second, and a member is replaced after 13 s.
+        version = cluster.get_gateway().get_status()["version"]
+        wait_until(
+            lambda: cluster.get_gateway().get_status()["version"] > version + 200, "20 s pass"
+        )
+    assert cluster.count_log_lines("no transaction completed") == 0
+
+
+def test_rejoin_beside_a_failed_rejoin_stops_no_voter(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 5)
+    # controller-4 is admitted, but cannot open the log file of its member.
+    cluster.kill_nodes("controller-4")
+    for name in ("etcd.log", "etcd.log.1"):
+        path = cluster.get_data_directory("controller-4") / "etcd" / name
+        path.unlink(missing_ok=True)
+        (path / "occupied").mkdir(parents=True)
+    cluster.start_nodes("controller-4")
+    wait_for_text(cluster, "controller-4", "cannot start etcd")
+    cluster.kill_nodes("controller-4")
+    stop_count = cluster.count_log_lines("reading the disk", "controller-0")
+
+    for _ in range(2):
+        restart_node(cluster, "controller-3")
+        wait_for_text(cluster, "controller-3", "etcd: voting")
+    cluster.wipe_disk("controller-4")
+    cluster.start_nodes("controller-4")
+    cluster.wait_until_healthy()
+    assert cluster.count_log_lines("reading the disk", "controller-0") == stop_count
+    cluster.kill_nodes("controller-0", "controller-1")
+    check_training(cluster)
+
+
+def test_hung_disk_of_the_first_controller_does_not_block_a_cold_start(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 5)
+    with inject_into_calls(cluster, ["controller-0"], "fsync,fdatasync:delay_enter=1000s"):
+        cluster.kill_nodes("controller-1", "controller-2", "controller-3")
+        cluster.start_nodes("controller-1", "controller-2", "controller-3")
+        check_training(cluster)
+
+
+def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):
+    if shutil.which("strace") is None:
+        pytest.skip("needs strace")
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    expected_state = cluster.get_gateway().get_model_state()
+    cluster.stop()
+    directory = cluster.get_data_directory("controller-0")
+    paths = [*directory.glob("log/log-*"), *directory.glob("etcd/member-*/member/snap/db")]
+    cluster.command_prefixes["controller-0"] = [
+        *("strace", "-D", "-f", "-qq", "-o", "/dev/null", "--inject=pread64:error=EIO"),
+        *(f"--trace-path={path}" for path in paths),
+    ]
+    cluster.start()
+    assert cluster.count_log_lines("Input/output error", "controller-0") > 0
+    assert cluster.get_gateway().get_model_state() == expected_state
+
+
+def test_members_shorten_their_election_timeout_after_slow_disks_recover(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    name = "controller-2"
+    with inject_into_calls(cluster, [name], "fsync,fdatasync:delay_enter=200ms"):
+        os.kill(cluster.list_pids(name)[1], signal.SIGKILL)
+        wait_until(lambda: cluster.count_log_lines("etcd: voting", name) >= 2, "a new member votes")
+    wait_for_text(cluster, name, "is no longer needed")
+    cluster.wait_until_healthy()
+    check_training(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="members with a longer election timeout take dozens of slow fsyncs to start",
+)
+def test_commits_go_on_when_every_fsync_becomes_slow(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    names = cluster.list_names("controller")
+    with inject_into_calls(cluster, names, "fsync,fdatasync:delay_enter=500ms"):
+        # The raft leader may outlast the slow disks for a while, but no successor can be elected.
+        for name in names:
+            with cluster.pause_processes(cluster.list_pids(name)[1:], min_seconds=2):
+                pass
+        for sequence in range(1, 10):
+            start_time = time.monotonic()
+            cluster.get_gateway().train_batch(make_batch(sequence))
+            if time.monotonic() - start_time > 10:
+                raise TimeoutError("no batch was acknowledged for 10 s")
