@@ -95,3 +95,15 @@ def test_final_export_is_refused_while_there_are_manual_snapshots(start_cluster,
     result = cluster.run_client("export", "--final", tmp_path / "network", check=False)
     assert "cannot keep snapshots" in result.stderr
     assert not cluster.get_gateway().get_status()["training_paused"]
+
+
+def test_final_pause_refuses_a_resize_and_its_refusals_stay_behind(start_cluster, tmp_path):
+    old = start_cluster(servers=1)
+    old.run_client("export", "--final", tmp_path / "first")
+    pause = ("training", "pause", "--producer=faulty", "--request-id=case-17")
+    assert "final export" in old.run_client(*pause, check=False).stderr
+    old.run_client("export", "--final", tmp_path / "second")
+    old.stop()
+    assert "final export" in old.start(replicas=2, check=False).stderr
+    new = start_cluster(model=tmp_path / "second", servers=1)
+    assert 'Producer "faulty" is paused' in new.run_client(*pause).stdout

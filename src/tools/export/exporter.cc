@@ -97,7 +97,11 @@ Status FetchAppliedBatchTablePages(const std::vector<Endpoint>& endpoints,
 void ReduceAdminState(wire::AppliedBatchTableSnapshot& table) {
   const wire::AdminState state = table.admin_state();
   table.clear_admin_state();
-  replication::AddExpiredActions(state, {}, *table.mutable_expired_admin_actions());
+  replication::ExpiredActions& actions = *table.mutable_expired_admin_actions();
+  replication::AddExpiredActions(state, {}, actions);
+  // A refusal changed nothing, and its cause may not hold in the new cluster.
+  const auto is_refused = [](const wire::AdminAction& action) { return action.error_code() != 0; };
+  actions.erase(std::remove_if(actions.begin(), actions.end(), is_refused), actions.end());
   if (!state.is_paused() && state.paused_producer_ids().empty()) return;
   table.mutable_admin_state()->set_is_paused(state.is_paused());
   *table.mutable_admin_state()->mutable_paused_producer_ids() = state.paused_producer_ids();

@@ -52,6 +52,18 @@ Status CheckNoManualSnapshots(const std::vector<Endpoint>& endpoints, std::strin
                    absl::StrJoin(versions, ", "), advice);
 }
 
+Status CheckNoFinalPause(const std::vector<Endpoint>& endpoints, std::string_view advice) {
+  ASSIGN_OR_RETURN(
+      const bool has_final_pause,
+      ConvertResponse(
+          BlockingClient(endpoints, {.retry_timeout = 30s}).Get(kAdminStatePath),
+          [](const nlohmann::json& state) { return state.at("final_pause").get<bool>(); }));
+  if (!has_final_pause) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "a final export has paused this cluster for a new one that replaces it; {}",
+                   advice);
+}
+
 StatusOr<model::ModelFile> ExportFinalNetwork(const std::vector<Endpoint>& endpoints,
                                               const std::filesystem::path& directory,
                                               ExportLimits limits) {

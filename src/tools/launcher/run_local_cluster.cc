@@ -144,6 +144,8 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalClust
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
   ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
+  RETURN_IF_ERROR(CheckNoFinalPause(
+      gateways, "to resize it, start it with its old layout and run `neurocut training resume`"));
   RETURN_IF_ERROR(CheckNoManualSnapshots(
       gateways, "start the cluster with its old layout, and run `neurocut snapshot delete` first"));
   PrintLine("Resizing: exporting the network, without its automatic snapshots");
