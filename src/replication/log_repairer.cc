@@ -10,17 +10,17 @@ constexpr Duration kCheckInterval = 15ms;
 constexpr size_t kTargetReplyBytes = 32 << 20;
 constexpr int kMaxReplyPageCount = 4;
 
-// Adds the next pages that the peer lacks, and the snapshot with the last of them.
-void AddAppliedBatchTable(const AppliedBatchTable& applied_batch_table,
-                          const wire::LogRequest& request, wire::LogReply& reply) {
+// Adds the next pages that the peer lacks. Returns whether it then has all.
+bool AddUnknownPages(const AppliedBatchTable& applied_batch_table, const wire::LogRequest& request,
+                     wire::LogReply& reply) {
   const std::set<uint64_t> known_hashes(request.known_page_hashes().begin(),
                                         request.known_page_hashes().end());
   for (const auto& page : applied_batch_table.pages()) {
     if (known_hashes.contains(page->hash())) continue;
-    if (reply.applied_batch_table_pages_size() == kMaxReplyPageCount) return;
+    if (reply.applied_batch_table_pages_size() == kMaxReplyPageCount) return false;
     reply.add_applied_batch_table_pages()->assign(page->bytes());
   }
-  *reply.mutable_applied_batch_table() = applied_batch_table.MakeSnapshot();
+  return true;
 }
 
 }  // namespace
@@ -33,12 +33,31 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
       *reply.add_records() = *record;
     }
   }
-  if (request.has_min_applied_batch_table_version() &&
-      log_.applied_batch_table().version() >= Version(request.min_applied_batch_table_version())) {
-    AddAppliedBatchTable(log_.applied_batch_table(), request, reply);
+  for (const uint64_t hash : request.page_hashes()) {
+    if (reply.applied_batch_table_pages_size() == kMaxReplyPageCount) break;
+    if (const auto page = log_.FindAppliedBatchTablePage(hash)) {
+      reply.add_applied_batch_table_pages()->assign(*page);
+    }
   }
   std::vector<runtime::SegmentKey> keys;
   for (const wire::SegmentId& id : request.segments()) keys.push_back(runtime::GetSegmentKey(id));
+  if (reply.applied_batch_table_pages().empty() && request.has_min_applied_batch_table_version() &&
+      log_.applied_batch_table().version() >= Version(request.min_applied_batch_table_version()) &&
+      AddUnknownPages(log_.applied_batch_table(), request, reply)) {
+    // The peer repeats its request if serializing takes longer than its timeout.
+    if (!snapshot_receivers_.insert(peer).second) return;
+    return log_.SerializeAppliedBatchTable(
+        [this, peer, keys, message = std::move(message)](std::string snapshot) mutable {
+          snapshot_receivers_.erase(peer);
+          message.mutable_log_reply()->set_applied_batch_table(std::move(snapshot));
+          SendReply(peer, keys, std::move(message));
+        });
+  }
+  SendReply(peer, keys, std::move(message));
+}
+
+void LogRepairer::SendReply(NodeId peer, const std::vector<runtime::SegmentKey>& keys,
+                            wire::Envelope message) {
   log_.ReadSegments(keys, [this, peer, message = std::move(message)](
                               std::vector<wire::Segment> segments) mutable {
     for (wire::Segment& segment : segments) {
@@ -52,7 +71,10 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
 void LogRepairer::HandleReply(const wire::LogReply& reply) {
   for (const std::string& page : reply.applied_batch_table_pages())
     log_.AddAppliedBatchTablePage(page);
-  if (reply.has_applied_batch_table()) log_.InstallAppliedBatchTable(reply.applied_batch_table());
+  if (wire::AppliedBatchTableSnapshot snapshot;
+      reply.has_applied_batch_table() && snapshot.ParseFromString(reply.applied_batch_table())) {
+    log_.InstallAppliedBatchTable(snapshot);
+  }
   for (const wire::Record& record : reply.records()) log_.AddRecord(record);
   for (const wire::Segment& segment : reply.segments()) log_.AddSegment(segment, std::nullopt);
   is_source_useful_ = reply.ByteSizeLong() != 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 
 #include "replication/log_replica.h"
 #include "replication/peer_tracker.h"
@@ -20,9 +21,13 @@ class LogRepairer {
   TimePoint Advance();
 
  private:
+  // Adds the segments of `keys` to `message`.
+  void SendReply(NodeId peer, const std::vector<runtime::SegmentKey>& keys, wire::Envelope message);
+
   runtime::Environment& environment_;
   LogReplica& log_;
   const PeerTracker& peers_;
+  std::set<NodeId> snapshot_receivers_;  // Of the snapshots that are being serialized.
   uint32_t source_index_ = 0;
   bool was_incomplete_ = false;
   bool is_source_useful_ = true;

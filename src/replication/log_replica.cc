@@ -41,15 +41,11 @@ void LogReplica::Load(storage::LogContents contents) {
     environment_.Log(runtime::Severity::kWarning,
                      report + "; peers will supply whatever is missing");
   }
-  if (contents.applied_batch_table && NeedsMigration(*contents.applied_batch_table)) {
-    if (Status status = MigrateSnapshot(*contents.applied_batch_table, &applied_batch_table_);
-        !status.ok()) {
-      return environment_.Halt(AddContext(status, "cannot migrate the applied batch table"));
-    }
-  }
   if (contents.applied_batch_table) {
-    InstallAppliedBatchTable(*contents.applied_batch_table);
+    InstallStoredSnapshot(*std::move(contents.applied_batch_table));
     stored_applied_batch_table_version_ = applied_batch_table_.version();
+  } else if (contents.incomplete_applied_batch_table) {
+    incomplete_snapshot_.emplace(*std::move(contents.incomplete_applied_batch_table));
   }
   for (wire::Record& record : contents.records) {
     if (Status status = CheckArithmeticVersion(record); !status.ok()) {
@@ -63,8 +59,18 @@ void LogReplica::Load(storage::LogContents contents) {
     const runtime::SegmentKey key = runtime::GetSegmentKey(header);
     segments_[key] = {.header = std::move(header), .location = location};
   }
+  if (!records_.empty()) newest_stored_record_version_ = records_.rbegin()->first;
   is_open_ = true;
   AdvanceAppliedBatchTable();
+}
+
+void LogReplica::InstallStoredSnapshot(wire::AppliedBatchTableSnapshot snapshot) {
+  if (NeedsMigration(snapshot)) {
+    if (Status status = MigrateSnapshot(snapshot, &applied_batch_table_); !status.ok()) {
+      return environment_.Halt(AddContext(status, "cannot migrate the applied batch table"));
+    }
+  }
+  InstallAppliedBatchTable(snapshot);
 }
 
 const wire::Record* LogReplica::head() const {
@@ -95,6 +101,7 @@ Version LogReplica::GetOldestKeptVersion() const {
 }
 
 void LogReplica::AddRecord(const wire::Record& record) {
+  has_received_record_ = true;
   const Version version(record.version());
   if (version < GetOldestKeptVersion()) return;
   const uint64_t hash = HashRecord(record);
@@ -135,10 +142,31 @@ void LogReplica::AddSegment(const wire::Segment& segment, std::optional<NodeId> 
 }
 
 void LogReplica::AddAppliedBatchTablePage(std::string_view bytes) {
+  if (incomplete_snapshot_ && incomplete_snapshot_->AddPage(bytes)) {
+    if (!incomplete_snapshot_->missing_page_hashes().empty()) return;
+    return InstallStoredSnapshot(
+        std::exchange(incomplete_snapshot_, std::nullopt).value().TakeSnapshot());
+  }
   if (applied_batch_table_.version() >= GetOldestNeededVersion()) return;
   const auto page = AppliedBatchTablePage::FromBytes(bytes);
   if (!page.ok()) return environment_.Log(runtime::Severity::kWarning, GetMessage(page.status()));
   received_pages_.emplace((*page)->hash(), *page);
+}
+
+std::optional<std::string_view> LogReplica::FindAppliedBatchTablePage(uint64_t hash) const {
+  for (const auto& page : applied_batch_table_.pages()) {
+    if (page->hash() == hash) return page->bytes();
+  }
+  return incomplete_snapshot_ ? incomplete_snapshot_->FindPage(hash) : std::nullopt;
+}
+
+void LogReplica::SerializeAppliedBatchTable(std::move_only_function<void(std::string)> on_done) {
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kCompute,
+      [make_snapshot = applied_batch_table_.CaptureSnapshot()]() mutable {
+        return std::exchange(make_snapshot, nullptr)().SerializeAsString();
+      },
+      std::move(on_done));
 }
 
 AppliedBatchTablePagesByHash LogReplica::ListKnownPages() const {
@@ -179,6 +207,13 @@ void LogReplica::QueueBlock(storage::BlockType type, Version version, std::strin
 }
 
 void LogReplica::Advance() {
+  if (has_failed_write_) return;
+  if (incomplete_snapshot_ &&
+      Version(incomplete_snapshot_->version()) <= applied_batch_table_.version()) {
+    incomplete_snapshot_.reset();
+  }
+  // HaltAfterFailedWrite must know whether the stored log is obsolete.
+  if (newest_stored_record_version_ && !has_received_record_) return AdvanceDurableVersion();
   if (!is_writing_ && !queued_blocks_.empty()) WriteQueuedBlocks();
   StoreAppliedBatchTableAndTrim();
   AdvanceDurableVersion();
@@ -194,7 +229,8 @@ void LogReplica::WriteQueuedBlocks() {
       [this, blocks, keys = std::exchange(queued_keys_, {})](
           StatusOr<std::vector<storage::LogLocation>> locations) {
         if (!locations.ok()) {
-          return environment_.Halt(AddContext(locations.status(), "cannot write the training log"));
+          return HaltAfterFailedWrite(
+              AddContext(locations.status(), "cannot write the training log"));
         }
         is_writing_ = false;
         for (size_t index = 0; index < blocks->size(); ++index) {
@@ -203,6 +239,8 @@ void LogReplica::WriteQueuedBlocks() {
             MarkSegmentDurable(keys[index], (*locations)[index]);
           } else if (const auto found = records_.find(block.version); found != records_.end()) {
             found->second.is_durable = true;
+            newest_stored_record_version_ =
+                std::max(newest_stored_record_version_, {block.version});
           }
         }
       });
@@ -243,32 +281,36 @@ void LogReplica::AdvanceDurableVersion() {
 }
 
 void LogReplica::StoreNextAppliedBatchTableFile() {
-  const auto start_write = [this](auto write, auto on_stored) {
-    is_storing_applied_batch_table_ = true;
+  const auto start_write = [this](auto write, std::optional<Version> snapshot_version) {
     runtime::RunJobWithResult(
         environment_, runtime::JobQueue::kDiskWrite, std::move(write),
-        [this, on_stored](const Status& status) {
+        [this, snapshot_version](const Status& status) {
           if (!status.ok())
-            return environment_.Halt(AddContext(status, "cannot store the applied batch table"));
+            return HaltAfterFailedWrite(AddContext(status, "cannot store the applied batch table"));
           is_storing_applied_batch_table_ = false;
-          on_stored();
+          if (snapshot_version) stored_applied_batch_table_version_ = *snapshot_version;
         });
   };
-  if (stored_page_count_ < applied_batch_table_.pages().size()) {
-    const auto& page = applied_batch_table_.pages()[stored_page_count_++];
+  const auto& pages = applied_batch_table_.pages();
+  if (stored_page_count_ < pages.size()) {
+    is_storing_applied_batch_table_ = true;
+    const auto& page = pages[stored_page_count_++];
     return start_write([this, page] { return files_.StoreAppliedBatchTablePage(page->bytes()); },
-                       [] {});
+                       std::nullopt);
   }
   const Version needed = GetOldestNeededVersion();
-  if (stored_applied_batch_table_version_ < needed && needed <= applied_batch_table_.version()) {
+  const Version version = applied_batch_table_.version();
+  if (needed <= stored_applied_batch_table_version_ || version < needed) return;
+  is_storing_applied_batch_table_ = true;
+  std::vector<uint64_t> hashes(pages.size());
+  std::ranges::transform(pages, hashes.begin(), &AppliedBatchTablePage::hash);
+  SerializeAppliedBatchTable([this, start_write, hashes, version](std::string snapshot) {
     start_write(
-        [this, make_snapshot = applied_batch_table_.CaptureSnapshot()] {
-          return files_.StoreAppliedBatchTable(make_snapshot());
+        [this, hashes, snapshot = std::move(snapshot)] {
+          return files_.StoreAppliedBatchTable(snapshot, hashes);
         },
-        [this, version = applied_batch_table_.version()] {
-          stored_applied_batch_table_version_ = version;
-        });
-  }
+        version);
+  });
 }
 
 void LogReplica::StoreAppliedBatchTableAndTrim() {
@@ -298,6 +340,21 @@ void LogReplica::StoreAppliedBatchTableAndTrim() {
       [this](const Status& status) {
         if (!status.ok()) environment_.Halt(AddContext(status, "cannot trim the training log"));
       });
+}
+
+// Trimming needs writes, so a disk that its own log has filled would stay full. Once a majority has
+// committed past the fallback checkpoint without this disk, no recovery needs its log files.
+void LogReplica::HaltAfterFailedWrite(Status error) {
+  const Version needed = GetOldestNeededVersion();
+  if (!newest_stored_record_version_ || *newest_stored_record_version_ >= needed) {
+    return environment_.Halt(std::move(error));
+  }
+  has_failed_write_ = true;
+  durable_version_.reset();
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [this, needed] { return files_.RemoveBefore(needed); },
+      [this, error = std::move(error)](const Status& /*status*/) { environment_.Halt(error); });
 }
 
 void LogReplica::ReadSegments(const std::vector<runtime::SegmentKey>& keys,
@@ -376,6 +433,10 @@ void LogReplica::ReadBlocks(const wire::LogRead& read,
 
 wire::LogRequest LogReplica::ListMissing() const {
   wire::LogRequest request;
+  if (incomplete_snapshot_) {
+    const std::set<uint64_t>& hashes = incomplete_snapshot_->missing_page_hashes();
+    request.mutable_page_hashes()->Assign(hashes.begin(), hashes.end());
+  }
   if (records_.empty()) return request;
   // Peers may have trimmed what lies before `needed`, so an applied batch table that is older is
   // replaced.

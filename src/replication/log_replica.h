@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "replication/applied_batch_table.h"
+#include "replication/incomplete_snapshot.h"
 #include "runtime/environment.h"
 #include "runtime/identifiers.h"
 #include "storage/log_files.h"
@@ -44,10 +45,13 @@ class LogReplica {
   void AddRecord(const wire::Record& record);
   // Tells `writer`, if any, once the segment is durable. May drop it while the disk lags.
   void AddSegment(const wire::Segment& segment, std::optional<NodeId> writer);
-  // Keeps the page for a later InstallAppliedBatchTable.
+  // Completes the stored snapshot with the page, or keeps it for a later InstallAppliedBatchTable.
   void AddAppliedBatchTablePage(std::string_view bytes);
   void InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot);
 
+  std::optional<std::string_view> FindAppliedBatchTablePage(uint64_t hash) const;
+  // Passes on the snapshot of the present applied batch table, which a job serializes.
+  void SerializeAppliedBatchTable(std::move_only_function<void(std::string)> on_done);
   // Passes on, in order, those of `keys` that are on the disk and intact. A damaged one becomes a
   // hole.
   void ReadSegments(const std::vector<runtime::SegmentKey>& keys, SegmentHandler on_done);
@@ -77,6 +81,7 @@ class LogReplica {
   };
 
   void Load(storage::LogContents contents);
+  void InstallStoredSnapshot(wire::AppliedBatchTableSnapshot snapshot);
   // Replay needs the log from here on.
   Version GetOldestNeededVersion() const;
   // The copy is kept from here on, which also covers the stored applied batch table.
@@ -92,6 +97,7 @@ class LogReplica {
   // Writes one file, so that log blocks do not wait long: a page, or else a due snapshot.
   void StoreNextAppliedBatchTableFile();
   void StoreAppliedBatchTableAndTrim();
+  void HaltAfterFailedWrite(Status error);
 
   runtime::Environment& environment_;
   storage::LogFiles files_;  // Used by disk jobs only.
@@ -104,8 +110,12 @@ class LogReplica {
   size_t stored_page_count_ =
       0;  // The first pages of applied_batch_table_; the last may be in progress.
   AppliedBatchTablePagesByHash received_pages_;
+  std::optional<IncompleteSnapshot> incomplete_snapshot_;
   bool is_storing_applied_batch_table_ = false;
   Version trimmed_version_;
+  std::optional<Version> newest_stored_record_version_;  // Absent if the disk has no record.
+  bool has_received_record_ = false;
+  bool has_failed_write_ = false;
   std::optional<Version> durable_version_;
 
   std::vector<storage::LogBlock> queued_blocks_;

@@ -63,19 +63,29 @@ Status LogFiles::ReadAppliedBatchTable(std::span<const std::string> file_names,
     return absl::DataLossError("the file \"ledger\" does not hold an applied batch table");
   }
   for (const uint64_t hash : applied_batch_table.page_hashes()) {
-    const std::string name = GetPageName(hash);
-    if (std::ranges::find(file_names, name) == file_names.end()) {
-      return MakeError(StatusCode::kDataLoss, "{} is missing", name);
-    }
-    ASSIGN_OR_RETURN(Block page, ReadBlock(directory_, name, kFirstBlockOffset));
-    if (HashBytes(page.payload) != hash) {
-      return MakeError(StatusCode::kDataLoss, "the content of {} has another hash", name);
-    }
-    applied_batch_table.add_pages(std::move(page.payload));
-    intact_page_names_.insert(name);
+    StatusOr<std::string> page = ReadAppliedBatchTablePage(file_names, hash);
+    RETURN_IF_ERROR(TolerateDamage(page.status(), contents));
+    if (page.ok()) applied_batch_table.add_pages(*std::move(page));
   }
-  contents.applied_batch_table = std::move(applied_batch_table);
+  const bool is_complete =
+      applied_batch_table.pages_size() >= applied_batch_table.page_hashes_size();
+  (is_complete ? contents.applied_batch_table : contents.incomplete_applied_batch_table) =
+      std::move(applied_batch_table);
   return OkStatus();
+}
+
+StatusOr<std::string> LogFiles::ReadAppliedBatchTablePage(std::span<const std::string> file_names,
+                                                          uint64_t hash) {
+  const std::string name = GetPageName(hash);
+  if (std::ranges::find(file_names, name) == file_names.end()) {
+    return MakeError(StatusCode::kDataLoss, "{} is missing", name);
+  }
+  ASSIGN_OR_RETURN(Block page, ReadBlock(directory_, name, kFirstBlockOffset));
+  if (HashBytes(page.payload) != hash) {
+    return MakeError(StatusCode::kDataLoss, "the content of {} has another hash", name);
+  }
+  intact_page_names_.insert(name);
+  return std::move(page.payload);
 }
 
 Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
@@ -143,14 +153,13 @@ Status LogFiles::StoreAppliedBatchTablePage(std::string_view page) {
   return WriteAppliedBatchTableFile(name, BlockType::kAppliedBatchTablePage, page);
 }
 
-Status LogFiles::StoreAppliedBatchTable(
-    const wire::AppliedBatchTableSnapshot& applied_batch_table) {
+Status LogFiles::StoreAppliedBatchTable(std::string_view snapshot,
+                                        std::span<const uint64_t> page_hashes) {
   std::set<std::string> page_names;
-  for (const uint64_t hash : applied_batch_table.page_hashes())
-    page_names.insert(GetPageName(hash));
+  for (const uint64_t hash : page_hashes) page_names.insert(GetPageName(hash));
   NEUROCUT_CHECK(std::ranges::includes(intact_page_names_, page_names));
-  RETURN_IF_ERROR(WriteAppliedBatchTableFile(kAppliedBatchTableName, BlockType::kAppliedBatchTable,
-                                             applied_batch_table.SerializeAsString()));
+  RETURN_IF_ERROR(
+      WriteAppliedBatchTableFile(kAppliedBatchTableName, BlockType::kAppliedBatchTable, snapshot));
   intact_page_names_ = std::move(page_names);
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListFiles());
   for (const std::string& name : names) {

@@ -43,6 +43,8 @@ wire::Segment CopyWithoutRows(const wire::Segment& segment);
 
 struct LogContents {
   std::optional<wire::AppliedBatchTableSnapshot> applied_batch_table;  // With all its pages.
+  // In its place, if a page is damaged or missing: the snapshot with its intact pages.
+  std::optional<wire::AppliedBatchTableSnapshot> incomplete_applied_batch_table;
   std::vector<wire::Record> records;
   // The batches have no rows or labels here; ReadSegment returns those.
   std::vector<std::pair<wire::Segment, LogLocation>> segments;
@@ -51,7 +53,7 @@ struct LogContents {
 
 // Files are only appended to, and never after a restart, so damage is skipped and nothing is ever
 // truncated. One thread may use the writing methods while others call the const ones. After a write
-// error no writing method may be called again.
+// error no writing method but RemoveBefore may be called again.
 class LogFiles {
  public:
   // `directory` must outlive this object.
@@ -63,8 +65,9 @@ class LogFiles {
   StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks);
   // Writes nothing if the page is already stored.
   Status StoreAppliedBatchTablePage(std::string_view page);
-  // The pages that `applied_batch_table` names must be stored. Removes all others.
-  Status StoreAppliedBatchTable(const wire::AppliedBatchTableSnapshot& applied_batch_table);
+  // `snapshot` is a serialized wire::AppliedBatchTableSnapshot. The pages that it names,
+  // `page_hashes`, must be stored. Removes all others.
+  Status StoreAppliedBatchTable(std::string_view snapshot, std::span<const uint64_t> page_hashes);
   // Removes or retains the files that hold nothing of `version` or later.
   Status RemoveBefore(Version version);
   // Stores the limit on the retained files, and removes the oldest ones beyond it.
@@ -83,6 +86,8 @@ class LogFiles {
  private:
   Status ScanFile(uint64_t file_number, LogContents& contents);
   Status ReadAppliedBatchTable(std::span<const std::string> file_names, LogContents& contents);
+  StatusOr<std::string> ReadAppliedBatchTablePage(std::span<const std::string> file_names,
+                                                  uint64_t hash);
   Status WriteAppliedBatchTableFile(const std::string& name, BlockType type,
                                     std::string_view payload);
 

@@ -54,7 +54,8 @@ class LogFilesTest : public testing::Test {
     locations_ =
         files_.Append(std::array{MakeRecordBlock(1), MakeSegmentBlock(2), MakeRecordBlock(2)})
             .value();
-    ASSERT_TRUE(files_.StoreAppliedBatchTable(MakeAppliedBatchTable(1)).ok());
+    ASSERT_TRUE(
+        files_.StoreAppliedBatchTable(MakeAppliedBatchTable(1).SerializeAsString(), {}).ok());
   }
 
   LogContents Reopen() { return LogFiles(disk_).Open().value(); }
@@ -129,7 +130,9 @@ TEST_F(LogFilesTest, OpenMakesTheWritesOfAKilledProcessDurable) {
 TEST_F(LogFilesTest, FullDiskFailsTheWriteAndKeepsEarlierOnes) {
   disk_.set_full(true);
   EXPECT_FALSE(files_.Append(std::array{MakeRecordBlock(3)}).ok());
-  EXPECT_FALSE(LogFiles(disk_).StoreAppliedBatchTable(MakeAppliedBatchTable(2)).ok());
+  EXPECT_FALSE(LogFiles(disk_)
+                   .StoreAppliedBatchTable(MakeAppliedBatchTable(2).SerializeAsString(), {})
+                   .ok());
   EXPECT_THAT(ListVersions(disk_), ElementsAre(1, 2));
   EXPECT_EQ(Reopen().applied_batch_table.value().version(), 1);
 }
@@ -172,7 +175,8 @@ Status StoreAppliedBatchTableWithPage(LogFiles& files, uint64_t version) {
   RETURN_IF_ERROR(files.StoreAppliedBatchTablePage(page));
   wire::AppliedBatchTableSnapshot applied_batch_table = MakeAppliedBatchTable(version);
   applied_batch_table.add_page_hashes(HashBytes(page));
-  return files.StoreAppliedBatchTable(applied_batch_table);
+  return files.StoreAppliedBatchTable(applied_batch_table.SerializeAsString(),
+                                      std::array{HashBytes(page)});
 }
 
 TEST_F(LogFilesTest, AppliedBatchTableWithADamagedOrMissingPageIsReportedAndNotUsed) {
@@ -213,7 +217,8 @@ TEST_F(LogFilesTest, AppliedBatchTableIsReplacedAtomically) {
   VisitCrashes(
       disk_.CopyImage(),
       [](SimulatedDisk& disk) {
-        return LogFiles(disk).StoreAppliedBatchTable(MakeAppliedBatchTable(2));
+        return LogFiles(disk).StoreAppliedBatchTable(MakeAppliedBatchTable(2).SerializeAsString(),
+                                                     {});
       },
       [](SimulatedDisk& disk, bool has_succeeded) {
         EXPECT_GE(LogFiles(disk).Open().value().applied_batch_table.value().version(),

@@ -1,0 +1,122 @@
+// A controller recovers from damaged pages and a full disk.
+#include <gtest/gtest.h>
+
+#include "model/arithmetic.h"
+#include "replication/log_repairer.h"
+#include "tests/replication/applied_steps.h"
+#include "tests/simulation/fake_environment.h"
+#include "tests/simulation/simulated_disk.h"
+
+namespace neurocut::replication {
+namespace {
+
+using simulation::SimulatedDisk;
+
+wire::Record MakeRecord(uint64_t version, uint64_t fallback_version) {
+  wire::Record record;
+  record.set_version(version);
+  record.set_arithmetic_version(model::kArithmeticVersion);
+  record.mutable_previous_checkpoint()->set_version(fallback_version);
+  return record;
+}
+
+// A controller's process.
+struct Controller {
+  explicit Controller(SimulatedDisk& disk) : log(environment, disk, AppliedBatchTable(Version())) {
+    environment.RunAllJobs();
+  }
+
+  void WriteFiles() {
+    for (int count = 0; count < 10 && environment.halt_error().ok(); ++count) {
+      log.Advance();
+      environment.RunAllJobs();
+    }
+  }
+
+  void RepairFrom(Controller& source) {
+    source.repairer.HandleRequest(NodeId(0), log.ListMissing());
+    source.environment.RunAllJobs();
+    repairer.HandleReply(source.environment.TakeMessages().at(0).message.log_reply());
+  }
+
+  FakeEnvironment environment{{}, NodeId(0)};
+  LogReplica log;
+  PeerTracker peers{environment};
+  LogRepairer repairer{environment, log, peers};
+};
+
+TEST(TablePageRepairTest, ControllersThatEachLackAnotherPageRepairEachOther) {
+  AppliedBatchTable table{Version()};
+  ExpireIdempotencyRecords(table);
+  while (table.pages().size() < 2) CommitBatches(table, {});
+  const wire::Record head = MakeRecord(table.version().value(), table.version().value());
+  std::array<SimulatedDisk, 2> disks;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    Controller controller(disks[index]);
+    wire::AppliedBatchTableSnapshot snapshot = table.MakeSnapshot();
+    for (const auto& page : table.pages()) snapshot.add_pages()->assign(page->bytes());
+    controller.log.AddRecord(head);
+    controller.log.InstallAppliedBatchTable(snapshot);
+    controller.WriteFiles();
+    disks[index].FlipBit(fmt::format("ledger-page-{:016x}", table.pages()[index]->hash()), 1000);
+  }
+
+  Controller first(disks[0]);
+  Controller second(disks[1]);
+  first.RepairFrom(second);
+  second.RepairFrom(first);
+  for (Controller* controller : {&first, &second}) {
+    EXPECT_EQ(controller->log.applied_batch_table().version(), table.version());
+    controller->log.AddRecord(head);
+    controller->WriteFiles();
+  }
+  for (SimulatedDisk& disk : disks) {
+    EXPECT_EQ(Controller(disk).log.applied_batch_table().producer_count(), table.producer_count());
+  }
+}
+
+TEST(TableSnapshotTest, IsBuiltByAJobFromTheVersionOfTheRequest) {
+  SimulatedDisk disk;
+  AppliedBatchTable table{Version()};
+  CommitBatches(table, {MakeHeader("feed", 0)});
+  const auto make_snapshot = table.CaptureSnapshot();
+  const std::string expected = table.MakeSnapshot().SerializeAsString();
+  CommitBatches(table, {MakeHeader("feed", 1), MakeHeader("other", 0)});
+  ExpireIdempotencyRecords(table);
+  EXPECT_EQ(make_snapshot().SerializeAsString(), expected);
+
+  Controller source(disk);
+  source.log.InstallAppliedBatchTable(make_snapshot());
+  wire::LogRequest request;
+  request.set_min_applied_batch_table_version(1);
+  for (int count = 0; count < 2; ++count) source.repairer.HandleRequest(NodeId(1), request);
+  EXPECT_TRUE(source.environment.TakeMessages().empty());
+  source.environment.RunAllJobs();
+  const auto messages = source.environment.TakeMessages();
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_EQ(messages[0].message.log_reply().applied_batch_table(), expected);
+}
+
+TEST(FullDiskTest, ControllerFreesItsLogOnlyOnceNoRecoveryNeedsIt) {
+  SimulatedDisk disk;
+  {
+    Controller controller(disk);
+    controller.log.AddRecord(MakeRecord(10, 0));
+    controller.WriteFiles();
+  }
+  disk.set_full(true);
+  for (const uint64_t fallback_version : {10, 11}) {
+    Controller controller(disk);
+    wire::Segment segment;
+    segment.set_last_version(200);
+    controller.log.AddSegment(segment, std::nullopt);
+    controller.WriteFiles();
+    controller.log.AddRecord(MakeRecord(100, fallback_version));
+    controller.WriteFiles();
+    EXPECT_FALSE(controller.environment.halt_error().ok());
+    EXPECT_EQ(Controller(disk).log.FindRecord(Version(10)) != nullptr, fallback_version == 10);
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::replication
