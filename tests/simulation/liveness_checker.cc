@@ -65,28 +65,30 @@ void LivenessChecker::SendProbe() {
               });
         });
   }
-  if (probes_.size() % kProbesPerBatch == 0) SendBatches(probe, request.rows);
+  if (probes_.size() % kProbesPerBatch != 0) return;
+  probe->is_trained = no_gateways;
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    SendBatch(simulation_, probe, index,
+              {fmt::format("probe-{}", index), probes_.size() / kProbesPerBatch, request.rows,
+               std::string(1, '\0')});
+  }
 }
 
-void LivenessChecker::SendBatches(const std::shared_ptr<Probe>& probe, const std::string& rows) {
-  const runtime::Topology& topology = simulation_.cluster.topology();
-  probe->is_trained.resize(topology.gateway_count);
-  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-    const runtime::TrainRequest batch{fmt::format("probe-{}", index),
-                                      probes_.size() / kProbesPerBatch, rows, std::string(1, '\0')};
-    simulation_.history.ObserveTrainRequest(batch);
-    const auto handle_reply =
-        [probe, index, batch, &simulation = simulation_,
-         floor = simulation_.history.seen_version()](const StatusOr<runtime::TrainReply>& reply) {
-          simulation.history.CheckTrainReply(batch, floor, reply);
-          probe->is_trained[index] = (reply.ok() || absl::IsOutOfRange(reply.status())) &&
-                                     simulation.scheduler.now() <= probe->time + kBatchTimeout;
-        };
-    simulation_.cluster.CallGateway(topology.GetGateway(index),
-                                    [batch, handle_reply](runtime::GatewayService& gateway) {
-                                      gateway.Train(batch, handle_reply);
-                                    });
-  }
+// Like a client, it resends a batch whose outcome a change of coordinator has left unknown.
+void LivenessChecker::SendBatch(Simulation& simulation, const std::shared_ptr<Probe>& probe,
+                                uint32_t gateway_index, const runtime::TrainRequest& batch) {
+  simulation.history.ObserveTrainRequest(batch);
+  const auto handle_reply = [=, &simulation, floor = simulation.history.seen_version()](
+                                const StatusOr<runtime::TrainReply>& reply) {
+    simulation.history.CheckTrainReply(batch, floor, reply);
+    if (simulation.scheduler.now() > probe->time + kBatchTimeout) return;
+    probe->is_trained[gateway_index] = reply.ok() || absl::IsOutOfRange(reply.status());
+    if (absl::IsDeadlineExceeded(reply.status()))
+      SendBatch(simulation, probe, gateway_index, batch);
+  };
+  simulation.cluster.CallGateway(
+      simulation.cluster.topology().GetGateway(gateway_index),
+      [=](runtime::GatewayService& gateway) { gateway.Train(batch, handle_reply); });
 }
 
 Duration LivenessChecker::RunAndCheck(TimePoint end_time) {

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
 #include <string_view>
 #include <vector>
 
@@ -41,7 +40,8 @@ class LivenessChecker final : private Observer {
               const wire::Envelope& message) override;
   void OnDecision(const wire::Decision& decision, bool is_late) override;
   void SendProbe();
-  void SendBatches(const std::shared_ptr<Probe>& probe, const std::string& rows);
+  static void SendBatch(Simulation& simulation, const std::shared_ptr<Probe>& probe,
+                        uint32_t gateway_index, const runtime::TrainRequest& batch);
   // Checks the probes' `results`, which were due after `timeout`. `verb` is for the message.
   Duration CheckService(std::vector<bool> Probe::* results, Duration timeout,
                         std::string_view verb);
