@@ -22,6 +22,7 @@ RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
   if (options_.pass_class != wire::TRAINING) return;
   *request.mutable_attempt() = options_.attempt;
   request.set_rank(options_.rank);
+  request.set_is_replay(options_.is_replay);
 }
 
 RoutedPass::~RoutedPass() { router_.passes_.erase(id_); }

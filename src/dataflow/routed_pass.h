@@ -22,6 +22,7 @@ struct PassOptions {
   // See replica_weights.h.
   std::string server_weights;
   float position = 0;
+  bool is_replay = false;
 };
 
 struct PassFailure {

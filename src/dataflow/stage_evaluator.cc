@@ -152,8 +152,11 @@ void StageEvaluator::State::CreateRanges(size_t thread_count) {
 void StageEvaluator::State::ComputeRangeSlice(RangeEvaluator& range, int64_t budget,
                                               engine::Workspace& workspace, size_t thread_index) {
   if (phase == Phase::kBackward) {
-    range.ComputeBackwardSlice(
-        budget, gradients->AcquireTable(workspace.first_thread_index() + thread_index));
+    engine::GradientTable& table =
+        gradients->AcquireTable(workspace.first_thread_index() + thread_index);
+    const uint64_t previous_bytes = table.EstimatePeakBytes();
+    range.ComputeBackwardSlice(budget, table);
+    gradients->peak_bytes() += table.EstimatePeakBytes() - previous_bytes;
   } else if (!IsOverBudget()) {
     const uint64_t previous_work = range.work();
     range.ComputeForwardSlice(budget, workspace.GetScratch(thread_index));

@@ -21,6 +21,7 @@ class StageRunner {
   const engine::Workspace& workspace() const { return workspace_; }
   // Summed over all servers, this is the number of rows scored, and a little more for hedges.
   double scored_row_count() const { return scored_row_count_; }
+  uint64_t training_slice_count() const { return queue_.training_slice_count(); }
   bool HasRequests() const { return !queue_.IsEmpty(); }
   // The age of the oldest live scoring request, or 0.
   Duration GetScoringDelay() const;

@@ -126,6 +126,7 @@ void TaskQueue::ComputePart(wire::PassClass pass_class, Entries::iterator entry,
   const size_t part = ready_parts.back();
   ready_parts.pop_back();
   ++running_count;
+  if (task.is_training) ++training_slice_count_;
   const bool ends_turn = ++slice_count % (kSlicesPerTurn * task.range_count) == 0;
   lock.unlock();
   engine::Workspace& workspace = workspace_.GetThreadWorkspace(thread_index);

@@ -31,6 +31,8 @@ class TaskQueue {
   bool Contains(wire::PassClass pass_class, const StageTask::Key& key) const;
   // Of the first task of the class.
   std::optional<TimePoint> GetArrivalTime(wire::PassClass pass_class) const;
+  // On all threads, since construction.
+  uint64_t training_slice_count() const { return training_slice_count_; }
 
   void Insert(wire::PassClass pass_class, StageTask task);
   // See SliceScheduler.
@@ -68,6 +70,7 @@ class TaskQueue {
   std::function<void()> on_finished_;
   std::vector<SliceScheduler> schedulers_;  // By thread index.
   std::atomic<bool> is_step_overdue_ = false;
+  std::atomic<uint64_t> training_slice_count_ = 0;
 
   mutable std::mutex mutex_;                                // Guards the members below.
   std::array<Entries, wire::PassClass_ARRAYSIZE> entries_;  // By class, and then by priority.

@@ -74,10 +74,9 @@ GradientAccumulator::Range::Range(const GradientAccumulator& sums, size_t begin,
       blocks_(shard_count * kMaxRecordsPerBlock),
       block_sizes_(shard_count),
       encoded_shards_(shard_count) {
-  constexpr size_t kBytesPerGradient = 6;
   const size_t gradient_count = sums.bin_offsets_[end] - sums.bin_offsets_[begin];
   for (std::string& shard : encoded_shards_) {
-    shard.reserve(gradient_count * kBytesPerGradient / shard_count);
+    shard.reserve(gradient_count * kEncodedBytesPerGradient / shard_count);
   }
 }
 

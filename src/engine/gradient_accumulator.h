@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,7 +15,7 @@
 namespace neurocut::engine {
 
 // Sums the gradients of the training passes that one server runs in one attempt. Only AcquireTable
-// is thread-safe.
+// and peak_bytes are thread-safe.
 class GradientAccumulator {
  public:
   // `partition` must outlive it. `expected_table_size` is GetTableSize() of a similar attempt.
@@ -26,6 +27,8 @@ class GradientAccumulator {
   GradientTable& AcquireTable(size_t thread_index);
   // The number of partial sums in the largest table.
   size_t GetTableSize() const;
+  // The sum of GradientTable::EstimatePeakBytes, which the users of the tables keep current.
+  std::atomic<uint64_t>& peak_bytes() { return *peak_bytes_; }
 
   // Splits the sums by the shard of the neuron that each parameter belongs to (for a connection,
   // its target), and encodes each shard as a sorted list of Gradient. Does one slice of the work,
@@ -66,6 +69,7 @@ class GradientAccumulator {
   IndexBins bins_{store_->connection_count, static_cast<uint32_t>(store_->cell_count())};
   size_t expected_table_size_;
   std::unique_ptr<std::mutex> table_mutex_ = std::make_unique<std::mutex>();
+  std::unique_ptr<std::atomic<uint64_t>> peak_bytes_ = std::make_unique<std::atomic<uint64_t>>();
   std::map<size_t, GradientTable> tables_;  // By thread index.
   // Both are empty until the tables are flushed. This object must not be moved afterwards.
   std::vector<size_t> bin_offsets_;  // Summed over all runs.

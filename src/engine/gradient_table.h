@@ -28,6 +28,8 @@ struct Gradient {
   model::Fixed sum;
 };
 
+inline constexpr size_t kEncodedBytesPerGradient = 6;  // Typical.
+
 // Adds up adjacent elements of `gradients` that have equal indices, in place, and returns the sums.
 std::span<Gradient> SumByIndex(std::span<Gradient> gradients);
 
@@ -90,6 +92,11 @@ class alignas(kCacheLineBytes) GradientTable {
 
   // The number of partial sums.
   size_t size() const { return flushed_count_ + used_slot_count_; }
+  // The memory that these sums take at their peak, once they are also in runs and encoded.
+  uint64_t EstimatePeakBytes() const {
+    return std::max(buckets_.size(), target_bucket_count_) * sizeof(GradientBucket) +
+           size() * (sizeof(Gradient) + kEncodedBytesPerGradient);
+  }
   const std::vector<GradientRun>& runs() const { return runs_; }
 
  private:

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinStatusInterval = 20ms;
 constexpr Duration kCleanupInterval = 50ms;
 constexpr Duration kLoadSampleInterval = 1s;
+// While workers add gradients.
+constexpr Duration kMemoryCheckInterval = 10ms;
 
 }  // namespace
 
@@ -115,6 +117,8 @@ void ServerNode::HandleStageRequest(NodeId router, wire::StageRequest& request) 
   replica_.CommitThrough(state::CommittedStateId(request.state()));
   const state::StateHandle state = replica_.FindCommitted(request.state());
   const bool is_training = request.pass_class() == wire::TRAINING;
+  // Declining would make this server the suspect.
+  if (is_training && attempts_.IsOverMemoryBudget(request.attempt())) return;
   const auto gradients = is_training ? attempts_.JoinAttempt(request) : nullptr;
   if (!state || (is_training && !gradients)) {
     return stages_.HandleRequest(router, request, std::nullopt);
@@ -211,6 +215,7 @@ TimePoint ServerNode::Advance() {
   }
   const TimePoint detector_time = environment_.Advance();
   const TimePoint scrub_time = scrubber_.Advance();
+  if (attempts_.EnforceMemoryBudget()) RequestStatus();
   if (now >= next_status_time_) SendStatus();
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();
@@ -223,7 +228,8 @@ TimePoint ServerNode::Advance() {
     return now;
   }
   if (stages_.HasRequests()) worker_start_time_ = now;
-  return std::min({next_status_time_, detector_time, synchronizer_time, checkpoint_time, scrub_time,
+  return std::min({worker_start_time_ ? now + kMemoryCheckInterval : kDistantFuture,
+                   next_status_time_, detector_time, synchronizer_time, checkpoint_time, scrub_time,
                    training_time});
 }
 
@@ -295,6 +301,7 @@ void ServerNode::SendStatus() {
                                export_source_.GetMemoryBytes());
   }
   rollback_.FillStatus(status);
+  *status.mutable_attempt_progress() = attempts_.MakeProgressReport(stages_.training_slice_count());
   status.set_is_following(synchronizer_.is_following());
   checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());
   status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());

@@ -128,11 +128,16 @@ struct Tuning {
   uint32_t max_owner_count = 10;       // In one group, whose owners all exchange gradients.
   // With the time to detect a paused server and to repeat a small step, this is under a second.
   Duration target_step_duration = 400ms;
-  // An attempt fails if no pass or group completes for this long.
+  // An attempt fails if no server computes any of it for this long.
   Duration progress_timeout = 5s;
   // A batch whose rows together visit more connections is rejected.
   uint64_t max_batch_visit_count = 1'000'000'000;
-  // A step may use a segment for this many versions after it was written.
+  // So is one whose passes do more work, which counts active neurons too; see dataflow::PassResult.
+  uint64_t max_batch_work = 2'000'000'000;
+  // On each server, a step may use this much memory plus a quarter of the partition's.
+  uint64_t base_step_memory_bytes = 500'000'000;
+  // A step may use a segment for this many versions after it was written. The coordinator renews
+  // those of a step that takes longer.
   uint64_t segment_lifetime_versions = 128;
   // An export or a rollback may use a quarter of a partition's memory again, and at least this.
   uint64_t min_spare_memory_bytes = uint64_t{1} << 30;

@@ -53,8 +53,13 @@ std::unique_ptr<engine::Partition> Replica::Close() {
 }
 
 void Replica::CommitThrough(const CommittedStateId& id) {
+  if (!prepared_ || prepared_->id.attempt() != id.value().attempt() ||
+      prepared_->id.version() > id.value().version()) {
+    return;
+  }
+  if (prepared_->id != id.value()) RenamePreparedState(id.value());
   // A failure discards the prepared state, which the server then reports as missing.
-  if (prepared_ && prepared_->id == id.value()) PromotePreparedState().IgnoreError();
+  PromotePreparedState().IgnoreError();
 }
 
 StateHandle Replica::FindCommitted(const wire::StateId& id) const {

@@ -73,8 +73,9 @@ class Replica {
   // No user of the partition or of a handle may remain.
   std::unique_ptr<engine::Partition> Close();
 
-  // Promotes the prepared state if it is `id`. No commit message exists: whatever names a committed
-  // state proves that its attempt committed.
+  // Promotes the prepared state if it is of the attempt of `id`. No commit message exists: whatever
+  // names a committed state proves that its attempt committed. The state takes the version of `id`,
+  // which is later than the prepared one if empty steps have committed during the preparation.
   void CommitThrough(const CommittedStateId& id);
   // Returns nullptr if the state is not readable. A prepared state never is.
   StateHandle FindCommitted(const wire::StateId& id) const;
@@ -92,7 +93,7 @@ class Replica {
   StatusOr<bool> ComputePreparationSlice();
   // The range of cells in which such values were last found.
   uint32_t mismatched_range() const { return mismatched_range_; }
-  // Requires a prepared state. `id` must be of a later attempt on the same base.
+  // Requires a prepared state. `id` must be of the same or a later attempt, on the same base.
   void RenamePreparedState(const wire::StateId& id);
   void DiscardPreparedState();
   // Makes a committed successor of the newest state readable. Fails like ComputePreparationSlice.

@@ -28,11 +28,12 @@ struct AttemptPlan {
 
 struct AttemptFailure {
   enum class Cause {
-    kStall,          // Of `suspects`. If there are none, a message was lost or a batch hangs.
-    kBrokenLink,     // Each broken link has one of `suspects` at an end.
-    kComputation,    // Of the only suspect, or else of every replica of a partition.
-    kMissingRows,    // No controller has one of the segments.
-    kRejectedBatch,  // Other passes had already added gradients of that batch.
+    kStall,             // Of `suspects`. If there are none, a message was lost or a batch hangs.
+    kBrokenLink,        // Each broken link has one of `suspects` at an end.
+    kComputation,       // Of the only suspect, or else of every replica of a partition.
+    kMissingRows,       // No controller has one of the segments.
+    kRejectedBatch,     // Other passes had already added gradients of that batch.
+    kOverMemoryBudget,  // On some server. The reason is the refusal for a single batch.
   };
 
   Cause cause = Cause::kStall;

@@ -23,7 +23,6 @@ void AttemptDriver::StartPreparing(const wire::StateId& result_state,
   NEUROCUT_CHECK(result_state.version() > plan_.base.state().version());
   phase_ = Phase::kPreparing;
   progress_time_ = environment_.GetTime();
-  result_state_ = result_state;
   participants_ = next_view;
   preparation_.emplace(environment_, plan_, result_state, next_view, passes_.backward_counts());
 }
@@ -62,6 +61,23 @@ void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) 
   progress_time_ = environment_.GetTime();
   stall_detector_.ObserveProgress(sender);
   FinishPhaseIfComplete();
+}
+
+void AttemptDriver::HandleProgress(NodeId server, const wire::AttemptProgress& progress) {
+  if (!IsRunning() || !participants_.Contains(server) || progress.attempt() != plan_.id) return;
+  if (progress.has_exceeded_memory_budget()) {
+    return Fail({.cause = AttemptFailure::Cause::kOverMemoryBudget,
+                 .reason = fmt::format(
+                     "the batch is over the memory budget: its gradients need more than {} MB on "
+                     "{}; send its rows in smaller batches",
+                     progress.exceeded_memory_budget() / 1'000'000,
+                     environment_.topology().GetName(server))});
+  }
+  uint64_t& slice_count = slice_counts_[server];
+  if (progress.slice_count() <= slice_count) return;
+  slice_count = progress.slice_count();
+  progress_time_ = environment_.GetTime();
+  stall_detector_.ObserveComputation();
 }
 
 void AttemptDriver::HandlePassReport(NodeId router, const wire::PassReport& report) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "training/pass_phase.h"
@@ -23,11 +24,10 @@ class AttemptDriver {
   const PassPhase& passes() const { return passes_; }
   const PreparePhase& preparation() const { return preparation_.value(); }
   TimePoint start_time() const { return start_time_; }
-  // When a pass, a group or a phase last completed.
+  // When a pass, a group or a phase last completed, or a server reported more computed slices.
   TimePoint progress_time() const { return progress_time_; }
   // These require the phase kPrepared.
   Duration duration() const { return progress_time_ - start_time_; }
-  const wire::StateId& result_state() const { return result_state_; }
   const AttemptResult& result() const { return result_; }
   // Requires the phase kFailed.
   const AttemptFailure& failure() const { return failure_; }
@@ -38,14 +38,15 @@ class AttemptDriver {
   }
 
   void set_last_commit_time(TimePoint time) { plan_.last_commit_time = time; }
-  // Requires the phase kPassesComplete. The step gets its version only here, so empty steps may
-  // commit during its passes. `next_view` is what remains of plan().view, and the joiners.
+  // Requires the phase kPassesComplete. The step may commit with a later version than that of
+  // `result_state`, after empty steps. `next_view` is what remains of plan().view, and the joiners.
   void StartPreparing(const wire::StateId& result_state, const runtime::ServerSet& next_view);
   // Goes on without the participants that are not in `next_view`, or fails if it needs one of them.
   void RetainServers(const runtime::ServerSet& next_view);
 
   // Takes PassReport, Prepared and StallReport messages, and ignores those of other attempts.
   void HandleMessage(NodeId sender, const wire::Envelope& message);
+  void HandleProgress(NodeId server, const wire::AttemptProgress& progress);
   void HandleLinkFailure(NodeId peer) { stall_detector_.HandleLinkFailure(peer); }
   TimePoint Advance();
 
@@ -67,7 +68,7 @@ class AttemptDriver {
   PassPhase passes_;
   std::optional<PreparePhase> preparation_;  // From StartPreparing on.
   StallDetector stall_detector_;
-  wire::StateId result_state_;
+  std::map<NodeId, uint64_t> slice_counts_;  // See wire::AttemptProgress.
   AttemptResult result_;
   AttemptFailure failure_;
   std::optional<AttemptFailure> follower_failure_;

@@ -5,11 +5,18 @@
 #include "runtime/training_rates.h"
 
 namespace neurocut::training {
+namespace {
+
+// A change has an old value, a share of a copied cache line, and a delta record with its copies.
+constexpr uint64_t kPeakBytesPerChange = 32;
+
+}  // namespace
 
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
   if (id > newest_id_) {
     Abandon();
     newest_id_ = id;
+    exceeded_memory_budget_.reset();
     attempt_ = Attempt();
   }
   return id == newest_id_ && attempt_ ? &*attempt_ : nullptr;
@@ -40,7 +47,7 @@ bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
 }
 
 bool AttemptParticipant::HasPromotedResult() const {
-  return replica_.newest()->id == attempt_->prepare.result();
+  return replica_.newest()->id.attempt() == attempt_->prepare.result().attempt();
 }
 
 bool AttemptParticipant::IsMember(std::span<const NodeId> servers) const {
@@ -63,9 +70,34 @@ void AttemptParticipant::EnterPhase(Phase phase) {
 
 std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
     const wire::StageRequest& request) {
-  const Attempt* attempt = EnterAttempt(request.attempt());
-  if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return nullptr;
-  return AcquireBase(request.state()) ? attempt->gradients : nullptr;
+  Attempt* attempt = EnterAttempt(request.attempt());
+  if (attempt == nullptr || attempt->phase != Phase::kRunningPasses ||
+      !AcquireBase(request.state())) {
+    return nullptr;
+  }
+  if (!request.is_replay()) {
+    attempt->memory_budget = environment_.tuning().base_step_memory_bytes +
+                             replica_.partition().store().GetMemoryBytes() / 4;
+  }
+  return attempt->gradients;
+}
+
+bool AttemptParticipant::EnforceMemoryBudget() {
+  if (!attempt_) return false;
+  const uint64_t peak_bytes = attempt_->gradients ? attempt_->gradients->sums->peak_bytes().load()
+                                                  : attempt_->delta_peak_bytes;
+  if (peak_bytes <= attempt_->memory_budget) return false;
+  exceeded_memory_budget_ = attempt_->memory_budget;
+  Abandon();
+  return true;
+}
+
+wire::AttemptProgress AttemptParticipant::MakeProgressReport(uint64_t pass_slice_count) const {
+  wire::AttemptProgress progress;
+  *progress.mutable_attempt() = newest_id_;
+  progress.set_slice_count(slice_count_ + pass_slice_count);
+  if (exceeded_memory_budget_) progress.set_exceeded_memory_budget(*exceeded_memory_budget_);
+  return progress;
 }
 
 void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
@@ -181,6 +213,7 @@ bool AttemptParticipant::ComputeSlice() {
   } else {
     return false;
   }
+  ++slice_count_;
   return true;
 }
 
@@ -204,6 +237,10 @@ void AttemptParticipant::UpdateShard() {
   wire::ShardDelta& delta = *message.mutable_shard_delta();
   *delta.mutable_attempt() = newest_id_;
   delta.set_changes(attempt_->updater->TakeDelta());
+  // The shards are about equal in size.
+  attempt_->delta_peak_bytes = engine::ParsedLists::Parse({&delta.changes(), 1})->record_count *
+                               attempt_->owners().size() * kPeakBytesPerChange;
+  if (attempt_->delta_peak_bytes > attempt_->memory_budget) return;  // See EnforceMemoryBudget.
   delta.set_digest_change(attempt_->updater->digest_change());
   *delta.mutable_range_changes() = state::MakeRangeChanges(attempt_->updater->SumDigestChanges(),
                                                            attempt_->updater->overwritten_hashes());

@@ -33,6 +33,12 @@ class AttemptParticipant {
   bool IsPreparing() const;
   // Whether this server leads its group in `attempt`, and has not sent every member's report.
   bool OwesReport(const wire::AttemptId& attempt) const;
+  // Whether this server has dropped `attempt` for its memory. The coordinator then ends it.
+  bool IsOverMemoryBudget(const wire::AttemptId& attempt) const {
+    return attempt == newest_id_ && exceeded_memory_budget_;
+  }
+  // `pass_slice_count` is that of the stage requests.
+  wire::AttemptProgress MakeProgressReport(uint64_t pass_slice_count) const;
 
   // Returns where a training request adds its gradients, or nullptr if it cannot be computed.
   std::shared_ptr<dataflow::AttemptGradients> JoinAttempt(const wire::StageRequest& request);
@@ -41,6 +47,8 @@ class AttemptParticipant {
   void HandleDelta(NodeId sender, wire::ShardDelta& delta);
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
 
+  // Drops an attempt that exceeds the memory budget of a step, and returns whether it did.
+  bool EnforceMemoryBudget();
   // Returns false if there was nothing to do.
   bool ComputeSlice();
   // Watches the members whose messages are missing. Returns when to call it again.
@@ -68,6 +76,8 @@ class AttemptParticipant {
     std::span<const NodeId> owners() const { return contributors().first(prepare.owner_count()); }
 
     Phase phase = Phase::kRunningPasses;
+    uint64_t memory_budget = UINT64_MAX;  // In bytes.
+    uint64_t delta_peak_bytes = 0;        // An owner's estimate for the deltas of all shards.
     state::StateHandle base;
     std::shared_ptr<dataflow::AttemptGradients> gradients;  // Until they are sent.
     wire::Prepare prepare;
@@ -113,8 +123,10 @@ class AttemptParticipant {
   StallReporter& stalls_;
   size_t gradient_table_size_ = 0;    // Of the last attempt that sent gradients.
   uint64_t past_gradient_count_ = 0;  // Without the gradients that attempt_ holds.
+  uint64_t slice_count_ = 0;
   wire::AttemptId newest_id_;
-  std::optional<Attempt> attempt_;  // Belongs to newest_id_.
+  std::optional<uint64_t> exceeded_memory_budget_;  // By the attempt newest_id_.
+  std::optional<Attempt> attempt_;                  // Belongs to newest_id_.
 };
 
 }  // namespace neurocut::training

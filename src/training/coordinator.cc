@@ -8,9 +8,8 @@ namespace neurocut::training {
 namespace {
 
 constexpr int kSupervisionsPerStatusInterval = 8;
-// The last versions of a segment's lifetime are spent no faster than freshness requires.
-constexpr uint64_t kScarceVersionCount = 32;
-constexpr Duration kScarceVersionInterval = Duration(runtime::kMaxVersionAge) * 2 / 5;
+// Commits stop for this long during a step of several batches, which is then usually split.
+constexpr Duration kMaxDivisibleStepGap = Duration(runtime::kMaxVersionAge) * 3 / 5;
 constexpr uint32_t kMaxTimeoutScale = 16;
 
 using Phase = AttemptDriver::Phase;
@@ -63,6 +62,8 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
   } else if (message.has_submissions()) {
     queue_.Submit(sender, *message.mutable_submissions(), sizer_.GetMaxWaitingSize(),
                   Version(head_ ? head_->version() : 0));
+  } else if (message.has_segment_stored()) {
+    renewer_.HandleStored(sender, message.segment_stored(), step_);
   } else if (message.has_report_query()) {
     report_queries_.Submit(sender, message.report_query().request_id());
     AdvanceReports();
@@ -82,6 +83,7 @@ void Coordinator::HandleLinkFailure(NodeId peer) {
 void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   const wire::Timestamp timestamp = status.timestamp();
+  if (attempt_) attempt_->HandleProgress(server, status.attempt_progress());
   membership_.HandleStatus(server, std::move(status));
   environment_.Send(
       server, desired_states_.BuildDesiredState(server, timestamp, head_ ? &*head_ : nullptr));
@@ -111,9 +113,10 @@ TimePoint Coordinator::Advance() {
   queue_.ReleaseAnswers(is_published);
   admin_.requests().ReleaseAnswers(is_published);
   AdvanceReports();
-  if (committing_) return kDistantFuture;
+  const TimePoint renewal_time = renewer_.Advance(step_);
+  if (committing_) return renewal_time;
   if (environment_.GetTime() >= next_supervision_time_) Supervise();
-  TimePoint deadline = std::min(next_supervision_time_, AdvanceAttempt());
+  TimePoint deadline = std::min({next_supervision_time_, renewal_time, AdvanceAttempt()});
   if (!election_.is_coordinator() || committing_ || !head_ || recovery_.is_restoring() ||
       !membership_.is_every_partition_covered()) {
     return deadline;
@@ -161,10 +164,7 @@ TimePoint Coordinator::AdvanceAttempt() {
     HandleFailedAttempt({.reason = "no pass or group completed within the timeout"});
   } else if (!recovery_.is_active() && !IsStepLarge() &&
              now - attempt_->start_time() >= timeout_scale_ * sizer_.GetAttemptTimeout()) {
-    environment_.Log(runtime::Severity::kWarning,
-                     fmt::format("splitting a step of {} batches that is too slow", step_.size()));
-    sizer_.ObserveTimeout(SumSizes(step_));
-    WithdrawStep();
+    SplitStep("is too slow");
   } else {
     return deadline;
   }
@@ -179,6 +179,9 @@ void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
 
 void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   attempt_.reset();
+  if (failure.cause == AttemptFailure::Cause::kOverMemoryBudget) {
+    return HandleOverMemoryBudget(std::move(failure.reason));
+  }
   // The next attempt at the same step leaves that batch out.
   if (failure.cause == AttemptFailure::Cause::kRejectedBatch) {
     return environment_.Log(runtime::Severity::kInfo, "repeating an attempt: " + failure.reason);
@@ -210,6 +213,18 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
       fmt::format("cannot compute a step of {} batches: {}", batch_count, failure.reason));
   queue_.BisectFailedBatches(batch_count, failure.reason);
   if (batch_count == 1) failure_classifier_.ObserveRefusedBatch();
+}
+
+void Coordinator::HandleOverMemoryBudget(std::string reason) {
+  if (step_.size() != 1) return SplitStep("needs too much memory");
+  if (step_.front().rejection.empty()) step_.front().rejection = std::move(reason);
+}
+
+void Coordinator::SplitStep(std::string_view problem) {
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("splitting a step of {} batches that {}", step_.size(), problem));
+  sizer_.ObserveTimeout(SumSizes(step_));
+  WithdrawStep();
 }
 
 void Coordinator::WithdrawStep() {
@@ -319,7 +334,7 @@ TimePoint Coordinator::AdvanceStep() {
   } else if (!attempt_) {
     StartAttempt(*head_, step_);
     return now;
-  } else if (attempt_->phase() == Phase::kRunningPasses) {
+  } else if (attempt_->phase() == Phase::kRunningPasses || attempt_->phase() == Phase::kPreparing) {
     return KeepVersionFresh();
   } else if (attempt_->phase() == Phase::kPassesComplete) {
     StartPreparing(nullptr);
@@ -330,27 +345,20 @@ TimePoint Coordinator::AdvanceStep() {
   return kDistantFuture;
 }
 
-// Commits an empty step during the passes of a large batch, but only while those make progress.
-// Each uses up a version of the lifetime of the step's segments.
+// Commits an empty step during a long attempt, but only while that makes progress.
 TimePoint Coordinator::KeepVersionFresh() {
-  if (!IsStepLarge()) return kDistantFuture;
-  const runtime::Tuning& tuning = environment_.tuning();
-  const TimePoint now = environment_.GetTime();
-  const uint64_t last_version =
-      std::ranges::min_element(step_, {}, &LoggedBatch::last_version)->last_version.value();
-  const TimePoint due_time =
-      last_commit_time_ + (last_version > head_->version() + kScarceVersionCount
-                               ? tuning.target_step_duration
-                               : kScarceVersionInterval);
-  if (now < due_time) return due_time;
   const TimePoint fresh_time = std::max(last_commit_time_, attempt_->start_time());
+  const TimePoint due_time = IsStepLarge() || last_commit_time_ > attempt_->start_time()
+                                 ? last_commit_time_ + environment_.tuning().target_step_duration
+                                 : fresh_time + kMaxDivisibleStepGap;
+  if (environment_.GetTime() < due_time) return due_time;
   if (attempt_->progress_time() <= fresh_time || !MayCommit()) return kDistantFuture;
-  if (last_version <= head_->version() + 1) {
-    // A gateway writes an expired segment with a longer lifetime, but only until its request times
-    // out. After that, starting again would never end.
-    if (now - attempt_->start_time() > 2 * tuning.progress_timeout) return kDistantFuture;
-    WithdrawStep();
+  const Version next_version(head_->version() + 1);
+  if (std::ranges::min_element(step_, {}, &LoggedBatch::last_version)->last_version <=
+      next_version) {
+    WithdrawStep();  // A renewal has failed, so the gateway must write the batch again.
   }
+  renewer_.RenewSegments(step_, next_version);
   Commit(MakeNextRecord());
   return kDistantFuture;
 }

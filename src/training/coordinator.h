@@ -16,6 +16,7 @@
 #include "training/recovery.h"
 #include "training/report_queue.h"
 #include "training/reporter.h"
+#include "training/segment_renewer.h"
 #include "training/step.h"
 #include "training/step_sizer.h"
 
@@ -55,6 +56,8 @@ class Coordinator {
   TimePoint AdvanceAttempt();
   void ExcludeSuspects(const AttemptFailure& failure);
   void HandleFailedAttempt(AttemptFailure failure);
+  void HandleOverMemoryBudget(std::string reason);
+  void SplitStep(std::string_view problem);
   void WithdrawStep();
   wire::AttemptId AllocateAttemptId();
   void StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches);
@@ -73,6 +76,8 @@ class Coordinator {
   std::optional<TimePoint> AdvanceAdminAction();
   void CommitStep();
   wire::Record MakeNextRecord();
+  // The next record, with the state that the attempt has prepared.
+  wire::Record MakeAttemptRecord();
   void Commit(wire::Record record);
   void FinishCommit();
 
@@ -91,6 +96,7 @@ class Coordinator {
   BatchQueue queue_;
   StepSizer sizer_;
   FailureClassifier failure_classifier_;
+  SegmentRenewer renewer_{environment_, log_};
   CheckpointPlanner checkpoints_;
   Recovery recovery_;
   Administrator admin_;

@@ -61,9 +61,7 @@ TimePoint Coordinator::AdvanceReplacement() {
   // A waiting step's rejections refer to the state that is replaced.
   queue_.ReturnBatches(std::exchange(step_, {}));
   checkpoints_.Reset();
-  wire::Record record = MakeNextRecord();
-  *record.mutable_state() = attempt_->result_state();
-  NEUROCUT_CHECK(record.state().version() == record.version());
+  wire::Record record = MakeAttemptRecord();
   if (admin_.FindReadyRollback() == nullptr) {
     recovery_.FillCorrection(record);
   } else if (Status status = admin_.FillRollbackRecord(attempt_->result().digest, record);
@@ -99,10 +97,16 @@ wire::Record Coordinator::MakeNextRecord() {
   return record;
 }
 
-void Coordinator::CommitStep() {
+wire::Record Coordinator::MakeAttemptRecord() {
+  NEUROCUT_CHECK(attempt_->phase() == Phase::kPrepared);
   wire::Record record = MakeNextRecord();
-  *record.mutable_state() = attempt_->result_state();
-  NEUROCUT_CHECK(record.state().version() == record.version());
+  record.mutable_state()->set_version(record.version());
+  *record.mutable_state()->mutable_attempt() = attempt_->plan().id;
+  return record;
+}
+
+void Coordinator::CommitStep() {
+  wire::Record record = MakeAttemptRecord();
   const Status status = FillRecord(settings_, *head_, step_, attempt_->result(), record);
   if (!status.ok()) return environment_.Halt(status);
   uint64_t byte_count = 0;
@@ -131,7 +135,9 @@ void Coordinator::Commit(wire::Record record) {
   }
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(model::kArithmeticVersion);
-  record.set_view(membership_.GetNextView().bytes());
+  // A joiner holds no state until the attempt's result.
+  const bool has_new_state = record.state() != membership_.state();
+  record.set_view((has_new_state ? membership_.GetNextView() : membership_.view()).bytes());
   record.clear_format_1_roster();
   record.set_step_row_limit(sizer_.capacity());
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);

@@ -138,7 +138,7 @@ bool PassPhase::IsWellFormed(const PassPlan& slices, const wire::PassReport& rep
 }
 
 void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& report) {
-  const uint64_t max_visit_count = environment_.tuning().max_batch_visit_count;
+  const runtime::Tuning& tuning = environment_.tuning();
   auto logit = report.logits().begin();
   for (int index = 0; const BatchSlice& slice : slices) {
     const wire::PassReport::Slice& result = report.slices(index++);
@@ -152,18 +152,26 @@ void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& repor
       continue;
     }
     BatchProgress& progress = batch_progress_[slice.batch_index];
-    progress = {progress.visit_count + result.visit_count(), /*has_gradients=*/true};
+    progress = {progress.visit_count + result.visit_count(),
+                progress.work + report.work() / report.logits_size() * slice.row_count,
+                /*has_gradients=*/true};
     summary_.visit_count += result.visit_count();
     summary_.log_loss_sum += result.log_loss_sum();
     wire::LabelCounts& labels = summary_.producers[batch.header.producer_id()];
     labels.set_row_count(labels.row_count() + slice.row_count);
     labels.set_positive_count(labels.positive_count() + result.positive_count());
     labels.set_log_loss_sum(labels.log_loss_sum() + result.log_loss_sum());
-    if (progress.visit_count > max_visit_count && !plan_.is_replay && batch.rejection.empty()) {
+    if (plan_.is_replay || !batch.rejection.empty()) continue;
+    if (progress.visit_count > tuning.max_batch_visit_count) {
       batch.rejection = fmt::format(
           "the batch is over the work budget: its rows together visit more than {} connections; "
           "send them in smaller batches",
-          max_visit_count);
+          tuning.max_batch_visit_count);
+    } else if (progress.work > tuning.max_batch_work) {
+      batch.rejection = fmt::format(
+          "the batch is over the work budget: its rows' active neurons and visits together cost "
+          "more than {} visits; send them in smaller batches",
+          tuning.max_batch_work);
     }
   }
   model::StepTotals& totals = summary_.totals;

@@ -38,6 +38,7 @@ class PassPhase {
   };
   struct BatchProgress {
     uint64_t visit_count = 0;
+    uint64_t work = 0;  // Its rows' share of the work of their passes.
     bool has_gradients = false;
   };
 

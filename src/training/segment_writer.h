@@ -12,7 +12,7 @@ namespace neurocut::training {
 // No segment lives longer than this many times Tuning::segment_lifetime_versions.
 inline constexpr uint32_t kMaxSegmentLifetimeScale = 16;
 
-// Writes a gateway's segments to the controllers' logs, until a majority has synced each.
+// Writes segments to the controllers' logs, until a majority has synced each.
 class SegmentWriter {
  public:
   // `environment` must outlive this object.

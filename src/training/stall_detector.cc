@@ -43,6 +43,17 @@ void StallDetector::ObserveProgress(NodeId server) {
   progress_time_ = detector_.GetTime();
 }
 
+// Servers differ by seconds on a large step, which a new attempt could not make smaller. In any
+// other step, removing a slow server costs less than waiting for it.
+void StallDetector::ObserveComputation() {
+  const runtime::Tuning& tuning = detector_.tuning();
+  if ((plan_.batches.size() == 1 || plan_.is_replay) &&
+      SumSizes(plan_.batches) > tuning.max_training_pass_size) {
+    computation_end_time_ =
+        detector_.GetTime() + tuning.GetStatusInterval(detector_.topology()) + tuning.link_timeout;
+  }
+}
+
 std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_servers) {
   const Duration ping_delay = std::max<Duration>(detector_.tuning().ping_delay,
                                                  std::ssize(awaited_servers) * kPingDelayPerServer);
@@ -115,7 +126,9 @@ std::optional<AttemptFailure> StallDetector::FindSilentServers(std::vector<NodeI
 
 std::optional<AttemptFailure> StallDetector::FindReportedServer() {
   // While results keep arriving, an overdue server may only have a longer queue than the others.
-  const bool is_advancing = detector_.GetTime() < progress_time_ + detector_.tuning().pause_timeout;
+  const bool is_advancing =
+      detector_.GetTime() <
+      std::max(progress_time_ + detector_.tuning().pause_timeout, computation_end_time_);
   std::map<NodeId, int> link_counts;
   for (const Link& link : std::views::keys(reports_)) {
     ++link_counts[link.first];

@@ -29,6 +29,8 @@ class StallDetector {
   void HandleLinkFailure(NodeId peer);
   // `server` has sent a result.
   void ObserveProgress(NodeId server);
+  // Some server is still computing its part.
+  void ObserveComputation();
   // `awaited_servers` owe the coordinator a result.
   std::optional<AttemptFailure> Diagnose(std::span<const NodeId> awaited_servers);
 
@@ -74,6 +76,7 @@ class StallDetector {
   std::map<NodeId, Silences> silences_;
   std::map<NodeId, Silences> short_silences_;  // See CheckLastAwaitedServer.
   TimePoint progress_time_ = kDistantPast;
+  TimePoint computation_end_time_ = kDistantPast;  // No server is overdue until then.
   runtime::ServerSet queried_suspects_;
   bool has_pinged_all_ = false;
   size_t suspect_count_ = 0;

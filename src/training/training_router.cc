@@ -12,6 +12,10 @@
 namespace neurocut::training {
 namespace {
 
+// The coordinator waits for as long as servers compute, so a pass's deadline only frees the passes
+// of an abandoned attempt that has no successor.
+constexpr int kProgressTimeoutsPerPass = 64;
+
 // For reports only, so it may use libm.
 double ComputeLogLoss(float logit, bool label) {
   const double margin = label ? logit : -logit;
@@ -87,9 +91,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
     Job& job = jobs_[next_request_id_++];
     job.slices.resize(plan.slices_size());
     job.plan = std::move(plan);
-    // By then the coordinator has given up the attempt, even if this pass was the last of its turn.
-    job.deadline =
-        now + request.timeout_scale() * tuning.max_passes_per_router * tuning.progress_timeout;
+    job.deadline = now + kProgressTimeoutsPerPass * tuning.progress_timeout;
     job.row_read.emplace(router_.selector(), router_.hedge_budget(), log_route_, tuning.ping_delay);
   }
 }
@@ -149,7 +151,7 @@ Status TrainingRouter::StartPass(Job& job) {
   job.pass.emplace(router_,
                    dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
                                          job.plan.number(), last_commit_time_, server_weights_,
-                                         job.plan.position()},
+                                         job.plan.position(), is_replay_},
                    std::move(input));
   return OkStatus();
 }

@@ -97,7 +97,8 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
       NEUROCUT_CHECK(rows.back().rows.AppendEncoded(batch.rows(), settings_.input_count()).ok());
       const bool is_rejected = std::ranges::count(reference.rejected_batches(), position) != 0;
       // The budget is no part of the model, so the reference would apply such a batch.
-      if (is_rejected && IsOverBudget(reference_->Score(rows.back().rows))) {
+      if (is_rejected &&
+          (allows_any_rejection_ || IsOverBudget(reference_->Score(rows.back().rows)))) {
         contents_[{{batch.producer_id(), batch.sequence()}, batch.rows(), batch.labels()}]
             .was_rejected = true;
         rows.pop_back();

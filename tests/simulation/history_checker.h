@@ -35,6 +35,8 @@ class HistoryChecker final : public Observer {
   Duration TakeMaxCommitGap();
   // Unless a test calls this, every batch can be computed, so none may be refused as failing.
   void AllowFailingBatches() { allows_failing_batches_ = true; }
+  // For a test that lowers the budgets of work or memory, which the reference cannot compute.
+  void AllowAnyRejection() { allows_any_rejection_ = true; }
 
   void OnSend(NodeId sender, std::span<const NodeId> receivers,
               const wire::Envelope& message) override;
@@ -111,6 +113,7 @@ class HistoryChecker final : public Observer {
   Version seen_version_;
   Duration max_commit_gap_{};
   bool allows_failing_batches_ = false;
+  bool allows_any_rejection_ = false;
 };
 
 }  // namespace neurocut::simulation

@@ -1,0 +1,172 @@
+// One batch that needs much time or memory is applied or rejected, and scores stay fresh meanwhile.
+#include <set>
+
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+// The parameter is the replica count. No checkpoint is written, so a recovery replays every step.
+class LongBatchTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  void StartCluster(std::unique_ptr<model::Network> model, runtime::Tuning tuning) {
+    run_ = std::make_unique<Simulation>(1, std::move(model),
+                                        ClusterOptions{.partition_count = 1,
+                                                       .replica_count = GetParam(),
+                                                       .gateway_count = 1,
+                                                       .checkpoint_interval = 1h,
+                                                       .tuning = tuning});
+    run_->clients.AddScorer(500ms);
+    run_->ExpectProgress();
+    run_->clients.TakeCounters();
+    run_->history.TakeMaxCommitGap();
+  }
+
+  void SetSliceDuration(Duration duration) {
+    for (uint32_t index = 0; index < GetParam(); ++index) {
+      run_->cluster.GetMachine(NodeId(index)).slice_duration = duration;
+    }
+  }
+
+  // Row i has only the input `first_input` + i, modulo the input count.
+  runtime::TrainRequest MakeBatch(uint32_t row_count, uint32_t first_input = 0) {
+    const uint32_t input_count = run_->model->settings().input_count();
+    model::RowBatch rows;
+    for (uint32_t index = 0; index < row_count; ++index) {
+      model::Input input{(first_input + index) % input_count, 1};
+      NEUROCUT_CHECK(rows.AppendRow({&input, 1}, input_count).ok());
+    }
+    return {"long", next_sequence_++, rows.Encode(), std::string(row_count, '\1')};
+  }
+
+  void SendUntilAnswered(const runtime::TrainRequest& batch) {
+    run_->clients.SendBatch(batch, [this, batch](bool is_final) {
+      if (!is_final) return SendUntilAnswered(batch);
+      ++answer_count_;
+    });
+  }
+
+  // Expects a final answer to each batch, without a gap in commits or a refused score.
+  ClientCounters SendBatches(const std::vector<runtime::TrainRequest>& batches) {
+    answer_count_ = 0;
+    for (const runtime::TrainRequest& batch : batches) SendUntilAnswered(batch);
+    EXPECT_TRUE(run_->scheduler.RunUntil([&] { return answer_count_ == batches.size(); }, 60s));
+    EXPECT_LT(run_->history.TakeMaxCommitGap(), 1s);
+    const ClientCounters counters = run_->clients.TakeCounters();
+    EXPECT_EQ(counters.refused_score_count, 0);
+    return counters;
+  }
+
+  uint64_t GetAppliedRowCount() const { return run_->cluster.decision().record().applied_rows(); }
+
+  // The replay must need no second attempt.
+  void ExpectReplay() {
+    std::set<wire::AttemptId> attempts;
+    run_->cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      if (message.has_training_request()) attempts.insert(message.training_request().attempt());
+      return true;
+    });
+    run_->LoseAllPower(100ms);
+    run_->ExpectProgress();
+    run_->cluster.set_interceptor(nullptr);
+    EXPECT_EQ(attempts.size(), 1);
+  }
+
+  void TearDown() override { EXPECT_EQ(run_->scheduler.failure(), ""); }
+
+  std::unique_ptr<Simulation> run_;
+  uint64_t next_sequence_ = 0;
+  size_t answer_count_ = 0;
+};
+
+TEST_P(LongBatchTest, PreparationOutlastsTheProgressTimeout) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/900), {.progress_timeout = 1s});
+  TimePoint prepare_time;
+  run_->cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_prepare()) {
+      SetSliceDuration(20ms);
+      prepare_time = run_->scheduler.now();
+    }
+    return true;
+  });
+  SendBatches({MakeBatch(1800)});
+  run_->cluster.set_interceptor(nullptr);
+  EXPECT_EQ(GetAppliedRowCount(), 1800);
+  EXPECT_GT(run_->scheduler.now() - prepare_time, runtime::kMaxVersionAge);
+  ExpectReplay();
+}
+
+TEST_P(LongBatchTest, SlowerReplicaStaysInTheView) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/900), {});
+  const std::string view = run_->cluster.decision().record().view();
+  run_->cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_prepare()) run_->cluster.GetMachine(NodeId(0)).slice_duration = 10ms;
+    return true;
+  });
+  SendBatches({MakeBatch(1800)});
+  run_->cluster.set_interceptor(nullptr);
+  EXPECT_EQ(run_->cluster.decision().record().view(), view);
+}
+
+TEST_P(LongBatchTest, PassesOutlastSeveralSegmentLifetimes) {
+  StartCluster(MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24),
+               {.segment_lifetime_versions = 8});
+  // The coordinator must fetch the segment before it can renew it.
+  run_->cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+    return !message.has_segment() || receiver != run_->cluster.GetCoordinator() ||
+           sender == receiver;
+  });
+  SetSliceDuration(GetParam() * 15ms);
+  const uint64_t first_version = run_->cluster.decision().record().version();
+  SendBatches({MakeBatch(model::kMaxRowsPerRequest)});
+  EXPECT_EQ(GetAppliedRowCount(), model::kMaxRowsPerRequest);
+  EXPECT_GT(run_->cluster.decision().record().state().version(), first_version + 16);
+  ExpectReplay();
+}
+
+// A row visits 100 connections, and activates 100 neurons.
+TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
+               {.max_batch_visit_count = 300'000, .max_batch_work = 600'000});
+  run_->history.AllowAnyRejection();
+  EXPECT_EQ(SendBatches({MakeBatch(2000), MakeBatch(100)}).rejected_batch_count, 1);
+  EXPECT_EQ(GetAppliedRowCount(), 100);
+}
+
+TEST_P(LongBatchTest, BatchOverTheMemoryBudgetIsRejected) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
+               {.base_step_memory_bytes = 2'000'000});
+  run_->history.AllowAnyRejection();
+  const std::string view = run_->cluster.decision().record().view();
+  EXPECT_EQ(SendBatches({MakeBatch(5), MakeBatch(400), MakeBatch(7)}).rejected_batch_count, 1);
+  EXPECT_EQ(GetAppliedRowCount(), 12);
+  EXPECT_EQ(run_->cluster.decision().record().view(), view);
+}
+
+TEST_P(LongBatchTest, StepOverTheMemoryBudgetIsSplit) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
+               {.base_step_memory_bytes = 2'000'000});
+  std::vector<runtime::TrainRequest> batches;
+  for (uint32_t input = 0; input < 400; input += 10) batches.push_back(MakeBatch(10, input));
+  SendBatches(batches);
+  EXPECT_EQ(GetAppliedRowCount(), 400);
+  EXPECT_GT(run_->coverage.GetCount(Branch::kStepSplit), 0);
+}
+
+TEST_P(LongBatchTest, ReplayHasNoMemoryBudget) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
+               {.base_step_memory_bytes = 0});
+  run_->cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_stage_request()) message.mutable_stage_request()->set_is_replay(true);
+    return true;
+  });
+  SendBatches({MakeBatch(400)});
+  EXPECT_EQ(GetAppliedRowCount(), 400);
+  SetSliceDuration(10ms);
+  ExpectReplay();
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, LongBatchTest, testing::Values(1, 3));
+
+}  // namespace
+}  // namespace neurocut::simulation
