@@ -24,7 +24,7 @@ no way to say what it had seen, beyond a version number that empty steps soon re
 | A running gateway changes its id | Versions are held in every connection and queue. It starts again within its process instead. |
 | Servers delete lost checkpoints | They may be all that is left of the model, so they are renamed. |
 
-A resize with `up` starts an empty log, so it writes the public id into the cluster file.
+A resize with `up` starts an empty log, so it writes the public id into the cluster file. A test of the fix found [five more bugs](bug-leftover-option-accepts-second-loss.md).
 
 **Not covered.** A client that sends no token, which includes gRPC, cannot notice that every directory was put back. A token older than 16 elections passes unchecked.
 

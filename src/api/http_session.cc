@@ -251,9 +251,15 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     AppendErrorHeader(code, request.operation, output);
     (request.has_inference_path ? AppendRestError : AppendErrorReply)(*status, thread_.body);
   }
-  output.append(kClusterIdFieldName).append(": ").append(server_.options.cluster_id).append("\r\n");
-  if (const runtime::CommitTokens* tokens = server_.options.commit_tokens;
-      tokens != nullptr && code == StatusCode::kOk && UsesHistory(request.operation)) {
+  const runtime::CommitTokens* tokens = server_.options.commit_tokens;
+  // Clients keep the first id that they get, so an unconfirmed one is not sent.
+  if (tokens == nullptr || tokens->HasVersion()) {
+    output.append(kClusterIdFieldName)
+        .append(": ")
+        .append(server_.options.cluster_id)
+        .append("\r\n");
+  }
+  if (tokens != nullptr && code == StatusCode::kOk && UsesHistory(request.operation)) {
     output.append(kCommitFieldName).append(": ").append(tokens->GetToken()).append("\r\n");
   }
   if (is_last) {

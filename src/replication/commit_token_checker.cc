@@ -57,6 +57,9 @@ std::optional<Status> CommitTokenChecker::CompareWithSnapshot(std::string_view t
   const wire::Record& head = *snapshot_.record;
   const TimePoint committed_after = snapshot_.current.committed_after;
   const wire::EpochStart* start = FindEpochStart(head, std::min(*version, head.version()));
+  if (start == nullptr && *version <= earlier_record_.version()) {
+    start = FindEpochStart(earlier_record_, *version);
+  }
   const bool has_same_epoch = start == nullptr || start->id() == *epoch_id;
   if (*version <= head.version()) {
     if (has_same_epoch) return OkStatus();

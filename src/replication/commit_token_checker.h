@@ -15,10 +15,14 @@ namespace neurocut::replication {
 class CommitTokenChecker final : public runtime::CommitTokens {
  public:
   // The reference arguments must outlive this object. Any thread may call the environment's
-  // GetTime. `cluster_id` is the public one.
+  // GetTime. `cluster_id` is the public one. `earlier_record` has the lineage up to the log's
+  // start.
   CommitTokenChecker(runtime::Environment& environment, VersionReader& versions,
-                     std::string cluster_id)
-      : environment_(environment), versions_(versions), cluster_id_(std::move(cluster_id)) {}
+                     std::string cluster_id, wire::Record earlier_record)
+      : environment_(environment),
+        versions_(versions),
+        cluster_id_(std::move(cluster_id)),
+        earlier_record_(std::move(earlier_record)) {}
 
   bool HasVersion() const override;
   std::string GetToken() const override;
@@ -41,6 +45,7 @@ class CommitTokenChecker final : public runtime::CommitTokens {
   runtime::Environment& environment_;
   VersionReader& versions_;
   const std::string cluster_id_;
+  const wire::Record earlier_record_;
 
   mutable std::mutex mutex_;
   VersionSnapshot snapshot_;

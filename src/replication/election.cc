@@ -145,8 +145,10 @@ TimePoint Election::Advance() {
   if (!is_coordinator_ && !HasPreVoteMajority()) last_failed_pre_vote_time_ = now;
   // Waiting for a majority's heartbeats makes known_version cover every published record.
   if (!operation_ && !is_coordinator_ && peers_.IsMajorityAlive()) {
-    if (is_caught_up_ && now < GetCandidacyTime()) return GetCandidacyTime();
-    if (is_caught_up_ && !HasPreVoteMajority()) return kDistantFuture;
+    if (is_caught_up_ && !acceptance_request_) {
+      if (now < GetCandidacyTime()) return GetCandidacyTime();
+      if (!HasPreVoteMajority()) return kDistantFuture;
+    }
     StartOperation(runtime::ConsensusRegister::kImpossibleRevision, "");
   }
   if (!operation_ || is_call_outstanding_) return kDistantFuture;
@@ -189,28 +191,43 @@ void Election::RestoreRegister(const wire::Decision& decision) {
                           kSkippedEpochCount));
 }
 
+// Disks that were put back repeat the generations of etcd, so a controller that returns from a lost
+// history may have seeded the register. The history in the logs of a majority is the present one.
+void Election::HandleDivergedRegister(const wire::Decision& decision) {
+  const runtime::Topology& topology = environment_.topology();
+  const auto has_own_history = [&](NodeId controller) {
+    const wire::Record& head = peers_.GetHeartbeat(controller).head();
+    return peers_.IsAlive(controller) && HaveDiverged(head, decision.record()) &&
+           !HaveDiverged(head, *log_.head());
+  };
+  if (std::ranges::count_if(topology.ListControllers(), has_own_history) >= topology.majority()) {
+    accepted_loss_ = log_.head()->accepted_loss();
+    return RestoreRegister(decision);
+  }
+  environment_.Log(
+      runtime::Severity::kWarning,
+      fmt::format("etcd is at version {} of another history than this controller's log",
+                  decision.record().version()));
+  is_coordinator_ = false;
+  next_call_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
+}
+
 void Election::WriteWithoutClaim(const wire::Record* record, Epoch epoch) {
   is_coordinator_ = false;
   Write(record, epoch);
   operation_->is_claim = false;
 }
 
-void Election::RequestLossAcceptance(std::string cluster_id, std::string public_cluster_id) {
-  acceptance_request_ = {std::move(cluster_id), std::move(public_cluster_id)};
+void Election::RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch) {
+  acceptance_request_ = {Epoch(last_loss.epoch()), used_epoch};
 }
 
 bool Election::AcceptLossIfRequested(const wire::Record* record) {
-  if (!acceptance_request_) return false;
-  const std::string present_id =
-      GetPublicClusterId(acceptance_request_->cluster_id, accepted_loss_);
-  if (present_id != acceptance_request_->public_cluster_id) {
-    environment_.Log(runtime::Severity::kWarning,
-                     fmt::format("--accept-lost-commits names cluster id {}, and the id is now {}",
-                                 acceptance_request_->public_cluster_id, present_id));
+  if (acceptance_request_ && acceptance_request_->last_loss_epoch < Epoch(accepted_loss_.epoch())) {
     acceptance_request_.reset();
-    return false;
   }
-  const Epoch used_epoch = std::max(locator_.epoch(), reported_epoch_);
+  if (!acceptance_request_) return false;
+  const Epoch used_epoch = std::max(locator_.epoch(), acceptance_request_->used_epoch);
   const wire::AcceptedLoss present_loss = accepted_loss_;
   accepted_loss_.set_epoch((used_epoch.value() / kEpochsPerLoss + 1) * kEpochsPerLoss);
   accepted_loss_.set_cluster_id(fmt::format("{:016x}", environment_.DrawRandomBits()));
@@ -239,12 +256,7 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
         (has_diverged && head->epoch() < accepted_loss_.epoch())) {
       return environment_.Halt(MakeLostLogError(*head));
     }
-    if (has_diverged) {
-      return environment_.Halt(MakeError(
-          StatusCode::kDataLoss,
-          "etcd is at version {} of another history than this controller's log, which ends at {}",
-          decision.record().version(), head->version()));
-    }
+    if (has_diverged) return HandleDivergedRegister(decision);
   }
   if (operation.known_version &&
       (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {

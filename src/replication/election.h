@@ -38,11 +38,9 @@ class Election {
   // The one in the register, as last read. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
 
-  // Gives up the commits that the register lacks, with the next call of it, but only if the public
-  // cluster id is `public_cluster_id`. `cluster_id` is that of the cluster file.
-  void RequestLossAcceptance(std::string cluster_id, std::string public_cluster_id);
-  // Lost commits may have used the epochs up to this one.
-  void set_reported_epoch(Epoch epoch) { reported_epoch_ = epoch; }
+  // Gives up the commits that the register lacks, unless it has another accepted loss than
+  // `last_loss` by then. The lost commits may have used the epochs up to `used_epoch`.
+  void RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch);
 
   void ObserveHeartbeat(const wire::Heartbeat& heartbeat);
   // Sets the pre-vote and the connectivity fields.
@@ -67,14 +65,15 @@ class Election {
   };
 
   struct AcceptanceRequest {
-    std::string cluster_id;
-    std::string public_cluster_id;
+    Epoch last_loss_epoch;
+    Epoch used_epoch;
   };
 
   void Write(const wire::Record* record, Epoch epoch);
   // Starts `epoch` without coordinating it. An election follows the history check.
   void WriteWithoutClaim(const wire::Record* record, Epoch epoch);
   void RestoreRegister(const wire::Decision& decision);
+  void HandleDivergedRegister(const wire::Decision& decision);
   // Returns whether it has started a write.
   bool AcceptLossIfRequested(const wire::Record* record);
   void HandleCallError(const Status& error);
@@ -98,7 +97,6 @@ class Election {
   int64_t revision_ = 0;
   wire::AcceptedLoss accepted_loss_;
   std::optional<AcceptanceRequest> acceptance_request_;
-  Epoch reported_epoch_;
   TimePoint last_coordinator_activity_time_;
   TimePoint last_failed_pre_vote_time_ = kDistantPast;
   TimePoint earliest_candidacy_time_ = kDistantPast;

@@ -40,7 +40,35 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
       cluster_id_(std::move(cluster_id)),
       lost_commit_(ReadLostCommit(directory)),
       check_times_(environment.topology().node_count(), kDistantPast) {
-  if (lost_commit_) environment_.Log(runtime::Severity::kWarning, lost_commit_->error());
+  if (!lost_commit_) return;
+  ObserveClaim(GetClaim(*lost_commit_));
+  environment_.Log(runtime::Severity::kWarning, DescribeLoss());
+}
+
+std::string HistoryGuard::DescribeLoss() const {
+  return fmt::format(
+      "the controllers have lost commits: {}. The cluster has stopped, because continuing would "
+      "fork "
+      "the history. Restore the controllers' newest data directories, or give those commits up "
+      "with "
+      "--accept-lost-commits {}; see \"Lost commits\" in docs/operations.md",
+      lost_commit_->error(), GetPresentClusterId());
+}
+
+std::string HistoryGuard::GetPresentClusterId() const {
+  return GetPublicClusterId(cluster_id_, reported_loss_.epoch() > accepted_loss_.epoch()
+                                             ? reported_loss_
+                                             : accepted_loss_);
+}
+
+void HistoryGuard::ObserveClaim(const Claim& claim) {
+  if (const auto* id = std::get_if<wire::RecordId>(&claim)) {
+    if (id->accepted_loss().epoch() > reported_loss_.epoch()) reported_loss_ = id->accepted_loss();
+  } else {
+    reported_epoch_ =
+        std::max(reported_epoch_, Epoch(std::get<wire::StateId>(claim).attempt().epoch()));
+  }
+  reported_epoch_ = std::max(reported_epoch_, Epoch(reported_loss_.epoch()));
 }
 
 bool HistoryGuard::IsReporting(NodeId node) const {
@@ -106,7 +134,6 @@ void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
 
 bool HistoryGuard::CheckRecord(NodeId node, const wire::RecordId& id) {
   check_times_[node.value()] = environment_.GetTime();
-  reported_epoch_ = std::max(reported_epoch_, Epoch(id.accepted_loss().epoch()));
   if (!PrecedesAcceptedLoss(id)) {
     return (!id.has_hash() && !id.has_accepted_loss()) || CheckClaim(node, id);
   }
@@ -122,6 +149,7 @@ void HistoryGuard::SendLossNotice(NodeId node, wire::LossNotice notice) {
 }
 
 bool HistoryGuard::CheckClaim(NodeId node, const Claim& claim) {
+  ObserveClaim(claim);
   if (IsAheadOfLog(claim)) {
     pending_claims_.try_emplace(node, claim, environment_.GetTime());
     return false;
@@ -179,7 +207,23 @@ bool HistoryGuard::IsResolved(const Claim& claim) const {
   return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && !ContradictsLog(claim));
 }
 
+bool HistoryGuard::HaveAllNodesReported() const {
+  const runtime::Topology& topology = environment_.topology();
+  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    if (topology.GetRole(node) != runtime::Role::kController && !IsReporting(node)) return false;
+  }
+  return true;
+}
+
 void HistoryGuard::Advance(bool has_recent_commit) {
+  if (!has_checked_nodes_) {
+    const TimePoint now = environment_.GetTime();
+    if (!confirmation_deadline_) {
+      confirmation_deadline_ =
+          now + environment_.tuning().GetStatusTimeout(environment_.topology());
+    }
+    has_checked_nodes_ = now >= *confirmation_deadline_ || HaveAllNodesReported();
+  }
   if (lost_commit_ && IsResolved(GetClaim(*lost_commit_))) SetLostCommit(std::nullopt);
   if (lost_commit_) return;
   std::erase_if(pending_claims_, [this](const auto& entry) {
@@ -188,18 +232,7 @@ void HistoryGuard::Advance(bool has_recent_commit) {
   });
   is_confirmed_ |= has_recent_commit;
   if (has_pending_claims()) return ReadRegisterIfDue();
-  if (is_confirmed_) return;
-
-  const runtime::Topology& topology = environment_.topology();
-  const TimePoint now = environment_.GetTime();
-  if (!confirmation_deadline_)
-    confirmation_deadline_ = now + environment_.tuning().GetStatusTimeout(topology);
-  if (now < *confirmation_deadline_) {
-    for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
-      if (topology.GetRole(node) != runtime::Role::kController && !IsReporting(node)) return;
-    }
-  }
-  is_confirmed_ = true;
+  is_confirmed_ |= has_checked_nodes_;
 }
 
 // Every claim was committed before it arrived, so a read that starts later must reach its version.
@@ -242,13 +275,9 @@ void HistoryGuard::ReadRegisterIfDue() {
 void HistoryGuard::Fail(NodeId witness, const Claim& claim, std::string_view difference) {
   if (lost_commit_) return;
   wire::LostCommit lost_commit;
-  lost_commit.set_error(fmt::format(
-      "the controllers have lost commits: {} has seen version {}, but {}. The cluster has stopped, "
-      "because continuing would fork the history. Restore the controllers' newest data "
-      "directories, or give those commits up with --accept-lost-commits {}; see \"Lost commits\" "
-      "in docs/operations.md",
-      environment_.topology().GetName(witness), GetVersion(claim), difference,
-      GetPublicClusterId(cluster_id_, accepted_loss_)));
+  lost_commit.set_error(fmt::format("{} has seen version {}, but {}",
+                                    environment_.topology().GetName(witness), GetVersion(claim),
+                                    difference));
   if (const auto* id = std::get_if<wire::RecordId>(&claim)) {
     *lost_commit.mutable_record() = *id;
   } else {
@@ -259,9 +288,10 @@ void HistoryGuard::Fail(NodeId witness, const Claim& claim, std::string_view dif
 
 void HistoryGuard::SetLostCommit(std::optional<wire::LostCommit> lost_commit) {
   lost_commit_ = std::move(lost_commit);
-  environment_.Log(runtime::Severity::kWarning,
-                   lost_commit_ ? lost_commit_->error()
-                                : "the missing commits were found or given up; the stop ends");
+  if (lost_commit_) ObserveClaim(GetClaim(*lost_commit_));
+  environment_.Log(
+      runtime::Severity::kWarning,
+      lost_commit_ ? DescribeLoss() : "the missing commits were found or given up; the stop ends");
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
       [this, lost_commit = lost_commit_] { return StoreLostCommit(directory_, lost_commit); },

@@ -29,6 +29,13 @@ class HistoryGuard {
 
   // Present while commits are known to be lost.
   const std::optional<wire::LostCommit>& lost_commit() const { return lost_commit_; }
+  // The cause and the remedies. Requires lost_commit().
+  std::string DescribeLoss() const;
+  // The id that an acceptance must name. It is that of the latest accepted loss that any node
+  // knows, so that an old option has no effect when the controllers lose that acceptance too.
+  std::string GetPresentClusterId() const;
+  // Whether every server and gateway has reported since this process started, or counts as down.
+  bool has_checked_nodes() const { return has_checked_nodes_; }
   // The latest that this controller knows. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
   // The highest epoch in any node's report. Lost commits may have used it.
@@ -73,6 +80,8 @@ class HistoryGuard {
   bool ContradictsLog(const wire::StateId& state) const;
   // Whether the log has the claimed commit, or its loss was accepted.
   bool IsResolved(const Claim& claim) const;
+  void ObserveClaim(const Claim& claim);
+  bool HaveAllNodesReported() const;
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
@@ -87,7 +96,9 @@ class HistoryGuard {
   const std::string cluster_id_;
   std::optional<wire::LostCommit> lost_commit_;
   wire::AcceptedLoss accepted_loss_;
+  wire::AcceptedLoss reported_loss_;  // The latest in any claim.
   Epoch reported_epoch_;
+  bool has_checked_nodes_ = false;
   bool is_confirmed_ = false;
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.

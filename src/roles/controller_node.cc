@@ -24,11 +24,7 @@ ControllerNode::ControllerNode(
       repairer_(environment_, log_, peers_),
       row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
-      history_(environment_, consensus, log_, log, options_.cluster_id) {
-  if (!options_.accepted_cluster_id.empty()) {
-    election_.RequestLossAcceptance(options_.cluster_id, options_.accepted_cluster_id);
-  }
-}
+      history_(environment_, consensus, log_, log, options_.cluster_id) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
@@ -101,12 +97,25 @@ bool ControllerNode::CheckHistory(NodeId sender, const wire::Envelope& message) 
 void ControllerNode::ObserveAcceptedLoss() {
   history_.ObserveAcceptedLoss(election_.accepted_loss());
   if (log_.head() != nullptr) history_.ObserveAcceptedLoss(log_.head()->accepted_loss());
-  election_.set_reported_epoch(history_.reported_epoch());
+}
+
+// The other nodes' reports come first, because they may show that the option is out of date.
+void ControllerNode::AcceptLossIfRequested() {
+  if (options_.accepted_cluster_id.empty() || !history_.has_checked_nodes() ||
+      std::exchange(has_handled_acceptance_, true)) {
+    return;
+  }
+  if (options_.accepted_cluster_id == history_.GetPresentClusterId()) {
+    return election_.RequestLossAcceptance(history_.accepted_loss(), history_.reported_epoch());
+  }
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("--accept-lost-commits names cluster id {}, and the id is now {}",
+                               options_.accepted_cluster_id, history_.GetPresentClusterId()));
 }
 
 // The process keeps running, so that clients and operators get the error instead of a timeout.
 void ControllerNode::SendHistoryError(NodeId sender, const wire::Envelope& request) {
-  const std::string& error = history_.lost_commit()->error();
+  const std::string error = history_.DescribeLoss();
   wire::Envelope message;
   if (request.has_version_read()) {
     *message.mutable_version_reply()->mutable_timestamp() = request.version_read().timestamp();
@@ -319,6 +328,7 @@ TimePoint ControllerNode::Advance() {
   if (!log_.is_open()) return kDistantFuture;
   ObserveAcceptedLoss();
   if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
+  AcceptLossIfRequested();
   UpdateRole();
   log_.Advance();
   const TimePoint connectivity_time = AdvanceConnectivity();

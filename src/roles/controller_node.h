@@ -46,6 +46,7 @@ class ControllerNode final : public runtime::Node {
  private:
   bool CheckHistory(NodeId sender, const wire::Envelope& message);
   void ObserveAcceptedLoss();
+  void AcceptLossIfRequested();
   void SendHistoryError(NodeId sender, const wire::Envelope& request);
   TimePoint UpdateHeadCommitTime();
   void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
@@ -71,6 +72,7 @@ class ControllerNode final : public runtime::Node {
   replication::Election election_;
   replication::HistoryGuard history_;
   std::optional<training::Coordinator> coordinator_;
+  bool has_handled_acceptance_ = false;
 
   std::set<uint64_t> log_read_ids_;  // Of the reads in progress.
   wire::Envelope heartbeat_;         // The last one sent.

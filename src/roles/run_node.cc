@@ -20,6 +20,7 @@
 #include "roles/cluster_file_watcher.h"
 #include "roles/controller_node.h"
 #include "roles/data_directory.h"
+#include "roles/earlier_lineage.h"
 #include "roles/gateway_node.h"
 #include "roles/posting_gateway_service.h"
 #include "roles/replacement_files.h"
@@ -272,7 +273,8 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
                                                               context.config.credentials_path));
   }
   GatewayNode gateway(context.loop, context.network.settings(), std::move(seen_record));
-  WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id);
+  WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id,
+                         ReadEarlierLineage(context.config_directory));
   http_options.traffic = gateway.traffic();
   http_options.commit_tokens = &node.tokens();
   PostingGatewayService service(context.loop, gateway);

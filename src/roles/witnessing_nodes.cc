@@ -22,11 +22,12 @@ TimePoint WitnessingServer::Advance() {
 }
 
 WitnessingGateway::WitnessingGateway(transport::EventLoop& loop, runtime::Directory& directory,
-                                     GatewayNode& gateway, std::string cluster_id)
+                                     GatewayNode& gateway, std::string cluster_id,
+                                     wire::Record earlier_record)
     : loop_(loop),
       gateway_(gateway),
       file_(loop, directory, loop.tuning().GetPollInterval()),
-      tokens_(loop, gateway.versions(), std::move(cluster_id)) {}
+      tokens_(loop, gateway.versions(), std::move(cluster_id), std::move(earlier_record)) {}
 
 void WitnessingGateway::HandleMessage(NodeId sender, wire::Envelope& message) {
   const wire::RecordId& seen_id = gateway_.versions().seen_record_id();

@@ -53,6 +53,8 @@ StatusOr<ClusterPosition> FetchPosition(BlockingClient& client) {
 
 StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterIdentity& cluster) {
   ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
+  // A gateway names its cluster only once it has read a version, which this request awaits.
+  if (cluster.GetId().empty()) RETURN_IF_ERROR(client.Get("/v1/admin/state").status());
   archive::Manifest manifest;
   manifest.set_cluster_id(cluster.GetId());
   manifest.set_fingerprint(model.fingerprint);

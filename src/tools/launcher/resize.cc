@@ -8,6 +8,7 @@
 #include "cluster/model_copy.h"
 #include "model/load_network.h"
 #include "plan/sizing.h"
+#include "roles/earlier_lineage.h"
 #include "tools/launcher/model_mirror.h"
 
 namespace neurocut::tools {
@@ -143,6 +144,11 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
   ASSIGN_OR_RETURN(const std::string fingerprint, GetOriginalFingerprint(paths, config));
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(network_directory));
   ASSIGN_OR_RETURN(const auto layers, cluster::BuildLayerAssignment(config, network->settings()));
+  std::vector<fs::path> controller_directories;
+  for (const cluster::NodeConfig& node : config.nodes) {
+    if (node.role != runtime::Role::kController) continue;
+    controller_directories.push_back(paths.GetNodeDirectory(node.name));
+  }
   return cluster::CreateDirectoryAtomically(
       paths.GetResizedConfigDirectory(), [&](const fs::path& staging) {
         ASSIGN_OR_RETURN(config.model_path,
@@ -152,6 +158,8 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
           RETURN_IF_ERROR(CopyCredentials(paths.GetConfigDirectory(), config, staging));
         }
         RETURN_IF_ERROR(cluster::WriteFileAtomically(staging / kFingerprintFileName, fingerprint));
+        RETURN_IF_ERROR(roles::WriteEarlierLineage(paths.GetConfigDirectory(),
+                                                   controller_directories, staging));
         return cluster::WriteClusterFile(staging / cluster::kClusterFileName, config);
       });
 }

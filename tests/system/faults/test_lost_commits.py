@@ -107,7 +107,10 @@ def accept_loss(cluster):
     cluster.kill_nodes(*names)
     cluster.controller_options["accept_lost_commits"] = old_id
     cluster.start_nodes(*names)
+    wait_for_new_id(cluster, old_id)
 
+
+def wait_for_new_id(cluster, old_id):
     def has_new_id(gateway):
         try:
             return gateway.fetch_json("/v1/status")["cluster_id"] != old_id
@@ -211,7 +214,59 @@ def test_accepting_the_loss_changes_the_cluster_id(create_scenario, restarts_eve
     assert list(cluster.get_data_directory("server-1").glob("checkpoints/lost-checkpoint-*"))
 
 
-def lose_two_controllers(create_scenario):
+def lose_and_accept_commits(create_scenario):
+    """Returns a healthy cluster whose controllers still have the option, and their old disks."""
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    train_batches(cluster, 3)
+    cluster.kill_nodes(*copies)
+    for name, path in copies.items():
+        cluster.wipe_disk(name)
+        subprocess.run(
+            ["cp", "-a", "--sparse=always", path, cluster.get_data_directory(name)], check=True
+        )
+    cluster.start_nodes(*copies)
+    accept_loss(cluster)
+    cluster.wait_until_healthy()
+    train_batches(cluster, 3)
+    return cluster, copies
+
+
+def test_forgotten_option_accepts_no_second_loss_and_the_runbook_does(create_scenario):
+    cluster, copies = lose_and_accept_commits(create_scenario)
+    first_id = get_cluster_id(cluster)
+    cluster.kill_nodes(*copies)
+    restore_controllers(cluster, copies)
+    cluster.start_nodes(*copies)
+    assert f"--accept-lost-commits {first_id}" in wait_for_loss_message(cluster)
+    paths = [cluster.get_data_directory(name) / "log/lost-commit" for name in copies]
+    wait_until(lambda: all(path.exists() for path in paths), "the controllers store the loss")
+
+    cluster.stop()
+    cluster.controller_options["accept_lost_commits"] = first_id
+    cluster.start_nodes(*copies)
+    wait_until(
+        lambda: "the stop ends" in cluster.get_log_file("controller-0").read_text(),
+        "the controllers accept the loss alone",
+    )
+    cluster.start_nodes(*(cluster.nodes.keys() - copies.keys()))
+    wait_for_new_id(cluster, first_id)
+    cluster.wait_until_healthy()
+
+
+def test_new_gateway_gives_no_client_the_id_from_before_an_acceptance(create_scenario):
+    cluster, _ = lose_and_accept_commits(create_scenario)
+    cluster.stop()
+    names = cluster.list_names("gateway")
+    for name in names:
+        cluster.wipe_disk(name)
+    cluster.start_nodes(*names)
+    with open_client(cluster) as client:
+        client.get_model()
+        cluster.start_nodes(*(cluster.nodes.keys() - names))
+        send_batch(client, 4)
+
+
+def lose_two_controllers(create_scenario, cold_start_count=0):
     """Returns a cluster that runs on an old controller-2 and an empty controller-1."""
     cluster, _ = start_and_copy_controllers(create_scenario)
     version = cluster.get_gateway().get_status()["version"]
@@ -221,6 +276,14 @@ def lose_two_controllers(create_scenario):
     )
     cluster.kill_nodes("controller-2")
     train_batches(cluster, 3)
+    for _ in range(cold_start_count):
+        cluster.kill_nodes("controller-0", "controller-1")
+        cluster.controller_options["accept_bare_majority"] = True
+        cluster.start_nodes("controller-0", "controller-1")
+        wait_until(
+            lambda: "etcd: voting" in cluster.get_log_file("controller-0").read_text(),
+            "a new generation of etcd starts",
+        )
     cluster.kill_nodes("controller-0", "controller-1")
     cluster.wipe_disk("controller-1")
     cluster.controller_options["accept_bare_majority"] = True
@@ -237,8 +300,12 @@ def test_stop_ends_when_a_controller_returns_with_the_commits(create_scenario):
     assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
 
 
-def test_controller_returns_with_lost_commits_after_the_cluster_went_on(create_scenario):
-    cluster = lose_two_controllers(create_scenario)
+@pytest.mark.parametrize("cold_start_count", [0, 2])
+def test_controller_returns_with_lost_commits_after_the_cluster_went_on(
+    create_scenario, cold_start_count
+):
+    """Cold starts give the lost history a later generation of etcd than the present one has."""
+    cluster = lose_two_controllers(create_scenario, cold_start_count)
     names = [*cluster.list_names("server"), *cluster.list_names("gateway")]
     cluster.kill_nodes(*names)
     for name in names:
@@ -269,6 +336,9 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
         cluster.stop()
         cluster.start()
         assert client.get_applied_sequences("ledger") == [range(30)]
+        cluster.stop()
+        cluster.start(servers=2, replicas=2)
+        assert client.get_applied_sequences("ledger") == [range(30)]
 
         cluster.stop()
         shutil.rmtree(cluster.directory)
@@ -284,6 +354,11 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
                 lambda: cluster.get_gateway().get_status()["version"] > seen_version + 30,
                 "the versions are reused",
             )
+        for server_count in (2, 1):
+            cluster.stop()
+            cluster.start(servers=server_count, replicas=server_count)
+            with pytest.raises(NeurocutError, match="lost_commits"):
+                send_batch(client, 30)
         assert cluster.get_gateway().get_status()["applied_rows"] == 0
 
         cluster.stop()
