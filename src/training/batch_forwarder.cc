@@ -248,9 +248,11 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
                                      .applied_version = Version(outcome.applied_version()),
                                      .is_duplicate = outcome.kind() == wire::Outcome::DUPLICATE,
                                      .logits = {outcome.logits().begin(), outcome.logits().end()}});
-    case wire::Outcome::CONFLICT:
     case wire::Outcome::CONTENT_UNKNOWN:
     case wire::Outcome::ROLLED_BACK:
+      if (!is_only_submission) return Answer(found, MakeUnknownOutcome("the coordinator changed"));
+      [[fallthrough]];
+    case wire::Outcome::CONFLICT:
       return Answer(found, MakeConflict(outcome, request.batch.sequence()));
     case wire::Outcome::LIMIT_EXCEEDED:
     case wire::Outcome::OVERLOADED:

@@ -194,8 +194,6 @@ bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
       if (applied->content_hash != waiter.content_hash &&
           applied->content_hash != waiter.encoded_content_hash) {
         outcome.set_kind(wire::Outcome::CONFLICT);
-      } else if (applied_batch_table_.rollback_history().IsUndone(applied->version)) {
-        outcome.set_kind(wire::Outcome::ROLLED_BACK);
       } else {
         outcome.set_kind(wire::Outcome::DUPLICATE);
       }
@@ -336,6 +334,11 @@ void BatchQueue::ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published) {
     for (auto& [gateway, message] : answers) {
       for (wire::Outcome& outcome : *message.mutable_outcomes()->mutable_outcomes()) {
         outcome.set_version(version.value());
+        // A rollback may have committed since the batch arrived.
+        if (outcome.kind() == wire::Outcome::DUPLICATE &&
+            applied_batch_table_.rollback_history().IsUndone(outcome.applied_version())) {
+          outcome.set_kind(wire::Outcome::ROLLED_BACK);
+        }
       }
       environment_.Send(gateway, message);
     }

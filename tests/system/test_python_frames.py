@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from harness.workload import PAYMENT_MODEL, make_batch
-from neurocut import Client, Producer
+from neurocut import Client, NeurocutError, Producer
 
 
 @pytest.fixture
@@ -36,6 +36,8 @@ def test_index_levels_that_are_fields_count_as_columns(client):
     ):
         assert client.score_rows(indexed_frame).logits == expected
         assert next(client.score_in_batches(indexed_frame)).logits == expected
+    with pytest.raises(NeurocutError, match='unknown field "Terminal"'):
+        client.score_rows(frame.set_index("terminal").rename_axis("Terminal"))
 
 
 def test_dates_and_times_equal_their_text(client):

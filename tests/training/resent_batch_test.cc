@@ -80,6 +80,13 @@ TEST_F(ResentBatchTest, UndoneBatchIsNotAcknowledgedUntilItIsRestored) {
   EXPECT_EQ(SendBatch(0, 10), Outcome::DUPLICATE);
 }
 
+TEST_F(ResentBatchTest, RollbackBeforeTheAnswerCounts) {
+  ASSERT_EQ(SendBatch(0, 10), Outcome::APPLIED);
+  SubmitBatch(MakeHeader("ledger", 0, 10));
+  CommitRollback(table_, 0);
+  EXPECT_EQ(RunStep(), std::vector{Outcome::ROLLED_BACK});
+}
+
 TEST_F(ResentBatchTest, OnlyIfFirstBatchSharesNoStepWithItsProducersOthers) {
   for (const auto& [is_first_conditional, is_second_conditional] :
        {std::pair(false, true), {true, false}, {true, true}}) {

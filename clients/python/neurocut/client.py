@@ -130,7 +130,7 @@ class Client:
         """Scores any number of rows in order. A later batch may use a later version."""
         if batch_rows < 1:
             raise ValueError(f"batch_rows must be positive, but is {batch_rows}")
-        remaining_rows = iterate_rows(rows, self.has_field)
+        remaining_rows = iterate_rows(rows, self.has_similar_field)
         while batch := list(itertools.islice(remaining_rows, batch_rows)):
             yield self.score_rows(batch)
 
@@ -195,10 +195,14 @@ class Client:
             return False
         return True
 
-    def has_field(self, name: str) -> bool:
-        """Returns whether the model has this field. Only the first call sends a request."""
+    def has_similar_field(self, name: str) -> bool:
+        """Returns whether a field has this name, apart from letter case and surrounding spaces.
+
+        Only the first call sends a request.
+        """
         features = self._get_cached_model()["features"]
-        return features is not None and name in features["categorical"] + features["numeric"]
+        fields = features["categorical"] + features["numeric"] if features else []
+        return any(field.strip().casefold() == name.strip().casefold() for field in fields)
 
     def _is_canonical_category(self, name: str) -> bool:
         model = self._get_cached_model()
@@ -210,7 +214,7 @@ class Client:
         return self._cached_model
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
-        return encode_rows(iterate_rows(rows, self.has_field), self._is_canonical_category)
+        return encode_rows(iterate_rows(rows, self.has_similar_field), self._is_canonical_category)
 
     def _send_request(
         self,

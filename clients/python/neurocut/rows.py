@@ -61,7 +61,7 @@ def convert_frame(frame: DataFrame, has_field: Callable[[str], bool]) -> list[Ro
         raise ValueError(f"the frame has repeated column names: {list(frame.columns)}")
     index_names = list(frame.index.names)
     for name in index_names:
-        if name is None or name in frame.columns or not has_field(name):
+        if not isinstance(name, str) or name in frame.columns or not has_field(name):
             continue
         if index_names.count(name) > 1:
             raise ValueError(f"the frame has repeated index names: {index_names}")
