@@ -124,6 +124,7 @@ void ServerNode::HandleStageRequest(NodeId router, wire::StageRequest& request) 
     return stages_.HandleRequest(router, request, std::nullopt);
   }
   if (is_training) {
+    scrubber_.ObserveTrainingPass(state->version());
     slice_scheduler_.ObserveCommit(environment_.GetTime() - request.version_age_ms() * 1ms);
   }
   stages_.HandleRequest(
@@ -202,6 +203,7 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   checkpoint_writer_.HandleDesiredState(desired_state);
   snapshot_copier_.HandleDesiredState(desired_state);
   rollback_.HandleDesiredState(desired_state);
+  scrubber_.ResolveSuspicion(desired_state.resolved_suspicion_id());
 }
 
 TimePoint ServerNode::Advance() {
@@ -309,6 +311,8 @@ void ServerNode::SendStatus() {
     status.add_sent_checkpoint_versions(version.value());
   }
   status.set_scrubbed_checkpoint_version(scrubber_.GetScrubbedCheckpointVersion().value());
+  status.set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());
+  status.set_suspicion_id(scrubber_.suspicion_id());
   report.set_corruption_count(scrubber_.corruption_count());
   status.set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);

@@ -26,6 +26,10 @@ Version Scrubber::GetScrubbedCheckpointVersion() const {
   return progress_ ? std::ranges::min(progress_->checkpoint_versions) : Version();
 }
 
+Version Scrubber::GetScrubbedStateVersion() const {
+  return progress_ ? std::ranges::min(progress_->state_versions) : Version();
+}
+
 void Scrubber::HandleRequest(const wire::ScrubRequest& request) {
   if (requested_check_ || !replica_.is_open() ||
       request.range_index() >= replica_.partition().store().range_count()) {
@@ -37,13 +41,15 @@ void Scrubber::HandleRequest(const wire::ScrubRequest& request) {
 void Scrubber::Reset() {
   progress_.reset();
   requested_check_.reset();
+  training_version_.reset();
 }
 
 TimePoint Scrubber::Advance() {
   if (!replica_.is_open() || !checkpoints_.is_scanned()) return kDistantFuture;
   if (!progress_) {
-    progress_ = {checkpoints_.GetNewestVersion(partition_),
-                 std::vector<Version>(replica_.partition().store().range_count() + 1)};
+    const size_t part_count = replica_.partition().store().range_count() + 1;
+    progress_ = {checkpoints_.GetNewestVersion(partition_), std::vector<Version>(part_count),
+                 std::vector<Version>(part_count, replica_.newest()->version())};
   }
   const TimePoint now = environment_.GetTime();
   if (!requested_check_ && now < progress_->next_slice_time) return progress_->next_slice_time;
@@ -84,6 +90,7 @@ Status Scrubber::ComputePacedSlice() {
     progress.pending_checkpoint_version =
         std::max(checkpoints_.GetNewestVersion(partition_),
                  sent_versions.empty() ? Version() : *sent_versions.rbegin());
+    progress.pending_state_version = replica_.newest()->version();
     if (progress.part_index == 0) {
       progress.scan_start_time = now;
       progress.index_check.emplace(replica_.partition().store());
@@ -99,6 +106,7 @@ Status Scrubber::ComputePacedSlice() {
   }
   if (progress.index_check || progress.range_check) return OkStatus();
   progress.checkpoint_versions[progress.part_index] = progress.pending_checkpoint_version;
+  progress.state_versions[progress.part_index] = progress.pending_state_version;
   if (++progress.part_index == progress.checkpoint_versions.size()) {
     progress.part_index = 0;
     progress.next_slice_time =
@@ -109,6 +117,9 @@ Status Scrubber::ComputePacedSlice() {
 
 void Scrubber::HandleCorruption(const Status& error) {
   ++corruption_count_;
+  if (training_version_ && *training_version_ >= GetScrubbedStateVersion()) {
+    suspicion_id_ = environment_.DrawRandomBits() | 1;
+  }
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("discarding a corrupt replica: {}", GetMessage(error)));
   checkpoints_.WithdrawAfter(partition_, std::max(progress_->inherited_checkpoint_version,

@@ -23,6 +23,16 @@ class Scrubber {
   // All memory has been checked since this server's checkpoints up to this version were written.
   Version GetScrubbedCheckpointVersion() const;
 
+  // No step up to this state has read corrupt memory of the present replica.
+  Version GetScrubbedStateVersion() const;
+  // Not 0 from the discovery of corrupt memory that training may have read, until ResolveSuspicion.
+  uint64_t suspicion_id() const { return suspicion_id_; }
+
+  void ObserveTrainingPass(Version base_version) { training_version_ = base_version; }
+  // Ignores any id but the present one.
+  void ResolveSuspicion(uint64_t id) {
+    if (id == suspicion_id_) suspicion_id_ = 0;
+  }
   // Checks the range without pacing, unless an earlier request is still being served.
   void HandleRequest(const wire::ScrubRequest& request);
   TimePoint Advance();
@@ -41,8 +51,10 @@ class Scrubber {
     Version inherited_checkpoint_version;
     // By part, the newest checkpoint when its last successful check began.
     std::vector<Version> checkpoint_versions;
+    std::vector<Version> state_versions;  // The same for the replica's newest state.
     size_t part_index = 0;
     Version pending_checkpoint_version;  // The same for the check in progress.
+    Version pending_state_version;
     std::optional<engine::IndexChecker> index_check;
     std::optional<RangeCheck> range_check;
     TimePoint scan_start_time;
@@ -63,7 +75,9 @@ class Scrubber {
   const PartitionId partition_;
   std::optional<Progress> progress_;
   std::optional<RangeCheck> requested_check_;
+  std::optional<Version> training_version_;  // The base of the replica's last training pass.
   uint64_t corruption_count_ = 0;
+  uint64_t suspicion_id_ = 0;
 };
 
 }  // namespace neurocut::state

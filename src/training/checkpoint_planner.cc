@@ -90,6 +90,25 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
   return true;
 }
 
+bool CheckpointPlanner::PrecedesSuspectSteps(const wire::Checkpoint& checkpoint) const {
+  for (NodeId server; server.value() < environment_.topology().server_count();
+       server = server.GetNext()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status == nullptr) continue;
+    if (status->suspicion_id() != 0 ||
+        (membership_.view().Contains(server) &&
+         status->scrubbed_state_version() < checkpoint.state().version())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool CheckpointPlanner::IsScrubbed(const wire::Checkpoint& checkpoint) const {
+  return IsHeldInEveryGroup(checkpoint, /*requires_scrub=*/true) &&
+         PrecedesSuspectSteps(checkpoint);
+}
+
 // A stalled disk may be only slow, so it is waited for if its group has no working one.
 bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partitions) const {
   return std::ranges::any_of(partitions, [this](PartitionId partition) {
@@ -166,10 +185,10 @@ void CheckpointPlanner::FillRecord(wire::Record& record) {
   if (is_target_complete_ && !std::exchange(is_target_committed_, true)) {
     if (candidate.version() <= record.previous_checkpoint().version() ||
         !IsHeldInEveryGroup(candidate, /*requires_scrub=*/false) ||
-        IsHeldInEveryGroup(record.checkpoint(), /*requires_scrub=*/true)) {
+        IsScrubbed(record.checkpoint())) {
       candidate = record.checkpoint();
     }
-    if (IsHeldInEveryGroup(candidate, /*requires_scrub=*/true)) {
+    if (IsScrubbed(candidate)) {
       *record.mutable_previous_checkpoint() = candidate;
     }
     *record.mutable_checkpoint() = *target_;

@@ -51,6 +51,10 @@ class CheckpointPlanner {
   // Whether each group has a member that holds `checkpoint` or has sent it to a remote replica that
   // does, and that has been scrubbed since it wrote that if `requires_scrub`.
   bool IsHeldInEveryGroup(const wire::Checkpoint& checkpoint, bool requires_scrub) const;
+  // Whether no server can still find that a step up to `checkpoint` has read its corrupt memory.
+  bool PrecedesSuspectSteps(const wire::Checkpoint& checkpoint) const;
+  // Whether `checkpoint` may become the fallback.
+  bool IsScrubbed(const wire::Checkpoint& checkpoint) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
   bool RunsInRequiredDomains() const;
   void StartCheckpoint(const wire::Record& head);

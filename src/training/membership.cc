@@ -14,6 +14,10 @@ size_t CountRequiredDomains(const runtime::Topology& topology) {
 
 }  // namespace
 
+bool Membership::HasFaultyMemory(const wire::ServerStatus& status) {
+  return status.report().corruption_count() > 1;
+}
+
 Membership::Membership(runtime::Environment& environment,
                        const replication::ConnectivityMonitor& connectivity)
     : environment_(environment),
@@ -211,7 +215,7 @@ bool Membership::IsAdmissible(NodeId server) const {
     return false;
   }
   const Server& entry = servers_[server.value()];
-  return (!entry.is_excluded_since_commit &&
+  return (!entry.is_excluded_since_commit && !HasFaultyMemory(entry.status) &&
           environment_.GetTime() >= entry.exclusion_time + entry.admission_delay) ||
          member_counts_[environment_.topology().GetPartition(server).value()] == 0;
 }

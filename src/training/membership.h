@@ -19,6 +19,10 @@ namespace neurocut::training {
 // state that it does not hold.
 class Membership {
  public:
+  // Each corruption may cost a recovery, so after the second one a process is admitted only if its
+  // group has no other server.
+  static bool HasFaultyMemory(const wire::ServerStatus& status);
+
   // The arguments must outlive this object.
   Membership(runtime::Environment& environment,
              const replication::ConnectivityMonitor& connectivity);

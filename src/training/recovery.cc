@@ -1,15 +1,38 @@
 #include "training/recovery.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "runtime/record_parameters.h"
 
 namespace neurocut::training {
 
+void Recovery::UpdateSuspicions() {
+  if (!is_active()) {
+    for (const auto& [server, id] : std::exchange(replayed_suspicions_, {})) {
+      resolved_suspicions_[server] = id;
+      if (open_suspicions_.at(server) == id) open_suspicions_.erase(server);
+    }
+  }
+  const runtime::Topology& topology = environment_.topology();
+  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    const uint64_t id = status == nullptr ? 0 : status->suspicion_id();
+    if (id == 0 || id == resolved_suspicions_[server]) continue;
+    if (std::exchange(open_suspicions_[server], id) == id) continue;
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("{} has trained with corrupt memory, so the log must be replayed",
+                                 topology.GetName(server)));
+  }
+}
+
 bool Recovery::Supervise(const wire::Record& head) {
+  UpdateSuspicions();
   const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
+    if (!is_active() && !open_suspicions_.empty()) return StartRestore(head);
     if (is_restoring_) FinishRestoreIfReady(head);
     return false;
   }
@@ -90,7 +113,10 @@ bool Recovery::StartRestore(const wire::Record& head) {
   std::vector<PartitionId> partitions(environment_.topology().partition_count);
   for (uint32_t index = 0; index < partitions.size(); ++index)
     partitions[index] = PartitionId(index);
-  for (const wire::Checkpoint& checkpoint : {head.checkpoint(), head.previous_checkpoint()}) {
+  std::array checkpoints = {head.checkpoint(), head.previous_checkpoint()};
+  // Only the fallback is known to precede the steps that corrupt memory has affected.
+  if (!open_suspicions_.empty()) std::ranges::reverse(checkpoints);
+  for (const wire::Checkpoint& checkpoint : checkpoints) {
     const wire::Record* record = log_.FindRecord(Version(checkpoint.version()));
     if (record == nullptr) {
       detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
@@ -104,6 +130,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
       diverged_version_.reset();
     }
     checkpoint_ = checkpoint;
+    replayed_suspicions_ = open_suspicions_;
     wire::Record position = *record;
     *position.mutable_state() = checkpoint.state();
     ResetPosition(std::move(position), {});
@@ -156,6 +183,9 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
 }
 
 void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  if (const auto found = resolved_suspicions_.find(server); found != resolved_suspicions_.end()) {
+    desired_state.set_resolved_suspicion_id(found->second);
+  }
   if (!is_restoring_) return;
   desired_state.set_is_restoring(true);
   if (desired_state.is_in_view()) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,7 @@ namespace neurocut::training {
 // server: all servers return to a checkpoint, and the coordinator replays the log on them. Steps
 // are deterministic, so this is always safe; it only costs time.
 //
+// It also replays from the fallback when a server has trained with memory that proved corrupt.
 // A step that was committed with corrupt memory replays to another digest. The replay has then
 // diverged: it goes on with the logged batches under new state ids, and the coordinator commits the
 // result as a new version, the correction. A replay that ends on the checkpoint of a rollback,
@@ -75,6 +77,7 @@ class Recovery {
 
  private:
   void ResetPosition(wire::Record position, const runtime::ServerSet& view);
+  void UpdateSuspicions();
   bool IsStateLost(const std::vector<PartitionId>& partitions);
   // Whether waiting may bring `server` into the view, or make it a source of the state.
   bool MaySupplyState(NodeId server) const;
@@ -97,6 +100,11 @@ class Recovery {
   std::optional<uint64_t> diverged_version_;
   // The batches that the replay has rejected, with the versions of their steps as last_version.
   std::vector<LoggedBatch> omitted_batches_;
+  // The servers' ServerStatus.suspicion_id: those that need a replay, those of them that the
+  // present replay started with, and those that a replay has resolved.
+  std::map<NodeId, uint64_t> open_suspicions_;
+  std::map<NodeId, uint64_t> replayed_suspicions_;
+  std::map<NodeId, uint64_t> resolved_suspicions_;
   bool is_rolling_back_ = false;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.

@@ -119,6 +119,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
     entry.set_version(head->version());
   } else {
     entry.set_health(wire::NodeReport::LAGGING);
+    if (Membership::HasFaultyMemory(*status)) entry.set_lag_reason("repeated memory errors");
   }
 }
 

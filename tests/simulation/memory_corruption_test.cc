@@ -7,6 +7,7 @@ namespace neurocut::simulation {
 namespace {
 
 constexpr std::string_view kDetectionMessage = "discarding a corrupt replica";
+constexpr std::string_view kSuspicionMessage = "has trained with corrupt memory";
 constexpr std::string_view kRecoveryMessage = "recovering version";
 constexpr std::string_view kDivergenceMessage = "recomputing the later versions";
 
@@ -75,12 +76,33 @@ TEST_P(ReplicaCorruptionTest, OnlyTheCorruptReplicaIsReplaced) {
       EXPECT_EQ(log.CountLines(kDetectionMessage), server.value() + 1);
       run.ExpectProgress();
     }
-    EXPECT_EQ(log.CountLines(kRecoveryMessage), 0);
+    EXPECT_EQ(log.CountLines(kDivergenceMessage), 0);
+    // Only corruption that training may have read costs a replay.
+    EXPECT_EQ(log.CountLines(kRecoveryMessage), log.CountLines(kSuspicionMessage));
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
     run.LoseAllPower(100ms);
   };
   RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 2, MakeSmallModel);
+}
+
+TEST_P(ReplicaCorruptionTest, IdleClusterNeedsNoRecovery) {
+  const auto [corruption_index, replica_count] = GetParam();
+  const auto scenario = [&](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(3s);
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      kCorruptions[corruption_index](GetStore(run.cluster, server));
+      run.scheduler.RunFor(1100ms);
+      EXPECT_EQ(log.CountLines(kDetectionMessage), server.value() + 1);
+      run.ExpectHealth();
+    }
+    EXPECT_EQ(log.CountLines(kRecoveryMessage), 0);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.clients.set_producing(true);
+  };
+  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 1, MakeSmallModel);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, ReplicaCorruptionTest,
@@ -168,6 +190,68 @@ TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SoleReplicaTest, testing::Range<uint64_t>(0, 12));
+
+// The server's passes then activate no hidden neuron, so its steps overwrite none of the corrupt
+// cells.
+void CorruptUntilAWrongStepCommits(UncheckedRun& run, NodeId server) {
+  engine::CellStore& store = GetStore(run.cluster, server);
+  for (engine::LocalIndex neuron = store.layer_offsets[1]; neuron < store.layer_offsets.back();
+       ++neuron) {
+    store.cells[store.GetNeuronCell(neuron)].value = -100;
+  }
+  for (int count = 0; count < 20 && run.HasReferenceDigest(); ++count) run.TrainBatches(1);
+}
+
+class IntactPeersTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(IntactPeersTest, WrongGradientsLeaveTheModelAfterTheRepair) {
+  const uint64_t seed = GetParam();
+  UncheckedRun run(seed, MakeSmallModel(seed), {.partition_count = 1, .checkpoint_interval = 20ms});
+  run.scheduler.RunFor(3s);
+  for (uint32_t index = 0; index < 3 && run.HasReferenceDigest(); ++index) {
+    run.TrainBatches(60);
+    CorruptUntilAWrongStepCommits(run, NodeId(index));
+    if (run.HasReferenceDigest()) run.scheduler.RunFor(5s);
+  }
+  ASSERT_FALSE(run.HasReferenceDigest());
+  const size_t detection_count = run.log.CountLines(kDetectionMessage);
+  // Checkpoints with the wrong step complete before the scrub finds its cause.
+  for (int count = 0; count < 200 && run.log.CountLines(kDetectionMessage) == detection_count;
+       ++count) {
+    run.TrainBatches(1);
+  }
+  if (seed % 2 == 1) {
+    run.scheduler.RunFor(run.scheduler.DrawDuration(1ms, 500ms));
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 1s);
+  }
+  run.scheduler.RunFor(20s);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  const size_t recovery_count = run.log.CountLines(kRecoveryMessage);
+  run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 1s);
+  run.TrainBatches(20);
+  EXPECT_EQ(run.log.CountLines(kRecoveryMessage), recovery_count);
+  run.KillAllNodes();
+  run.TrainBatches(1);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, IntactPeersTest, testing::Range<uint64_t>(0, 8));
+
+TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts) {
+  const auto scenario = [](Simulation& run) {
+    const auto is_in_view = [&] {
+      return runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0));
+    };
+    for (const bool expects_return : {true, false}) {
+      kCorruptions[0](GetStore(run.cluster, NodeId(0)));
+      run.scheduler.RunFor(15s);
+      EXPECT_EQ(is_in_view(), expects_return);
+    }
+    run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  };
+  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
+}
 
 // Input 0 activates neuron 1, which activates `fan_out` neurons.
 std::unique_ptr<model::Network> MakeHubModel(uint32_t fan_out) {

@@ -1,0 +1,23 @@
+# Gradients from a corrupt cell stayed in the model after the repair
+
+Found by a model testing the documented caveats.
+
+**How it showed.** One connection's sign was flipped in one of three replicas. After the scrub had replaced that replica, every node was healthy, but the digest
+differed from that of an intact cluster, and logits by up to 0.066.
+
+**Cause.** The log was replayed only if a whole group lost its state. [memory-scrub.md](memory-scrub.md) had chosen that for availability.
+
+**Fix.** A server that finds corruption, and has computed a training pass since its last clean scan, reports a random id until a coordinator confirms a replay that began
+after it. The coordinator restores the fallback and replays the log, and the existing correction commits the result if it differs. A new coordinator sees the id again.
+A checkpoint now becomes the fallback only once every server in the view has completed a scan since its state, and no id is open; one writer's scan says
+nothing about the other trainers. Bad memory could now cause one outage after another, so a process with a second error stays out of the view if its group has another.
+
+Not covered: snapshots and exports of the wrong versions; a corrupt process that ends before its scan finds the error; the loss of both that process and the
+coordinator during the replay; and a fallback without any copy, in whose place the newest checkpoint is used.
+
+**Tests.** `IntactPeersTest` and `ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts` in `tests/simulation/memory_corruption_test.cc` fail without the fix.
+`OnlyTheCorruptReplicaIsReplaced` required that no recovery ran, which is the defect. It now requires one for each report and no divergence, and still no refused
+score. `IdleClusterNeedsNoRecovery` keeps the old requirement where nothing has trained.
+
+**Cost.** One memory error in a trainer now stops scoring for a restore and a replay of up to two scans of log: by the documented figures, 50 minutes' worth
+with 25 GB partitions. It does so even if no pass read the cell. That outage was not measured on a large model.
