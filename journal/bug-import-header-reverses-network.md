@@ -6,9 +6,12 @@ Found by a model testing the operator's tools.
 
 **Cause.** The docs say that names count by their start, but the code compared the whole first run of letters, and then assigned unknown names by position.
 
-**Fix.** A capital letter starts a new word, and a column that no name matches exactly takes the name that starts with it or a synonym. Exact names go first, so
-a further column `total` is still ignored. A comment such as `# prepared for tomorrow` starts with `pre` and `to` too, so in a comment those prefixes count only if all columns match.
+**Fix.** A column that no name matches exactly takes the name that starts with it, or whose first word, up to a capital letter, is a synonym. A name that only starts with a synonym, such as
+`tonode`, is refused if it has another column's position.
 
-**Test.** `ImporterTest.HeaderNamesSetTheOrderByTheirStart`.
+**A failed attempt.** The first fix let such names set the order too. A model testing it showed that `token,neuron,weight` then reversed a network that had been read correctly
+(`import-ordinary-word-reverses-network`).
 
-**Cost.** None. A network that was imported under such a header must be imported again.
+**Tests.** `ImporterTest.HeaderNamesSetTheOrderByTheirStart` and `AmbiguousHeaderNamesAreRefused`.
+
+**Cost.** A few ordinary headers must be renamed. A network that was imported under such a header must be imported again.

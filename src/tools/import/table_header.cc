@@ -15,24 +15,19 @@ using Synonym = std::pair<std::string_view, std::string_view>;
 constexpr auto kSynonyms = std::to_array<Synonym>({{"src", "source"},
                                                    {"from", "source"},
                                                    {"pre", "source"},
+                                                   {"presynaptic", "source"},
                                                    {"dst", "target"},
                                                    {"dest", "target"},
                                                    {"destination", "target"},
                                                    {"tgt", "target"},
                                                    {"to", "target"},
                                                    {"post", "target"},
+                                                   {"postsynaptic", "target"},
                                                    {"neuron", "id"}});
 
 // The first word of each cell in lower case, with synonyms replaced.
 std::vector<std::string> ListNames(std::string_view line) {
-  std::string text;
-  for (const char byte : line) {
-    const bool starts_word =
-        absl::ascii_isupper(byte) && !text.empty() && absl::ascii_islower(text.back());
-    if (starts_word) text += '_';
-    text += byte;
-  }
-  absl::AsciiStrToLower(&text);
+  std::string text = absl::AsciiStrToLower(std::string(line));
   text.erase(text.find_last_not_of(",; \t\r") + 1);
   std::vector<std::string> names = absl::StrSplit(text, absl::ByAnyChar(",;\t"));
   if (names.size() == 1) names = absl::StrSplit(text, ' ', absl::SkipEmpty());
@@ -45,19 +40,42 @@ std::vector<std::string> ListNames(std::string_view line) {
   return names;
 }
 
-// Renames each name that starts with an absent column's name, or with one of its synonyms.
-void ResolvePrefixes(std::span<const std::string_view> columns, bool uses_synonyms,
+// Turns "ToNode" into "To_Node".
+std::string SeparateWords(std::string_view line) {
+  std::string text;
+  for (const char byte : line) {
+    if (absl::ascii_isupper(byte) && !text.empty() && absl::ascii_islower(text.back())) text += '_';
+    text += byte;
+  }
+  return text;
+}
+
+// Renames each of the `names` of `line` that starts with the name of an absent column.
+void ResolvePrefixes(std::string_view line, std::span<const std::string_view> columns,
                      std::vector<std::string>& names) {
+  const std::vector<std::string> first_words = ListNames(SeparateWords(line));
   for (const std::string_view column : columns) {
     if (std::ranges::count(names, column) > 0) continue;
-    for (std::string& name : names) {
-      const auto is_prefix = [&](const Synonym& synonym) {
-        return synonym.second == column && name.starts_with(synonym.first);
-      };
-      if (name.starts_with(column) || (uses_synonyms && std::ranges::any_of(kSynonyms, is_prefix)))
-        name = column;
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (first_words[index].starts_with(column)) names[index] = column;
     }
   }
+}
+
+// Ordinary words start with "pre" or "to" too. So a name such as "tonode" or "token" may neither
+// set the order, nor be read as another column than it suggests.
+Status CheckUnnamedColumn(std::string_view name, std::string_view column,
+                          std::span<const std::string_view> columns) {
+  for (const auto& [prefix, suggested_column] : kSynonyms) {
+    if (!name.starts_with(prefix) || suggested_column == column ||
+        std::ranges::count(columns, suggested_column) == 0)
+      continue;
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the header's name {:?} may mean {}, but has the position of {}; name the columns {}", name,
+        suggested_column, column, fmt::join(columns, ", "));
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -65,16 +83,8 @@ void ResolvePrefixes(std::span<const std::string_view> columns, bool uses_synony
 StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                                        std::span<const std::string_view> columns) {
   std::vector<std::string> names = ListNames(line);
-  const auto count_named_columns = [&] {
-    return std::ranges::count_if(
-        columns, [&](auto column) { return std::ranges::count(names, column) > 0; });
-  };
-  ResolvePrefixes(columns, /*uses_synonyms=*/false, names);
+  ResolvePrefixes(line, columns, names);
   TableHeader header{.cell_count = names.size()};
-  header.named_column_count = count_named_columns();
-  // Ordinary words start with "pre" or "to" too, so such names identify a header only together.
-  ResolvePrefixes(columns, /*uses_synonyms=*/true, names);
-  if (count_named_columns() == std::ssize(columns)) header.named_column_count = columns.size();
   for (const std::string_view column : columns) {
     const auto cell_count = std::ranges::count(names, column);
     if (cell_count > 1 || (cell_count == 0 && names.size() != columns.size())) {
@@ -82,12 +92,14 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                        "the header has {} columns named {}; expected one each of {}", cell_count,
                        column, fmt::join(columns, ", "));
     }
+    header.named_column_count += cell_count;
   }
   for (size_t index = 0; index < columns.size(); ++index) {
     auto cell = std::ranges::find(names, columns[index]);
     if (cell == names.end()) {
       cell = std::ranges::find_if(
           names, [&](const std::string& name) { return std::ranges::count(columns, name) == 0; });
+      RETURN_IF_ERROR(CheckUnnamedColumn(*cell, columns[index], columns));
       *cell = columns[index];
     }
     header.cell_indices[index] = cell - names.begin();

@@ -117,10 +117,17 @@ TEST_F(ImporterTest, HeaderNamesSetTheOrderByTheirStart) {
     EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << header;
   }
   for (const std::string text : {"# prepared for tomorrow\n1,9,0.5\n2,9,2\n",
-                                 "total,source,target,weight\n7,1,9,0.5\n7,2,9,2\n"}) {
+                                 "sourceType,source,target,weight\n7,1,9,0.5\n7,2,9,2\n"}) {
     ASSERT_EQ(ImportFiles({text}), "") << text;
     EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << text;
   }
+}
+
+TEST_F(ImporterTest, AmbiguousHeaderNamesAreRefused) {
+  for (const std::string header : {"token,neuron,weight", "tonode,fromnode,weight"}) {
+    EXPECT_THAT(ImportFiles({header + "\n1,9,0.5\n"}), HasSubstr("may mean target")) << header;
+  }
+  EXPECT_EQ(ImportFiles({"fromnode,tonode,weight\n1,9,0.5\n"}), "");
 }
 
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
