@@ -75,6 +75,10 @@ windows thus share an anchor, and the cluster applies only one of their first ba
 file queries the minimum of every 64 windows or fewer, which finds an earlier file inside it. Two anchors ignore the order: the sum of the row
 hashes, and the 6 lowest of a file whose rows rarely repeat.
 
+With 400 seeds, the property test found that an edit of a short last part escaped: its first row is in its id and in all its windows. A
+part of under 32 rows, and any later part of a file with `--producer-id`, now also stores an anchor whose id follows from the part before it. For a last line without a line feed,
+that anchor allows a change of the last cell only.
+
 An anchor shows where the files align, but not that the rows between anchors are equal. So the overlap is refused with the
 new lines, and not skipped.
 

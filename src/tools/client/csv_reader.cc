@@ -150,6 +150,7 @@ class CsvReader final : public TableReader {
     columns_.StartRow(record.line_number, row);
     row.may_be_truncated = !lines_.has_line_feed() && parser_.records().empty() &&
                            start_.lines.empty() && uses_.back().slot != columns_.field_count();
+    row.truncated_slot = row.may_be_truncated ? uses_.back().slot : std::nullopt;
     for (size_t index = 0; index < uses_.size(); ++index) {
       const ColumnUse& use = uses_[index];
       if (use.id_index) row.ids[*use.id_index] = cells[index];

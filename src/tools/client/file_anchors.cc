@@ -61,8 +61,6 @@ struct AnchorMetadata {
   std::string producer_id;
 };
 
-std::string FormatAnchorId(uint64_t hash) { return fmt::format("anchor-{:016x}", hash); }
-
 // Returns the ascending row indices of the lowest hash in each prefix of `rows`, in each suffix,
 // and in each interval of `interval_size` rows.
 std::vector<uint64_t> SelectWindows(std::span<const uint64_t> hashes, RowInterval rows,
@@ -132,6 +130,8 @@ StatusOr<std::vector<AnchorMatch>> FetchAnchors(BlockingClient& client,
 }
 
 }  // namespace
+
+std::string FormatAnchorId(uint64_t hash) { return fmt::format("anchor-{:016x}", hash); }
 
 FileAnchors::FileAnchors(std::span<const uint64_t> row_hashes)
     : row_hashes_(row_hashes), window_hashes_(row_hashes.size(), kNoWindow) {

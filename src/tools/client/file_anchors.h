@@ -21,6 +21,8 @@ struct Anchor {
   std::string metadata;  // Bytes.
 };
 
+std::string FormatAnchorId(uint64_t hash);
+
 // Rows that repeat those of an earlier file, up to the end of one of its parts.
 struct Overlap {
   std::string producer_id;  // Of that part; empty if it was too long for an anchor.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/client/file_anchors.h"
 #include "tools/client/file_producers.h"
 #include "tools/client/model_description.h"
 
@@ -17,10 +18,11 @@ struct KnownParts {
   // The --producer-id, which is the id of the first part. Such a file is compared with no other.
   std::optional<std::string> name;
   std::vector<FilePart> parts;  // Consecutive, from the first row on.
-  // The next two concern the rows after `parts`, if there are any.
+  // The other members concern the rows after `parts`, if there are any.
   std::string unused_producer_id;
-  // Starts like those rows, but has other or more rows, and anchors may not show it.
+  // Starts where those rows do, but has other or more rows, and windows may not show it.
   std::optional<FilePart> different_part;
+  bool has_successor_anchor = false;
 };
 
 // Fails with kAlreadyExists if `name` was used for other rows, or if a part has the file's fields
@@ -28,6 +30,12 @@ struct KnownParts {
 StatusOr<KnownParts> FindKnownParts(BlockingClient& client, RowSpool& spool,
                                     const ModelDescription& model,
                                     const std::optional<std::string>& name, bool has_windows);
+
+// An edit of a short part's first row changes its id and all its windows, and the windows of a file
+// with a name are not searched. Such parts therefore store an anchor whose id follows from the part
+// before them. Returns nullopt if `part`, which follows `known`, needs none.
+StatusOr<std::optional<Anchor>> MakeSuccessorAnchor(RowSpool& spool, const KnownParts& known,
+                                                    const FilePart& part);
 
 // Adds the parts that other runs have started since. Fails like FindKnownParts.
 Status ExtendKnownParts(BlockingClient& client, RowSpool& spool, bool has_windows,

@@ -78,6 +78,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.positive_count_ += row.label ? 1 : 0;
     spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
+    spool.truncated_slot_ = reader.table_row().truncated_slot;
   }
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -40,8 +41,9 @@ class RowSpool {
   uint64_t positive_count() const { return positive_count_; }
   // The size of the longest RequestRow::json.
   size_t max_json_size() const { return max_json_size_; }
-  // TableRow::may_be_truncated of the last row.
+  // Both are those of the last TableRow.
   bool may_be_truncated() const { return may_be_truncated_; }
+  std::optional<size_t> truncated_slot() const { return truncated_slot_; }
   // RowHashes::as_float32 of each row.
   std::span<const uint64_t> row_hashes() const { return row_hashes_; }
 
@@ -68,6 +70,7 @@ class RowSpool {
   uint64_t positive_count_ = 0;
   size_t max_json_size_ = 0;
   bool may_be_truncated_ = false;
+  std::optional<size_t> truncated_slot_;
 };
 
 // Sorts `intervals`, joins those that overlap or are adjacent, and drops empty ones.

@@ -55,6 +55,7 @@ struct TableRow {
   uint64_t line_number = 0;
   // The input ends in this row, without a line feed, and a part of its last cell would be valid.
   bool may_be_truncated = false;
+  std::optional<size_t> truncated_slot;  // Of that cell in `values`, if it is a field.
   std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is neither a field nor the label.
   // Valid until the reader's next row.

@@ -73,8 +73,10 @@ class Trainer {
     if (spool_.may_be_truncated() && new_rows.size() > 1) --part.rows.end;
     // An anchor that is stored after this makes the first batch fail, and the search finds the
     // rest.
-    ASSIGN_OR_RETURN(const std::vector<Anchor> anchors,
+    ASSIGN_OR_RETURN(std::vector<Anchor> anchors,
                      anchors_.ListUnusedAnchors(client_, part.producer_id, part.rows));
+    ASSIGN_OR_RETURN(const auto successor_anchor, MakeSuccessorAnchor(spool_, known_, part));
+    if (successor_anchor) anchors.push_back(*successor_anchor);
     RETURN_IF_ERROR(CheckRowsAreNew());
     if (part.is_shuffled) RETURN_IF_ERROR(CheckShuffledRows(spool_, new_rows));
     if (!options_.merges_spellings) RETURN_IF_ERROR(CheckSpellings(spool_, new_rows));

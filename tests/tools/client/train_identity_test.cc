@@ -175,6 +175,29 @@ TEST_F(TrainIdentityTest, OverlapWithAnInterruptedRunAsksToFinishIt) {
               api::IsError(kAlreadyExists, "train lines 202 to 501 as a separate file"));
 }
 
+TEST_F(TrainIdentityTest, EditOfAFewAppendedRowsIsRefused) {
+  ASSERT_TRUE(TrainText(FormatRows(100)).ok());
+  ASSERT_TRUE(TrainText(FormatRows(100) + "a,t,1,0\nb,t,1,0\n").ok());
+  EXPECT_THAT(TrainText(FormatRows(100) + "a,t,1,1\nb,t,1,0\nc,t,1,0\n").status(),
+              api::IsError(kAlreadyExists, "train line 104 as a separate file"));
+}
+
+TEST_F(TrainIdentityTest, EditOfTheFirstAppendedRowIsRefusedWithAProducerId) {
+  const TrainFileOptions train = {.producer_id = "daily"};
+  ASSERT_TRUE(TrainText(FormatRows(100), train).ok());
+  ASSERT_TRUE(TrainText(FormatRows(200), train).ok());
+  EXPECT_THAT(
+      TrainText(FormatRows(100) + FormatRows(99, 101).substr(kHeader.size()), train).status(),
+      api::IsError(kAlreadyExists, "lines 102 to 200 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, LastLineWithoutALineFeedMayOnlyChangeInItsLastCell) {
+  const std::string text = "y,customer,amount\n0,a,1\n";
+  ASSERT_TRUE(TrainText(text + "0,b,1").ok());
+  EXPECT_EQ(TrainText(text + "1,b,1").status().code(), kAlreadyExists);
+  EXPECT_EQ(TrainText(text + "0,b,12\n").value().applied_row_count, 1);
+}
+
 TEST_F(TrainIdentityTest, LongExtractAndConcatenationAreRefused) {
   ASSERT_TRUE(TrainText(FormatRows(5000), {.batch_rows = 5000}).ok());
   EXPECT_EQ(TrainText(FormatRows(1007, 2000)).status().code(), kAlreadyExists);

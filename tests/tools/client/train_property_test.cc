@@ -91,7 +91,8 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
     return selected;
   }
 
-  Rows EditRows(Rows rows) {
+  Rows EditRows() {
+    Rows rows = file_rows;
     const auto position = static_cast<ptrdiff_t>(random.DrawBelow(rows.size()));
     switch (random.DrawBelow(5)) {
       case 0:
@@ -108,6 +109,8 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
         rows.resize(position + 1);
         break;
       default:
+        // Another order is detected only if the rows are nearly the same.
+        EXPECT_EQ(TrainRows(rows), OkStatus());
         std::ranges::reverse(rows);
     }
     return rows;
@@ -192,10 +195,12 @@ TEST_P(TrainPropertyTest, EachRowIsInTheModelOnce) {
     if (action == 1) InterruptRun();
     if (action == 2) OverlapRuns();
     if (action == 3) {
-      const Rows edited_rows = EditRows(file_rows);
+      const Rows edited_rows = EditRows();
+      const Version version = service.GetVersion();
       const Status status = TrainRows(edited_rows);
       EXPECT_TRUE(status.ok() || status.code() == kAlreadyExists) << status;
-      if (status.ok() && edited_rows.size() + 1 >= file_rows.size()) file_rows = edited_rows;
+      // Otherwise the edit is taken back.
+      if (service.GetVersion() != version) file_rows = edited_rows;
     }
     if (action == 4) SlideWindow();
     if (action == 5) RollBack();
