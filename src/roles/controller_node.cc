@@ -197,31 +197,37 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
 void ControllerNode::HandleExportStart(NodeId gateway, const wire::ExportRequest& request) {
   const wire::Record* record = log_.FindRecord(log_.applied_batch_table().version());
   if (record == nullptr || record->version() < request.min_version()) return;
+  if (!BeginRead(request.request_id())) return;
   wire::Envelope message;
-  wire::ExportReply& reply = *message.mutable_export_reply();
-  reply.set_request_id(request.request_id());
-  *reply.mutable_record() = *record;
-  *reply.mutable_applied_batch_table() = log_.applied_batch_table().MakeSnapshot();
-  environment_.Send(gateway, message);
+  message.mutable_export_reply()->set_request_id(request.request_id());
+  *message.mutable_export_reply()->mutable_record() = *record;
+  log_.SerializeAppliedBatchTable(
+      [this, gateway, message = std::move(message)](std::string snapshot) mutable {
+        log_read_ids_.erase(message.export_reply().request_id());
+        message.mutable_export_reply()->set_applied_batch_table(std::move(snapshot));
+        environment_.Send(gateway, message);
+      });
 }
 
 void ControllerNode::HandleAppliedBatchTablePageRead(NodeId gateway,
                                                      const wire::ExportRequest& request) {
-  const auto& pages = log_.applied_batch_table().pages();
-  const auto page =
-      std::ranges::find(pages, request.page_hash(), &replication::AppliedBatchTablePage::hash);
-  if (page == pages.end()) return;
+  const auto page = log_.FindAppliedBatchTablePage(request.page_hash());
+  if (!page) return;
   wire::Envelope message;
   message.mutable_export_reply()->set_request_id(request.request_id());
-  message.mutable_export_reply()->mutable_applied_batch_table_page()->assign((*page)->bytes());
+  message.mutable_export_reply()->mutable_applied_batch_table_page()->assign(*page);
   environment_.Send(gateway, message);
 }
 
 // A gateway repeats a read until it is answered.
-void ControllerNode::HandleLogRead(NodeId gateway, wire::ExportRequest& request) {
+bool ControllerNode::BeginRead(uint64_t request_id) {
   constexpr size_t kMaxLogReadCount = 8;
+  return log_read_ids_.size() < kMaxLogReadCount && log_read_ids_.insert(request_id).second;
+}
+
+void ControllerNode::HandleLogRead(NodeId gateway, wire::ExportRequest& request) {
   const uint64_t request_id = request.request_id();
-  if (log_read_ids_.size() == kMaxLogReadCount || !log_read_ids_.insert(request_id).second) return;
+  if (!BeginRead(request_id)) return;
   wire::LogCursor& cursor = *request.mutable_log_read()->mutable_cursor();
   // A process may have started with another disk, whose files have the same numbers.
   if (cursor.incarnation() != clock_.incarnation()) cursor.Clear();

@@ -53,6 +53,8 @@ class ControllerNode final : public runtime::Node {
   void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
   void HandleAppliedBatchTablePageRead(NodeId gateway, const wire::ExportRequest& request);
   void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
+  // Returns false if the read is in progress, or too many others are.
+  bool BeginRead(uint64_t request_id);
   void HandleLogRead(NodeId gateway, wire::ExportRequest& request);
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();

@@ -76,18 +76,18 @@ StatusOr<engine::ExportChunk> ParseChunk(const wire::ExportReply& reply) {
 
 // Pages never change, so any controller that has one can send it at a later version.
 Status FetchAppliedBatchTablePages(const std::vector<Endpoint>& endpoints,
-                                   wire::ExportReply& start) {
+                                   const wire::ExportReply& start,
+                                   wire::AppliedBatchTableSnapshot& table) {
   BlockingClient client(endpoints);
   wire::ExportRequest request;
   request.set_action(wire::ExportRequest::READ_LEDGER_PAGE);
   request.set_export_id(start.export_id());
-  for (const uint64_t hash : start.applied_batch_table().page_hashes()) {
+  for (const uint64_t hash : table.page_hashes()) {
     request.set_page_hash(hash);
     ASSIGN_OR_RETURN(wire::ExportReply reply,
                      ParseReply(client.Post(kPath, request.SerializeAsString())));
     if (HashBytes(reply.applied_batch_table_page()) != hash) return MakeMalformedReplyError();
-    start.mutable_applied_batch_table()->add_pages(
-        std::move(*reply.mutable_applied_batch_table_page()));
+    table.add_pages(std::move(*reply.mutable_applied_batch_table_page()));
   }
   return OkStatus();
 }
@@ -109,26 +109,25 @@ void ReduceAdminState(wire::AppliedBatchTableSnapshot& table) {
 
 // Writes the applied batch table file, and returns the settings that continue from the exported
 // version.
-StatusOr<model::ModelFile> WriteAppliedBatchTable(wire::ExportReply& start,
+StatusOr<model::ModelFile> WriteAppliedBatchTable(const wire::ExportReply& start,
+                                                  wire::AppliedBatchTableSnapshot table,
                                                   const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(model::ModelFile model, model::ParseModelFile(start.model_text()));
   model::ModelSettings& settings = model.settings;
   const wire::Record& record = start.record();
   settings = runtime::ReplaceRates(std::move(settings), record.rates());
-  ReduceAdminState(*start.mutable_applied_batch_table());
-  auto idempotency_records = CopyArray<replication::AppliedBatchTable::IdempotencyRecord>(
-      start.applied_batch_table().idempotency_records());
+  ReduceAdminState(table);
+  auto idempotency_records =
+      CopyArray<replication::AppliedBatchTable::IdempotencyRecord>(table.idempotency_records());
   if (!idempotency_records || record.thresholds_size() != std::ssize(settings.layers)) {
     return MakeMalformedReplyError();
   }
   // A new cluster's elapsed time starts at 0.
   for (replication::AppliedBatchTable::IdempotencyRecord& idempotency_record : *idempotency_records)
     idempotency_record.elapsed_seconds = 0;
-  start.mutable_applied_batch_table()->mutable_idempotency_records()->assign(
-      ViewBytes(*idempotency_records));
+  table.mutable_idempotency_records()->assign(ViewBytes(*idempotency_records));
   ASSIGN_OR_RETURN(settings.initial_applied_batch_table_hash,
-                   model::WriteAppliedBatchTableFile(
-                       directory, start.applied_batch_table().SerializeAsString()));
+                   model::WriteAppliedBatchTableFile(directory, table.SerializeAsString()));
   for (int index = 0; index < record.thresholds_size(); ++index) {
     settings.layers[index].initial_threshold = record.thresholds(index);
   }
@@ -270,8 +269,11 @@ StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                        ExportLimits limits) {
   ASSIGN_OR_RETURN(wire::ExportReply start, StartExport(endpoints));
   absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
-  RETURN_IF_ERROR(FetchAppliedBatchTablePages(endpoints, start));
-  ASSIGN_OR_RETURN(model::ModelFile model, WriteAppliedBatchTable(start, directory));
+  wire::AppliedBatchTableSnapshot table;
+  if (!table.ParseFromString(start.applied_batch_table())) return MakeMalformedReplyError();
+  RETURN_IF_ERROR(FetchAppliedBatchTablePages(endpoints, start, table));
+  ASSIGN_OR_RETURN(model::ModelFile model,
+                   WriteAppliedBatchTable(start, std::move(table), directory));
   model::NetworkWriter writer(directory, std::move(model));
   RETURN_IF_ERROR(CopyPartitions(endpoints, start, limits, writer));
   std::move(release_lease).Invoke();
