@@ -45,6 +45,7 @@ RequestPipeline::~RequestPipeline() {
   server_.buffered_bytes -= reported_byte_count_;
   session_.usage().buffered_bytes -= reported_byte_count_;
   cancellation_.request_stop();
+  score_cancellation_.request_stop();
 }
 
 bool RequestPipeline::IsFull() const {
@@ -212,7 +213,7 @@ void RequestPipeline::SubmitScore(size_t request_index, Version min_version, Tim
   runtime::ScoreRequest score = request.score;
   score.min_version = std::max(score.min_version, min_version);
   score.timeout -= now - request.received_at;
-  score.cancellation = cancellation_.get_token();
+  score.cancellation = score_cancellation_.get_token();
   score.connection_id = reinterpret_cast<uintptr_t>(&session_);
   thread_.submit_score(std::move(score), MakeHandler<runtime::ScoreReply>(request_index));
 }
@@ -242,7 +243,7 @@ PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
   if (requests_.empty() || requests_.front().ticket != 0 || !CheckFirstScore(now)) return nullptr;
   PendingRequest& request = requests_.front();
   if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {
-    version_floor_.RecordVersion(score->current.version);
+    version_floor_.RecordScore(*score);
   } else if (auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
     train->version = version_floor_.RecordVersion(train->version);
   }
@@ -251,8 +252,9 @@ PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
 
 bool RequestPipeline::CheckFirstScore(TimePoint now) {
   PendingRequest& first = requests_.front();
-  const auto* reply = std::get_if<runtime::ScoreReply>(&first.reply);
+  auto* reply = std::get_if<runtime::ScoreReply>(&first.reply);
   if (reply == nullptr) return true;
+  version_floor_.AdoptLastVersion(*reply);
   const std::optional<Version> min_version = version_floor_.GetRescoreVersion(reply->current, now);
   if (!min_version) return true;
   const auto has_time = [now](const PendingRequest& request) {
@@ -267,10 +269,12 @@ bool RequestPipeline::CheckFirstScore(TimePoint now) {
   }
   // The new score will overtake the later requests' versions, so they are all submitted again,
   // in order. One at a time, each would overtake its successors in turn, without end.
+  std::exchange(score_cancellation_, std::stop_source()).request_stop();
   for (size_t index = 0; index < requests_.size(); ++index) {
     const PendingRequest& request = requests_[index];
-    const bool has_failed = request.ticket == 0 && std::holds_alternative<Status>(request.reply);
-    if (request.score.row_count > 0 && !has_failed && has_time(request)) {
+    const bool is_cancelled = request.ticket != 0;
+    if (request.score.row_count > 0 &&
+        (is_cancelled || (request.GetStatus().ok() && has_time(request)))) {
       SubmitScore(index, *min_version, now);
       server_.metrics.RecordRescore();
     }

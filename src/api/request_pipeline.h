@@ -120,6 +120,7 @@ class RequestPipeline {
   std::move_only_function<Status()> deferred_start_;  // Of the newest request.
   VersionFloor version_floor_;
   std::stop_source cancellation_;
+  std::stop_source score_cancellation_;  // Replaced when the scores are submitted again.
 };
 
 // Empties the thread's inbox. Stores all replies first, so that each connection gets one write.

@@ -38,8 +38,8 @@ struct ScoreRequest {
   uint32_t row_count = 0;  // From 1 to kMaxRowsPerRequest.
   Version min_version;
   Duration timeout = kDefaultScoreTimeout;
-  // Shared by the requests of one connection or gRPC call, and stopped when that ends. The service
-  // may then drop the request, and call its handler with kCancelled.
+  // Shared by the requests of one connection or gRPC call, whose replies are written in order. Once
+  // it is stopped, the service may drop the request, and call its handler with kCancelled.
   std::stop_token cancellation;
   uint64_t connection_id = 0;     // Open connections differ in it, and get equal shares.
   float max_input_magnitude = 1;  // RowBatch::GetMaxMagnitude.
@@ -57,6 +57,8 @@ struct ScoreReply {
   CurrentVersion current;
   std::vector<float> logits;
   ScoreStageTimes stage_times;
+  // Of `current.version`. The logits hold for every version with this state.
+  std::optional<wire::StateId> state;
 };
 
 struct TrainRequest {

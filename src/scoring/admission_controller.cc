@@ -44,6 +44,8 @@ constexpr Duration kProbeDuration = 200ms;
 constexpr Duration kBaseLatencyWindow = 100ms;
 constexpr Duration kThroughputWindow = 200ms;
 constexpr Duration kCapacityWindow = 4s;
+// For this long without a request in flight, more capacity is unused than an overload can lack.
+constexpr Duration kMinIdleDuration = 2 * kThroughputWindow;
 
 double GetSampleWeight(Duration duration, Duration window) {
   return ToSeconds(duration) / ToSeconds(duration + window);
@@ -111,10 +113,18 @@ double AdmissionController::GetTimelySize(bool is_dominant) const {
                            Duration::max());
 }
 
+// Only answers update the estimates, so those of an idle gateway still describe its last load.
+void AdmissionController::EndOverloadIfIdle(TimePoint now) {
+  if (request_count_ != 0 || now < release_time_ + kMinIdleDuration) return;
+  is_overloaded_ = uses_probes_ = is_serving_ = false;
+  late_duration_ = Duration();
+}
+
 std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint now,
                                                                       uint64_t connection_id,
                                                                       double size,
                                                                       Duration timeout) {
+  EndOverloadIfIdle(now);
   Ticket ticket{connection_id, size, timeout, now, size_, served_size_};
   interval_.offered_size += size;
   if (IsOverLimit(ticket)) {
@@ -143,6 +153,7 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   connection->second.size -= ticket.size;
   size_ -= ticket.size;
   if (--connection->second.request_count == 0) connections_.erase(connection);
+  release_time_ = now;
   // Rounding errors must not accumulate.
   if (--request_count_ == 0) size_ = virtual_time_ = 0;
   if (outcome == Outcome::kDropped) return;

@@ -19,7 +19,7 @@ namespace neurocut::scoring {
 //
 // Stalls and failovers make answers late too, but their queue drains without refusals. So an
 // overload starts only when answers are late and the offered work has outrun the estimated
-// capacity, and it ends when the capacity has caught up.
+// capacity, and it ends when the capacity has caught up or the gateway has been idle.
 class AdmissionController {
  public:
   struct Ticket {
@@ -96,6 +96,7 @@ class AdmissionController {
   double GetMinQueueSize() const;
   bool IsProbing(TimePoint now) const { return uses_probes_ && now < probe_end_time_; }
   bool IsOverLimit(const Ticket& ticket) const;
+  void EndOverloadIfIdle(TimePoint now);
   void UpdateLatencies(Duration duration);
   void UpdateCapacity(Duration duration, bool is_late);
 
@@ -106,6 +107,7 @@ class AdmissionController {
   double size_ = 0;
   absl::flat_hash_map<uint64_t, Connection> connections_;
   double virtual_time_ = 0;
+  TimePoint release_time_ = kDistantPast;  // Of the last ticket.
 
   Interval interval_;
   double latency_ = 0;       // The mean of the last interval, in seconds.

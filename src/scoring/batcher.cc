@@ -47,6 +47,27 @@ void Batcher::Score(runtime::ScoreRequest request,
 }
 
 bool Batcher::IsBulk(const runtime::ScoreRequest& request) const {
+  const auto pipelines = costly_pipelines_.find(request.connection_id);
+  return IsCostly(request) ||
+         (pipelines != costly_pipelines_.end() &&
+          std::ranges::find(pipelines->second, request.cancellation) != pipelines->second.end());
+}
+
+void Batcher::TrackCostlyRequest(PendingScore& request) {
+  const runtime::ScoreRequest& content = request.content;
+  if (!content.cancellation.stop_possible()) return;  // It belongs to no pipeline.
+  costly_pipelines_[content.connection_id].push_back(content.cancellation);
+  request.on_reply =
+      [this, connection_id = content.connection_id, pipeline = content.cancellation,
+       on_reply = std::move(request.on_reply)](StatusOr<runtime::ScoreReply> reply) mutable {
+        std::vector<std::stop_token>& pipelines = costly_pipelines_.at(connection_id);
+        pipelines.erase(std::ranges::find(pipelines, pipeline));
+        if (pipelines.empty()) costly_pipelines_.erase(connection_id);
+        on_reply(std::move(reply));
+      };
+}
+
+bool Batcher::IsCostly(const runtime::ScoreRequest& request) const {
   const bool is_large = request.row_count > 1 &&
                         live_.context.estimator.EstimateSize(
                             request.row_count, request.rows.size()) > tuning_.max_live_request_size;
@@ -74,6 +95,7 @@ void Batcher::AdmitRequest(PendingScore request, TimePoint now) {
       request.GetDeadline() - now);
   if (!ticket) return request.on_reply(MakeOverloadError());
   request.ticket = *ticket;
+  if (&queue == &bulk_ && IsCostly(content)) TrackCostlyRequest(request);
   queue.waiting_size += ticket->size;
   queue.waiting.push_back(std::move(request));
 }

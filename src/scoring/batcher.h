@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <list>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "scoring/micro_batch.h"
@@ -14,6 +17,8 @@ namespace neurocut::scoring {
 //
 // Large requests, and those whose rows may be very costly, form the bulk class. It has its own
 // admission and passes, and gets only as much work in flight as leaves live requests on time.
+// A request that is pipelined behind one of them is bulk too. Its reply cannot be written earlier,
+// and would have too old a version by then.
 class Batcher {
  public:
   // The arguments must outlive this object.
@@ -39,6 +44,9 @@ class Batcher {
     std::list<MicroBatch> batches;  // In the order in which their passes start.
   };
 
+  bool IsCostly(const runtime::ScoreRequest& request) const;
+  // Keeps `request` in costly_pipelines_ until it is answered.
+  void TrackCostlyRequest(PendingScore& request);
   ClassQueue& ChooseQueue(const runtime::ScoreRequest& request);
   void AdmitRequest(PendingScore request, TimePoint now);
   // Returns when to call it again.
@@ -62,6 +70,9 @@ class Batcher {
   double bulk_window_ = tuning_.max_live_request_size;  // While there is live traffic.
   TimePoint backoff_time_ = kDistantPast;
   float median_input_magnitude_ = 1;
+  // By connection id: the `cancellation` of each costly request in flight, which names its
+  // pipeline.
+  absl::flat_hash_map<uint64_t, std::vector<std::stop_token>> costly_pipelines_;
 
   // These wait for their min_version, and hold no admission ticket.
   std::vector<PendingScore> deferred_;

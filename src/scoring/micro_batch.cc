@@ -166,7 +166,8 @@ void MicroBatch::AnswerRequests(TimePoint now) {
       Answer(request, now, Outcome::kServed,
              dataflow::MakeWorkLimitError(context_.router.graph().settings(), *row_index));
     } else {
-      runtime::ScoreReply reply{current, std::vector<float>(rows.size()), stage_times_};
+      runtime::ScoreReply reply{current, std::vector<float>(rows.size()), stage_times_,
+                                job_->record().state()};
       reply.stage_times.arrival_time = request.arrival_time;
       std::ranges::transform(rows, reply.logits.begin(), &dataflow::RowResult::logit);
       Answer(request, now, Outcome::kServed, std::move(reply));

@@ -50,6 +50,38 @@ TEST_F(PipeliningTest, ScoresAgainRatherThanGoBackward) {
   ExpectScore(client, 3, 6);
 }
 
+TEST_F(PipeliningTest, CancelsSupersededScores) {
+  SocketClient client(GetEndpoint());
+  client.Send(FormatLongTimeoutScore(1) + FormatLongTimeoutScore(2));
+  FakeService::ScoreCall first = service.TakeScoreCall();
+  const FakeService::ScoreCall superseded_second = service.TakeScoreCall();
+  first.Reply(5, runtime::kMaxVersionAge);
+  EXPECT_FALSE(service.TakeScoreCall().request.cancellation.stop_requested());
+  EXPECT_TRUE(superseded_second.request.cancellation.stop_requested());
+}
+
+TEST_F(PipeliningTest, ScoresAgainOnlyIfTheStateDiffers) {
+  const auto send_reply = [](FakeService::ScoreCall call, uint64_t version,
+                             uint64_t state_version) {
+    runtime::ScoreReply reply{{Version(version), BootClock::now()},
+                              ComputeFakeLogits(call.request.rows)};
+    reply.state.emplace().set_version(state_version);
+    call.on_reply(std::move(reply));
+  };
+  SocketClient client(GetEndpoint());
+  client.Send(FormatLongTimeoutScore(1) + FormatLongTimeoutScore(2) + FormatLongTimeoutScore(3));
+  std::array calls = {service.TakeScoreCall(), service.TakeScoreCall(), service.TakeScoreCall()};
+  send_reply(std::move(calls[0]), /*version=*/7, /*state_version=*/5);
+  send_reply(std::move(calls[1]), /*version=*/6, /*state_version=*/5);
+  send_reply(std::move(calls[2]), /*version=*/4, /*state_version=*/4);
+  FakeService::ScoreCall repeated_call = service.TakeScoreCall();
+  ASSERT_THAT(ComputeFakeLogits(repeated_call.request.rows), testing::ElementsAre(3));
+  repeated_call.Reply(8);
+  ExpectScore(client, 1, 7);
+  ExpectScore(client, 2, 7);
+  ExpectScore(client, 3, 8);
+}
+
 TEST_F(PipeliningTest, ScoresAgainAtANewerVersionWhenStale) {
   SocketClient client(GetEndpoint());
   client.Send(FormatLongTimeoutScore(1));

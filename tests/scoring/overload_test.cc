@@ -79,6 +79,23 @@ TEST(PassingLoadTest, PausedNodesCauseNoRefusal) {
   EXPECT_EQ(client.CountAnswers(StatusCode::kOk), client.exchanges.size());
 }
 
+TEST(PassingLoadTest, IdlenessEndsAnOverload) {
+  for (const uint32_t row_count : {50, 200}) {
+    for (const Duration idle_duration : {500ms, 30'000ms}) {
+      LoadedCluster run;
+      const Client& flood =
+          run.AddClient({.rows_per_second = 3 * kPassingRate, .row_count = row_count});
+      run.FinishLoad(1s);
+      ASSERT_GT(flood.CountAnswers(StatusCode::kResourceExhausted), 0);
+      run.scheduler().RunFor(idle_duration);
+      const Client& burst =
+          run.AddClient({.window = 40, .row_count = row_count, .connection_count = 1});
+      run.FinishLoad(0s);
+      EXPECT_EQ(burst.CountAnswers(StatusCode::kOk), 40) << row_count;
+    }
+  }
+}
+
 // Each test adds one demanding client beside live scores and a live producer.
 class IsolationTest : public testing::Test {
  protected:
@@ -172,6 +189,31 @@ TEST(BulkScoringTest, LargeRequestsFillAnIdleClusterAndLetSmallOnesPass) {
   EXPECT_EQ(large.CountAnswers(StatusCode::kOk), large.exchanges.size());
   EXPECT_GE(large.row_count, 20'000);
   EXPECT_EQ(small.GetShare([](const Exchange& exchange) { return exchange.latency > 300ms; }), 0);
+}
+
+// The pipeline would otherwise have to score the overtaking requests again.
+TEST(BulkScoringTest, OnlyOtherPipelinesOvertakeALargeRequest) {
+  LoadedCluster run;
+  AddProducer(run);
+  const std::stop_source pipeline;
+  const std::stop_source other_pipeline;
+  std::deque<Version> versions;
+  const auto send_request = [&](const std::stop_source& source, uint32_t row_count) {
+    runtime::ScoreRequest request = run.MakeScoreRequest({.row_count = row_count});
+    request.cancellation = source.get_token();
+    Version& version = versions.emplace_back();
+    run.cluster().CallGateway(run.gateway(), [&version, request](runtime::GatewayService& service) {
+      service.Score(request, [&version](const auto& reply) { version = reply->current.version; });
+    });
+  };
+  run.scheduler().RunFor(500ms);
+  for (int index = 0; index < 40; ++index) send_request(pipeline, index % 2 == 0 ? 200 : 1);
+  send_request(other_pipeline, 1);
+  run.FinishLoad(2s);
+  const Version other_version = versions.back();
+  EXPECT_NE(other_version, Version());
+  EXPECT_LT(other_version, versions[38]);
+  EXPECT_GT(versions[39], other_version);
 }
 
 TEST(BulkScoringTest, CancelledAndExpiredRequestsStopTheirPasses) {
