@@ -17,7 +17,7 @@ since a batch that crashes its servers would then never be refused.
 
 **Tests.** `FailingServerTest.ServersThatStopInSuccessionRefuseNoBatch` fails with the old rule, for killed processes and for lost power.
 `BatchThatCrashesItsServersIsRefused` keeps the other side. The history checker now fails every run in which a computable batch is refused as failing,
-and the liveness checker sends a batch to each gateway every second. 300 fresh seeds and 100 with admin actions pass, and so does the bug's script.
+and the liveness checker sends a batch to each gateway every second. 300 fresh seeds and 100 with admin actions pass, and so does the bug's script. With the old rule, 35 of those 300 fail.
 
 **Cost.** A batch that crashes servers is refused after three failures of a whole group and at least 10 s, instead of after six attempts.
 If every replica of a partition keeps crashing for another reason, and only during attempts, a batch still gets the retryable 503.

@@ -1,0 +1,28 @@
+# One batch took a server to four times its documented memory
+
+Found by a model testing extreme inputs.
+
+**How it showed.** 10,000 rows of 200 fields took a server of 354 MB to 1,430 MB. With 512 dense neurons, a body of 2.5 MB took one of 1 GB to 5 GB.
+
+**Cause.** Gradient sums, deltas and old values grow with the distinct parameters that a step changes. The only bound was on visits, whatever the server's size.
+
+**Fix.** A step may use 500 MB plus a quarter of the partition's memory on each server. A server compares that with the peak of its gradient tables while they grow, and an owner with the size
+of the group's deltas before it sends its own. A server over the budget drops the attempt and says so in its status. The coordinator splits a step of several batches, and rejects a single batch with 413.
+
+A limit on visits was rejected, because real rows repeat most of their connections, and harmless batches would be refused.
+
+One batch of 10,000 rows with random values, on one server with one thread:
+
+| Neurons | Inputs in a row | Idle, MB | Peak before, MB | Peak after, MB | Answer |
+|---|---|---|---|---|---|
+| 200,000 | 48 | 247 | 593 | 590 | 200 |
+| 2 million | 48 | 1,800 | 2,235 | 2,301 | 200 |
+| 2 million | 100 | 1,800 | 2,630 | 2,628 | 200 |
+| 1 million, without a sparse layer | 200 | 422 | 1,378 | 729 | 413 |
+| 200,000, with 512 dense neurons | 20 | 933 | 5,053 | 1,330 | 413 |
+
+**Tests.** `LongBatchTest.BatchOverTheMemoryBudgetIsRejected` and `StepOverTheMemoryBudgetIsSplit` fail without the fix. `ReplayHasNoMemoryBudget` shows that acknowledged batches still replay.
+The script's description allows a 413, but its code takes that for a failed set-up. A copy that accepts it holds, with a peak of 746 MB against its limit of 960.
+
+**Cost.** Some batches that a server with ample memory used to apply must be sent in parts. Near the budget, the verdict depends on the numbers of threads and replicas.
+A replay on fewer replicas than computed the step can exceed the budget. `init` does not reserve the 500 MB on small servers.
