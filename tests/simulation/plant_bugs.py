@@ -49,8 +49,8 @@ MUTATIONS = [
     (
         "promote a prepared step by version alone",
         "state/replica.cc",
-        "prepared_->id == id.value()",
-        "prepared_->id.version() == id.value().version()",
+        "prepared_->id.attempt() != id.value().attempt()",
+        "prepared_->id.version() != id.value().version()",
     ),
     (
         "commit before the segments are synced",
