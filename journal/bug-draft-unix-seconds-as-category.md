@@ -22,7 +22,10 @@ choice. A column of times with a cell that a timestamp field would refuse is lef
 
 Leaving out every shuffled column of Unix times was considered. It would have dropped a usable field from each table that is not in time order.
 
-**Tests.** `RepeatedUnixTimesInRowOrderAreTimestamps`, `AccountNumbersInTheRangeOfUnixTimesAreIds`, `PlaceholdersDoNotChangeTheTypeOfTimes`,
+The first patterns for more date formats checked neither the month's number nor its name. A model testing the fix found sort codes such as `20-39-96` left out as dates, and that placeholders in
+most rows still hid a column of dates (`draft-date-heuristics`).
+
+**Tests.** `CodesThatResembleDatesStayAndFrequentPlaceholdersAreNamed`, `RepeatedUnixTimesInRowOrderAreTimestamps`, `AccountNumbersInTheRangeOfUnixTimesAreIds`, `PlaceholdersDoNotChangeTheTypeOfTimes`,
 `DatesInOtherFormatsAreLeftOut` and `LongIdsAreCategoricalWhateverTheirSignAndPlaceholders`.
 
 **Cost.** A warning for correct Unix time columns too. Stored models do not change.

@@ -138,10 +138,7 @@ class Profiler {
       const std::optional<double> number = ParseCellNumber(text, has_decimal_comma_);
       if (!number && IsAbsentCell(text)) continue;
       TimeStatistics& times = column.times;
-      if ((is_sampled || times.checked_count == 0) && MayHoldDates(times)) {
-        ++times.checked_count;
-        times.date_count += IsDateText(text);
-      }
+      if (is_sampled || times.checked_count == 0) CountDate(text, states_[index], times);
       CountCell(index, text, number, row.line_number);
       const uint32_t time_key =
           times.first_invalid_line_number == 0 ? EncodeTime(text) : kAbsentKey;
@@ -192,6 +189,7 @@ class Profiler {
     uint64_t last_row_number = 0;
     std::optional<double> last_number;
     std::optional<double> last_unix_seconds;
+    std::optional<std::string> first_other_text;
     SpellingCounter spellings;
   };
 
@@ -241,6 +239,17 @@ class Profiler {
     column.min_number = std::min(column.min_number, value);
     column.max_number = std::max(column.max_number, value);
     CountUnixTime(value, state, column.times);
+  }
+
+  // The first text that is no date may be a placeholder, so its repeats are not counted.
+  static void CountDate(std::string_view text, ColumnState& state, TimeStatistics& times) {
+    if (!MayHoldDates(times) || text == state.first_other_text) return;
+    ++times.checked_count;
+    if (IsDateText(text)) {
+      ++times.date_count;
+    } else if (!state.first_other_text) {
+      state.first_other_text = text;
+    }
   }
 
   static void CountUnixTime(double value, ColumnState& state, TimeStatistics& times) {

@@ -1,5 +1,7 @@
 #include "tools/inspect/column_type.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <regex>
@@ -92,8 +94,12 @@ ColumnType ChooseColumnType(const ColumnProfile& column) {
                           (!column.has_only_integers || column.formatted_number_count > 0)};
   }
   if (!column.has_only_integers) return {.is_numeric = true};
-  if (column.has_leading_zero || IsPredictiveId(column) || HasMostlyLongNumbers(column)) {
-    return {.is_numeric = false};
+  if (column.has_leading_zero || IsPredictiveId(column)) return {.is_numeric = false};
+  if (HasMostlyLongNumbers(column)) {
+    // Large amounts are often 0 too.
+    return {
+        .is_numeric = false,
+        .is_uncertain = column.times.placeholder_count > kMaxStrayTextShare * column.number_count};
   }
   const IntegerStatistics& integers = column.integers;
   // Quantiles keep few values apart, so ordering them loses nothing if they are codes after all.
@@ -137,13 +143,19 @@ std::optional<double> FindUnixSeconds(double number) {
 }
 
 bool IsDateText(std::string_view text) {
-  static const std::regex kDatePrefix(
+  static const std::regex kDatePrefix(fmt::format(
       R"(((19|20)\d\d([-/.])[01]?\d\3[0-3]?\d)"
-      R"(|(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])([0-2]\d[0-5]\d[0-5]\d)?(\.0)?)"
+      R"(|(19|20)\d\d{month}{day}([0-2]\d[0-5]\d[0-5]\d)?(\.0)?)"
       R"(|[0-3]?\d[-/.][0-3]?\d[-/.](19|20)\d\d|[0-3]?\d/[0-3]?\d/\d\d)"
-      R"(|[0-3]\d[-.][0-3]\d[-.]\d\d)"
-      R"(|([MTWFS][a-z]{2,8},? )?[0-3]?\d[- ]?[JFMASOND][A-Za-z]{2,8}[- ]?(19|20)?\d\d)"
-      R"(|([MTWFS][a-z]{2,8},? )?[JFMASOND][a-z]{2,8} [0-3]?\d,? (19|20)\d\d)($|[ T:]\d))");
+      R"(|{day}[-.]{month}[-.]\d\d|{month}-{day}-\d\d)"
+      R"(|[0-3]?\d[- ][JFMASOND][A-Za-z]{{2,8}}[- ](19|20)?\d\d)"
+      R"(|[JFMASOND][a-z]{{2,8}} [0-3]?\d, (19|20)\d\d)"
+      R"(|{weekday}?([0-3]?\d ?{name} ?(19|20)?|{name} [0-3]?\d,? (19|20))\d\d)($|[ T:]\d))",
+      fmt::arg("day", R"((0[1-9]|[12]\d|3[01]))"), fmt::arg("month", "(0[1-9]|1[0-2])"),
+      fmt::arg("weekday", "([MTWFS][a-z]{2,8},? )"),
+      fmt::arg("name",
+               "(JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC|(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|"
+               "Sep|Oct|Nov|Dec)[a-z]*)")));
   return std::regex_search(text.begin(), text.end(), kDatePrefix,
                            std::regex_constants::match_continuous);
 }

@@ -167,6 +167,23 @@ TEST(ModelDraftTest, DatesInOtherFormatsAreLeftOut) {
   }
 }
 
+TEST(ModelDraftTest, CodesThatResembleDatesStayAndFrequentPlaceholdersAreNamed) {
+  for (const char* pattern : {"20-39-{}", "10.19.{}", "12AXL{}"}) {
+    EXPECT_EQ(DraftColumn([&](int, uint32_t random) {
+                return fmt::format(fmt::runtime(pattern), random % 28 + 10);
+              }),
+              "categorical; ");
+  }
+  EXPECT_THAT(DraftColumn([](int index, uint32_t random) {
+                return index % 5 < 3 ? "-" : fmt::format("2024-03-{:02}", random % 28 + 1);
+              }),
+              AllOf(StartsWith("omitted;"), HasSubstr("it holds timestamps")));
+  EXPECT_THAT(DraftColumn([](int index, uint32_t random) {
+                return std::to_string(index % 2 * (5'000'000'000 + random % 900 * 1'000'000));
+              }),
+              HasSubstr("if they are quantities"));
+}
+
 TEST(ModelDraftTest, LongIdsAreCategoricalWhateverTheirSignAndPlaceholders) {
   for (const int placeholder_count : {1, 600}) {
     EXPECT_THAT(DraftColumn([&](int index, uint32_t random) {
