@@ -70,4 +70,11 @@ StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& director
   return lock;
 }
 
+std::optional<bool> HasModelFingerprint(const std::filesystem::path& directory,
+                                        uint64_t model_fingerprint) {
+  const StatusOr<std::string> identity = ReadWholeFile(directory / "identity");
+  if (!identity.ok()) return std::nullopt;
+  return identity->contains(fmt::format("model_fingerprint = \"{:016x}\"", model_fingerprint));
+}
+
 }  // namespace neurocut::roles

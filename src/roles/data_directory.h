@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 #include "base/status.h"
@@ -20,5 +21,9 @@ inline constexpr std::string_view kEtcdDirectoryName = "etcd";
 StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& directory,
                                            const cluster::ClusterConfig& config, NodeId self,
                                            uint64_t model_fingerprint);
+
+// Whether `directory` has an identity with that fingerprint. A missing identity gives no value.
+std::optional<bool> HasModelFingerprint(const std::filesystem::path& directory,
+                                        uint64_t model_fingerprint);
 
 }  // namespace neurocut::roles

@@ -12,6 +12,21 @@ def flip_bit(path):
     path.write_bytes(content)
 
 
+def test_changed_settings_are_not_mirrored(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster.stop()
+    cluster.start(replicas=2)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "cluster/model-mirror")
+    path = cluster.directory / "cluster/model/model.toml"
+    text = path.read_text()
+    path.write_text(text.replace('"customer"', '"custoler"'))
+    assert "model_fingerprint" in cluster.start(check=False).stderr
+    path.write_text(text)
+    cluster.start()
+    assert path.read_text() == text
+
+
 @pytest.mark.parametrize("origin", ["resize", "export", "earlier release"])
 def test_damaged_model_files_are_restored(start_cluster, tmp_path, origin):
     cluster = start_cluster(servers=1)

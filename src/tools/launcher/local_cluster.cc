@@ -227,7 +227,7 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
                      DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
-    RepairModel(paths.GetConfigDirectory() / cluster.config.model_path);
+    RepairModel(paths.GetConfigDirectory() / cluster.config.model_path, paths.GetNodesDirectory());
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
     ASSIGN_OR_RETURN(const auto placement, ChooseNewPlacement(options, cluster));

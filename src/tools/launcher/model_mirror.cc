@@ -11,6 +11,7 @@
 #include "model/directory/destination_file.h"
 #include "model/directory/part_file.h"
 #include "model/load_network.h"
+#include "roles/data_directory.h"
 
 namespace neurocut::tools {
 namespace {
@@ -73,9 +74,16 @@ Status RepairFile(const fs::path& original, const fs::path& mirrored) {
 }
 
 // Applies every check of the nodes, so that the mirror never preserves damage.
-Status CheckModel(const fs::path& model) {
+Status CheckModel(const fs::path& model, const fs::path& nodes_directory) {
   ASSIGN_OR_RETURN(const auto network,
                    model::LoadInstalledNetwork(model, model::ParameterAccess::kWholeNetwork));
+  std::set<std::optional<bool>> matches;
+  for (const fs::path& directory : ListFiles(nodes_directory)) {
+    matches.insert(roles::HasModelFingerprint(directory, network->GetFingerprint()));
+  }
+  if (matches.contains(false) && !matches.contains(true)) {
+    return absl::DataLossError("its fingerprint is not that of the nodes' data directories");
+  }
   RETURN_IF_ERROR(model::ReadAppliedBatchTableFile(model, network->settings()).status());
   ASSIGN_OR_RETURN(const model::ModelFile file, model::ReadModelFile(model));
   if (!file.contents || !file.contents->is_partitioned) return OkStatus();
@@ -87,7 +95,7 @@ Status CheckModel(const fs::path& model) {
   return OkStatus();
 }
 
-Status RepairOrMirrorModel(const fs::path& model) {
+Status RepairOrMirrorModel(const fs::path& model, const fs::path& nodes_directory) {
   const fs::path mirror = GetMirrorPath(model);
   std::set<fs::path> mirrored_names;
   for (const fs::path& path : ListFiles(mirror)) {
@@ -99,7 +107,7 @@ Status RepairOrMirrorModel(const fs::path& model) {
   std::vector<fs::path> paths = ListFiles(model);
   std::erase_if(paths, [&](const auto& path) { return mirrored_names.contains(path.filename()); });
   if (paths.empty()) return OkStatus();
-  RETURN_IF_ERROR(CheckModel(model));
+  RETURN_IF_ERROR(CheckModel(model, nodes_directory));
   if (mirrored_names.empty()) return WriteModelMirror(model);
   for (const fs::path& path : paths) {
     RETURN_IF_ERROR(CopyFile(path, mirror / path.filename(), /*appends_hash=*/true));
@@ -119,8 +127,8 @@ Status WriteModelMirror(const fs::path& model) {
   });
 }
 
-void RepairModel(const fs::path& model) {
-  if (const Status status = RepairOrMirrorModel(model); !status.ok()) {
+void RepairModel(const fs::path& model, const fs::path& nodes_directory) {
+  if (const Status status = RepairOrMirrorModel(model, nodes_directory); !status.ok()) {
     fmt::print(stderr, "Warning: {} does not have two intact copies: {}\n", model.string(),
                GetMessage(status));
   }

@@ -15,8 +15,8 @@ Status WriteModelMirror(const std::filesystem::path& model);
 
 // Reads both copies, and replaces each damaged or missing file with its intact counterpart. A file
 // that is damaged in both is left for its reader to report. If the mirror is missing or incomplete,
-// writes it once `model` has passed its own checks. Reports to standard error, also each failure:
-// the cluster can run without its mirror.
-void RepairModel(const std::filesystem::path& model);
+// writes it once `model` has passed the checks of the nodes in `nodes_directory`. Reports to
+// standard error, also each failure: the cluster can run without its mirror.
+void RepairModel(const std::filesystem::path& model, const std::filesystem::path& nodes_directory);
 
 }  // namespace neurocut::tools
