@@ -13,6 +13,9 @@ limits that `d6211c7` stored on the disks apply, and the first run adopts the hi
 
 Passing the limit between controllers in heartbeats was considered. It would have needed an order between values, which the log already has.
 
+A model testing the fix found two regressions. Reading the admin state needs a commit, so nothing was copied during an outage (`archive-fails-while-commits-stop`); the run now copies in any
+case, and takes the limit from the controllers. And the command of `d6211c7` exited with 0 although its limit was ignored (`old-command-retains-nothing`); its request is now refused.
+
 **Tests.** `test_archive_retention.py`.
 
 **Cost.** A run that changes the limit commits an action, which `training show` lists. A lower limit takes effect at the next trim, not at once.

@@ -10,6 +10,8 @@ every version from the rollback to the next snapshot became missing.
 **Fix.** `archive DIR --prune-before V` replaces the manual procedure. It keeps what the replay plans of `V` and of each later rollback use. It first reads
 every file, and deletes nothing if one is damaged or `V` is not reproducible.
 
+The manifest stores `V`. Without that, the next run copied the deleted steps back from the controllers, as a model testing the fix found (`pruned-history-returns`).
+
 Writing a snapshot after each rollback was rejected: the cluster has moved on by the time of the export, so the versions in between would still need the old files.
 
 The bug's script deletes files by hand, which no program can prevent. Its scenario was rerun with that step replaced by the command, and holds.

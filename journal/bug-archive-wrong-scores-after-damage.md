@@ -16,6 +16,8 @@ Found by a model testing the admin actions and the archive.
 
 A first version also put the checksum into the output of `import`. Two tests showed that completing that file by hand is its normal use, so only exports have it.
 
+A hand-written snapshot without `defaults.version` is read as version 1, like a cluster's copy. Refusing it, as `up` does, broke old archives (`old-archive-snapshot-refused`).
+
 **Not covered.** An export of an earlier release, and an archive of format 1 from an imported network that is never extended: neither has a second copy to compare with.
 
 **Tests.** `NoFlippedBitOfTheModelFileChangesASetting` tries every bit. `test_archive_safety.py` damages new and stored snapshots, and follows the documented edit.

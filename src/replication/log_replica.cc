@@ -410,15 +410,21 @@ void LogReplica::RunReadJob(const std::vector<runtime::SegmentKey>& keys,
 
 void LogReplica::ReadBlocks(const wire::LogRead& read,
                             std::move_only_function<void(wire::LogReadReply)> on_done) {
-  const auto read_files =
-      [this, read, version = durable_version_](const StatusOr<storage::LogFileSummaries>& files) {
-        StatusOr<wire::LogReadReply> blocks =
-            files.ok() ? files_.ReadBlocks(*files, read) : files.status();
-        wire::LogReadReply reply = blocks.ok() ? std::move(*blocks) : wire::LogReadReply();
-        reply.mutable_error()->assign(GetMessage(blocks.status()));
-        if (version) reply.set_durable_version(version->value());
-        return reply;
-      };
+  std::optional<uint64_t> limit;  // The stored one follows it only at the next trim.
+  if (const wire::AdminState& state = applied_batch_table_.admin_state();
+      state.has_retention_megabytes()) {
+    limit = state.retention_megabytes() * storage::kBytesPerMegabyte;
+  }
+  const auto read_files = [this, read, limit, version = durable_version_](
+                              const StatusOr<storage::LogFileSummaries>& files) {
+    StatusOr<wire::LogReadReply> blocks =
+        files.ok() ? files_.ReadBlocks(*files, read) : files.status();
+    wire::LogReadReply reply = blocks.ok() ? std::move(*blocks) : wire::LogReadReply();
+    reply.mutable_error()->assign(GetMessage(blocks.status()));
+    if (limit) reply.set_retention_bytes(*limit);
+    if (version) reply.set_durable_version(version->value());
+    return reply;
+  };
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
       [this, read] { return files_.PrepareRead(read); },

@@ -50,6 +50,23 @@ def test_an_omitted_option_keeps_the_limit_of_an_earlier_release(manage_cluster,
     assert cluster.get_gateway().fetch_json("/v1/admin/state")["retain_mb"] == 5000
 
 
+def test_steps_are_copied_while_nothing_commits(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=1), tmp_path)
+    audited.update_archive()
+    audited.train_and_score()
+    with audited.cluster.pause_node("server-0"):
+        gateway = audited.cluster.get_gateway()
+        wait_until(lambda: gateway.get_status()["version_age_ms"] > 3000, "commits have stopped")
+        audited.update_archive()
+    audited.assert_reproduces(audited.replies[0])
+
+
+def test_a_read_that_would_set_the_limit_is_refused(start_cluster):
+    """The command of d6211c7 sends action 4, and relies on the limit in it."""
+    response = start_cluster(servers=1).get_gateway().send_request("/v1/export", b"\x08\x04")
+    assert response.status_code == 400
+
+
 def test_a_controller_with_a_new_disk_retains_its_log(start_cluster, tmp_path):
     cluster = start_cluster(servers=2, checkpoint_interval_ms=200)
     audited = AuditedCluster(cluster, tmp_path)

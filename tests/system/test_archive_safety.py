@@ -17,6 +17,7 @@ from harness.processes import (
 )
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS
 from test_archive import AuditedCluster
+from test_network_directories import network  # noqa: F401
 
 WEIGHTED_MODEL = PAYMENT_MODEL.replace(
     "[network]", 'encodings = [{field = "terminal", weight = 1.5}]\n[network]'
@@ -92,6 +93,23 @@ def test_a_consistent_snapshot_of_other_parameters_gives_no_score(start_cluster,
     assert_damage_is_named(audited, snapshot, version)
 
 
+def test_a_written_directory_without_defaults_serves_as_a_snapshot(
+    start_cluster, network, tmp_path
+):  # noqa: F811
+    path = network / "model.toml"
+    text = path.read_text().partition("[contents]")[0]
+    features = '[features]\ncategorical = ["customer", "terminal"]\nnumeric = ["amount"]\n'
+    path.write_text(
+        features + re.sub(r"\[defaults]\nversion = \d", "[defaults]\nversion = 1", text)
+    )
+    audited = AuditedCluster(start_cluster(model=network, servers=1), tmp_path)
+    audited.update_archive()
+    shutil.rmtree(audited.archive / "snapshot-0", ignore_errors=True)
+    replace_text(path, "[defaults]\nversion = 1", "")
+    shutil.copytree(network, audited.archive / "snapshot-0")
+    run_neurocut("archive", audited.archive, "--check")
+
+
 def test_an_export_is_edited_as_documented_but_not_by_damage(start_cluster, tmp_path):
     start_cluster(servers=1).run_client("export", tmp_path / "export")
     path = tmp_path / "export/model.toml"
@@ -153,6 +171,7 @@ def test_pruning_keeps_what_a_later_rollback_needs(start_cluster, tmp_path):
     audited.update_archive()
     run_neurocut("archive", archive, prune_before=last_version)
     assert len(list_snapshots(archive)) == 1
+    audited.update_archive()
     audited.assert_reproduces(audited.replies[-1])
     options = {"archive": archive, "at_version": undone_version}
     assert "cannot reproduce" in get_error_output("score", audited.rows_file, **options)

@@ -160,7 +160,7 @@ Status Archive::EnsureCreated(const fs::path& path, const archive::Manifest& man
   ASSIGN_OR_RETURN(std::set<std::string> names, ListEntryNames(path));
   names.erase(kIncompleteManifestName);
   if (names.empty()) return WriteManifest(path, manifest);
-  ASSIGN_OR_RETURN(const Archive archive, Open(path));
+  ASSIGN_OR_RETURN(Archive archive, Open(path));
   if (archive.manifest.cluster_id() != manifest.cluster_id()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} is the archive of cluster {}, but the gateway belongs to cluster {}; use "
@@ -170,7 +170,8 @@ Status Archive::EnsureCreated(const fs::path& path, const archive::Manifest& man
   RETURN_IF_ERROR(archive.CheckFingerprint(manifest.fingerprint()));
   const bool lacks_model = archive.manifest.generated_model_text().empty() &&
                            archive.manifest.directory_model_text().empty();
-  return lacks_model ? WriteManifest(path, manifest) : OkStatus();
+  archive.manifest.set_directory_model_text(manifest.directory_model_text());
+  return lacks_model ? WriteManifest(path, archive.manifest) : OkStatus();
 }
 
 Status Archive::CheckFingerprint(const std::string& cluster_fingerprint) const {
@@ -195,7 +196,9 @@ StatusOr<std::unique_ptr<model::Network>> Archive::LoadSnapshot(uint64_t version
     return absl::UnimplementedError(
         "this build generates another network from the archive's model");
   }
-  ASSIGN_OR_RETURN(auto network, model::LoadNetwork(GetSnapshotPath(version)));
+  ASSIGN_OR_RETURN(
+      auto network,
+      model::LoadInstalledNetwork(GetSnapshotPath(version), model::ParameterAccess::kWholeNetwork));
   RETURN_IF_ERROR(CheckSnapshot(*this, version, *network));
   return network;
 }
@@ -235,6 +238,8 @@ Status Archive::PruneBefore(uint64_t version) {
                      "nothing was deleted, because the archive cannot reproduce version {}\n{}",
                      version, description);
   }
+  manifest.set_pruned_before_version(std::max(manifest.pruned_before_version(), version));
+  RETURN_IF_ERROR(WriteManifest(path, manifest));
   const ReplayIndex old_index = std::exchange(index, index.SelectNeededFrom(version));
   for (const auto& [first_version, file] : old_index.runs) {
     if (!index.runs.contains(first_version))

@@ -141,7 +141,7 @@ class Archiver {
   }
 
   bool IsUpToDate() const {
-    return start_version_ && is_search_finished_ && !snapshot_.valid() &&
+    return retention_megabytes_ && start_version_ && is_search_finished_ && !snapshot_.valid() &&
            GetNewestStepVersion() >= std::max(*start_version_, archive_.GetNewestVersion());
   }
 
@@ -149,8 +149,7 @@ class Archiver {
     if (archive_.index.snapshot_versions.empty()) return OkStatus();
     const fs::path path = archive_.GetSnapshotPath(*archive_.index.snapshot_versions.rbegin());
     if (!PathExists(path)) return OkStatus();  // The generated network has no applied row.
-    ASSIGN_OR_RETURN(const auto network,
-                     model::LoadNetwork(path, model::ParameterAccess::kSlicesOnly));
+    ASSIGN_OR_RETURN(const auto network, model::LoadInstalledNetwork(path));
     snapshot_applied_rows_ = network->settings().initial_applied_rows;
     return OkStatus();
   }
@@ -191,8 +190,9 @@ class Archiver {
       const StatusOr<uint64_t> limit = RaiseRetentionLimit(
           endpoints_, options_.retention_megabytes, position->controller_indices,
           std::bind_front(&Archiver::ReadLog, this));
-      if (!limit.ok()) return TolerateError(limit.status());
-      retention_megabytes_ = *limit;
+      // Steps can be copied while nothing commits.
+      RETURN_IF_ERROR(limit.ok() ? OkStatus() : TolerateError(limit.status()));
+      if (limit.ok()) retention_megabytes_ = *limit;
     }
     controller_count_ = position->controller_count;
     if (!start_version_) start_version_ = position->version;

@@ -27,7 +27,9 @@ Status LogCopier::ReadNewestRecord() {
 
 VersionRanges LogCopier::ListMissingSteps(const Source& source, uint64_t last_version) const {
   return ListGaps(archive_.index.ListSteps(),
-                  std::max(archive_.manifest.initial_version(), source.searched_version) + 1,
+                  std::max({archive_.manifest.initial_version(),
+                            archive_.manifest.pruned_before_version(), source.searched_version}) +
+                      1,
                   last_version);
 }
 

@@ -43,13 +43,17 @@ StatusOr<uint64_t> RaiseRetentionLimit(const std::vector<Endpoint>& endpoints,
                                        std::optional<uint64_t> megabytes,
                                        std::span<const uint32_t> controller_indices,
                                        const LogCopier::LogReader& read_log) {
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> committed_limit, FetchCommittedLimit(endpoints));
-  ASSIGN_OR_RETURN(const uint64_t old_limit, committed_limit
-                                                 ? *committed_limit
+  const StatusOr<std::optional<uint64_t>> committed_limit = FetchCommittedLimit(endpoints);
+  const bool is_committed = committed_limit.ok() && committed_limit->has_value();
+  ASSIGN_OR_RETURN(const uint64_t old_limit, is_committed
+                                                 ? **committed_limit
                                                  : FetchStoredLimit(controller_indices, read_log));
   const uint64_t limit =
       std::max(old_limit, megabytes.value_or(old_limit == 0 ? kDefaultRetentionMegabytes : 0));
-  if (limit != committed_limit.value_or(0)) RETURN_IF_ERROR(SetRetentionLimit(endpoints, limit));
+  // Reading the admin state needs a commit. Without one, the controllers' own limit must suffice.
+  if (!committed_limit.ok() && limit != old_limit) return committed_limit.status();
+  if (committed_limit.ok() && limit != committed_limit->value_or(0))
+    RETURN_IF_ERROR(SetRetentionLimit(endpoints, limit));
   return limit;
 }
 

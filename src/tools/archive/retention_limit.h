@@ -18,7 +18,7 @@ Status SetRetentionLimit(const std::vector<Endpoint>& endpoints, uint64_t megaby
 
 // Commits a limit of at least `megabytes`, but never a lower one than the cluster has, and returns
 // it. Without `megabytes`, only a limit of 0 changes, to the default. `controller_indices` are
-// asked for the limits that an earlier release has stored on their disks.
+// asked for their limits if the admin state has none, as after an upgrade, or cannot be read.
 StatusOr<uint64_t> RaiseRetentionLimit(const std::vector<Endpoint>& endpoints,
                                        std::optional<uint64_t> megabytes,
                                        std::span<const uint32_t> controller_indices,
