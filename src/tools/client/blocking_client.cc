@@ -38,7 +38,7 @@ class BlockingClient::State {
     return !requests_.empty() && requests_.front().outcome && requests_.front().outcome->ok();
   }
 
-  StatusOr<std::string> AwaitResponse() {
+  std::optional<StatusOr<std::string>> AwaitResponse(size_t max_round_count) {
     NEUROCUT_CHECK(!requests_.empty());
     std::optional<StatusOr<std::string>>& outcome = requests_.front().outcome;
     TimePoint retry_deadline = kDistantFuture;
@@ -57,6 +57,10 @@ class BlockingClient::State {
         backoff = std::min(2 * backoff, kMaxBackoff);
       }
       PrepareRetry();
+      if (attempt_count / endpoints_.size() == max_round_count) {
+        requests_.clear();
+        return std::nullopt;
+      }
     }
     StatusOr<std::string> result = *std::move(outcome);
     requests_.pop_front();
@@ -187,7 +191,11 @@ void BlockingClient::EnqueuePost(std::string_view path, std::string json_body) {
   state_->Enqueue(path, std::move(json_body));
 }
 
-StatusOr<std::string> BlockingClient::AwaitResponse() { return state_->AwaitResponse(); }
+StatusOr<std::string> BlockingClient::AwaitResponse() { return *state_->AwaitResponse(SIZE_MAX); }
+
+std::optional<StatusOr<std::string>> BlockingClient::AwaitResponseOrCancel(size_t max_round_count) {
+  return state_->AwaitResponse(max_round_count);
+}
 
 bool BlockingClient::HasResponse() const { return state_->HasResponse(); }
 

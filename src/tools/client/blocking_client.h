@@ -45,6 +45,9 @@ class BlockingClient {
   void EnqueueGet(std::string_view path);
   void EnqueuePost(std::string_view path, std::string json_body);
   StatusOr<std::string> AwaitResponse();
+  // Like AwaitResponse, but if each endpoint has failed `max_round_count` times before the retries
+  // end, it drops all outstanding requests and returns nullopt.
+  std::optional<StatusOr<std::string>> AwaitResponseOrCancel(size_t max_round_count);
   // Whether AwaitResponse has a successful response to return without waiting.
   bool HasResponse() const;
 

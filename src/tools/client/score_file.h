@@ -21,9 +21,6 @@ struct ScoreFileOptions {
   std::function<Status(std::span<const float> scores, uint64_t version)> on_scores;
 };
 
-// Returns the size of the next request, given the size and latency of the last answered one.
-size_t ChooseRequestRows(size_t last_row_count, Duration latency);
-
 // Streams the input with several requests in flight. If a row is invalid, all rows before it are
 // scored. After an error `client` must not be reused.
 Status ScoreFile(BlockingClient& client, const ModelDescription& model,
