@@ -8,5 +8,3 @@
 `1.71194E+12` can be off by over an hour, and stays refused. A minute above 59 is now refused too.
 
 **Test.** `test_a_unix_time_may_have_float_notation` in `tests/system/test_value_spellings.py` fails with d6211c7.
-
-**Limit.** A lower-case `1.71194e+12` is accepted, because pandas writes exact round times that way.

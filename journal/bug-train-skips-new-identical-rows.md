@@ -10,4 +10,4 @@ refused. Applying it would learn a re-export with a changed `exported_at` twice.
 
 **Test.** `test_equal_fields_with_other_ids_are_refused` in `tests/system/test_train_once.py` fails with d6211c7.
 
-**Limit.** Files with different sets of other columns are not compared by them.
+**Limit.** A file without any other value is not compared by them.

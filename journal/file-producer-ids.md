@@ -72,8 +72,8 @@ the first release can have created.
 An anchor's id hashes the shortest run with 8 distinct rows, because single rows repeat by chance. The lowest hash of an overlap is a suffix
 minimum of the old file and a prefix minimum of the new one, so a part stores both kinds, about 2 ln(rows) in all. Two concurrent runs of overlapping
 windows thus share an anchor, and the cluster applies only one of their first batches. A part also stores the minimum of each long interval, for extracts. A new
-file queries the minimum of every 64 windows or fewer, which finds an earlier file inside it. Two anchors ignore the order: the sum of the row
-hashes, and the 6 lowest of a file whose rows rarely repeat.
+file queries each window, or from 100,000 rows on the minimum of every 2 to 64, which finds an earlier file inside it. Two anchors ignore the order: the sum of the row
+hashes, and the 6 lowest that occur once, in a file whose rows rarely repeat.
 
 With 400 seeds, the property test found that an edit of a short last part escaped: its first row is in its id and in all its windows. A
 part of under 32 rows, and any later part of a file with `--producer-id`, now also stores an anchor whose id follows from the part before it. For a last line without a line feed,

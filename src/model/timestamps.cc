@@ -69,10 +69,12 @@ std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
 StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer) {
   StatusOr<std::string_view> canonical = CanonicalizeCategory(text, buffer);
   if (canonical.ok() || !ParseUnixTime(text)) return canonical;
-  if (text.find("E+") <= std::string_view("1.71194").size()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the Unix time has a spreadsheet's 6 digits, which do not determine the hour; "
-                     "save the column with all its digits");
+  // Python writes exact numbers with an exponent from 1e+16 on, so nanoseconds may be this short.
+  if (text.find_first_of("Ee") <= std::string_view("1.71194").size() && !text.ends_with("e+18")) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the Unix time has at most 6 digits, which do not determine the hour; save the "
+        "column with all its digits");
   }
   double ticks = 0;
   std::from_chars(text.begin(), text.end(), ticks);

@@ -18,7 +18,7 @@ struct TimeOfWeek {
 };
 
 // Like CanonicalizeCategory, but a Unix time in float notation becomes an integer, unless it has
-// the 6 digits of a spreadsheet's 1.71194E+12, which do not determine the hour.
+// only the 6 digits of %g or a spreadsheet, as in 1.71194e+09, which do not determine the hour.
 StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer);
 
 // Accepts an ISO 8601 date or date-time, which is read as written, whatever its UTC offset. Also

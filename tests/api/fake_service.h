@@ -159,6 +159,7 @@ class FakeService final : public runtime::GatewayService {
       applied_batches_.push_back({request.producer_id, version_, request.rows});
       for (const wire::Anchor& anchor : request.anchors) {
         metadata_.emplace(anchor.producer_id(), anchor.producer_metadata());
+        applied_batches_.push_back({anchor.producer_id(), version_});
         idempotency_records_[anchor.producer_id()][0] = {.version = version_};
       }
     }

@@ -1,7 +1,8 @@
 """Usage: store_trained_files.py ARCHIVE.tar.xz
 
 Writes a cluster on which the release that NEUROCUT_BINARY names has trained files, for
-test_trained_files.py. The archive has the rows of each file as JSON.
+test_trained_files.py. The archive has the rows of each file as JSON. If its name ends in
+-resized, all training is rolled back, and then the cluster is resized.
 """
 
 import json
@@ -74,6 +75,10 @@ def write_archive(archive_path, directory):
     try:
         cluster.start(model=model, servers=1, replicas=1, port=0, threads=1)
         (directory / "tables.json").write_text(json.dumps(train_files(cluster, directory)))
+        if archive_path.endswith("-resized.tar.xz"):
+            cluster.run_client("rollback", to_version=0)
+            cluster.stop()
+            cluster.start(servers=2, replicas=1, port=0, threads=1)
     finally:
         cluster.stop()
     with tarfile.open(archive_path, "w:xz") as archive:

@@ -83,7 +83,7 @@ def test_a_changed_copy_is_refused(trainer):
     for index in 0, 500, 999:
         corrected_row = rows[index] | {"fraud": 1 - rows[index]["fraud"]}
         error = trainer.get_refusal_of_rows([*rows[:index], corrected_row, *rows[index + 1 :]])
-        assert "lines 2 to 1001 repeat rows" in error
+        assert "repeat rows" in error
     for copy in [*rows[:990], ROWS[-1], *rows[990:]], rows[:900], rows[:5], rows[980:]:
         assert "repeat rows" in trainer.get_refusal_of_rows(copy)
     for copy in rows[::-1], sorted(ROWS[:1050], key=lambda row: row["amount"]):
@@ -106,6 +106,21 @@ def test_a_short_overlap_is_learned_once(trainer, begin, end):
     for rows in ROWS[:1000], ROWS[begin:end]:
         trainer.train_rows(rows, check=False)
     assert trainer.count_applied_rows() <= max(end, 1000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lowest rows differ")
+def test_a_reordered_window_is_learned_once(trainer):
+    for rows in ROWS[:1000], ROWS[:500:-1]:
+        trainer.train_rows(rows, check=False)
+    assert trainer.count_applied_rows() <= len(ROWS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not every window is queried")
+def test_a_short_file_inside_a_very_long_one_is_learned_once(trainer):
+    rows = make_table(7, 100_100)
+    for file_rows in rows[500:508], rows:
+        trainer.train_rows(file_rows, step_rows=10_000, check=False)
+    assert trainer.count_applied_rows() <= len(rows)
 
 
 def test_a_file_of_a_named_run_is_not_learned_again(trainer):

@@ -79,8 +79,31 @@ def test_a_file_with_the_same_first_row_does_not_hide_a_trained_file(tables, tra
 
 
 @pytest.mark.parametrize("release", ["d6211c7"])
-def test_an_edited_file_is_refused(tables, train_rows):
+def test_an_edited_file_is_refused(cluster, tables, train_rows, tmp_path):
     """The first release's producer ids do not show that two files start alike."""
     for name in "plain", "grown":
         assert train_rows(tables[name][:-1]) == (1, 0)
         assert train_rows(tables[name][:50] + tables[name][51:]) == (1, 0)
+    # Nothing would check these rows without the id.
+    path = write_table(tmp_path / "named.csv", tables["named"][1:])
+    error = cluster.run_client(
+        "train", path, label="fraud", producer_id="monday", check=False
+    ).stderr
+    assert "up to the first 300 rows; train any others as a separate file" in error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release dropped the rollback")
+@pytest.mark.parametrize("release", ["d6211c7-resized"])
+def test_rows_that_were_rolled_back_before_a_resize_are_not_skipped(tables, train_rows):
+    assert train_rows(tables["plain"]) != (0, 0)
+
+
+@pytest.mark.parametrize("release", ["d6211c7-resized"])
+def test_an_unrecorded_rollback_is_mentioned(cluster, tables, tmp_path):
+    path = write_table(tmp_path / "plain.csv", tables["plain"])
+    assert "no record of rollbacks" in cluster.run_client("train", path, label="fraud").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no release stored anchors")
+def test_a_window_over_a_stored_file_is_not_learned_again(tables, train_rows):
+    assert train_rows(append_rows(tables["plain"], 50)[100:])[1] <= 50

@@ -79,6 +79,6 @@ def test_a_unix_time_may_have_float_notation(start_cluster, tmp_path):
     tensor = {"name": "time", "shape": [1], "datatype": "FP64", "data": [1.7119368e18]}
     reply = gateway.fetch_json("/v2/models/fraud/infer", {"inputs": [tensor]})
     assert reply["outputs"][0]["data"] == [score]
-    for time in "1.71194E+12", "2024-03-31T10:99":
+    for time in "1.71194E+12", "1.71194e+09", "2024-03-31T10:99":
         body = {"transactions": [{"time": time}]}
         assert gateway.send_until_decided("/v1/score", body).status_code == 400

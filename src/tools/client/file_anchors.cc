@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <deque>
 #include <map>
@@ -26,22 +27,23 @@ constexpr uint64_t kNoWindow = UINT64_MAX;
 // A part's long intervals have this many windows, or this share of them if that is more.
 constexpr uint64_t kMinStoredIntervalSize = 1000;
 constexpr uint64_t kStoredIntervalsPerPart = 16;
-// A search finds every part that has this many windows, and all of them in the file.
+// A search queries each window of this many rows. In a longer file it queries the lowest of each
+// interval, and so may miss a part with fewer windows than that.
+constexpr uint64_t kIntervalsPerSearch = 100'000;
 constexpr uint64_t kMaxQueriedIntervalSize = 64;
-constexpr uint64_t kIntervalsPerSearch = 512;
-// Once the file is certain to be refused, a denser search finds the extent of the overlap.
-constexpr uint64_t kIntervalsPerDenseSearch = 100'000;
 // The search tries each subset of kLowestRowCount among these.
 constexpr size_t kQueriedLowestRowCount = 10;
-// Independent files share single rows if they are short, or if rows often repeat.
-constexpr size_t kMinRowCountForLowestRows = 64;
-constexpr double kMinDistinctShareForLowestRows = 0.99;
+// Independent files share single rows if they are short, or if rows often repeat. A row that occurs
+// once is in the next such file about twice as often as the ratio of pairs to single rows says.
+constexpr size_t kMinSingleRowCount = 64;
+constexpr double kMaxPairsPerSingleRow = 0.075;
 
 // The position of a window in its file. Stored as varints, before the part's producer id.
 struct AnchorMetadata {
   std::string Encode() const {
     std::string bytes;
-    for (const uint64_t value : {rows.begin, rows.end, row_index}) AppendVarint(bytes, value);
+    for (const uint64_t value : {rows.begin, rows.end, row_index, previous_distance, next_distance})
+      AppendVarint(bytes, value);
     const bool fits = bytes.size() + 1 + producer_id.size() <= runtime::kMaxProducerMetadataBytes;
     AppendVarint(bytes, fits ? producer_id.size() : 0);
     if (fits) bytes += producer_id;
@@ -53,11 +55,17 @@ struct AnchorMetadata {
     ByteReader reader(bytes);
     return {{reader.ReadVarint(), reader.ReadVarint()},
             reader.ReadVarint(),
+            reader.ReadVarint(),
+            reader.ReadVarint(),
             std::string(reader.ReadBytes(reader.ReadVarint()))};
   }
 
   RowInterval rows;        // Of the part.
   uint64_t row_index = 0;  // Of the window's last row.
+  // From row_index to the first row of the previous anchor's window, and to the last row of the
+  // next one's. 0 if the part has no such window.
+  uint64_t previous_distance = 0;
+  uint64_t next_distance = 0;
   std::string producer_id;
 };
 
@@ -83,23 +91,29 @@ std::vector<uint64_t> SelectWindows(std::span<const uint64_t> hashes, RowInterva
 }
 
 // Returns the keys that do not depend on the order of `row_hashes`: their sum, and the hash of each
-// subset of kLowestRowCount among the lowest `candidate_count`.
+// subset of kLowestRowCount among the lowest `candidate_count` that occur once.
 std::vector<uint64_t> ListUnorderedKeys(std::span<const uint64_t> row_hashes,
                                         size_t candidate_count) {
   std::vector<uint64_t> sorted(row_hashes.begin(), row_hashes.end());
   std::ranges::sort(sorted);
-  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
-  if (sorted.size() < kWindowDistinctRows) return {};
-  std::vector<uint64_t> keys = {std::reduce(row_hashes.begin(), row_hashes.end())};
-  if (sorted.size() < kMinRowCountForLowestRows ||
-      sorted.size() < kMinDistinctShareForLowestRows * row_hashes.size()) {
-    return keys;
+  std::vector<uint64_t> lowest_singles;
+  std::array<size_t, 4> counts{};  // Of the hashes that occur once, twice, or more often.
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const auto end =
+        std::find_if(first, sorted.end(), [&](uint64_t hash) { return hash != *first; });
+    ++counts[std::min<size_t>(end - first, 3)];
+    if (end - first == 1 && lowest_singles.size() < candidate_count)
+      lowest_singles.push_back(*first);
+    first = end;
   }
+  if (counts[1] + counts[2] + counts[3] < kWindowDistinctRows) return {};
+  std::vector<uint64_t> keys = {std::reduce(row_hashes.begin(), row_hashes.end())};
+  if (counts[1] < kMinSingleRowCount || counts[2] > kMaxPairsPerSingleRow * counts[1]) return keys;
   for (uint32_t subset = 0; subset < 1U << candidate_count; ++subset) {
     if (std::popcount(subset) != kLowestRowCount) continue;
     std::string bytes;
     for (size_t index = 0; index < candidate_count; ++index) {
-      if ((subset >> index & 1) != 0) AppendValue(bytes, sorted[index]);
+      if ((subset >> index & 1) != 0) AppendValue(bytes, lowest_singles[index]);
     }
     keys.push_back(HashBytes(bytes, kLowestRowsSeed));
   }
@@ -109,10 +123,13 @@ std::vector<uint64_t> ListUnorderedKeys(std::span<const uint64_t> row_hashes,
 struct AnchorMatch {
   size_t key_index = 0;
   AnchorMetadata metadata;
+  bool is_undone = false;
 };
 
-StatusOr<std::vector<AnchorMatch>> FetchAnchors(BlockingClient& client,
-                                                std::span<const uint64_t> keys) {
+// An anchor cannot change, so rows that are learned again after a rollback store the hash of its
+// key. This replaces each undone one of `keys` by the next such key, and returns the newest
+// anchors.
+StatusOr<std::vector<AnchorMatch>> FetchAnchors(BlockingClient& client, std::span<uint64_t> keys) {
   constexpr size_t kKeysPerRound = 4096;
   std::vector<AnchorMatch> matches;
   for (size_t first = 0; first < keys.size(); first += kKeysPerRound) {
@@ -120,13 +137,54 @@ StatusOr<std::vector<AnchorMatch>> FetchAnchors(BlockingClient& client,
     for (const uint64_t key : keys.subspan(first) | std::views::take(kKeysPerRound)) {
       ids.push_back(FormatAnchorId(key));
     }
-    ASSIGN_OR_RETURN(const auto producers, FetchProducers(client, ids));
-    for (size_t index = 0; index < ids.size(); ++index) {
-      if (!producers[index].is_used()) continue;
-      matches.push_back({first + index, AnchorMetadata::Parse(producers[index].metadata)});
+    ASSIGN_OR_RETURN(auto producers, FetchProducers(client, ids));
+    for (size_t index = first; ProducerDescription & anchor : producers) {
+      if (anchor.is_used()) matches.emplace_back();
+      while (anchor.is_used()) {
+        const bool is_undone = anchor.undone_batches == ProducerDescription::UndoneBatches::kAll;
+        matches.back() = {index, AnchorMetadata::Parse(anchor.metadata), is_undone};
+        if (!is_undone) break;
+        keys[index] = HashBytes(ViewBytes(keys.subspan(index, 1)));
+        ASSIGN_OR_RETURN(anchor, FetchProducer(client, FormatAnchorId(keys[index])));
+      }
+      ++index;
     }
   }
   return matches;
+}
+
+// Returns the first row of the window that ends with `row_index`.
+uint64_t FindWindowBegin(std::span<const uint64_t> row_hashes, uint64_t row_index) {
+  absl::flat_hash_set<uint64_t> hashes = {row_hashes[row_index]};
+  while (row_index > 0 && hashes.size() < kWindowDistinctRows)
+    hashes.insert(row_hashes[--row_index]);
+  return row_index;
+}
+
+// Both functions extend `overlap` from a matching window, whose last row is `index`, toward an end
+// of the stored part, within `rows`. If an anchor on the way has not matched, that extension is
+// uncertain.
+void PlaceBegin(const AnchorMetadata& anchor, uint64_t index, RowInterval rows, Overlap& overlap) {
+  const uint64_t offset = index - rows.begin;
+  uint64_t distance = anchor.row_index - anchor.rows.begin;
+  // Fewer rows of the preceding part have no window in this file.
+  if (distance + kWindowDistinctRows > offset) distance = anchor.row_index;
+  const uint64_t begin = index - std::min(distance, offset);
+  if (anchor.previous_distance != 0 && anchor.previous_distance <= offset) {
+    overlap.uncertain_rows.push_back({begin, overlap.rows.begin});
+  } else {
+    overlap.rows.begin = std::min(overlap.rows.begin, begin);
+  }
+}
+
+void PlaceEnd(const AnchorMetadata& anchor, uint64_t index, RowInterval rows, Overlap& overlap) {
+  const uint64_t end =
+      index + std::clamp<uint64_t>(anchor.rows.end - anchor.row_index, 1, rows.end - index);
+  if (anchor.next_distance != 0 && anchor.next_distance < rows.end - index) {
+    overlap.uncertain_rows.push_back({overlap.rows.end, end});
+  } else {
+    overlap.rows.end = end;
+  }
 }
 
 }  // namespace
@@ -157,22 +215,30 @@ StatusOr<std::vector<Anchor>> FileAnchors::ListUnusedAnchors(BlockingClient& cli
                                                              const std::string& producer_id,
                                                              RowInterval rows) const {
   std::vector<uint64_t> keys = ListUnorderedKeys(row_hashes_.first(rows.end), kLowestRowCount);
-  std::vector<uint64_t> row_indices(keys.size());
+  const size_t unordered_count = keys.size();
+  std::vector<AnchorMetadata> metadata(keys.size(), {.rows = rows, .producer_id = producer_id});
   absl::flat_hash_set<uint64_t> distinct_keys;
   const uint64_t interval_size =
       std::max(kMinStoredIntervalSize, rows.size() / kStoredIntervalsPerPart);
   for (const uint64_t index : SelectWindows(window_hashes_, rows, interval_size)) {
-    if (keys.size() == runtime::kMaxAnchorCount) break;
+    if (keys.size() + 1 == runtime::kMaxAnchorCount) break;  // The caller may add one.
     if (!distinct_keys.insert(window_hashes_[index]).second) continue;
+    AnchorMetadata anchor{.rows = rows, .row_index = index, .producer_id = producer_id};
+    if (keys.size() > unordered_count) {
+      AnchorMetadata& previous = metadata.back();
+      previous.next_distance = index - previous.row_index;
+      const uint64_t previous_begin = FindWindowBegin(row_hashes_, previous.row_index);
+      if (previous_begin >= rows.begin) anchor.previous_distance = index - previous_begin;
+    }
     keys.push_back(window_hashes_[index]);
-    row_indices.push_back(index);
+    metadata.push_back(std::move(anchor));
   }
-  ASSIGN_OR_RETURN(const std::vector<AnchorMatch> matches, FetchAnchors(client, keys));
+  ASSIGN_OR_RETURN(std::vector<AnchorMatch> matches, FetchAnchors(client, keys));
+  std::erase_if(matches, std::mem_fn(&AnchorMatch::is_undone));
   std::vector<Anchor> anchors;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (std::ranges::count(matches, index, &AnchorMatch::key_index) > 0) continue;
-    anchors.push_back({FormatAnchorId(keys[index]),
-                       AnchorMetadata{rows, row_indices[index], producer_id}.Encode()});
+    anchors.push_back({FormatAnchorId(keys[index]), metadata[index].Encode()});
   }
   return anchors;
 }
@@ -180,41 +246,34 @@ StatusOr<std::vector<Anchor>> FileAnchors::ListUnusedAnchors(BlockingClient& cli
 StatusOr<std::vector<Overlap>> FileAnchors::FindOverlaps(BlockingClient& client,
                                                          std::span<const FilePart> parts) const {
   const RowInterval rows = {parts.empty() ? 0 : parts.back().rows.end, row_hashes_.size()};
-  // A file may repeat its own rows.
-  const auto is_own_part = [parts](const AnchorMatch& match) {
-    return std::ranges::count(parts, match.metadata.producer_id, &FilePart::producer_id) > 0;
-  };
-  const uint64_t interval_size =
-      std::clamp<uint64_t>(rows.size() / kIntervalsPerSearch, 1, kMaxQueriedIntervalSize);
-  std::vector<uint64_t> indices;
-  std::vector<AnchorMatch> matches;
-  for (const uint64_t size :
-       {interval_size,
-        std::clamp<uint64_t>(rows.size() / kIntervalsPerDenseSearch, 1, interval_size)}) {
-    indices = SelectWindows(window_hashes_, rows, size);
-    std::vector<uint64_t> keys;
-    keys.reserve(indices.size());
-    for (const uint64_t index : indices) keys.push_back(window_hashes_[index]);
-    std::ranges::copy(ListUnorderedKeys(row_hashes_.subspan(rows.begin), kQueriedLowestRowCount),
-                      std::back_inserter(keys));
-    ASSIGN_OR_RETURN(matches, FetchAnchors(client, keys));
-    std::erase_if(matches, is_own_part);
-    if (matches.empty() || size == 1) break;
-  }
-  // The first and the last matching window of a part place the start of its file and its own end.
-  std::map<std::pair<std::string, uint64_t>, RowInterval> intervals;
-  for (const auto& [key_index, part] : matches) {
-    const auto [entry, is_new] = intervals.try_emplace({part.producer_id, part.rows.size()});
-    if (key_index >= indices.size()) continue;
-    const uint64_t index = indices[key_index];
-    if (is_new) entry->second.begin = index - std::min(part.row_index, index - rows.begin);
-    entry->second.end =
-        index + std::clamp<uint64_t>(part.rows.end - part.row_index, 1, rows.end - index);
+  const uint64_t interval_size = std::clamp<uint64_t>(
+      (rows.size() + kIntervalsPerSearch - 1) / kIntervalsPerSearch, 1, kMaxQueriedIntervalSize);
+  const std::vector<uint64_t> indices = SelectWindows(window_hashes_, rows, interval_size);
+  std::vector<uint64_t> keys(indices.size());
+  std::ranges::transform(indices, keys.begin(),
+                         [this](uint64_t row) { return window_hashes_[row]; });
+  std::ranges::copy(ListUnorderedKeys(row_hashes_.subspan(rows.begin), kQueriedLowestRowCount),
+                    std::back_inserter(keys));
+  ASSIGN_OR_RETURN(const std::vector<AnchorMatch> matches, FetchAnchors(client, keys));
+  std::map<std::pair<std::string, uint64_t>, std::vector<AnchorMatch>> matches_by_part;
+  for (const AnchorMatch& match : matches) {
+    // A file may repeat its own rows.
+    if (std::ranges::count(parts, match.metadata.producer_id, &FilePart::producer_id) > 0) continue;
+    matches_by_part[{match.metadata.producer_id, match.metadata.rows.size()}].push_back(match);
   }
   std::vector<Overlap> overlaps;
-  overlaps.reserve(intervals.size());
-  for (const auto& [part, interval] : intervals) {
-    overlaps.push_back({part.first, part.second, interval});
+  for (auto& [part, windows] : matches_by_part) {
+    Overlap& overlap = overlaps.emplace_back(
+        Overlap{part.first, part.second, /*rows=*/{}, windows.front().is_undone});
+    std::erase_if(windows,
+                  [&](const AnchorMatch& match) { return match.key_index >= indices.size(); });
+    if (windows.empty()) continue;
+    const uint64_t first_index = indices[windows.front().key_index];
+    const uint64_t last_index = indices[windows.back().key_index];
+    overlap.rows = {std::max(FindWindowBegin(row_hashes_, first_index), rows.begin),
+                    last_index + 1};
+    PlaceBegin(windows.front().metadata, first_index, rows, overlap);
+    PlaceEnd(windows.back().metadata, last_index, rows, overlap);
   }
   return overlaps;
 }

@@ -23,12 +23,14 @@ struct Anchor {
 
 std::string FormatAnchorId(uint64_t hash);
 
-// Rows that repeat those of an earlier file, up to the end of one of its parts.
+// Rows that repeat those of an earlier part.
 struct Overlap {
   std::string producer_id;  // Of that part; empty if it was too long for an anchor.
   uint64_t part_row_count = 0;
-  // Exact if no row was inserted or removed near the ends. Empty if the order differs.
+  // Empty if the order differs. Beyond the outermost anchors, the files are taken to go on alike.
   RowInterval rows;
+  bool is_undone = false;                   // By a rollback.
+  std::vector<RowInterval> uncertain_rows;  // Next to `rows`, where the files do not go on alike.
 };
 
 // Not thread-safe.

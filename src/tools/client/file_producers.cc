@@ -33,7 +33,8 @@ StatusOr<ProducerDescription> ParseProducer(const StatusOr<std::string>& respons
     }
     // "unrecorded" is no evidence of a rollback, and would refuse the file for ever.
     const std::string rolled_back = json.at("rolled_back");
-    if (rolled_back != "none" && rolled_back != "unrecorded") {
+    producer.may_have_unrecorded_rollback = rolled_back == "unrecorded";
+    if (rolled_back != "none" && !producer.may_have_unrecorded_rollback) {
       producer.undone_batches = rolled_back == "all" ? kAll : kSome;
     }
     return producer;

@@ -38,6 +38,7 @@ struct ProducerDescription {
   std::vector<Range> ranges;
   std::string metadata;  // Bytes; empty if absent.
   UndoneBatches undone_batches = UndoneBatches::kNone;
+  bool may_have_unrecorded_rollback = false;
 };
 
 StatusOr<ProducerDescription> FetchProducer(BlockingClient& client, const std::string& producer_id);

@@ -34,7 +34,7 @@ StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
     return rows.begin > 0 || rows.size() == 1 || is_same_start ? Match::kSameStart
                                                                : Match::kUnrelated;
   }
-  if (own.other_columns.names == 0 || own.other_columns.names != stored->other_columns.names ||
+  if (own.other_columns.value_count == 0 || stored->other_columns.value_count == 0 ||
       own.other_columns.values == stored->other_columns.values) {
     return Match::kSameRows;
   }
@@ -44,13 +44,13 @@ StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
       StatusCode::kAlreadyExists,
       "an earlier run sent the fields and labels of {}, but with other values in the columns that "
       "are not fields. If the rows are new events, give the file a new --producer-id. If they are "
-      "the same events, remove the columns that changed",
+      "the same events, remove those columns",
       lines);
 }
 
 Status MakeUsedNameError(const FilePart& part) {
   const std::string name = api::QuoteExcerpt(part.producer_id);
-  if (!part.producer.metadata.empty()) {
+  if (PartMetadata::Parse(part.producer.metadata)) {
     return MakeError(
         StatusCode::kAlreadyExists,
         "producer {} was used for other content. Train the file without --producer-id, "
@@ -60,7 +60,8 @@ Status MakeUsedNameError(const FilePart& part) {
   const ProducerDescription::Range range = part.producer.ranges.front();
   return MakeError(
       StatusCode::kAlreadyExists,
-      "producer {} was used by another program or by the first release, so its content cannot be "
+      "producer {} was used by another program or by an earlier release, and its content differs "
+      "or cannot be "
       "compared. If that run had other rows, give the file a new --producer-id.{}",
       name,
       range.first != GetFirstSequence(part.GetBatchRows()) || part.producer.ranges.size() > 1

@@ -61,6 +61,18 @@ std::optional<int64_t> ParseIsoMilliseconds(std::string_view text) {
   return std::nullopt;
 }
 
+// For the text of a pandas Timedelta, such as "-1 days +23:59:00" or "5 days".
+std::optional<int64_t> ParseDurationMilliseconds(std::string_view text) {
+  constexpr std::string_view kUnit = " days";
+  int32_t day_count = 0;
+  text = {std::from_chars(text.begin(), text.end(), day_count).ptr, text.end()};
+  if (!text.starts_with(kUnit)) return std::nullopt;
+  std::string time = fmt::format("1970-01-01{}", text.substr(kUnit.size()));
+  std::erase(time, '+');
+  return ParseIsoMilliseconds(time).transform(
+      [&](int64_t milliseconds) { return day_count * int64_t{86'400'000} + milliseconds; });
+}
+
 // The bytes that the two RowHashes hash.
 class RowBytes {
  public:
@@ -94,6 +106,7 @@ std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma)
       has_decimal_comma ? ReplaceDecimalComma(text) : std::nullopt;
   if (number_text) text = *number_text;
   if (const std::optional<int64_t> time = ParseIsoMilliseconds(text)) return fmt::to_string(*time);
+  if (const auto duration = ParseDurationMilliseconds(text)) return fmt::to_string(*duration);
   std::string buffer;
   text = model::CanonicalizeCategory(text, buffer).value_or(text);
   const std::optional<double> number =
@@ -152,10 +165,11 @@ void OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options)
   uint64_t sum = 0;
   for (const auto& [name, text] : row.other_cells) {
     // A column without a name is the index that pandas writes to CSV only.
-    if (name.empty() || IsAbsentCell(text)) continue;
-    const uint64_t name_hash = HashBytes(NormalizeText(name));
-    if (name_hashes_.insert(name_hash).second) hashes_.names += name_hash;
-    sum += HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma), name_hash);
+    // It writes an infinity to JSON as null.
+    if (name.empty() || IsAbsentCell(text) || text == "inf" || text == "-inf") continue;
+    ++hashes_.value_count;
+    sum += HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma),
+                     HashBytes(NormalizeText(name)));
   }
   hashes_.values = HashBytes(ViewBytes(std::array{hashes_.values, sum}));
 }

@@ -2,8 +2,6 @@
 // this, so after any change a file that was applied before it is applied again.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -31,8 +29,8 @@ RowHashes HashRow(const TableRow& row, const TableOptions& options);
 
 // Of the columns that are neither fields nor the label, such as transaction ids.
 struct OtherColumnHashes {
-  uint64_t names = 0;  // Of those that have a value; 0 if there are none.
-  uint64_t values = 0;
+  uint64_t value_count = 0;
+  uint64_t values = 0;  // The hash of each value with its column's name.
 };
 
 // The result is independent of the order of the columns. Not thread-safe.
@@ -43,7 +41,6 @@ class OtherColumnHasher {
   OtherColumnHashes hashes() const { return hashes_; }
 
  private:
-  absl::flat_hash_set<uint64_t> name_hashes_;
   OtherColumnHashes hashes_;
 };
 

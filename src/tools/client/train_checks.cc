@@ -16,7 +16,7 @@ using enum ProducerDescription::UndoneBatches;
 std::vector<RowInterval> SubtractIntervals(RowInterval rows, std::vector<RowInterval> intervals) {
   std::vector<RowInterval> remainder;
   for (const RowInterval& interval : MergeIntervals(std::move(intervals))) {
-    remainder.push_back({rows.begin, interval.begin});
+    remainder.push_back({rows.begin, std::min(interval.begin, rows.end)});
     rows.begin = std::max(rows.begin, interval.end);
   }
   remainder.push_back(rows);
@@ -56,6 +56,27 @@ StatusOr<std::optional<std::string>> ExplainMissingRows(BlockingClient& client,
       "Its producer {} has not applied all its {} rows, so first finish that run with its own "
       "file.",
       name, overlap.part_row_count);
+}
+
+// `covered_rows` are `repeated_rows` and those that may be repeated.
+StatusOr<std::optional<std::string>> AdviseSeparateFile(
+    RowSpool& spool, RowInterval rows, const std::vector<RowInterval>& repeated_rows,
+    const std::vector<RowInterval>& covered_rows) {
+  const std::vector<RowInterval> new_rows = SubtractIntervals(rows, covered_rows);
+  std::vector<RowInterval> certain_rows = repeated_rows;
+  std::ranges::copy(new_rows, std::back_inserter(certain_rows));
+  const std::vector<RowInterval> uncertain_rows = SubtractIntervals(rows, certain_rows);
+  std::string advice;
+  if (!new_rows.empty()) {
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(new_rows));
+    advice = fmt::format("If no row was inserted or removed, train {} as a separate file", lines);
+  }
+  if (!uncertain_rows.empty()) {
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(uncertain_rows));
+    advice += fmt::format("{} those of {} that the earlier file lacked",
+                          advice.empty() ? "Train a separate file with" : ", with", lines);
+  }
+  return advice.empty() ? std::nullopt : std::optional(advice + ".");
 }
 
 Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
@@ -130,10 +151,20 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
                         {new_rows.begin, std::min(part->rows.end, new_rows.end)}});
   }
   if (overlaps.empty()) return OkStatus();
+  std::vector<RowInterval> learned_rows;
+  for (const Overlap& overlap : overlaps) {
+    if (!overlap.is_undone) learned_rows.push_back(overlap.rows);
+  }
   std::vector<RowInterval> repeated_rows;
+  std::vector<RowInterval> covered_rows;  // Also the uncertain ones.
   std::optional<std::string> advice;
   for (const Overlap& overlap : overlaps) {
+    const bool is_learned_again = overlap.is_undone && !learned_rows.empty() &&
+                                  SubtractIntervals(overlap.rows, learned_rows).empty();
+    if (is_learned_again) continue;
     repeated_rows.push_back(overlap.rows);
+    covered_rows.push_back(overlap.rows);
+    std::ranges::copy(overlap.uncertain_rows, std::back_inserter(covered_rows));
     if (!advice) {
       ASSIGN_OR_RETURN(advice, ExplainMissingRows(client, overlap));
     }
@@ -142,10 +173,8 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
   if (MergeIntervals(repeated_rows).empty()) {
     repeated_rows = {new_rows};
     cause = "include rows that an earlier run sent in another order";
-  } else if (const auto remainder = SubtractIntervals(new_rows, repeated_rows);
-             !advice && !remainder.empty()) {
-    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(remainder));
-    advice = fmt::format("If no row was inserted or removed, train {} as a separate file.", lines);
+  } else if (!advice) {
+    ASSIGN_OR_RETURN(advice, AdviseSeparateFile(spool, new_rows, repeated_rows, covered_rows));
   }
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(repeated_rows));
   return MakeError(StatusCode::kAlreadyExists,

@@ -34,6 +34,7 @@ class Trainer {
   StatusOr<TrainSummary> Run() {
     ASSIGN_OR_RETURN(known_, FindKnownParts(client_, spool_, model_, options_.producer_id,
                                             anchors_.has_windows()));
+    RETURN_IF_ERROR(CheckRelearnedRows());
     for (int conflict_count = 0; known_.GetEndRowIndex() < spool_.row_count();) {
       RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
       ASSIGN_OR_RETURN(const bool is_sent, SendNextPart());
@@ -51,11 +52,35 @@ class Trainer {
     }
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     RETURN_IF_ERROR(sender_.CheckRefusedBatches());
+    if (std::ranges::any_of(known_.parts, [](const FilePart& part) {
+          return part.producer.may_have_unrecorded_rollback;
+        })) {
+      options_.on_note(
+          "Warning: some of these rows were applied before an export or resize by the second "
+          "release, "
+          "which kept no record of rollbacks. If one undid them, train them with a new "
+          "--producer-id.");
+    }
     summary_.producer_id = known_.name.value_or(known_.parts.back().producer_id);
     return std::move(summary_);
   }
 
  private:
+  // The advice for undone rows must not be given again once it has been followed.
+  Status CheckRelearnedRows() {
+    const auto undone_part = std::ranges::find_if(known_.parts, [](const FilePart& part) {
+      return part.producer.undone_batches == ProducerDescription::UndoneBatches::kAll;
+    });
+    if (undone_part == known_.parts.end()) return OkStatus();
+    const KnownParts intact{.parts = {known_.parts.begin(), undone_part}};
+    ASSIGN_OR_RETURN(std::vector<Overlap> overlaps, anchors_.FindOverlaps(client_, intact.parts));
+    std::erase_if(overlaps, [this](const Overlap& overlap) {
+      return overlap.is_undone ||
+             std::ranges::count(known_.parts, overlap.producer_id, &FilePart::producer_id) > 0;
+    });
+    return CheckOverlaps(client_, spool_, intact, std::move(overlaps));
+  }
+
   Status SendKnownParts() {
     for (; sent_part_count_ < known_.parts.size(); ++sent_part_count_) {
       RETURN_IF_ERROR(sender_.SendKnownPart(known_.parts[sent_part_count_]));

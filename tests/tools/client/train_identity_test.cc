@@ -61,10 +61,10 @@ class TrainIdentityTest : public api::GatewayFixture {
 TEST_F(TrainIdentityTest, GrowingFileAppliesEachRowOnceDespiteInterruptions) {
   Random random(1);
   uint64_t row_count = 0;
-  for (int run = 0; run < 60; ++run) {
+  for (int run = 0; run < 120; ++run) {
     row_count += random.DrawBool(0.3) ? 1 : 1 + random.DrawBelow(150);
     std::deque<StatusCode> outcomes(random.DrawBelow(6), kOk);
-    outcomes.push_back(run % 2 == 0 ? kOutOfRange : kPermissionDenied);
+    outcomes.push_back(run >= 60 && run % 2 == 0 ? kOutOfRange : kPermissionDenied);
     service.SetOutcomes(outcomes);
     TrainFileOptions train = {.batch_rows = 10 + random.DrawBelow(90), .max_rows_in_flight = 200};
     if (random.DrawBool(0.5)) train.table.row_order = RowOrder::kShuffled;
@@ -198,6 +198,70 @@ TEST_F(TrainIdentityTest, LastLineWithoutALineFeedMayOnlyChangeInItsLastCell) {
   EXPECT_EQ(TrainText(text + "0,b,12\n").value().applied_row_count, 1);
 }
 
+TEST_F(TrainIdentityTest, NewRowsNextToAnOverlapAreNotCalledRepeats) {
+  const auto format_more_rows = [](uint64_t row_count, uint64_t first_index) {
+    return FormatRows(row_count, first_index).substr(kHeader.size());
+  };
+  ASSERT_TRUE(TrainText(FormatRows(300)).ok());
+  ASSERT_TRUE(TrainText(FormatRows(600)).ok());
+  EXPECT_THAT(
+      TrainText(FormatRows(100, 5000) + format_more_rows(300, 300) + format_more_rows(50, 6000))
+          .status(),
+      api::IsError(kAlreadyExists, "train lines 2 to 101, 402 to 451 as a separate file."));
+  EXPECT_THAT(GetMessage(TrainText(FormatRows(100) + format_more_rows(300, 7000)).status()),
+              testing::ContainsRegex("train lines 302 to 401 as a separate file, with those of "
+                                     "lines [0-9]+ to 301 that the earlier file lacked"));
+}
+
+TEST_F(TrainIdentityTest, ShortFileInsideALongOneIsRefused) {
+  ASSERT_TRUE(TrainText(FormatRows(8, 20'000)).ok());
+  EXPECT_THAT(TrainText(FormatRows(10'000, 15'000)).status(),
+              api::IsError(kAlreadyExists, "lines 5002 to 5009 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, ReorderedCopyWithSomeEqualRowsIsRefused) {
+  const std::string repeated_rows = FormatRows(40).substr(kHeader.size());
+  ASSERT_TRUE(TrainText(FormatRows(1000) + repeated_rows).ok());
+  std::string text(kHeader);
+  for (int index = 1000; index >= 0; --index) {
+    for (int copy = index < 40 ? 2 : 1; copy > 0; --copy) {
+      text += FormatRows(1, index).substr(kHeader.size());
+    }
+  }
+  EXPECT_THAT(TrainText(text).status(), api::IsError(kAlreadyExists, "in another order"));
+}
+
+TEST_F(TrainIdentityTest, OtherIdsAreRefusedDespiteAColumnThatWasEmpty) {
+  const std::string header = "id,customer,y,note\n";
+  ASSERT_TRUE(TrainText(header + "1,a,0,\n2,b,1,\n").ok());
+  EXPECT_THAT(TrainText(header + "3,a,0,\n4,b,1,called\n").status(),
+              api::IsError(kAlreadyExists, "columns that are not fields"));
+}
+
+TEST_F(TrainIdentityTest, DurationsAndInfinitiesInOtherColumnsAreTheSameInJsonLines) {
+  ASSERT_TRUE(
+      TrainText("customer,y,age,ratio\na,0,2 days 00:00:01.500000,inf\nb,1,-1 days +23:00:00,1\n")
+          .ok());
+  EXPECT_TRUE(TrainText(R"({"customer":"a","y":0,"age":172801500,"ratio":null}
+                           {"customer":"b","y":1,"age":-3600000,"ratio":1.0})")
+                  .ok());
+}
+
+TEST_F(TrainIdentityTest, RowsThatWereLearnedAgainAfterARollbackAreNotCalledUndone) {
+  for (const char* producer_id : {"", "second"}) {
+    const Version version = service.GetVersion();
+    TrainFileOptions train;
+    if (*producer_id != '\0') train.producer_id = producer_id;
+    ASSERT_TRUE(TrainText(FormatRows(300), train).ok());
+    service.RollBack(version);
+  }
+  ASSERT_TRUE(TrainText(FormatRows(300), {.producer_id = "third"}).ok());
+  EXPECT_THAT(TrainText(FormatRows(300)).status(),
+              api::IsError(kAlreadyExists, "lines 2 to 301 repeat rows"));
+  EXPECT_THAT(TrainText(FormatRows(300, 100)).status(),
+              api::IsError(kAlreadyExists, "train lines 202 to 301 as a separate file."));
+}
+
 TEST_F(TrainIdentityTest, LongExtractAndConcatenationAreRefused) {
   ASSERT_TRUE(TrainText(FormatRows(5000), {.batch_rows = 5000}).ok());
   EXPECT_EQ(TrainText(FormatRows(1007, 2000)).status().code(), kAlreadyExists);
@@ -232,7 +296,7 @@ TEST_F(TrainIdentityTest, AnchorsAreStable) {
   std::string bytes;
   const auto anchors = FileAnchors(row_hashes).ListUnusedAnchors(client, "part", {10, 100});
   for (const Anchor& anchor : anchors.value()) bytes += anchor.producer_id + anchor.metadata;
-  EXPECT_EQ(HashBytes(bytes), 18164643932846052073U);
+  EXPECT_EQ(HashBytes(bytes), 14330557860942870242U);
 }
 
 TEST_F(TrainIdentityTest, PartOfTheSecondReleaseIsRecognized) {
