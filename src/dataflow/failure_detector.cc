@@ -28,6 +28,8 @@ bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& messag
     base_.Send(sender, reply);
     return true;
   }
+  // Nor is a commit notice, which the coordinator sends to every gateway.
+  if (message.has_commit_notice()) return false;
   // A server also sends its status unprompted, so that cannot answer a ping.
   if (message.has_server_status() && GetSilence(sender)) {
     Await(sender);

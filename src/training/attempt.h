@@ -22,7 +22,8 @@ struct AttemptPlan {
   std::string server_weights;            // See dataflow/replica_weights.h.
   uint32_t timeout_scale = 1;            // Grows while attempts keep failing.
   TimePoint last_commit_time;
-  bool is_replay = false;  // The batches have been committed, so no budget applies to them.
+  bool is_replay = false;    // The batches have been committed, so no budget applies to them.
+  bool has_backlog = false;  // Only the size limit has kept more batches out of the step.
   std::optional<wire::AttemptId> rollback_id;  // See wire::Prepare.
 };
 

@@ -8,8 +8,9 @@ namespace neurocut::training {
 namespace {
 
 constexpr int kSupervisionsPerStatusInterval = 8;
-// Commits stop for this long during a step of several batches, which is then usually split.
-constexpr Duration kMaxDivisibleStepGap = Duration(runtime::kMaxVersionAge) * 3 / 5;
+// A step of several batches is sized to need no empty step. This leaves a status interval and a
+// commit until the gap reaches a second.
+constexpr Duration kMaxDivisibleStepGap = 750ms;
 constexpr uint32_t kMaxTimeoutScale = 16;
 
 using Phase = AttemptDriver::Phase;
@@ -255,6 +256,8 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
                    .timeout_scale = timeout_scale_,
                    .last_commit_time = last_commit_time_,
                    .is_replay = recovery_.is_active()};
+  plan.has_backlog = !plan.is_replay && queue_.has_waiting_batches() &&
+                     std::ranges::none_of(batches, &LoggedBatch::max_step_rows);
   if (const RollbackDriver* rollback = admin_.FindReadyRollback();
       rollback != nullptr && !plan.is_replay) {
     NEUROCUT_CHECK(batches.empty());
@@ -348,9 +351,11 @@ TimePoint Coordinator::AdvanceStep() {
 // Commits an empty step during a long attempt, but only while that makes progress.
 TimePoint Coordinator::KeepVersionFresh() {
   const TimePoint fresh_time = std::max(last_commit_time_, attempt_->start_time());
-  const TimePoint due_time = IsStepLarge() || last_commit_time_ > attempt_->start_time()
-                                 ? last_commit_time_ + environment_.tuning().target_step_duration
-                                 : fresh_time + kMaxDivisibleStepGap;
+  const TimePoint due_time =
+      IsStepLarge() || last_commit_time_ > attempt_->start_time()
+          ? last_commit_time_ + environment_.tuning().target_step_duration
+          : std::max(last_commit_time_ + kMaxDivisibleStepGap,
+                     attempt_->start_time() + environment_.tuning().target_step_duration);
   if (environment_.GetTime() < due_time) return due_time;
   if (attempt_->progress_time() <= fresh_time || !MayCommit()) return kDistantFuture;
   const Version next_version(head_->version() + 1);

@@ -27,7 +27,7 @@ PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettin
       slices, {}, [&](const BatchSlice& slice) { return plan.batches[slice.batch_index].segment; });
   const size_t pass_count =
       ChoosePassCount(environment.tuning(), SumSizes(plan.batches), plan.routers.size(),
-                      environment.topology().partition_count);
+                      environment.topology().partition_count, plan.has_backlog);
   std::ranges::move(PlanPasses(slices, pass_count), std::back_inserter(waiting_));
   positions_ = AssignPositions(plan.router_positions, waiting_.size());
 }

@@ -21,9 +21,10 @@ struct BatchSlice {
 using PassPlan = std::vector<BatchSlice>;
 
 // The fewest passes of at most half the maximum size that keep `router_count` routers equally busy.
-// They are fewer and larger where their messages would cost more than their rows.
+// They are fewer and larger where their messages would cost more than their rows. With a backlog,
+// a small step gets no extra passes: their fixed cost would keep the size limit from growing.
 size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count,
-                       uint32_t partition_count);
+                       uint32_t partition_count, bool has_backlog = false);
 
 // Returns about `pass_count` passes of about equal size. Only a slice that is much larger than such
 // a pass is split, since a split batch with a row over the work limit costs another attempt.

@@ -16,7 +16,8 @@ class CommitGapTest : public testing::TestWithParam<std::pair<ClusterOptions, ui
                ToMilliseconds(gaps_[gaps_.size() / 2]), ToMilliseconds(gaps_.back()));
   }
 
-  static void RunWithLongSteps(absl::FunctionRef<void(Simulation&)> scenario) {
+  static void RunWithLongSteps(absl::FunctionRef<void(Simulation&)> scenario,
+                               uint64_t seed_count = 1) {
     ClusterOptions options = GetParam().first;
     options.controller_count = 5;
     options.checkpoint_interval = 10s;
@@ -36,7 +37,7 @@ class CommitGapTest : public testing::TestWithParam<std::pair<ClusterOptions, ui
           run.history.TakeMaxCommitGap();
           scenario(run);
         },
-        1, [](uint64_t seed) { return MakeModel(seed, /*has_work_limit=*/false); });
+        seed_count, [](uint64_t seed) { return MakeModel(seed, /*has_work_limit=*/false); });
   }
 
   void ExpectCommitsEverySecond(Simulation& run) {
@@ -151,9 +152,42 @@ TEST_P(CommitGapTest, LinkStallsRemoveNoServer) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Small, CommitGapTest,
-    testing::Values(std::pair(ClusterOptions{.partition_count = 4, .replica_count = 6}, 120U)));
+// In some seeds a step's fixed cost exceeds its target duration.
+class CommitGapSeedsTest : public CommitGapTest {
+ protected:
+  static constexpr uint64_t kSeedCount = 12;
+};
+
+// RunScenario also expects the backlog to drain.
+TEST_P(CommitGapSeedsTest, ScorerPaused) {
+  RunWithLongSteps(
+      [](Simulation& run) {
+        run.cluster.Pause(DrawServer(run, /*is_trainer=*/false), 2s);
+        run.scheduler.RunFor(5500ms);
+        EXPECT_LT(ToSeconds(run.history.TakeMaxCommitGap()), 1);
+      },
+      kSeedCount);
+}
+
+// Without any fault, some scores time out on servers that training saturates. This test expects
+// that known issue, and fails once no score is refused.
+TEST_P(CommitGapSeedsTest, KnownIssueSaturatedServersLetScoresTimeOut) {
+  uint64_t refused_score_count = 0;
+  RunWithLongSteps(
+      [&](Simulation& run) {
+        run.scheduler.RunFor(5500ms);
+        refused_score_count += run.clients.counters().refused_score_count;
+      },
+      kSeedCount);
+  EXPECT_GT(refused_score_count, 0);
+}
+
+auto ListSmallClusters() {
+  return testing::Values(std::pair(ClusterOptions{.partition_count = 4, .replica_count = 6}, 120U));
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, CommitGapTest, ListSmallClusters());
+INSTANTIATE_TEST_SUITE_P(Small, CommitGapSeedsTest, ListSmallClusters());
 INSTANTIATE_TEST_SUITE_P(Large, CommitGapTest,
                          testing::Values(std::pair(MakeLayerPlacement({{22, 9}, {13, 10}, {5, 14}}),
                                                    200U)));

@@ -1,0 +1,14 @@
+# Slow steps exceeded the commit gap, and then stayed small
+
+Found by a model that ran the commit gap scenario, which had one seed, on 30.
+
+**How it showed.** With a paused scorer, 11 of 30 seeds had a gap over 1 s, and in 8 the backlog had not drained after 60 s.
+
+**Cause.** A step of several batches got no empty step until after its timeout of 1 s or more. And a small step is cut into extra passes to use idle servers, whose fixed cost kept it
+above the target duration. The size limit then stayed at its minimum, although a step of four times the size took no longer.
+
+**Fix.** Any step that makes progress gets an empty step 750 ms after the last commit. A step that the size limit has cut gets no extra passes.
+
+**Test.** `CommitGapSeedsTest.ScorerPaused` has the first 12 seeds, of which five failed in the original scenario. The longest gap of the 30 is now 759 ms, and every backlog drains.
+
+**Still open.** In 6 of the 30, some scores time out on the saturated servers, also before the pause (`KnownIssueSaturatedServersLetScoresTimeOut`). In 3, a step that passes 1 s is split.

@@ -1,0 +1,55 @@
+// Partial faults that last, in arrangements that random seeds rarely draw.
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+// Gateway 0 reaches only controller 1, but hears the commit notices of controller 2. If it took
+// them for answers, controller 1 would seem to serve one more gateway until it took over.
+TEST(LastingFaultTest, OneWayCutToTheCoordinatorCausesNoRepeatedTakeover) {
+  RunScenario({.partition_count = 1}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    SimulatedNetwork& network = run.cluster.network();
+    network.AddCut({topology.GetGateway(0)}, {topology.GetController(0), topology.GetController(2)},
+                   CutKind::kDrop, 30s);
+    const std::vector controllers = {topology.GetController(0), topology.GetController(1)};
+    network.AddCut({NodeId(0), NodeId(1)}, controllers, CutKind::kDrop, 30s);
+    network.AddCut(controllers, {NodeId(0), NodeId(1)}, CutKind::kDrop, 30s);
+    run.scheduler.RunFor(10s);
+    const uint64_t epoch = run.cluster.decision().epoch();
+    run.scheduler.RunFor(19s);
+    EXPECT_EQ(run.cluster.decision().epoch(), epoch);
+  });
+}
+
+// A replay needs every partition's checkpoint, also of a group that has missed no step. This test
+// expects that known issue, and fails once scores are served.
+TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
+  RunScenario({.replica_count = 6}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    run.scheduler.RunFor(8s);
+    runtime::ServerSet holders;
+    run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+      if (!message.server_status().checkpoints().empty()) holders.Insert(sender);
+      return true;
+    });
+    run.scheduler.RunFor(200ms);
+    run.cluster.set_interceptor(nullptr);
+    const std::vector<NodeId> hung_servers = holders.ListGroupMembers(topology, PartitionId(0));
+    ASSERT_LT(hung_servers.size(), 6);
+    for (const NodeId server : hung_servers) {
+      Machine& machine = run.cluster.GetMachine(server);
+      machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 30s;
+    }
+    for (const NodeId server : topology.ListGroupMembers(PartitionId(1))) {
+      run.cluster.Kill(server, Crash::kProcess, 100ms);
+    }
+    run.scheduler.RunFor(10s);
+    run.clients.TakeCounters();
+    run.scheduler.RunFor(15s);
+    EXPECT_EQ(run.clients.TakeCounters().served_score_count, 0);
+  });
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
