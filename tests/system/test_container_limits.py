@@ -2,6 +2,7 @@
 
 import subprocess
 
+from harness.cluster import Cluster
 from harness.mounts import require_namespaces, write_binary_wrapper
 from harness.processes import build_command, get_error_output, wait_until
 
@@ -35,3 +36,11 @@ def test_memory_limit_bounds_sizing(tmp_path, payment_model):
     hosts_file.write_text("".join(f"127.0.0.{index + 1} zone-{index}\n" for index in range(3)))
     options = {"model": payment_model, "hosts": hosts_file, "output": tmp_path / "deployment"}
     assert " 5 MB" in get_error_output("init", binary=binary, **options)
+
+
+def test_memory_limit_refuses_large_cluster(tmp_path, payment_model, manage_cluster):
+    binary = write_limited_binary(tmp_path, "memory.max", "20000000\n")
+    cluster = manage_cluster(Cluster(tmp_path / "data"))
+    # --detach would fork, and the limit's files are mounted for one process id only.
+    options = {"model": payment_model, "servers": 6, "port": 0, "data_dir": cluster.directory}
+    assert "20 MB is available" in get_error_output("up", binary=binary, **options)

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <random>
+#include <regex>
 
 #include "base/random.h"
 #include "model/load_network.h"
@@ -304,6 +305,12 @@ TEST(ModelDraftTest, GivesTheSameDraftForEachFormat) {
   const std::string expected = DraftFromText("a,b,y\n" + format_rows("c{},{},{}", "."))->toml_text;
   const std::string json_lines = format_rows(R"({{"a":"c{}","b":{},"y":{}}})", ".");
   EXPECT_EQ(DraftFromText(json_lines).value().toml_text, expected);
+  // A nested value adds only comments.
+  const auto remove_comments = [](const std::string& text) {
+    return std::regex_replace(text, std::regex(R"(\s*#.*)"), "");
+  };
+  const std::string nested = format_rows(R"({{"a":"c{}","n":{{"x":[1]}},"b":{},"y":{}}})", ".");
+  EXPECT_EQ(remove_comments(DraftFromText(nested).value().toml_text), remove_comments(expected));
   const std::string european = "\xef\xbb\xbfTitle\r\na; b ;y\r\n" + format_rows("c{};{};{}\r", ",");
   EXPECT_EQ(DraftFromText(european, true).value().toml_text, expected);
   EXPECT_THAT(GetDraftError(european), HasSubstr("line 3: column \"b\" has numbers with a comma"));
