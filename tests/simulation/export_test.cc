@@ -4,7 +4,7 @@
 #include "engine/export_chunk.h"
 #include "model/directory/sorted_parts.h"
 #include "runtime/record_parameters.h"
-#include "tests/simulation/scenario.h"
+#include "tests/simulation/admin_scenario.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -132,6 +132,27 @@ TEST(ExportTest, ContinuesAfterEveryReplicaHasCaughtUpFromASnapshot) {
     run.scheduler.RunFor(4s);
     ExpectExportedVersion(run, start);
   });
+}
+
+// An open bug, so this asserts the violation: journal/bug-export-lease-lost-by-missed-rollback.md.
+TEST(KnownIssueTest, ServerThatMissesARollbackDropsTheExportedVersion) {
+  for (const bool rolls_back : {false, true}) {
+    RunScenario({.replica_count = 2}, [rolls_back](Simulation& run) {
+      const std::vector<NodeId>& servers = run.cluster.topology().ListGroupMembers(PartitionId(0));
+      AdminClient admin(run);
+      const uint64_t snapshot_version = CreateSnapshot(run, admin).version();
+      const wire::ExportReply start = CallExport(run, {}).value();
+      run.scheduler.RunFor(1s);
+      run.cluster.Pause(servers[0], 10s);
+      run.scheduler.RunFor(1s);
+      if (rolls_back) admin.Commit(MakeRollback(snapshot_version));
+      run.ExpectHealth();
+      ExpectExportedVersion(run, start);
+      run.cluster.Kill(servers[1], Crash::kProcess, 3s);
+      EXPECT_EQ(ReadExportDigest(run, start).status().code(),
+                rolls_back ? StatusCode::kNotFound : StatusCode::kOk);
+    });
+  }
 }
 
 TEST(ExportTest, FailsOnceEveryReplicaOfAPartitionHasRestarted) {

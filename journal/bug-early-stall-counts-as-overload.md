@@ -1,0 +1,8 @@
+# Open: a stall at the start of a load counts as an overload
+
+[overload.md](overload.md#limits) admitted it, and a model reviewing the journal showed it in simulation.
+
+- **How it shows.** At 60% of the capacity, all servers stall for 100 ms, 50 ms after the load starts. About 1,000 scores are refused as overloaded. The same stall after 150 ms or 1.5 s refuses none.
+- **Cause.** The gateway knows no capacity yet, so it cannot tell a stall from an overload.
+- **Why it is open.** A sudden overload of an idle cluster must be refused within 0.1 s, and looks the same. No fix was tried.
+- **Test.** `KnownIssueTest.StallAtTheStartOfAPassingLoadGetsScoresRefused` in `tests/scoring/known_issues_test.cc` asserts the violation.

@@ -1,0 +1,198 @@
+// Open bugs. Each test asserts the violation, so it fails once its bug is fixed: then invert it.
+// All bounds are in simulated time.
+#include "tests/simulation/admin_scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+bool IsInView(Simulation& run, NodeId server) {
+  return runtime::ServerSet(GetHead(run).view()).Contains(server);
+}
+
+// journal/bug-log-grows-while-domain-is-down.md
+TEST(KnownIssueTest, LogGrowsWhileOneOfTwoDomainsIsDown) {
+  const auto run_scenario = [](Simulation& run) {
+    const SimulatedDisk& disk =
+        run.cluster.GetMachine(run.cluster.topology().GetController(0)).disk;
+    run.cluster.Kill(NodeId(1), Crash::kProcess, 140s);
+    run.scheduler.RunFor(10s);
+    const uint64_t fallback_version = GetHead(run).previous_checkpoint().version();
+    for (int index = 0; index < 4; ++index) {
+      const uint64_t byte_count = disk.CountBytes();
+      run.clients.TakeCounters();
+      run.scheduler.RunFor(30s);
+      EXPECT_GT(run.clients.counters().acknowledged_batch_count, 100);
+      EXPECT_GT(disk.CountBytes(), byte_count);
+    }
+    // A controller deletes only the log before the fallback.
+    EXPECT_EQ(GetHead(run).previous_checkpoint().version(), fallback_version);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 2}, run_scenario, 1);
+}
+
+// Sends a new batch through the gateway, and returns whether it is acknowledged in time.
+bool TrainThroughGateway(Simulation& run, NodeId gateway, uint64_t sequence) {
+  model::RowBatch rows;
+  NEUROCUT_CHECK(rows.AppendRow({}, run.model->settings().input_count()).ok());
+  const runtime::TrainRequest batch{fmt::format("gateway-{}", gateway.value()), sequence,
+                                    rows.Encode(), std::string(1, '\0')};
+  const auto status = std::make_shared<std::optional<Status>>();
+  run.history.ObserveTrainRequest(batch);
+  run.cluster.CallGateway(gateway, [=](runtime::GatewayService& service) {
+    service.Train(batch,
+                  [=](const StatusOr<runtime::TrainReply>& reply) { *status = reply.status(); });
+  });
+  EXPECT_TRUE(run.scheduler.RunUntil([&] { return status->has_value(); }, 15s));
+  return status->has_value() && (*status)->ok();
+}
+
+// journal/bug-gateway-without-coordinator-trains-nothing.md
+TEST(KnownIssueTest, GatewayThatReachesOnlyOtherControllersTrainsNothing) {
+  RunScenario({.gateway_count = 3}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    std::map<NodeId, NodeId> cut_gateways;  // By controller.
+    for (uint32_t index = 0; index < 3; ++index) {
+      const NodeId controller = topology.GetController(index);
+      const NodeId gateway = topology.GetGateway(index);
+      cut_gateways[controller] = gateway;
+      run.cluster.network().AddCut({controller}, {gateway}, CutKind::kDrop, 50s);
+      run.cluster.network().AddCut({gateway}, {controller}, CutKind::kDrop, 50s);
+    }
+    run.scheduler.RunFor(10s);
+    for (uint64_t sequence = 0; sequence < 3; ++sequence) {
+      for (const auto& [controller, gateway] : cut_gateways) {
+        const bool reaches_coordinator = controller != run.cluster.GetCoordinator();
+        EXPECT_EQ(TrainThroughGateway(run, gateway, sequence), reaches_coordinator);
+      }
+    }
+  });
+}
+
+// Runs `shows_violation` on a healthy cluster with one seed after another, until it returns true.
+// Unrelated changes of the protocol thus do not hide the bug.
+void ExpectViolationForSomeSeed(const ClusterOptions& options,
+                                absl::FunctionRef<bool(Simulation&)> shows_violation) {
+  constexpr uint64_t kSeedCount = 64;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    Simulation run(seed, MakeModel(seed, /*has_work_limit=*/false), options);
+    run.clients.AddScorer(20ms);
+    for (int index = 0; index < 2; ++index) run.clients.AddProducer({});
+    run.ExpectProgress();
+    run.clients.TakeCounters();
+    run.history.TakeMaxCommitGap();
+    const bool is_violated = shows_violation(run);
+    ASSERT_EQ(run.scheduler.failure(), "") << "seed " << seed;
+    if (is_violated) return;
+  }
+  ADD_FAILURE() << "none of " << kSeedCount << " seeds shows the violation";
+}
+
+// One replica of each partition loses a fifth of its messages to and from the other zones.
+ClientCounters RunWithLossyZone(Simulation& run) {
+  const runtime::Topology& topology = run.cluster.topology();
+  std::set<NodeId> zone;
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    zone.insert(topology.GetServer(PartitionId(index), 1));
+  }
+  run.history.AllowFailingBatches();
+  run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope&) {
+    return zone.contains(sender) == zone.contains(receiver) ||
+           !run.scheduler.random().DrawBool(0.2);
+  });
+  run.scheduler.RunFor(5s);  // A partial fault may interrupt service for this long.
+  run.clients.TakeCounters();
+  run.scheduler.RunFor(15s);
+  run.cluster.set_interceptor(nullptr);
+  return run.clients.TakeCounters();
+}
+
+// journal/bug-lossy-zone-stops-service.md
+TEST(KnownIssueTest, LossyZoneGetsScoresRefused) {
+  ExpectViolationForSomeSeed({.partition_count = 4}, [](Simulation& run) {
+    return RunWithLossyZone(run).refused_score_count != 0;
+  });
+}
+
+TEST(KnownIssueTest, LossyZoneGetsAValidBatchRefused) {
+  ExpectViolationForSomeSeed({.partition_count = 4}, [](Simulation& run) {
+    return RunWithLossyZone(run).failed_batch_count != 0;
+  });
+}
+
+// With AddHeavyTrainingLoad, steps take about 400 ms.
+ClusterOptions MakeLongStepOptions(runtime::TrainerMode trainer_mode) {
+  return {.partition_count = 4,
+          .replica_count = 6,
+          .slice_duration = 22ms,
+          .links = {.min_delay = 500us, .max_delay = 3ms},
+          .tuning = {.trainer_mode = trainer_mode}};
+}
+
+void AddHeavyTrainingLoad(Simulation& run) {
+  for (int index = 0; index < 120; ++index) {
+    run.clients.AddProducer({.interval = 3s,
+                             .max_row_count = 1000,
+                             .concurrent_resend_probability = 0,
+                             .conflict_probability = 0,
+                             .duplicate_probability = 0});
+  }
+}
+
+// journal/bug-overflow-mode-commit-gap.md
+TEST(KnownIssueTest, OverflowModeHasCommitGapsOverASecondWithoutAFault) {
+  const auto shows_violation = [](Simulation& run) {
+    AddHeavyTrainingLoad(run);
+    run.scheduler.RunFor(8s);
+    return run.history.TakeMaxCommitGap() > 1s;
+  };
+  ExpectViolationForSomeSeed(MakeLongStepOptions(runtime::TrainerMode::kOverflow), shows_violation);
+}
+
+// journal/bug-half-power-loss-refuses-scores.md
+TEST(KnownIssueTest, PowerLossOnHalfOfTheServersGetsScoresRefused) {
+  const auto shows_violation = [](Simulation& run) {
+    AddHeavyTrainingLoad(run);
+    run.scheduler.RunFor(run.scheduler.DrawDuration(4s, 5s));
+    run.clients.TakeCounters();
+    // The groups keep five and one of their six servers in turn.
+    const runtime::Topology& topology = run.cluster.topology();
+    for (uint32_t index = 0; index < topology.partition_count; ++index) {
+      std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(index));
+      while (members.size() > (index % 2 == 0 ? 5 : 1)) {
+        const NodeId server = run.scheduler.DrawElement(members);
+        std::erase(members, server);
+        run.cluster.Kill(server, Crash::kPower, 1min);
+      }
+    }
+    run.scheduler.RunFor(5s);
+    // Without the fault, this load gets a few scores refused in some seeds.
+    return run.clients.counters().refused_score_count > 20;
+  };
+  ExpectViolationForSomeSeed(MakeLongStepOptions(runtime::TrainerMode::kAutomatic),
+                             shows_violation);
+}
+
+// journal/bug-slow-digest-prevents-rejoin.md
+TEST(KnownIssueTest, ServerWithASlowDigestNeverRejoins) {
+  const auto run_scenario = [](Simulation& run) {
+    const NodeId server(2);
+    int copy_count = 0;
+    // The simulation computes a digest in no time, so a pause stands for it.
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (receiver == server && message.snapshot_reply().is_last()) {
+        ++copy_count;
+        run.cluster.Pause(server, 2 * run.cluster.tuning().max_pause_duration);
+      }
+      return true;
+    });
+    run.cluster.Kill(server, Crash::kPower, 5s);
+    run.scheduler.RunFor(5s);
+    EXPECT_FALSE(run.scheduler.RunUntil([&] { return IsInView(run, server); }, 60s));
+    EXPECT_GE(copy_count, 4);
+    run.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.partition_count = 1}, run_scenario, 1);
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
