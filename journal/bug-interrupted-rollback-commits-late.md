@@ -18,6 +18,7 @@ corrected command with the same `--request-id` kept the interrupted rollback ali
 `seen_version` is optional over HTTP, because released programs lack it. Without it the gateway attests with its own version, once the
 client's socket has acknowledged the first byte of the response, and not for a second after a stall of its own. That leaves one gap: a proxy that
 holds such a request and then forwards it on a connection that it keeps open. Both example proxies close theirs with the client's.
+`test_action_that_a_proxy_held_is_dropped` is an expected failure. Requiring the key would close the gap, and refuse every released program.
 
 A started action is renewed by any version that was the newest in the last 10 s. The rule for starting would abandon every rollback with downtime,
 during which nothing commits.

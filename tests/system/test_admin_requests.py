@@ -11,6 +11,7 @@ import subprocess
 import threading
 from urllib.parse import urlsplit
 
+import pytest
 from harness.processes import build_command, run_neurocut, wait_until
 from harness.workload import make_batch
 
@@ -18,6 +19,10 @@ ACTIONS_PATH = "/v1/admin/actions"
 STATE_PATH = "/v1/admin/state"
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 BPF_RETURN = 6
+
+
+class LateActionError(Exception):
+    """An action has committed after its sender closed the connection."""
 
 
 def list_request_ids(gateway):
@@ -29,9 +34,9 @@ def wait_for_commits(gateway, count):
     wait_until(lambda: gateway.get_status()["version"] >= version, f"version {version} commits")
 
 
-def send_and_close(gateway, action):
+def send_and_close(url, action):
     body = json.dumps(action)
-    address = urlsplit(gateway.url)
+    address = urlsplit(url)
     header = (
         f"POST {ACTIONS_PATH} HTTP/1.1\r\nHost: {address.netloc}\r\nContent-Length: {len(body)}"
     )
@@ -45,12 +50,27 @@ def test_requests_that_wait_in_a_paused_gateway_are_dropped(start_cluster):
     gateway.train_batch(make_batch(0))
     rollback = {"action": "rollback", "to_version": 0}
     with cluster.pause_node("gateway-0"):
-        send_and_close(paused_gateway, rollback | {"request_id": "plain"})
+        send_and_close(paused_gateway.url, rollback | {"request_id": "plain"})
         seen_version = gateway.get_status()["version"]
-        send_and_close(paused_gateway, rollback | {"request_id": "a", "seen_version": seen_version})
+        fenced_rollback = rollback | {"request_id": "a", "seen_version": seen_version}
+        send_and_close(paused_gateway.url, fenced_rollback)
         cluster.run_client("training", "resume", request_id="command")
     wait_for_commits(paused_gateway, 30)
     assert list_request_ids(gateway) == ["command"]
+
+
+@pytest.mark.xfail(strict=True, raises=LateActionError, reason="seen_version is optional")
+def test_action_that_a_proxy_held_is_dropped(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        url = f"http://127.0.0.1:{proxy.getsockname()[1]}"
+        send_and_close(url, {"action": "rollback", "to_version": 0, "request_id": "late"})
+        with proxy.accept()[0] as connection, connection.makefile("rb") as stream:
+            held_body = stream.read().partition(b"\r\n\r\n")[2]
+    gateway.train_batch(make_batch(0))
+    gateway.send_until_decided(ACTIONS_PATH, held_body)
+    if list_request_ids(gateway) == ["late"]:
+        raise LateActionError
 
 
 def test_action_waits_until_its_client_answers(start_cluster):

@@ -13,6 +13,11 @@ from neurocut import Client, ClusterChangedWarning, NeurocutError
 
 LOSS_MESSAGE = "the controllers have lost commits"
 ROWS_PER_BATCH = 50
+MAX_LINEAGE_SIZE = 16
+
+
+class UnreportedLossError(Exception):
+    """A client that has seen a lost commit was served."""
 
 
 class RunbookCluster(FaultCluster):
@@ -368,3 +373,31 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
     cluster.stop()
     cluster.start(servers=2, replicas=2)
     assert get_cluster_id(cluster) == new_id
+
+
+@pytest.mark.xfail(strict=True, raises=UnreportedLossError, reason="a record lists 16 epochs")
+def test_client_notices_the_loss_after_many_elections(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    cluster.stop()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, tmp_path / "old"], check=True)
+    cluster.start()
+    with Client(cluster.list_urls()) as client:
+        seen_version = send_batch(client, 0).version
+        cluster.stop()
+        shutil.rmtree(cluster.directory)
+        (tmp_path / "old").rename(cluster.directory)
+        cluster.start()
+        wait_until(
+            lambda: cluster.get_gateway().get_status()["version"] > seen_version,
+            "the version is reused",
+        )
+        for _ in range(MAX_LINEAGE_SIZE):
+            cluster.stop()
+            cluster.start()
+        try:
+            client.score_rows(PROBE_ROWS)
+        except NeurocutError as error:
+            if error.code == "lost_commits":
+                return
+            raise
+        raise UnreportedLossError
