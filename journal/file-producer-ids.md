@@ -82,13 +82,14 @@ that anchor allows a change of the last cell only.
 An anchor shows where the files align, but not that the rows between anchors are equal. So the overlap is refused with the
 new lines, and not skipped.
 
-Cost, in three alternating runs on one server of a machine with a load average over 100:
+Cost, in three alternating runs on one server of a machine with a load average of about 80:
 
 | Rows | Producers, before 1 | Seconds before | After | Seconds of a rerun before | After |
 |---|---|---|---|---|---|
-| 20 | 10, 7, 9 | 0.05, 0.05, 0.04 | 0.05, 0.05, 0.06 | 0.03, 0.03, 0.04 | 0.04, 0.03, 0.04 |
-| 2,000 | 23, 18, 19 | 0.55, 0.46, 0.47 | 0.69, 0.56, 0.52 | 0.04 | 0.04 |
-| 200,000 | 44, 48, 52 | 27.1, 25.8, 23.3 | 25.5, 24.2, 26.2 | 0.37, 0.22, 0.24 | 0.46, 0.27, 0.33 |
+| 20 | 10, 7, 9 | 0.05, 0.04, 0.04 | 0.06, 0.04, 0.04 | 0.03, 0.03, 0.03 | 0.02, 0.02, 0.03 |
+| 2,000 | 23, 18, 19 | 0.36, 0.33, 0.28 | 0.35, 0.40, 0.41 | 0.03, 0.04, 0.03 | 0.03, 0.03, 0.04 |
+| 20,000 | 52, 47, 48 | 3.1, 3.0, 3.2 | 3.4, 4.4, 3.8 | 0.05, 0.06, 0.05 | 0.07, 0.07, 0.05 |
+| 200,000 | 44, 48, 52 | 21.6, 20.1, 18.8 | 28.7, 27.7, 32.3 | 0.31, 0.36, 0.29 | 0.38, 0.28, 0.38 |
 
 So one file of 2,000 rows a minute reaches the limit of 20 million producers in about two years, where it took 38. The command also
 holds two hashes, 16 bytes, in memory for each row.
