@@ -93,7 +93,6 @@ void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
   if (status.is_serving) options_.accept_bare_majority = false;
   report_.set_leader_term(status.leader_term);
   report_.set_is_stalled(status.is_stalled);
-  report_.set_requests_replacement(status.requests_replacement);
   report_.set_requests_cold_start(status.requests_cold_start);
   report_.clear_admission();
   if (status.admission) *report_.mutable_admission() = *status.admission;
@@ -181,17 +180,6 @@ bool BootstrapProtocol::IsReconfigurationLeader(TimePoint now) const {
   });
 }
 
-bool BootstrapProtocol::MayReplaceMember(TimePoint now) const {
-  const ReportList reports = ListReports(now);
-  if (!std::ranges::all_of(reports, [&](auto* report) { return IsWorkingVoter(report); })) {
-    return false;
-  }
-  // The raft leader goes last, when the others can elect its successor quickly.
-  return &report_ == std::ranges::min(reports, {}, [](const gate::Report* report) {
-    return std::pair(!report->requests_replacement(), report->leader_term() != 0);
-  });
-}
-
 std::optional<gate::Admission> BootstrapProtocol::FindAdmission(const ReportList& reports,
                                                                 uint64_t token) const {
   for (const gate::Report* report : reports) {
@@ -213,6 +201,11 @@ uint32_t BootstrapProtocol::GetRequiredCopyCount() const {
 
 uint32_t BootstrapProtocol::CountReachable(TimePoint now) const {
   return std::ranges::count_if(ListReports(now), IsPresent);
+}
+
+uint32_t BootstrapProtocol::CountReportsSince(TimePoint start_time) const {
+  return 1 + std::ranges::count_if(
+                 peers_, [&](const Peer& peer) { return peer.echoed_time >= start_time; });
 }
 
 bool BootstrapProtocol::CanColdStart(TimePoint now) const {
@@ -270,7 +263,11 @@ void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now
   Duration delay = present_count > majority() ? kSuspectedOutageDelay : kBareMajorityDelay;
   if (present_count == options_.controller_count && !has_quorum) delay = kConfirmedOutageDelay;
   if (!outage_start_time_) outage_start_time_ = now;
-  if (now - *outage_start_time_ < delay) return;
+  const TimePoint decision_time = *outage_start_time_ + delay;
+  if (now < decision_time) return;
+  // A failed controller counts as reachable for kReportLifetime. A working majority stops only for
+  // a cold start whose quorum has reported after the decision.
+  if (has_quorum && CountReportsSince(decision_time) < GetColdStartQuorum()) return;
 
   const uint64_t round = promised_ballot() / options_.controller_count + 1;
   proposed_ballot_ = round * options_.controller_count + options_.self_index;

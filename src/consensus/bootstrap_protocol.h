@@ -44,7 +44,6 @@ struct MemberStatus {
   bool is_serving = false;
   uint64_t leader_term = 0;
   bool is_stalled = false;
-  bool requests_replacement = false;
   // Set by the reconfiguration leader only.
   std::optional<gate::Admission> admission;
   bool requests_cold_start = false;
@@ -78,8 +77,6 @@ class BootstrapProtocol {
   std::optional<gate::Admission> FindAdmission(const ReportList& reports, uint64_t token) const;
   // True if this controller should change the membership for the controllers that rejoin.
   bool IsReconfigurationLeader(TimePoint now) const;
-  // True if it is the turn of this controller's member, and all the others work.
-  bool MayReplaceMember(TimePoint now) const;
   // Includes this controller.
   uint32_t CountReachable(TimePoint now) const;
   // True if enough controllers are reachable.
@@ -103,6 +100,8 @@ class BootstrapProtocol {
   bool IsFounder(const gate::Report* report) const;
   bool IsWorkingVoter(const gate::Report* report) const;
   bool IsHostHung(TimePoint now) const;
+  // The controllers, including this one, that have reported after `start_time`.
+  uint32_t CountReportsSince(TimePoint start_time) const;
 
   void StopMember(uint64_t ballot);
   void StartMemberIfAdmitted(const ReportList& reports);

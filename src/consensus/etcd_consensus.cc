@@ -20,10 +20,6 @@ constexpr Duration kMinElectionTimeout = 160ms;
 constexpr Duration kMaxElectionTimeout = 10s;
 // An election needs two round trips and two fsyncs within one election timeout.
 constexpr int kElectionTimeoutFactor = 5;
-constexpr Duration kLongElectionTimeout = 500ms;
-// A failover then takes longer than a version stays fresh.
-constexpr Duration kUnhealthyElectionTimeout = 2s;
-constexpr Duration kProbeInterval = 1s;
 // A stalled member no longer counts toward the majority whose absence starts a cold start.
 constexpr Duration kMinStallTimeout = 2s;
 constexpr Duration kMinReplacementTimeout = 10s;
@@ -125,9 +121,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   }
 
   bool IsMemberVoting() const override {
-    const gate::Report& report = gate_.report();
-    return report.is_serving() && !report.is_stalled() && !report.requests_replacement() &&
-           election_timeout_ < kUnhealthyElectionTimeout;
+    return gate_.report().is_serving() && !gate_.report().is_stalled();
   }
 
   std::string DescribeState() const override {
@@ -191,31 +185,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
       return MakeError(StatusCode::kUnavailable, "no transaction completed for {:.0f} s: {}",
                        ToSeconds(stall), GetMessage(monitor_->last_error()));
     }
-    ProbeDiskIfDue(now);
-    status.requests_replacement = needed_election_timeout_ * 3 <= election_timeout_;
-    if (!status.requests_replacement || !gate_.MayReplaceMember(now)) return OkStatus();
-    return MakeError(StatusCode::kUnavailable,
-                     "replacing the member, whose election timeout of {} ms is no longer needed",
-                     election_timeout_ / 1ms);
-  }
-
-  // etcd cannot change its election timeout while it runs, and a long one delays every failover.
-  void ProbeDiskIfDue(TimePoint now) {
-    if (election_timeout_ < kLongElectionTimeout || now < probe_time_) return;
-    probe_time_ = kDistantFuture;
-    runtime::RunJobWithResult(
-        loop_, runtime::JobQueue::kCompute,
-        [this] { return storage_->MeasureSyncLatency("probe"); },
-        [this](StatusOr<Duration> latency) {
-          probe_time_ = loop_.GetTime() + kProbeInterval;
-          needed_election_timeout_ = ChooseElectionTimeout(latency.value_or(kMaxElectionTimeout));
-        });
-  }
-
-  Duration ChooseElectionTimeout(Duration sync_latency) const {
-    return std::clamp(
-        kElectionTimeoutFactor * (sync_latency + gate_.GetRoundTripTime(loop_.GetTime())),
-        kMinElectionTimeout, kMaxElectionTimeout);
+    return OkStatus();
   }
 
   void SendReport(uint32_t controller_index, const gate::Report& report) override {
@@ -259,7 +229,11 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   // Runs on the node's thread, because the child is killed when the thread that forked it ends.
   Status StartProcess(const MemberStorage::PreparedMember& member) {
     const TimePoint now = loop_.GetTime();
-    election_timeout_ = needed_election_timeout_ = ChooseElectionTimeout(member.sync_latency);
+    // etcd cannot change it while it runs. A working member is never replaced to shorten it,
+    // because a failure of another controller during the rejoin would cost the quorum.
+    election_timeout_ =
+        std::clamp(kElectionTimeoutFactor * (member.sync_latency + gate_.GetRoundTripTime(now)),
+                   kMinElectionTimeout, kMaxElectionTimeout);
     const MemberLaunch launch{.controller_index = self_index_,
                               .directory = member.directory,
                               .election_timeout = election_timeout_,
@@ -296,7 +270,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   EtcdOptions options_;
   const std::optional<transport::TlsContext> tls_;
   const uint32_t self_index_;
-  const std::unique_ptr<MemberStorage> storage_;  // Only jobs call its blocking methods.
+  const std::unique_ptr<MemberStorage> storage_;  // While a job runs, only that job uses it.
   BootstrapProtocol gate_;
   RegisterClient register_;
 
@@ -307,8 +281,6 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   TimePoint check_time_ = kDistantPast;
   TimePoint stall_start_time_ = kDistantPast;
   TimePoint replaceable_start_time_ = kDistantPast;
-  Duration needed_election_timeout_{};   // By the latest measurement.
-  TimePoint probe_time_ = kDistantPast;  // kDistantFuture during a probe.
 
   // Advance runs after every event of the process, and skips the bootstrap protocol unless it is
   // due.

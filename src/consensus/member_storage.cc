@@ -159,7 +159,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
       WriteFirstWalFile(member.directory / "member/wal",
                         learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
                                    : EncodeFounderWal(cluster_id_, generation, controller_index)));
-  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency(kTemporaryFileName));
+  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
   RETURN_IF_ERROR(StoreState(state));
   RETURN_IF_ERROR(RemoveUnusedMembers());
   return member;
@@ -174,8 +174,8 @@ Status MemberStorage::RemoveUnusedMembers() {
   return OkStatus();
 }
 
-StatusOr<Duration> MemberStorage::MeasureSyncLatency(const std::string& file_name) {
-  ASSIGN_OR_RETURN(const auto file, directory_->CreateFile(file_name));
+StatusOr<Duration> MemberStorage::MeasureSyncLatency() {
+  ASSIGN_OR_RETURN(const auto file, directory_->CreateFile(kTemporaryFileName));
   Duration lowest = Duration::max();
   for (int sample = 0; sample < kSyncSampleCount; ++sample) {
     const TimePoint start_time = BootClock::now();

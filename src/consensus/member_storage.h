@@ -20,7 +20,7 @@ class MemberStorage {
  public:
   struct PreparedMember {
     std::filesystem::path directory;
-    Duration sync_latency{};
+    Duration sync_latency{};  // The lowest of several samples.
   };
 
   // Fails if the state file has another format version or `cluster_id`.
@@ -39,10 +39,6 @@ class MemberStorage {
                                          uint32_t controller_index,
                                          std::optional<uint64_t> learner_id = std::nullopt);
 
-  // The lowest of several samples. Unlike the other methods, it may be called at any time, but by
-  // one thread at a time for each `file_name`.
-  StatusOr<Duration> MeasureSyncLatency(const std::string& file_name);
-
   const Status& damage() const { return damage_; }
   // The member process inherits it, so that the directory stays locked until that process is gone.
   int lock_descriptor() const { return lock_descriptor_; }
@@ -53,6 +49,7 @@ class MemberStorage {
   Status LoadState();
   Status StoreState(const gate::StateFile& state);
   Status RemoveUnusedMembers();
+  StatusOr<Duration> MeasureSyncLatency();
 
   std::filesystem::path path_;
   std::string cluster_id_;

@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness.fault_cluster import FaultCluster
@@ -35,6 +37,12 @@ def check_training(cluster):
 def wait_for_text(cluster, name, text):
     """Looks only at the log of the node's present process."""
     wait_until(lambda: text in cluster.get_log_file(name).read_text(), f"{name} logs {text!r}")
+
+
+def wait_for_commits(cluster, commit_count):
+    gateway = cluster.get_gateway()
+    version = gateway.get_status()["version"] + commit_count
+    wait_until(lambda: gateway.get_status()["version"] > version, f"version {version} is exceeded")
 
 
 def restart_node(cluster, name):
@@ -103,10 +111,7 @@ def test_voter_keeps_its_vote_while_it_cannot_reach_the_raft_leader(create_scena
     cuts = {f"controller-{i}": [f"controller-{j}" for j in peers] for i, peers in indices.items()}
     with cluster.drop_packets(cuts):
         # An idle cluster commits at most 10 versions a second, and a member is replaced after 13 s.
-        version = cluster.get_gateway().get_status()["version"]
-        wait_until(
-            lambda: cluster.get_gateway().get_status()["version"] > version + 200, "20 s pass"
-        )
+        wait_for_commits(cluster, 200)
     assert cluster.count_log_lines("no transaction completed") == 0
 
 
@@ -159,15 +164,55 @@ def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):
     assert cluster.get_gateway().get_model_state() == expected_state
 
 
-def test_members_shorten_their_election_timeout_after_slow_disks_recover(create_scenario):
-    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
-    name = "controller-2"
+def get_election_timeout_ms(cluster, name):
+    command_line = Path(f"/proc/{cluster.list_pids(name)[1]}/cmdline").read_text()
+    return int(re.search(r"--election-timeout\W(\d+)", command_line)[1])
+
+
+@contextlib.contextmanager
+def restart_member_on_slow_disk(cluster, name):
+    """The disk recovers when the `with` statement ends."""
+    cluster.wait_until_healthy()
     with inject_into_calls(cluster, [name], "fsync,fdatasync:delay_enter=200ms"):
         os.kill(cluster.list_pids(name)[1], signal.SIGKILL)
         wait_until(lambda: cluster.count_log_lines("etcd: voting", name) >= 2, "a new member votes")
-    wait_for_text(cluster, name, "is no longer needed")
+        yield
+
+
+def test_disk_that_recovers_as_another_controller_fails_costs_no_quorum(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    with contextlib.ExitStack() as pause:
+        with restart_member_on_slow_disk(cluster, "controller-2"):
+            assert get_election_timeout_ms(cluster, "controller-2") >= 1000
+            pause.enter_context(cluster.pause_nodes("controller-0"))
+        # This takes at least 5 s, which outlasts the reports of controller-0.
+        wait_for_commits(cluster, 50)
+        check_training(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="a member keeps its election timeout, and a replacement would risk the quorum",
+)
+def test_members_shorten_their_election_timeout_after_slow_disks_recover(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    with restart_member_on_slow_disk(cluster, "controller-2"):
+        long_timeout_ms = get_election_timeout_ms(cluster, "controller-2")
+    wait_for_commits(cluster, 50)
     cluster.wait_until_healthy()
-    check_training(cluster)
+    if get_election_timeout_ms(cluster, "controller-2") >= long_timeout_ms:
+        raise TimeoutError(f"the election timeout is still {long_timeout_ms} ms after 5 s")
+
+
+def test_restart_shortens_the_election_timeout_after_a_slow_disk_recovers(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    with restart_member_on_slow_disk(cluster, "controller-2"):
+        long_timeout_ms = get_election_timeout_ms(cluster, "controller-2")
+    cluster.wait_until_healthy()
+    restart_node(cluster, "controller-2")
+    cluster.wait_until_healthy()
+    assert get_election_timeout_ms(cluster, "controller-2") < long_timeout_ms
 
 
 @pytest.mark.xfail(
