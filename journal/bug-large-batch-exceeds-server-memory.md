@@ -26,3 +26,9 @@ The script's description allows a 413, but its code takes that for a failed set-
 
 **Cost.** Some batches that a server with ample memory used to apply must be sent in parts. Near the budget, the verdict depends on the numbers of threads and replicas.
 A replay on fewer replicas than computed the step can exceed the budget. `init` does not reserve the 500 MB on small servers.
+
+**A regression.** A model testing this fix paused two of three replicas. The third then held all gradients, and a batch that the whole group accepts got the final 413.
+While a partition lacks a replica, the answer is now 429 (`IncompleteGroupRejectsNoBatchForItsMemory`).
+
+**Still open.** The same tester sent accepted batches of 3,000 rows in succession, and the server reached 1,192 to 1,670 MB. The budget omits the old values of committed steps, which stay for 3 s
+and during a checkpoint. Bounding them needs backpressure from the servers' history to the coordinator, which was not tried. `KnownIssueConsecutiveStepsExceedTheMemoryBudget` expects it.

@@ -34,7 +34,7 @@ struct AttemptFailure {
     kComputation,       // Of the only suspect, or else of every replica of a partition.
     kMissingRows,       // No controller has one of the segments.
     kRejectedBatch,     // Other passes had already added gradients of that batch.
-    kOverMemoryBudget,  // On some server. The reason is the refusal for a single batch.
+    kOverMemoryBudget,  // On the only suspect. The reason is the refusal for a single batch.
   };
 
   Cause cause = Cause::kStall;

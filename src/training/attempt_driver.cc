@@ -67,6 +67,7 @@ void AttemptDriver::HandleProgress(NodeId server, const wire::AttemptProgress& p
   if (!IsRunning() || !participants_.Contains(server) || progress.attempt() != plan_.id) return;
   if (progress.has_exceeded_memory_budget()) {
     return Fail({.cause = AttemptFailure::Cause::kOverMemoryBudget,
+                 .suspects = {server},
                  .reason = fmt::format(
                      "the batch is over the memory budget: its gradients need more than {} MB on "
                      "{}; send its rows in smaller batches",

@@ -273,14 +273,18 @@ void BatchQueue::ReturnBatches(std::vector<LoggedBatch> batches) {
 void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error) {
   suspect_count_ = batch_count > 1 ? batch_count : 0;
   if (batch_count > 1) return;
-  const LoggedBatch failed = std::move(waiting_.extract(waiting_.begin()).mapped());
-  const wire::Batch& batch = failed.header;
+  const wire::Batch& batch = waiting_.begin()->second.header;
   Quarantine& quarantine = quarantines_[batch.producer_id()];
   quarantine = {environment_.GetTime() + environment_.tuning().stability_window,
                 fmt::format("this producer_id is refused for {} s, because the servers could not "
                             "compute its batch with sequence {}: {}",
                             environment_.tuning().stability_window / 1s, batch.sequence(), error)};
-  Reject(unassigned_answers_, batch, wire::Outcome::FAILED, quarantine.reason);
+  RefuseReturnedBatch(wire::Outcome::FAILED, quarantine.reason);
+}
+
+void BatchQueue::RefuseReturnedBatch(wire::Outcome::Kind kind, std::string_view reason) {
+  const LoggedBatch failed = std::move(waiting_.extract(waiting_.begin()).mapped());
+  Reject(unassigned_answers_, failed.header, kind, reason);
   CountWaiting(failed, -1);
   has_unassigned_failure_ = true;
 }

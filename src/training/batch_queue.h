@@ -61,6 +61,8 @@ class BatchQueue {
   // Call after ReturnBatches of a step that the servers cannot compute, with its batch count. The
   // next steps bisect those batches. A single batch is refused, and its producer is quarantined.
   void BisectFailedBatches(size_t batch_count, std::string_view error);
+  // Call after ReturnBatches of a single batch. The refusal gets an empty step.
+  void RefuseReturnedBatch(wire::Outcome::Kind kind, std::string_view reason);
   // Ties the answers so far to `version`, whose commit must begin after this call.
   void AssignAnswers(Version version);
   // Call it once the batch's step, the last version passed to AssignAnswers, has committed.

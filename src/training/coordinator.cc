@@ -181,7 +181,7 @@ void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
 void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   attempt_.reset();
   if (failure.cause == AttemptFailure::Cause::kOverMemoryBudget) {
-    return HandleOverMemoryBudget(std::move(failure.reason));
+    return HandleOverMemoryBudget(failure);
   }
   // The next attempt at the same step leaves that batch out.
   if (failure.cause == AttemptFailure::Cause::kRejectedBatch) {
@@ -216,9 +216,22 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   if (batch_count == 1) failure_classifier_.ObserveRefusedBatch();
 }
 
-void Coordinator::HandleOverMemoryBudget(std::string reason) {
+void Coordinator::HandleOverMemoryBudget(const AttemptFailure& failure) {
   if (step_.size() != 1) return SplitStep("needs too much memory");
-  if (step_.front().rejection.empty()) step_.front().rejection = std::move(reason);
+  if (!step_.front().rejection.empty()) return;
+  const runtime::Topology& topology = environment_.topology();
+  const PartitionId partition = topology.GetPartition(failure.suspects.front());
+  if (membership_.view().ListGroupMembers(topology, partition).size() ==
+      topology.GetReplicaCount(partition)) {
+    step_.front().rejection = failure.reason;
+    return;
+  }
+  // The replicas share the gradients, so the whole group may have the memory.
+  WithdrawStep();
+  queue_.RefuseReturnedBatch(
+      wire::Outcome::OVERLOADED,
+      fmt::format("{}, or send it again once partition {} has all its replicas", failure.reason,
+                  partition.value()));
 }
 
 void Coordinator::SplitStep(std::string_view problem) {

@@ -56,7 +56,7 @@ class Coordinator {
   TimePoint AdvanceAttempt();
   void ExcludeSuspects(const AttemptFailure& failure);
   void HandleFailedAttempt(AttemptFailure failure);
-  void HandleOverMemoryBudget(std::string reason);
+  void HandleOverMemoryBudget(const AttemptFailure& failure);
   void SplitStep(std::string_view problem);
   void WithdrawStep();
   wire::AttemptId AllocateAttemptId();

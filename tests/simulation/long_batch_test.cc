@@ -143,6 +143,39 @@ TEST_P(LongBatchTest, BatchOverTheMemoryBudgetIsRejected) {
   EXPECT_EQ(run_->cluster.decision().record().view(), view);
 }
 
+TEST_P(LongBatchTest, IncompleteGroupRejectsNoBatchForItsMemory) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
+               {.base_step_memory_bytes = 2'000'000});
+  run_->history.AllowAnyRejection();
+  run_->cluster.Kill(NodeId(0), Crash::kProcess, 10s);
+  run_->scheduler.RunFor(2s);
+  SendUntilAnswered(MakeBatch(400));
+  run_->scheduler.RunFor(7s);
+  EXPECT_EQ(answer_count_, 0);
+  EXPECT_TRUE(run_->scheduler.RunUntil([&] { return answer_count_ == 1; }, 20s));
+}
+
+// The budget omits the old values of committed steps, which stay for max_pause_duration. This test
+// expects that known issue, and fails once they stay within the budget.
+TEST_P(LongBatchTest, KnownIssueConsecutiveStepsExceedTheMemoryBudget) {
+  constexpr uint64_t kBaseBytes = 2'000'000;
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
+               {.base_step_memory_bytes = kBaseBytes});
+  std::vector<uint64_t> byte_counts;
+  run_->cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+    if (sender == NodeId(0) && message.has_server_status()) {
+      byte_counts.push_back(message.server_status().report().parameter_bytes());
+    }
+    return true;
+  });
+  run_->scheduler.RunFor(1s);
+  for (uint32_t index = 0; index < 100; ++index) SendBatches({MakeBatch(20, 20 * index)});
+  run_->scheduler.RunFor(200ms);
+  run_->cluster.set_interceptor(nullptr);
+  EXPECT_EQ(GetAppliedRowCount(), 2000);
+  EXPECT_GT(std::ranges::max(byte_counts), byte_counts.front() * 5 / 4 + kBaseBytes);
+}
+
 TEST_P(LongBatchTest, StepOverTheMemoryBudgetIsSplit) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
                {.base_step_memory_bytes = 2'000'000});
