@@ -1,8 +1,8 @@
-# Open: the `overflow` trainer mode has commit gaps over 1 s without a fault
+# The `overflow` trainer mode had commit gaps over 1 s without a fault
 
 [many-machines.md](many-machines.md) admitted it, and a model reviewing the journal showed it in simulation.
 
-- **How it shows.** With 4 partitions of 6 replicas under heavy training, 6 of 16 seeds had a gap over 1 s within 8 s, up to 1,284 ms. The default mode's longest was 822 ms.
-- **Cause.** Probably that steps wait for scorers, which compute training passes behind their scores. This was not confirmed.
-- **Why it is open.** The mode is not the default, and no fix was tried.
-- **Test.** `KnownIssueTest.OverflowModeHasCommitGapsOverASecondWithoutAFault` in `tests/simulation/known_issues_test.cc` asserts the violation.
+- **How it showed.** With 4 partitions of 6 replicas under heavy training, 6 of 16 seeds had a gap over 1 s within 8 s, up to 1,284 ms. The default mode's longest was 822 ms.
+- **Cause.** Nothing committed during those slow steps. They were probably slow because scorers compute training passes behind their scores; this was not confirmed.
+- **Fix.** Since d4fcd80, an empty step commits during any slow step. None of 64 seeds then had such a gap. It was not run again on real machines.
+- **Test.** `OverflowModeTest.CommitsEverySecondUnderHeavyTraining` in `tests/simulation/known_issues_test.cc`. Four of its eight seeds had such a gap before.

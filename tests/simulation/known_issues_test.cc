@@ -68,23 +68,28 @@ TEST(KnownIssueTest, GatewayThatReachesOnlyOtherControllersTrainsNothing) {
   });
 }
 
-// Runs `shows_violation` on a healthy cluster with one seed after another, until it returns true.
-// Unrelated changes of the protocol thus do not hide the bug.
+// Unlike RunScenario, this does not wait for the cluster to recover afterwards.
+void RunSeed(uint64_t seed, const ClusterOptions& options,
+             absl::FunctionRef<void(Simulation&)> scenario) {
+  Simulation run(seed, MakeModel(seed, /*has_work_limit=*/false), options);
+  run.clients.AddScorer(20ms);
+  for (int index = 0; index < 2; ++index) run.clients.AddProducer({});
+  run.ExpectProgress();
+  run.clients.TakeCounters();
+  run.history.TakeMaxCommitGap();
+  scenario(run);
+  EXPECT_EQ(run.scheduler.failure(), "") << "seed " << seed;
+}
+
+// Tries one seed after another, so that unrelated changes of the protocol do not hide the bug.
 void ExpectViolationForSomeSeed(const ClusterOptions& options,
                                 absl::FunctionRef<bool(Simulation&)> shows_violation) {
   constexpr uint64_t kSeedCount = 64;
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    Simulation run(seed, MakeModel(seed, /*has_work_limit=*/false), options);
-    run.clients.AddScorer(20ms);
-    for (int index = 0; index < 2; ++index) run.clients.AddProducer({});
-    run.ExpectProgress();
-    run.clients.TakeCounters();
-    run.history.TakeMaxCommitGap();
-    const bool is_violated = shows_violation(run);
-    ASSERT_EQ(run.scheduler.failure(), "") << "seed " << seed;
-    if (is_violated) return;
+  bool is_violated = false;
+  for (uint64_t seed = 1; seed <= kSeedCount && !is_violated; ++seed) {
+    RunSeed(seed, options, [&](Simulation& run) { is_violated = shows_violation(run); });
   }
-  ADD_FAILURE() << "none of " << kSeedCount << " seeds shows the violation";
+  EXPECT_TRUE(is_violated) << "none of " << kSeedCount << " seeds shows the violation";
 }
 
 // One replica of each partition loses a fifth of its messages to and from the other zones.
@@ -138,14 +143,15 @@ void AddHeavyTrainingLoad(Simulation& run) {
   }
 }
 
-// journal/bug-overflow-mode-commit-gap.md
-TEST(KnownIssueTest, OverflowModeHasCommitGapsOverASecondWithoutAFault) {
-  const auto shows_violation = [](Simulation& run) {
-    AddHeavyTrainingLoad(run);
-    run.scheduler.RunFor(8s);
-    return run.history.TakeMaxCommitGap() > 1s;
-  };
-  ExpectViolationForSomeSeed(MakeLongStepOptions(runtime::TrainerMode::kOverflow), shows_violation);
+// Fixed, so inverted: journal/bug-overflow-mode-commit-gap.md
+TEST(OverflowModeTest, CommitsEverySecondUnderHeavyTraining) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    RunSeed(seed, MakeLongStepOptions(runtime::TrainerMode::kOverflow), [seed](Simulation& run) {
+      AddHeavyTrainingLoad(run);
+      run.scheduler.RunFor(8s);
+      EXPECT_LT(ToSeconds(run.history.TakeMaxCommitGap()), 1) << "seed " << seed;
+    });
+  }
 }
 
 // journal/bug-half-power-loss-refuses-scores.md
