@@ -80,10 +80,10 @@ def wait_until_retrying(process):
 def test_a_changed_copy_is_refused(trainer):
     rows = ROWS[:1000]
     trainer.train_rows(rows)
-    for index in 0, 500, 999:
+    for index, lines in (0, "3 to 1001"), (500, "2 to 1001"), (999, "2 to 1000"):
         corrected_row = rows[index] | {"fraud": 1 - rows[index]["fraud"]}
         error = trainer.get_refusal_of_rows([*rows[:index], corrected_row, *rows[index + 1 :]])
-        assert "repeat rows" in error
+        assert f"lines {lines} repeat rows" in error
     for copy in [*rows[:990], ROWS[-1], *rows[990:]], rows[:900], rows[:5], rows[980:]:
         assert "repeat rows" in trainer.get_refusal_of_rows(copy)
     for copy in rows[::-1], sorted(ROWS[:1050], key=lambda row: row["amount"]):
