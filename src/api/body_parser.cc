@@ -31,4 +31,19 @@ ParsedBody BodyParser::Parse(BodyType type, std::string& body, std::string_view 
   return parsed;
 }
 
+std::optional<ParsedBody> BodyParser::ParseWithinBudget(BodyType type, std::string& body,
+                                                        std::string_view header_length,
+                                                        ParseBudget budget) {
+  if (budget.cancellation.stop_requested()) return ParsedBody{absl::CancelledError()};
+  if (body.size() > budget.remaining_work) return std::nullopt;
+  // Parse removes binary data from the body that it gets.
+  const bool needs_copy =
+      !header_length.empty() && budget.remaining_work != ParseBudget::kUnlimitedWork;
+  std::string body_copy = needs_copy ? body : std::string();
+  budget_ = std::move(budget);
+  ParsedBody parsed = Parse(type, needs_copy ? body_copy : body, header_length);
+  if (std::exchange(budget_, {}).is_exceeded) return std::nullopt;
+  return parsed;
+}
+
 }  // namespace neurocut::api

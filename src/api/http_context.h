@@ -56,11 +56,9 @@ struct ThreadContext {
     uint64_t request_number = 0;
   };
 
-  using ParseJob = std::move_only_function<void(BodyParser&)>;
-
   ServerContext& server;
   std::shared_ptr<ReplyInbox> inbox;
-  // Runs jobs in order on another thread, with that thread's parser.
+  // Runs a job on another thread, with that thread's parser.
   std::move_only_function<void(ParseJob)> run_in_background;
   // Calls GatewayService::Score, at once or later on this thread. Keeps the order of the calls.
   std::move_only_function<void(runtime::ScoreRequest, runtime::ReplyHandler<runtime::ScoreReply>)>

@@ -9,10 +9,10 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <set>
 #include <thread>
 
+#include "api/background_parser.h"
 #include "api/client_connection.h"
 #include "api/request_pipeline.h"
 
@@ -52,7 +52,7 @@ void FitLimitsToDescriptors(HttpServerOptions& options) {
                limits.max_connections);
 }
 
-// One thread, the connections that it serves, and a second thread that parses their large bodies.
+// One thread, the connections that it serves, and the threads that parse their costly bodies.
 class Worker {
  public:
   Worker(ServerContext& server, std::optional<transport::TlsContext> tls)
@@ -61,10 +61,7 @@ class Worker {
                  std::make_shared<ReplyInbox>(
                      [this] { asio::post(io_context_, [this] { DeliverReplies(context_); }); },
                      server.options.post_to_service),
-                 [this](ThreadContext::ParseJob job) {
-                   asio::post(background_thread_,
-                              [this, job = std::move(job)]() mutable { job(background_parser_); });
-                 },
+                 [this](ParseJob job) { background_parser_.SubmitJob(std::move(job)); },
                  std::bind_front(&Worker::QueueScore, this),
                  {server.options.limits.score_latency_target,
                   [this] {
@@ -72,13 +69,10 @@ class Worker {
                       context_.parse_limiter.FinishIteration(BootClock::now(), GetThreadCpuTime());
                     });
                   }}},
-        background_parser_(server.options.settings, server.options.model_name,
-                           server.traffic.get()) {}
+        background_parser_(server.options, server.traffic.get()) {}
 
   ~Worker() {
     Stop();
-    background_thread_.stop();
-    background_thread_.join();
     context_.inbox->Close();
   }
 
@@ -172,8 +166,7 @@ class Worker {
   asio::steady_timer expiry_timer_{io_context_};
   ThreadContext context_;
   std::vector<runtime::ScoreCall> queued_scores_;
-  BodyParser background_parser_;
-  asio::thread_pool background_thread_{1};
+  BackgroundParser background_parser_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<ClientConnection>> sessions_;
   uint64_t last_session_id_ = 0;
   std::atomic<size_t> session_count_ = 0;

@@ -117,8 +117,9 @@ class RawKey {
 
 class OnDemandParser final : public JsonRequestParser {
  public:
-  OnDemandParser(const model::ModelSettings& settings, runtime::TrafficCounters* traffic)
-      : builder_(settings, traffic) {
+  OnDemandParser(const model::ModelSettings& settings, runtime::TrafficCounters* traffic,
+                 ParseBudget* budget)
+      : builder_(settings, traffic, budget) {
     for (const model::Field& field : builder_.fields()) {
       raw_keys_.emplace_back(field.name);
       next_field_indices_.push_back(field.index);
@@ -250,8 +251,9 @@ class OnDemandParser final : public JsonRequestParser {
 }  // namespace
 
 std::unique_ptr<JsonRequestParser> JsonRequestParser::Create(const model::ModelSettings& settings,
-                                                             runtime::TrafficCounters* traffic) {
-  return std::make_unique<OnDemandParser>(settings, traffic);
+                                                             runtime::TrafficCounters* traffic,
+                                                             ParseBudget* budget) {
+  return std::make_unique<OnDemandParser>(settings, traffic, budget);
 }
 
 }  // namespace neurocut::api

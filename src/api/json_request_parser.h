@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "api/parse_budget.h"
 #include "base/status.h"
 #include "model/settings.h"
 #include "runtime/gateway_service.h"
@@ -15,9 +16,10 @@ namespace neurocut::api {
 // never a field's value. Not thread-safe.
 class JsonRequestParser {
  public:
-  // `traffic` is as in RequestBuilder.
+  // `traffic` and `budget` are as in RequestBuilder.
   static std::unique_ptr<JsonRequestParser> Create(const model::ModelSettings& settings,
-                                                   runtime::TrafficCounters* traffic = nullptr);
+                                                   runtime::TrafficCounters* traffic = nullptr,
+                                                   ParseBudget* budget = nullptr);
 
   virtual ~JsonRequestParser() = default;
 

@@ -15,7 +15,8 @@ struct HttpLimits {
 
   uint32_t max_header_bytes = 16 << 10;
   size_t max_body_bytes = 32 << 20;
-  // A larger body is parsed on another thread, so that it delays no other connection.
+  // A larger body, or one that exceeds a ParseBudget of this size, is parsed on another thread, so
+  // that it delays no other connection.
   size_t max_inline_body_bytes = 256 << 10;
   // HttpServer::Start lowers these two to fit the process's limit of file descriptors.
   size_t max_connections = 10'000;

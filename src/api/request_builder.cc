@@ -1,5 +1,7 @@
 #include "api/request_builder.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 
@@ -11,10 +13,12 @@
 namespace neurocut::api {
 
 RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
-                               runtime::TrafficCounters* traffic)
+                               runtime::TrafficCounters* traffic, ParseBudget* budget)
     : has_features_(settings.features.has_value()),
       input_count_(settings.input_count()),
       encoder_(settings.features.value_or(model::FeatureSettings{}), input_count_),
+      cross_count_(has_features_ ? settings.features->crosses.size() : 0),
+      budget_(budget),
       field_row_serials_(encoder_.fields().size()),
       traffic_(traffic),
       present_counts_(encoder_.fields().size()) {}
@@ -67,6 +71,13 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
   return OkStatus();
 }
 
+Status RequestBuilder::ChargeNormalization(std::string_view text) {
+  if (budget_ == nullptr || std::ranges::all_of(text, absl::ascii_isascii)) return OkStatus();
+  // HashText normalizes `text` a second time.
+  return budget_->ChargeWork((hashes_field_values_ ? 2 : 1) * ParseBudget::kWorkPerNormalizedByte *
+                             text.size());
+}
+
 Status RequestBuilder::HashText(const model::Field& field, std::string_view text) {
   std::string buffer;
   if (!model::IsTriviallyCanonical(text)) {
@@ -113,6 +124,9 @@ Status RequestBuilder::CheckAcceptsRow() const {
 
 Status RequestBuilder::FinishRow() {
   RETURN_IF_ERROR(CheckAcceptsRow());
+  if (budget_ != nullptr) {
+    RETURN_IF_ERROR(budget_->ChargeWork(ParseBudget::kWorkPerCross * cross_count_));
+  }
   encoder_.FinishRow(row_, rows_);
   field_value_hash_ = MixBits(field_value_hash_);
   ++row_serial_;

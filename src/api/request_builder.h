@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/parse_budget.h"
 #include "base/status.h"
 #include "model/features.h"
 #include "model/rows.h"
@@ -38,8 +39,10 @@ Status AddFieldContext(const Status& status, const model::Field& field);
 class RequestBuilder {
  public:
   // `traffic`, if any, must outlive this object. It counts the transactions of each valid request.
+  // So must `budget`, whose errors SetField and FinishRow return.
   explicit RequestBuilder(const model::ModelSettings& settings,
-                          runtime::TrafficCounters* traffic = nullptr);
+                          runtime::TrafficCounters* traffic = nullptr,
+                          ParseBudget* budget = nullptr);
 
   // Starts a request, also after an error. BuildTrainRequest needs `hashes_field_values`.
   void Reset(bool hashes_field_values = false);
@@ -58,6 +61,7 @@ class RequestBuilder {
     }
     if (text.empty()) return OkStatus();
     if (field.is_numeric) return SetNumericField(field, text);
+    if (!model::IsTriviallyCanonical(text)) RETURN_IF_ERROR(ChargeNormalization(text));
     const size_t input_count = row_.input_count();
     const Status status = encoder_.AddText(field, text, row_);
     present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
@@ -74,6 +78,7 @@ class RequestBuilder {
  private:
   static Status MakeRepeatedFieldError(const model::Field& field);
   Status SetNumericField(const model::Field& field, std::string_view text);
+  Status ChargeNormalization(std::string_view text);
   Status HashText(const model::Field& field, std::string_view text);
   Status CheckHasRows() const;
   Status CheckAcceptsRow() const;
@@ -82,6 +87,8 @@ class RequestBuilder {
   const bool has_features_;
   const uint32_t input_count_;
   const model::FeatureEncoder encoder_;
+  const size_t cross_count_;
+  ParseBudget* const budget_;
   model::RowBatch rows_;
   model::PartialRow row_;
   std::vector<model::Input> raw_inputs_;  // A buffer for AppendInputs.

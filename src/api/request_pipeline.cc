@@ -102,22 +102,26 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
     return;
   }
   const size_t request_index = requests_.size() - 1;
-  if (body.size() <= server_.options.limits.max_inline_body_bytes) {
-    return SubmitBody(request_index, thread_.parser.Parse(type, body, header_length),
-                      requests_.back().received_at);
+  if (std::optional<ParsedBody> parsed = thread_.parser.ParseWithinBudget(
+          type, body, header_length, {server_.options.limits.max_inline_body_bytes})) {
+    return SubmitBody(request_index, *std::move(parsed), requests_.back().received_at);
   }
   is_parsing_ = true;
   // The job charges the body itself, because it may outlive the pipeline.
   const size_t body_size = body.size();
   server_.buffered_bytes += body_size;
-  thread_.run_in_background(
-      [&server = server_, type, body = std::exchange(body, {}), body_size,
-       header_length = std::string(header_length),
-       on_parsed = MakeHandler<ParsedBody>(request_index)](BodyParser& parser) mutable {
-        ParsedBody parsed = parser.Parse(type, body, header_length);
-        server.buffered_bytes -= body_size;
-        on_parsed(std::move(parsed));
-      });
+  thread_.run_in_background([&server = server_, type, body = std::exchange(body, {}), body_size,
+                             header_length = std::string(header_length),
+                             cancellation = cancellation_.get_token(),
+                             on_parsed = MakeHandler<ParsedBody>(request_index)](
+                                BodyParser& parser, size_t max_work) mutable {
+    std::optional<ParsedBody> parsed =
+        parser.ParseWithinBudget(type, body, header_length, {max_work, cancellation});
+    if (!parsed) return false;
+    server.buffered_bytes -= body_size;
+    on_parsed(*std::move(parsed));
+    return true;
+  });
 }
 
 void RequestPipeline::StartReadinessProbe() {
@@ -192,6 +196,10 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
   PendingRequest& request = requests_[request_index];
   request.format = std::move(body.format);
   if (auto* score = std::get_if<runtime::ScoreRequest>(&body.content)) {
+    if (now >= request.received_at + score->timeout) {
+      request.reply = absl::UnavailableError("the timeout passed before the body was parsed");
+      return;
+    }
     SetSize(request, score->row_count,
             2 * score->rows.size() + kRowOverheadBytes * score->row_count);
     request.score = std::move(*score);

@@ -47,7 +47,7 @@ class RequestPipeline {
   RequestPipeline(ThreadContext& thread, Session& session) : thread_(thread), session_(session) {}
   RequestPipeline(const RequestPipeline&) = delete;
   RequestPipeline& operator=(const RequestPipeline&) = delete;
-  // Cancels the scores and the admin requests in progress.
+  // Cancels the parsing, the scores and the admin requests in progress.
   ~RequestPipeline();
 
   Session& session() { return session_; }

@@ -100,6 +100,12 @@ bool IsMissingValue(std::string_view text) {
 }
 
 StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer) {
+  if (text.size() > kMaxCategoryBytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the value has {} bytes, which exceeds the limit of {}; shorten it or send "
+                     "its hash",
+                     text.size(), kMaxCategoryBytes);
+  }
   if (std::ranges::any_of(text, [](unsigned char byte) { return byte >= 0x80; })) {
     buffer = NormalizeUnicode(text);
     text = buffer;

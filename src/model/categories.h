@@ -12,12 +12,15 @@
 
 namespace neurocut::model {
 
+// Bounds the work of normalizing one category, which NFKC can expand to 11 times its length.
+inline constexpr size_t kMaxCategoryBytes = 64 << 10;
+
 // Whether `text` is empty, or is what a language or database prints for a missing value.
 bool IsMissingValue(std::string_view text);
 
 // A quick test that most categories pass. If true, `text` is its own canonical form and not empty.
 inline bool IsTriviallyCanonical(std::string_view text) {
-  if (text.empty()) return false;
+  if (text.empty() || text.size() > kMaxCategoryBytes) return false;
   const size_t size = text.size();
   uint32_t common_bits = ~0U;
   uint32_t any_bits = 0;
@@ -46,7 +49,8 @@ inline bool IsTriviallyCanonical(std::string_view text) {
 }
 
 // Returns the canonical form, which is empty for a missing value and may refer to either argument.
-// Fails with kInvalidArgument for a float that may be an id with lost digits.
+// Fails with kInvalidArgument for a float that may be an id with lost digits, and for a `text`
+// over kMaxCategoryBytes.
 StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer);
 
 // Fails with kInvalidArgument if several integers round to `value` in a float type with

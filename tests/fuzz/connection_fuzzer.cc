@@ -85,7 +85,9 @@ void TestInput(std::string_view input) {
                   .max_pipelined_requests = 2}},
       service};
   api::ThreadContext thread{server, std::make_shared<api::ReplyInbox>([] {})};
-  thread.run_in_background = [&thread](api::ThreadContext::ParseJob job) { job(thread.parser); };
+  thread.run_in_background = [&thread](api::ParseJob job) {
+    NEUROCUT_CHECK(job(thread.parser, api::ParseBudget::kUnlimitedWork));
+  };
   RunConnection(thread, reader.remaining(), read_size);
   NEUROCUT_CHECK(server.buffered_bytes == 0 && thread.recipients.empty());
 }

@@ -42,6 +42,14 @@ TEST(CategoriesTest, SpellingsOfOneValueAreEqual) {
   }
 }
 
+TEST(CategoriesTest, LengthIsLimitedBeforeNormalization) {
+  const std::string longest_text(65'536, 'a');
+  EXPECT_TRUE(GetCanonicalForm(longest_text) == longest_text);
+  for (const char* suffix : {"a", "\ufdfa"}) {
+    EXPECT_TRUE(GetCanonicalForm(longest_text + suffix).contains("exceeds the limit of 65536"));
+  }
+}
+
 TEST(CategoriesTest, OtherTextIsUnchanged) {
   for (const char* text : {"007",
                            "007.0",
