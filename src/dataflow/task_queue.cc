@@ -9,7 +9,8 @@ namespace neurocut::dataflow {
 namespace {
 
 // A scoring request that needs more goes to the end of its queue, so that it delays no other much.
-constexpr size_t kSlicesPerTurn = 12;
+// A full pass of standard rows takes up to 14, and must not wait behind later passes for its last.
+constexpr size_t kSlicesPerTurn = 16;
 
 // With this many threads, the node's thread computes only first slices. A thread that mostly sleeps
 // gets a core sooner when a message arrives.
