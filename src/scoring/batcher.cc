@@ -9,7 +9,10 @@ namespace {
 constexpr int64_t kUsualBatchCount = 2;  // In flight.
 // Doubled input values can activate tens of times as many neurons.
 constexpr float kCostlyMagnitudeRatio = 2;
-constexpr float kMedianStepFactor = 1.01F;
+// A row is wide only from this multiple of the usual length, since some models have no cheap rows.
+constexpr float kWideRowLengthRatio = 2;
+// The encoding of a wide row has fewer bytes for each input, so its length understates its work.
+constexpr size_t kWideRowWorkFactor = 8;
 // The bulk window halves when a live micro-batch takes this share of the latency target. While it
 // is full, it grows by kBulkWindowGrowth of the size of each pass.
 constexpr double kBulkBackoffLatencyShare = 0.6;
@@ -17,6 +20,10 @@ constexpr double kBulkWindowGrowth = 1.0 / 16;
 // Below this many requests in a pass, the interval between passes shrinks in proportion. Smaller
 // passes finish sooner, and the message rate stays bounded (journal/pass-interval.md).
 constexpr double kFullIntervalRequestCount = 40;
+
+size_t GetMeanRowBytes(const runtime::ScoreRequest& request) {
+  return request.rows.size() / std::max(request.row_count, 1U);
+}
 
 }  // namespace
 
@@ -68,10 +75,16 @@ void Batcher::TrackCostlyRequest(PendingScore& request) {
 }
 
 bool Batcher::IsCostly(const runtime::ScoreRequest& request) const {
-  const bool is_large = request.row_count > 1 &&
-                        live_.context.estimator.EstimateSize(
-                            request.row_count, request.rows.size()) > tuning_.max_live_request_size;
-  return is_large || request.max_input_magnitude >= kCostlyMagnitudeRatio * median_input_magnitude_;
+  const dataflow::WorkEstimator& estimator = live_.context.estimator;
+  const bool is_large =
+      request.row_count > 1 && estimator.EstimateSize(request.row_count, request.rows.size()) >
+                                   tuning_.max_live_request_size;
+  const size_t row_bytes = GetMeanRowBytes(request);
+  const bool has_wide_rows =
+      static_cast<float>(row_bytes) >= kWideRowLengthRatio * usual_row_bytes_.value() &&
+      estimator.EstimateSize(1, kWideRowWorkFactor * row_bytes) > tuning_.max_live_request_size;
+  return is_large || has_wide_rows ||
+         request.max_input_magnitude >= kCostlyMagnitudeRatio * usual_input_magnitude_.value();
 }
 
 std::optional<Duration> Batcher::GetPassDuration() const {
@@ -79,16 +92,19 @@ std::optional<Duration> Batcher::GetPassDuration() const {
   return live_.context.median_pass_duration.value();
 }
 
-Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request) {
-  float& median = median_input_magnitude_;
-  median = std::clamp(std::max(1.0F, request.max_input_magnitude), median / kMedianStepFactor,
-                      median * kMedianStepFactor);
+Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request, TimePoint now) {
+  // Empty rows, such as those of readiness probes, say nothing about the usual row.
+  if (request.max_input_magnitude != 0) {
+    usual_input_magnitude_.AddSample(now, request.connection_id, request.max_input_magnitude);
+    usual_row_bytes_.AddSample(now, request.connection_id,
+                               static_cast<float>(GetMeanRowBytes(request)));
+  }
   return IsBulk(request) ? bulk_ : live_;
 }
 
 void Batcher::AdmitRequest(PendingScore request, TimePoint now) {
   const runtime::ScoreRequest& content = request.content;
-  ClassQueue& queue = ChooseQueue(content);
+  ClassQueue& queue = ChooseQueue(content, now);
   const std::optional<AdmissionController::Ticket> ticket = queue.context.admission.Admit(
       now, content.connection_id,
       queue.context.estimator.EstimateUnroundedSize(content.row_count, content.rows.size()),

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "scoring/micro_batch.h"
+#include "scoring/usual_value.h"
 
 namespace neurocut::scoring {
 
@@ -47,7 +48,7 @@ class Batcher {
   bool IsCostly(const runtime::ScoreRequest& request) const;
   // Keeps `request` in costly_pipelines_ until it is answered.
   void TrackCostlyRequest(PendingScore& request);
-  ClassQueue& ChooseQueue(const runtime::ScoreRequest& request);
+  ClassQueue& ChooseQueue(const runtime::ScoreRequest& request, TimePoint now);
   void AdmitRequest(PendingScore request, TimePoint now);
   // Returns when to call it again.
   TimePoint AdvanceDeferredRequests(TimePoint now);
@@ -69,7 +70,8 @@ class Batcher {
   ClassQueue bulk_;
   double bulk_window_ = tuning_.max_live_request_size;  // While there is live traffic.
   TimePoint backoff_time_ = kDistantPast;
-  float median_input_magnitude_ = 1;
+  UsualValue usual_input_magnitude_;
+  UsualValue usual_row_bytes_;
   // By connection id: the `cancellation` of each costly request in flight, which names its
   // pipeline.
   absl::flat_hash_map<uint64_t, std::vector<std::stop_token>> costly_pipelines_;

@@ -3,10 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "base/random.h"
 #include "runtime/gateway_service.h"
+#include "tests/scoring/known_issue.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -29,8 +31,8 @@ class QueueModel {
     uint64_t refused_count = 0;
   };
 
-  explicit QueueModel(size_t gateway_count = 1)
-      : gateways_(gateway_count, AdmissionController(tuning_)) {}
+  explicit QueueModel(size_t gateway_count = 1, uint64_t seed = 1)
+      : gateways_(gateway_count, AdmissionController(tuning_)), random_(seed) {}
 
   Result RunFor(Duration duration, const Conditions& conditions) {
     Result result;
@@ -91,7 +93,7 @@ class QueueModel {
 
   const runtime::Tuning tuning_;
   std::vector<AdmissionController> gateways_;
-  Random random_{1};
+  Random random_;
   uint64_t unsent_count_ = 0;
   TimePoint now_{1000s};
   TimePoint cluster_time_;  // Stops during a stall. The following times are on this clock.
@@ -107,7 +109,28 @@ class AdmissionControllerTest : public testing::TestWithParam<Duration> {
 
   QueueModel::Result RunFor(Duration duration, QueueModel::Conditions conditions) {
     conditions.delay += GetParam();
-    return model_.RunFor(duration, conditions);
+    return model_->RunFor(duration, conditions);
+  }
+
+  void ResetModel(uint64_t seed) { model_.emplace(/*gateway_count=*/1, seed); }
+
+  bool IsSlightOverloadDetectedInTime() {
+    RunFor(5s, {kPassingRate});
+    return RunFor(4s, {21'000}).refused_count > 0;
+  }
+
+  uint64_t CountRefusalsAfterSlowStart() {
+    EXPECT_GT(RunFor(1s, {.offered_rate = kPassingRate, .capacity = 5'000}).refused_count, 0);
+    const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.008};
+    RunFor(4s, passing);
+    return RunFor(10s, passing).refused_count;
+  }
+
+  uint64_t CountRefusalsWithLateTail() {
+    RunFor(5s, {kPassingRate / 3});
+    const QueueModel::Conditions late{.offered_rate = kPassingRate, .stall_probability = 0.3};
+    RunFor(2s, late);
+    return RunFor(10s, late).refused_count;
   }
 
   // Returns the count of refusals.
@@ -121,7 +144,7 @@ class AdmissionControllerTest : public testing::TestWithParam<Duration> {
   }
 
  private:
-  QueueModel model_;
+  std::optional<QueueModel> model_{std::in_place};
 };
 
 TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
@@ -144,8 +167,7 @@ TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
 }
 
 TEST_P(AdmissionControllerTest, SlightOverloadIsDetectedWithinSeconds) {
-  RunFor(5s, {kPassingRate});
-  EXPECT_GT(RunFor(4s, {21'000}).refused_count, 0);
+  EXPECT_TRUE(IsSlightOverloadDetectedInTime());
   EXPECT_LT(RunFor(10s, {21'000}).miss_share, 0.01);
 }
 
@@ -226,17 +248,11 @@ TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
 }
 
 TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
-  EXPECT_GT(RunFor(1s, {.offered_rate = kPassingRate, .capacity = 5'000}).refused_count, 0);
-  const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.008};
-  RunFor(4s, passing);
-  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
+  EXPECT_EQ(CountRefusalsAfterSlowStart(), 0);
 }
 
 TEST_P(AdmissionControllerTest, LateTailWithoutAQueueIsNoLastingOverload) {
-  RunFor(5s, {kPassingRate / 3});
-  const QueueModel::Conditions late{.offered_rate = kPassingRate, .stall_probability = 0.3};
-  RunFor(2s, late);
-  EXPECT_EQ(RunFor(10s, late).refused_count, 0);
+  EXPECT_EQ(CountRefusalsWithLateTail(), 0);
 }
 
 TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
@@ -256,6 +272,32 @@ TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest, testing::Values(3ms, 27ms));
+
+// The tests above pass with their seed, but these do not with others.
+using KnownIssueOfAdmissionTest = AdmissionControllerTest;
+
+TEST_P(KnownIssueOfAdmissionTest, KnownIssueLateTailRefusesAPassingLoad) {
+  ExpectKnownViolation(2, [this](uint64_t seed) {
+    ResetModel(seed);
+    return CountRefusalsWithLateTail() != 0;
+  });
+}
+
+TEST_P(KnownIssueOfAdmissionTest, KnownIssueSlightOverloadIsDetectedLate) {
+  ExpectKnownViolation(3, [this](uint64_t seed) {
+    ResetModel(seed);
+    return !IsSlightOverloadDetectedInTime();
+  });
+}
+
+TEST_P(KnownIssueOfAdmissionTest, KnownIssueSlowStartRefusesAPassingLoad) {
+  ExpectKnownViolation(7, [this](uint64_t seed) {
+    ResetModel(seed);
+    return CountRefusalsAfterSlowStart() != 0;
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(IdleLatencies, KnownIssueOfAdmissionTest, testing::Values(27ms));
 
 // The parameter is the least delay of a pass. The means are 20, 30 and 40 ms.
 class NoisyNetworkTest : public testing::TestWithParam<Duration> {
@@ -286,6 +328,29 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
     return static_cast<double>(refused_count) / offered_rate / ToSeconds(elapsed);
   }
 
+  struct RefusedShares {
+    double mean_of_passing_load = 0;
+    double max_of_overload = 0;
+  };
+
+  // For each seed, runs a passing load before and after three times that load.
+  static RefusedShares MeasureRefusedShares() {
+    RefusedShares shares;
+    double passing_share_sum = 0;
+    for (int seed = 0; seed < kSeedCount; ++seed) {
+      QueueModel model;
+      Random random(seed);
+      RunWithNoise(model, random, 2s, kPassingRate);
+      passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
+      shares.max_of_overload =
+          std::max(shares.max_of_overload, RunWithNoise(model, random, 10s, 3 * kPassingRate));
+      RunWithNoise(model, random, 1s, kPassingRate);
+      passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
+    }
+    shares.mean_of_passing_load = passing_share_sum / (2 * kSeedCount);
+    return shares;
+  }
+
   // Every 2 s, the cluster stalls or is slow for 200 to 300 ms. Returns the count of refusals.
   static uint64_t RunWithStalls(QueueModel& model, Random& random, int stall_count) {
     uint64_t refused_count = 0;
@@ -304,18 +369,9 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
 TEST_P(NoisyNetworkTest, OnlyTheExcessOverTheCapacityIsRefused) {
   const bool is_near_target =
       GetParam() >= 35ms;  // A third of the answers is late without a queue.
-  double passing_share_sum = 0;
-  for (int seed = 0; seed < kSeedCount; ++seed) {
-    QueueModel model;
-    Random random(seed);
-    RunWithNoise(model, random, 2s, kPassingRate);
-    passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
-    EXPECT_LT(RunWithNoise(model, random, 10s, 3 * kPassingRate), is_near_target ? 0.75 : 0.7)
-        << seed;
-    RunWithNoise(model, random, 1s, kPassingRate);
-    passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
-  }
-  EXPECT_LT(passing_share_sum / (2 * kSeedCount), is_near_target ? 0.02 : 0.003);
+  const RefusedShares shares = MeasureRefusedShares();
+  EXPECT_LT(shares.max_of_overload, is_near_target ? 0.75 : 0.7);
+  EXPECT_LT(shares.mean_of_passing_load, is_near_target ? 0.02 : 0.003);
 }
 
 TEST_P(NoisyNetworkTest, RecurringStallsCauseNoRefusal) {
@@ -339,6 +395,17 @@ TEST_P(NoisyNetworkTest, RecurringStallsDoNotLatchTheLimit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, NoisyNetworkTest, testing::Values(17ms, 26ms, 35ms));
+
+using KnownIssueOfNoisyNetworkTest = NoisyNetworkTest;
+
+// Both limits of the shorter delays should hold here too. This test fails once either does.
+TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueMoreThanTheExcessIsRefused) {
+  const RefusedShares shares = MeasureRefusedShares();
+  EXPECT_GE(shares.max_of_overload, 0.7);
+  EXPECT_GE(shares.mean_of_passing_load, 0.003);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, KnownIssueOfNoisyNetworkTest, testing::Values(35ms));
 
 // A gateway that admits little still sees the queue that the others cause.
 TEST(SharedQueueTest, GatewaysDoNotTakeEachOthersQueueForTheBaseLatency) {

@@ -57,8 +57,10 @@ size_t Client::CountAnswers(StatusCode code) const {
   return std::ranges::count(exchanges, code, &Exchange::code);
 }
 
-LoadedCluster::LoadedCluster(const runtime::Tuning& tuning)
-    : model_(MakeModel()), cluster_(scheduler_, *model_, MakeClusterOptions(tuning)) {
+LoadedCluster::LoadedCluster(const runtime::Tuning& tuning, uint64_t seed)
+    : model_(MakeModel()),
+      scheduler_(seed, nullptr),
+      cluster_(scheduler_, *model_, MakeClusterOptions(tuning)) {
   EXPECT_TRUE(scheduler_.RunUntil(
       [this] {
         return runtime::ServerSet(cluster_.decision().record().view()).ListServers().size() ==
@@ -89,11 +91,12 @@ void LoadedCluster::ScheduleArrival(Client& client) {
 
 runtime::ScoreRequest LoadedCluster::MakeScoreRequest(const ClientOptions& options) {
   const uint32_t input_count = model_->settings().input_count();
-  const uint32_t field_size = input_count / kFieldCount;
+  const uint32_t field_count = kFieldCount * options.inputs_per_field;
+  const uint32_t field_size = input_count / field_count;
   model::RowBatch rows;
-  std::vector<model::Input> inputs(kFieldCount);
+  std::vector<model::Input> inputs(field_count);
   while (rows.row_count() < options.row_count) {
-    for (uint32_t field = 0; field < kFieldCount; ++field) {
+    for (uint32_t field = 0; field < field_count; ++field) {
       const auto offset = static_cast<uint32_t>(scheduler_.random().DrawBelow(field_size));
       inputs[field] = {field * field_size + offset, options.input_value};
     }

@@ -17,6 +17,7 @@ struct ClientOptions {
   Duration timeout = runtime::kDefaultScoreTimeout;
   float input_value = 1;
   uint32_t connection_count = 8;
+  uint32_t inputs_per_field = 1;
 };
 
 struct Exchange {
@@ -45,7 +46,7 @@ class LoadedCluster {
  public:
   static constexpr double kCapacity = 10'000;
 
-  explicit LoadedCluster(const runtime::Tuning& tuning = {});
+  explicit LoadedCluster(const runtime::Tuning& tuning = {}, uint64_t seed = 1);
 
   simulation::Scheduler& scheduler() { return scheduler_; }
   simulation::SimulatedCluster& cluster() { return cluster_; }
@@ -61,7 +62,7 @@ class LoadedCluster {
   void SendRequest(Client& client, bool is_replaced);
 
   const std::unique_ptr<model::Network> model_;
-  simulation::Scheduler scheduler_{1, nullptr};
+  simulation::Scheduler scheduler_;
   simulation::SimulatedCluster cluster_;
   std::deque<Client> clients_;
   size_t open_request_count_ = 0;

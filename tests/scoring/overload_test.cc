@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "tests/scoring/known_issue.h"
 #include "tests/scoring/loaded_cluster.h"
 
 namespace neurocut::scoring {
@@ -11,6 +12,8 @@ namespace {
 constexpr double kPassingRate = 0.7 * LoadedCluster::kCapacity;
 constexpr double kModerateRate = kPassingRate / 2;
 constexpr double kMaxMissShare = 0.01;
+
+bool IsSlow(const Exchange& exchange) { return exchange.latency >= 100ms; }
 
 const Client& AddProducer(LoadedCluster& run) {
   return run.AddClient({.rows_per_second = 200, .row_count = 20, .producer_id = "live"});
@@ -37,10 +40,9 @@ TEST_P(OverloadTest, SuddenTripleLoadIsServedOrRefusedInTime) {
   const int64_t on_time_count = std::ranges::count_if(steady.exchanges, is_on_time) +
                                 std::ranges::count_if(excess.exchanges, is_on_time);
   EXPECT_GT(on_time_count * row_count / 3, 0.95 * kPassingRate);
-  const auto is_slow = [](const Exchange& exchange) { return exchange.latency >= 100ms; };
-  EXPECT_LT(excess.GetShare(is_slow, start_time + 1s), row_count == 1 ? 0.01 : 0.1);
+  EXPECT_LT(excess.GetShare(IsSlow, start_time + 1s), row_count == 1 ? 0.01 : 0.1);
   EXPECT_EQ(excess.GetShare([&](const Exchange& exchange) {
-    return exchange.send_time > start_time + 300ms && is_slow(exchange);
+    return exchange.send_time > start_time + 300ms && IsSlow(exchange);
   }),
             0);
 }
@@ -52,8 +54,28 @@ INSTANTIATE_TEST_SUITE_P(Requests, OverloadTest,
                                          std::pair(1U, Duration(50ms)),
                                          std::pair(1U, Duration(100ms))));
 
-TEST(LatencyTargetTest, LargerTargetAllowsALongerQueue) {
-  LoadedCluster run({.score_latency_target = 200ms});
+// docs/failures.md requires 99% of the requests to be answered or refused within 100 ms.
+TEST(KnownIssueOfOverloadTest, KnownIssueRequestsOfManyRowsAreSlowInTheFirstSecond) {
+  for (const uint32_t row_count : {64, 65}) {
+    SCOPED_TRACE(row_count);
+    ExpectKnownViolation(2, [row_count](uint64_t seed) {
+      LoadedCluster run({}, seed);
+      run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
+      run.scheduler().RunFor(1s);
+      const Client& excess =
+          run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
+      const TimePoint end_time = run.scheduler().now() + 1s;
+      run.FinishLoad(1100ms);
+      return excess.GetShare(IsSlow, end_time) >= 0.01;
+    });
+  }
+}
+
+// The parameter is the seed.
+class LatencyTargetTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LatencyTargetTest, LargerTargetAllowsALongerQueue) {
+  LoadedCluster run({.score_latency_target = 200ms}, GetParam());
   const Client& client = run.AddClient({.rows_per_second = 3 * kPassingRate});
   const TimePoint settled_time = run.scheduler().now() + 1s;
   run.FinishLoad(2s);
@@ -65,6 +87,8 @@ TEST(LatencyTargetTest, LargerTargetAllowsALongerQueue) {
   EXPECT_GT(get_share_over(100ms), 0.1);
   EXPECT_LT(get_share_over(200ms), kMaxMissShare / 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LatencyTargetTest, testing::Range<uint64_t>(1, 11));
 
 TEST(PassingLoadTest, PausedNodesCauseNoRefusal) {
   LoadedCluster run;
@@ -134,6 +158,29 @@ TEST_F(IsolationTest, FileScoringUsesTheIdleCapacity) {
 
 TEST_F(IsolationTest, ScoresWithLargeInputValues) {
   EXPECT_GT(RunWithClient({.window = 8, .input_value = 1000}).row_count, 0);
+}
+
+// The costly connection sends most requests, for long enough to move a median of all requests.
+void ExpectCostlyRowsToDelayNoOthers(ClientOptions options, Duration duration) {
+  LoadedCluster run;
+  const Client& scorer = run.AddClient({.rows_per_second = 50, .connection_count = 1});
+  run.scheduler().RunFor(500ms);
+  options.connection_count = 1;
+  const Client& client = run.AddClient(std::move(options));
+  run.FinishLoad(duration);
+  EXPECT_LT(scorer.GetMissShare(), kMaxMissShare);
+  EXPECT_GT(client.row_count, 0);
+}
+
+TEST(CostlyRowsTest, LargeValuesOfOneConnectionStayBulk) {
+  ExpectCostlyRowsToDelayNoOthers({.window = 64, .input_value = 1000}, 2s);
+}
+
+TEST(CostlyRowsTest, SingleWideRowsAreBulk) {
+  for (const uint32_t inputs_per_field : {100, 200}) {
+    SCOPED_TRACE(inputs_per_field);
+    ExpectCostlyRowsToDelayNoOthers({.window = 32, .inputs_per_field = inputs_per_field}, 1s);
+  }
 }
 
 TEST_F(IsolationTest, CostlyScoresThatAreNotPredicted) {

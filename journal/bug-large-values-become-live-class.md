@@ -1,0 +1,17 @@
+# The client with the most requests decided which rows are costly
+
+Found by a model testing the cluster under stress.
+
+**How it showed.** Beside one connection with 64 requests of values of 1,000, up to half of another client's scores missed 50 ms.
+
+**Cause.** Rows are bulk from twice the usual largest value, and that was a median over requests, refused ones included.
+
+**Fix.** `UsualValue` also keeps a median for each connection of the last minute, and stays at or below the median of those. It rises only
+with most requests and most connections. Readiness probes do not count.
+
+**Tests.** `CostlyRowsTest.LargeValuesOfOneConnectionStayBulk` in `tests/scoring/overload_test.cc`, and `usual_value_test.cc`.
+
+**Cost.** If only two connections score, the one with twice the other's values is bulk.
+
+**Limits.** A client that has most connections and most requests still sets the usual value. So does a gateway's only client, until 0.1 s after
+another one's first request.

@@ -1,0 +1,43 @@
+#include "scoring/usual_value.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace neurocut::scoring {
+namespace {
+
+constexpr float kMedianStepFactor = 1.01F;
+constexpr Duration kUpdateInterval = 100ms;
+// A connection counts for this long after its last request.
+constexpr Duration kConnectionLifetime = 60s;
+
+float MoveMedian(float median, float sample) {
+  return std::clamp(sample, median / kMedianStepFactor, median * kMedianStepFactor);
+}
+
+}  // namespace
+
+void UsualValue::AddSample(TimePoint now, uint64_t connection_id, float sample) {
+  sample = std::max(1.0F, sample);
+  Connection& connection =
+      connections_.try_emplace(connection_id, Connection{sample}).first->second;
+  connection = {MoveMedian(connection.median, sample), now};
+  if (now >= next_update_time_) UpdateMaxValue(now);
+  value_ = std::min(MoveMedian(value_, sample), max_value_);
+}
+
+void UsualValue::UpdateMaxValue(TimePoint now) {
+  next_update_time_ = now + kUpdateInterval;
+  absl::erase_if(connections_, [now](const auto& entry) {
+    return now > entry.second.sample_time + kConnectionLifetime;
+  });
+  std::vector<float> medians;
+  medians.reserve(connections_.size());
+  for (const auto& [connection_id, connection] : connections_) medians.push_back(connection.median);
+  // Of two connections, the lower one decides.
+  const auto middle = medians.begin() + (std::ssize(medians) - 1) / 2;
+  std::ranges::nth_element(medians, middle);
+  max_value_ = *middle;
+}
+
+}  // namespace neurocut::scoring
