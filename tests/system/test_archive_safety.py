@@ -175,3 +175,19 @@ def test_pruning_keeps_what_a_later_rollback_needs(start_cluster, tmp_path):
     audited.assert_reproduces(audited.replies[-1])
     options = {"archive": archive, "at_version": undone_version}
     assert "cannot reproduce" in get_error_output("score", audited.rows_file, **options)
+
+
+def test_steps_that_pruning_kept_are_copied_again(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=1), tmp_path)
+    audited.update_archive()
+    audited.train_and_score()
+    audited.update_archive(snapshot_rows=1)
+    audited.train_and_score()
+    audited.update_archive()
+    first_version = audited.train_and_score()
+    audited.update_archive()
+    run_neurocut("archive", audited.archive, prune_before=first_version)
+    for path in list(audited.archive.glob("steps-*")):
+        path.unlink()
+    audited.update_archive()
+    audited.assert_reproduces(audited.replies[-1])

@@ -238,9 +238,18 @@ Status Archive::PruneBefore(uint64_t version) {
                      "nothing was deleted, because the archive cannot reproduce version {}\n{}",
                      version, description);
   }
-  manifest.set_pruned_before_version(std::max(manifest.pruned_before_version(), version));
-  RETURN_IF_ERROR(WriteManifest(path, manifest));
   const ReplayIndex old_index = std::exchange(index, index.SelectNeededFrom(version));
+  VersionRanges pruned_steps = ListGaps(index.ListSteps(), manifest.initial_version() + 1, version);
+  for (const auto [first, last] : ListPrunedSteps()) {
+    if (last > version) pruned_steps.push_back({std::max(first, version + 1), last});
+  }
+  manifest.clear_pruned_steps();
+  for (const auto [first, last] : pruned_steps) {
+    wire::SequenceRange& range = *manifest.add_pruned_steps();
+    range.set_first(first);
+    range.set_last(last);
+  }
+  RETURN_IF_ERROR(WriteManifest(path, manifest));
   for (const auto& [first_version, file] : old_index.runs) {
     if (!index.runs.contains(first_version))
       RETURN_IF_ERROR(directory->RemoveFile(GetStepFileName(file)));
@@ -262,6 +271,14 @@ Status Archive::PruneBefore(uint64_t version) {
     }
   }
   return OkStatus();
+}
+
+VersionRanges Archive::ListPrunedSteps() const {
+  VersionRanges ranges;
+  for (const wire::SequenceRange& range : manifest.pruned_steps()) {
+    ranges.push_back({range.first(), range.last()});
+  }
+  return ranges;
 }
 
 uint64_t Archive::GetNewestVersion() const {

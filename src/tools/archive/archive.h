@@ -34,6 +34,7 @@ struct Archive {
   // Deletes the files that no version from `version` on needs. It deletes nothing if a file is
   // damaged or `version` is not reproducible. The caller must hold the directory's lock.
   Status PruneBefore(uint64_t version);
+  VersionRanges ListPrunedSteps() const;
 
   // Of any step or snapshot, or else the initial version.
   uint64_t GetNewestVersion() const;

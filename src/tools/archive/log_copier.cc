@@ -26,11 +26,15 @@ Status LogCopier::ReadNewestRecord() {
 }
 
 VersionRanges LogCopier::ListMissingSteps(const Source& source, uint64_t last_version) const {
-  return ListGaps(archive_.index.ListSteps(),
-                  std::max({archive_.manifest.initial_version(),
-                            archive_.manifest.pruned_before_version(), source.searched_version}) +
-                      1,
-                  last_version);
+  const uint64_t first_version =
+      std::max(archive_.manifest.initial_version(), source.searched_version) + 1;
+  const VersionRanges pruned_steps = archive_.ListPrunedSteps();
+  VersionRanges missing_steps;
+  for (const auto [first, last] :
+       ListGaps(archive_.index.ListSteps(), first_version, last_version)) {
+    std::ranges::copy(ListGaps(pruned_steps, first, last), std::back_inserter(missing_steps));
+  }
+  return missing_steps;
 }
 
 bool LogCopier::HasSearchedControllers(uint32_t controller_count) const {
