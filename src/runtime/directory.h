@@ -32,6 +32,8 @@ class Directory {
   // gives kDataLoss.
   virtual StatusOr<std::string> ReadFile(const std::string& name, uint64_t offset,
                                          uint64_t size) = 0;
+  // Asks that later reads of the file come from the device, if the directory has a cache.
+  virtual void EvictFile(const std::string& /*name*/) {}
 
   // Replaces any file of that name.
   virtual StatusOr<std::unique_ptr<WritableFile>> CreateFile(const std::string& name) = 0;

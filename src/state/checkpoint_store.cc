@@ -225,6 +225,7 @@ void CheckpointStore::ScrubNextChunkIfDue() {
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
       [&directory = directory_, header = scrubbed_header_, offset = scrub_offset_] {
+        if (offset == 0) directory.EvictFile(storage::GetCheckpointName(header));
         return storage::ReadCheckpointChunk(directory, header, offset);
       },
       [this](const StatusOr<storage::CheckpointChunk>& chunk) {

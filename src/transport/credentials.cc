@@ -150,6 +150,15 @@ StatusOr<std::shared_ptr<SSL_CTX>> CreateContext(int verify_mode) {
   return context;
 }
 
+Status EnableTls12(SSL_CTX* context) {
+  if (SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM+AES128:ECDHE+AESGCM:ECDHE+CHACHA20") != 1) {
+    return TakeOpenSslError(StatusCode::kInternal, "cannot enable TLS 1.2");
+  }
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
+  return OkStatus();
+}
+
 Status CheckLoaded(int result, std::string_view kind, const std::filesystem::path& path) {
   if (result == 1) return OkStatus();
   return TakeOpenSslError(StatusCode::kInvalidArgument,
@@ -225,18 +234,14 @@ StatusOr<TlsContext> TlsContext::CreateMutual(const TlsFiles& files) {
 
 StatusOr<TlsContext> TlsContext::CreateServer(const TlsFiles& files) {
   ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_NONE));
-  if (SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
-      SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM+AES128:ECDHE+AESGCM:ECDHE+CHACHA20") !=
-          1) {
-    return TakeOpenSslError(StatusCode::kInternal, "cannot enable TLS 1.2");
-  }
-  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
+  RETURN_IF_ERROR(EnableTls12(context.get()));
   RETURN_IF_ERROR(LoadIdentity(context.get(), files));
   return TlsContext(std::move(context));
 }
 
 StatusOr<TlsContext> TlsContext::CreateClient(const std::filesystem::path& authority) {
   ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_PEER));
+  RETURN_IF_ERROR(EnableTls12(context.get()));
   RETURN_IF_ERROR(authority.empty() ? CheckLoaded(SSL_CTX_set_default_verify_paths(context.get()),
                                                   "authority", X509_get_default_cert_dir())
                                     : LoadAuthority(context.get(), authority));

@@ -52,7 +52,8 @@ class TlsContext {
   // Presents the certificate and asks for none. Ignores `files.authority`. Also accepts TLS 1.2
   // with ECDHE and AEAD ciphers, the newest version that some proxies offer by default.
   static StatusOr<TlsContext> CreateServer(const TlsFiles& files);
-  // Presents no certificate. An empty `authority` selects the system's authorities.
+  // Presents no certificate. An empty `authority` selects the system's authorities. Accepts
+  // TLS 1.2 like CreateServer.
   static StatusOr<TlsContext> CreateClient(const std::filesystem::path& authority);
 
   ssl_ctx_st* native_handle() const { return context_.get(); }

@@ -145,6 +145,13 @@ class PosixDirectory final : public runtime::Directory {
     return bytes;
   }
 
+  // The read that follows reports any error.
+  void EvictFile(const std::string& name) override {
+    if (const StatusOr<OpenFile> file = Open(name, O_RDONLY); file.ok()) {
+      posix_fadvise(file->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
   StatusOr<std::unique_ptr<runtime::WritableFile>> CreateFile(const std::string& name) override {
     // A new inode, so that an open handle to the old file cannot write into this one.
     RETURN_IF_ERROR(RemoveFile(name));

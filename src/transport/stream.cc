@@ -5,11 +5,11 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <list>
 #include <vector>
 
 #include "transport/byte_queue.h"
@@ -24,6 +24,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t kReceiveBytes = 256 << 10;
+// After this time without an answer, the next address of a name is tried too (RFC 8305).
+constexpr Duration kAttemptDelay = 250ms;
 
 Status MakeSocketError(std::string_view operation, int error_number) {
   return MakeError(StatusCode::kUnavailable, "cannot {}: {}", operation,
@@ -115,9 +117,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct Dialer {
-    explicit Dialer(asio::io_context& io_context) : timer(io_context) {}
+    explicit Dialer(asio::io_context& io_context) : timer(io_context), attempt_timer(io_context) {}
     std::shared_ptr<LookupHandler> on_resolved;
     asio::steady_timer timer;
+    asio::steady_timer attempt_timer;
+    std::vector<tcp::endpoint> endpoints;
+    std::list<tcp::socket> sockets;  // One for each endpoint that has been tried.
+    size_t failure_count = 0;
   };
 
   // Returns a completion handler that keeps this object alive and is skipped after the close.
@@ -153,20 +159,39 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void ConnectToAny(const std::vector<tcp::endpoint>& endpoints) {
+    dialer_->endpoints = endpoints;
     dialer_->on_resolved.reset();
-    asio::async_connect(socket_, endpoints,
-                        Guard([this](error_code error, const tcp::endpoint& peer) {
-                          dialer_.reset();
-                          // With nothing listening, TCP can connect an ephemeral port to itself.
-                          if (!error && socket_.local_endpoint(error) == peer) {
-                            std::ignore = socket_.set_option(tcp::socket::linger(true, 0), error);
-                            error = asio::error::connection_refused;
-                          }
-                          if (error) return Close(MakeSocketError("connect", error.value()));
-                          // Asio never clears EPOLLOUT, which would wake each wait for input.
-                          RegisterDescriptor(socket_.release(error), peer.protocol());
-                          HandleConnected();
-                        }));
+    StartNextAttempt();
+  }
+
+  // Earlier attempts go on, because their address may only be distant.
+  void StartNextAttempt() {
+    if (dialer_->sockets.size() == dialer_->endpoints.size()) return;
+    const tcp::endpoint peer = dialer_->endpoints[dialer_->sockets.size()];
+    tcp::socket& socket = dialer_->sockets.emplace_back(io_context_);
+    socket.async_connect(peer, Guard([this, &socket, peer](error_code error) {
+                           if (dialer_) FinishAttempt(socket, peer, error);
+                         }));
+    dialer_->attempt_timer.expires_after(kAttemptDelay);
+    dialer_->attempt_timer.async_wait(Guard([this](error_code error) {
+      if (!error && dialer_) StartNextAttempt();
+    }));
+  }
+
+  void FinishAttempt(tcp::socket& socket, const tcp::endpoint& peer, error_code error) {
+    // With nothing listening, TCP can connect an ephemeral port to itself.
+    if (!error && socket.local_endpoint(error) == peer) {
+      std::ignore = socket.set_option(tcp::socket::linger(true, 0), error);
+      error = asio::error::connection_refused;
+    }
+    if (error) {
+      if (++dialer_->failure_count < dialer_->endpoints.size()) return StartNextAttempt();
+      return Close(MakeSocketError("connect", error.value()));
+    }
+    // Asio never clears EPOLLOUT, which would wake each wait for input.
+    RegisterDescriptor(socket.release(error), peer.protocol());
+    dialer_.reset();
+    HandleConnected();
   }
 
   void RegisterDescriptor(int descriptor, const tcp& protocol) {

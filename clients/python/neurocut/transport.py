@@ -99,6 +99,7 @@ class Gateway:
             headers = headers | {COMMIT_HEADER: commit_token}
         connection = self._take_connection()
         is_connected = False
+        deadline = time.monotonic() + timeout
         try:
             connection.timeout = timeout
             if connection.sock is None:
@@ -112,6 +113,9 @@ class Gateway:
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
+            # The socket's own timeout cannot be early, so this one is from a signal handler.
+            if isinstance(error, TimeoutError) and not error.errno and time.monotonic() < deadline:
+                raise
             self.close()
             is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
             code = "unauthenticated" if is_untrusted else "unavailable"

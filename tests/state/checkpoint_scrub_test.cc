@@ -1,4 +1,3 @@
-// Open bugs. Each test asserts the violation, so it fails once its bug is fixed: then invert it.
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -17,8 +16,7 @@ int64_t CountBlocksRead() {
   return usage.ru_inblock;
 }
 
-// journal/bug-checkpoint-scrub-reads-page-cache.md
-TEST(KnownIssueTest, CheckpointScrubReadsThePageCacheInsteadOfTheDevice) {
+TEST(CheckpointScrubTest, ReadsTheDeviceInEveryPass) {
   constexpr int64_t kChunkBlockCount = 2048;
   const TemporaryDirectory temporary_directory;
   const auto directory = transport::OpenPosixDirectory(temporary_directory.path()).value();
@@ -45,7 +43,7 @@ TEST(KnownIssueTest, CheckpointScrubReadsThePageCacheInsteadOfTheDevice) {
   // SyncFile evicts the file from the page cache.
   ASSERT_EQ(directory->SyncFile(storage::GetCheckpointName(write.header())), OkStatus());
   if (count_scrubbed_blocks() == 0) GTEST_SKIP() << "the file system counts no device reads";
-  EXPECT_LT(count_scrubbed_blocks(), kChunkBlockCount);
+  EXPECT_GE(count_scrubbed_blocks(), kChunkBlockCount);
 }
 
 }  // namespace

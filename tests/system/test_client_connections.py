@@ -1,0 +1,85 @@
+"""How clients connect and wait, against listeners that stand for a gateway or a proxy."""
+
+import contextlib
+import signal
+import socket
+import ssl
+import subprocess
+import threading
+
+import pytest
+from harness.mounts import require_namespaces, write_binary_wrapper
+from harness.processes import TIMEOUT_SECONDS, build_command
+from neurocut import Client
+
+STATUS_REQUEST = b"GET /v1/status "
+
+
+@contextlib.contextmanager
+def start_status_command(**options):
+    with subprocess.Popen(build_command("status", **options), stderr=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def create_listener(host="127.0.0.1", port=0, backlog=1):
+    listener = socket.create_server((host, port), backlog=backlog)
+    listener.settimeout(TIMEOUT_SECONDS)
+    return listener
+
+
+def test_command_skips_an_address_that_drops_packets(tmp_path):
+    require_namespaces()
+    hosts = "127.0.0.1 gateway.test\n127.0.0.2 gateway.test\n"
+    files = {"/etc/hosts": hosts, "/etc/host.conf": "multi on\n"}
+    binary = write_binary_wrapper(tmp_path / "mounts", files)
+    with create_listener(backlog=0) as full_listener:
+        address = full_listener.getsockname()
+        with (
+            # It fills the backlog, so the kernel drops every later SYN.
+            socket.create_connection(address),
+            create_listener("127.0.0.2", address[1]) as listener,
+            start_status_command(binary=binary, url=f"http://gateway.test:{address[1]}"),
+            listener.accept()[0] as connection,
+        ):
+            assert connection.recv(4096).startswith(STATUS_REQUEST)
+
+
+def test_command_connects_to_a_proxy_that_offers_only_tls_1_2(tmp_path):
+    certificate, key = tmp_path / "proxy.crt", tmp_path / "proxy.key"
+    command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=proxy"]
+    command += ["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]
+    subprocess.run(command, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.load_cert_chain(certificate, key)
+    with create_listener() as listener:
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        with (
+            start_status_command(url=url, ca_file=certificate),
+            context.wrap_socket(listener.accept()[0], server_side=True) as connection,
+        ):
+            assert connection.recv(4096).startswith(STATUS_REQUEST)
+
+
+def test_python_client_passes_on_the_timeout_error_of_a_signal_handler():
+    def raise_timeout(*_):
+        raise TimeoutError("the caller's deadline")
+
+    def interrupt_request():
+        with listener.accept()[0] as connection:
+            connection.recv(4096)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            connection.recv(1)  # Until the client closes.
+
+    previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
+    try:
+        with create_listener() as listener:
+            threading.Thread(target=interrupt_request, daemon=True).start()
+            client = Client(f"http://127.0.0.1:{listener.getsockname()[1]}", retry_timeout=0)
+            with pytest.raises(TimeoutError, match="the caller's deadline"):
+                client.get_status()
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
