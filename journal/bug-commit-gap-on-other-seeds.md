@@ -11,4 +11,7 @@ above the target duration. The size limit then stayed at its minimum, although a
 
 **Test.** `CommitGapSeedsTest.ScorerPaused` has the first 12 seeds, of which five failed in the original scenario. The longest gap of the 30 is now 759 ms, and every backlog drains.
 
+A model testing long batches found the same cause on real processes, as `consecutive-splits-stale-scores`: each split of a step restarted the wait for an empty step, and two of them got scores refused.
+Its script now holds, with a highest version age of 770 ms.
+
 **Still open.** In 6 of the 30, some scores time out on the saturated servers, also before the pause (`KnownIssueSaturatedServersLetScoresTimeOut`). In 3, a step that passes 1 s is split.

@@ -20,6 +20,7 @@ Reserving a later version for the step was rejected, because no bound on a prepa
 routers dropped a pass after four progress timeouts, and the replay needed four attempts. That deadline now only frees the passes of abandoned attempts.
 
 **Tests.** `LongBatchTest.PreparationOutlastsTheProgressTimeout`, with its replay, and `SlowerReplicaStaysInTheView` fail without the fix, on one and on three replicas.
-The three scripts hold. The third one's batch is now [over the memory budget](bug-large-batch-exceeds-server-memory.md), and gets 413 after 1.5 s.
+The script of `large-batch-never-commits` held in two of three runs. In the other, on a core shared with other jobs, the batch outlasted the script's 60 s, with no abandoned attempt and no refused score.
+The other two scripts hold. The third one's batch is now [over the memory budget](bug-large-batch-exceeds-server-memory.md), and gets 413 after 1.5 s.
 
 **Cost.** A slow server prolongs a large batch instead of leaving the view. Other producers and admin actions still wait for that batch.

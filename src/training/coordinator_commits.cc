@@ -153,7 +153,8 @@ void Coordinator::Commit(wire::Record record) {
 void Coordinator::FinishCommit() {
   head_ = std::exchange(committing_, std::nullopt);
   last_commit_time_ = environment_.GetTime();
-  membership_.StartAdmissionDelays();
+  // The view only shrinks until a step commits, or servers that fail in turn could prevent that.
+  if (step_.empty() || head_->state() != membership_.state()) membership_.StartAdmissionDelays();
   reporter_.ObserveCommitEnd(Version(head_->version()));
   admin_.ObserveCommitEnd(*head_);
   if (attempt_) attempt_->set_last_commit_time(last_commit_time_);

@@ -70,8 +70,8 @@ class Membership {
   void ExcludeUnreachableServers();
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
-  // Called after each commit or replayed step. If excluded servers returned sooner, those of a
-  // lossy zone could fail one attempt after another.
+  // Called after each replayed step and each commit, except of an empty step during an attempt. If
+  // excluded servers returned sooner, those of a lossy zone could fail one attempt after another.
   void StartAdmissionDelays();
 
   // Chooses the joiners of the present attempt: servers that are about to hold its base state, and

@@ -124,6 +124,19 @@ TEST_P(LongBatchTest, PassesOutlastSeveralSegmentLifetimes) {
   ExpectReplay();
 }
 
+// Whichever of the last two servers is in the view fails before the attempt can end.
+TEST_P(LongBatchTest, ServersThatFailInTurnStayOutUntilTheStepCommits) {
+  StartCluster(MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24), {.stability_window = 1s});
+  SetSliceDuration(45ms);
+  SendUntilAnswered(MakeBatch(model::kMaxRowsPerRequest));
+  for (uint32_t index = 0; index < 30 && answer_count_ == 0; ++index) {
+    run_->scheduler.RunFor(3s);
+    const NodeId server(1 + index % 2);
+    if (server.value() < GetParam()) run_->cluster.Kill(server, Crash::kProcess, 100ms);
+  }
+  EXPECT_EQ(GetAppliedRowCount(), model::kMaxRowsPerRequest);
+}
+
 // A row visits 100 connections, and activates 100 neurons.
 TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
