@@ -9,10 +9,11 @@ differed from that of an intact cluster, and logits by up to 0.066.
 
 **Fix.** A server that finds corruption, and has computed a training pass since its last clean scan, reports a random id until a coordinator confirms a replay that began
 after it. The coordinator restores the fallback and replays the log, and the existing correction commits the result if it differs. A new coordinator sees the id again.
-A checkpoint now becomes the fallback only once every server in the view has completed a scan since its state, and no id is open; one writer's scan says
+A checkpoint now becomes the fallback only once every server that has trained has completed a scan since its state, and no id is open; one writer's scan says
 nothing about the other trainers. Bad memory could now cause one outage after another, so a process with a second error stays out of the view if its group has another.
 
-Not covered: snapshots and exports of the wrong versions; a corrupt process that ends before its scan finds the error; the loss of both that process and the
+Not covered: snapshots and exports of the wrong versions; a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
+the loss of both that process and the
 coordinator during the replay; and a fallback without any copy, in whose place the newest checkpoint is used.
 
 **Tests.** `IntactPeersTest` and `ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts` in `tests/simulation/memory_corruption_test.cc` fail without the fix.

@@ -33,7 +33,8 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       export_source_(environment_, replica_),
       synchronizer_(
           environment_, network, replica_, export_source_, thread_count,
-          [this] { ReleaseReplica(); }, [this] { RequestStatus(); }, std::move(on_loaded)),
+          [this] { return scrubber_.CheckBeforeOverwrite(); }, [this] { ReleaseReplica(); },
+          [this] { RequestStatus(); }, std::move(on_loaded)),
       checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
       snapshot_copier_(environment_, checkpoint_store_),
@@ -203,7 +204,7 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   checkpoint_writer_.HandleDesiredState(desired_state);
   snapshot_copier_.HandleDesiredState(desired_state);
   rollback_.HandleDesiredState(desired_state);
-  scrubber_.ResolveSuspicion(desired_state.resolved_suspicion_id());
+  scrubber_.HandleDesiredState(desired_state);
 }
 
 TimePoint ServerNode::Advance() {

@@ -26,8 +26,37 @@ Version Scrubber::GetScrubbedCheckpointVersion() const {
   return progress_ ? std::ranges::min(progress_->checkpoint_versions) : Version();
 }
 
-Version Scrubber::GetScrubbedStateVersion() const {
+Version Scrubber::GetScannedVersion() const {
   return progress_ ? std::ranges::min(progress_->state_versions) : Version();
+}
+
+bool Scrubber::HasUncheckedTraining() const {
+  return training_version_ && *training_version_ >= GetScannedVersion();
+}
+
+Version Scrubber::GetScrubbedStateVersion() const {
+  return HasUncheckedTraining() ? GetScannedVersion()
+                                : std::max(GetScannedVersion(), committed_version_);
+}
+
+void Scrubber::ObserveTrainingPass(Version base_version) {
+  training_version_ = std::max(training_version_.value_or(base_version), base_version);
+  may_train_ = true;
+  idle_check_count_ = 0;
+}
+
+void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
+  if (desired_state.resolved_suspicion_id() == suspicion_id_) suspicion_id_ = 0;
+  committed_version_ = Version(desired_state.state().version());
+  may_train_ = desired_state.is_in_view();
+  if (may_train_) idle_check_count_ = 0;
+}
+
+bool Scrubber::CheckBeforeOverwrite() {
+  if (!HasUncheckedTraining()) return true;
+  InitializeProgress();
+  if (const Status status = ComputePacedSlice(); !status.ok()) HandleCorruption(status);
+  return false;
 }
 
 void Scrubber::HandleRequest(const wire::ScrubRequest& request) {
@@ -39,18 +68,27 @@ void Scrubber::HandleRequest(const wire::ScrubRequest& request) {
 }
 
 void Scrubber::Reset() {
+  may_train_ = false;
+  while (HasUncheckedTraining()) {
+    InitializeProgress();
+    if (const Status status = ComputePacedSlice(); !status.ok()) RecordCorruption(status);
+  }
+  idle_check_count_ = 0;
   progress_.reset();
   requested_check_.reset();
   training_version_.reset();
 }
 
+void Scrubber::InitializeProgress() {
+  if (progress_) return;
+  const size_t part_count = replica_.partition().store().range_count() + 1;
+  progress_ = {checkpoints_.GetNewestVersion(partition_), std::vector<Version>(part_count),
+               std::vector<Version>(part_count, replica_.newest()->version())};
+}
+
 TimePoint Scrubber::Advance() {
   if (!replica_.is_open() || !checkpoints_.is_scanned()) return kDistantFuture;
-  if (!progress_) {
-    const size_t part_count = replica_.partition().store().range_count() + 1;
-    progress_ = {checkpoints_.GetNewestVersion(partition_), std::vector<Version>(part_count),
-                 std::vector<Version>(part_count, replica_.newest()->version())};
-  }
+  InitializeProgress();
   const TimePoint now = environment_.GetTime();
   if (!requested_check_ && now < progress_->next_slice_time) return progress_->next_slice_time;
   const Status status =
@@ -91,6 +129,7 @@ Status Scrubber::ComputePacedSlice() {
         std::max(checkpoints_.GetNewestVersion(partition_),
                  sent_versions.empty() ? Version() : *sent_versions.rbegin());
     progress.pending_state_version = replica_.newest()->version();
+    if (!may_train_) ++idle_check_count_;
     if (progress.part_index == 0) {
       progress.scan_start_time = now;
       progress.index_check.emplace(replica_.partition().store());
@@ -107,6 +146,8 @@ Status Scrubber::ComputePacedSlice() {
   if (progress.index_check || progress.range_check) return OkStatus();
   progress.checkpoint_versions[progress.part_index] = progress.pending_checkpoint_version;
   progress.state_versions[progress.part_index] = progress.pending_state_version;
+  // A replica outside the view may never reach a version after that of its last pass.
+  if (idle_check_count_ >= progress.state_versions.size()) training_version_.reset();
   if (++progress.part_index == progress.checkpoint_versions.size()) {
     progress.part_index = 0;
     progress.next_slice_time =
@@ -115,15 +156,18 @@ Status Scrubber::ComputePacedSlice() {
   return OkStatus();
 }
 
-void Scrubber::HandleCorruption(const Status& error) {
+void Scrubber::RecordCorruption(const Status& error) {
   ++corruption_count_;
-  if (training_version_ && *training_version_ >= GetScrubbedStateVersion()) {
-    suspicion_id_ = environment_.DrawRandomBits() | 1;
-  }
+  if (HasUncheckedTraining()) suspicion_id_ = environment_.DrawRandomBits() | 1;
+  training_version_.reset();
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("discarding a corrupt replica: {}", GetMessage(error)));
   checkpoints_.WithdrawAfter(partition_, std::max(progress_->inherited_checkpoint_version,
                                                   GetScrubbedCheckpointVersion()));
+}
+
+void Scrubber::HandleCorruption(const Status& error) {
+  RecordCorruption(error);
   discard_replica_();
   NEUROCUT_CHECK(!replica_.is_open() && !progress_);
 }

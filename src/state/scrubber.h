@@ -23,20 +23,21 @@ class Scrubber {
   // All memory has been checked since this server's checkpoints up to this version were written.
   Version GetScrubbedCheckpointVersion() const;
 
-  // No step up to this state has read corrupt memory of the present replica.
+  // No step up to this state has read corrupt memory of this server, unless suspicion_id() is set.
   Version GetScrubbedStateVersion() const;
   // Not 0 from the discovery of corrupt memory that training may have read, until ResolveSuspicion.
   uint64_t suspicion_id() const { return suspicion_id_; }
 
-  void ObserveTrainingPass(Version base_version) { training_version_ = base_version; }
-  // Ignores any id but the present one.
-  void ResolveSuspicion(uint64_t id) {
-    if (id == suspicion_id_) suspicion_id_ = 0;
-  }
+  void ObserveTrainingPass(Version base_version);
+  void HandleDesiredState(const wire::DesiredState& desired_state);
+  // Returns true if no training pass has read the memory since its last clean scan, so that it may
+  // be overwritten. Otherwise computes a slice without pacing, which may discard the replica.
+  bool CheckBeforeOverwrite();
   // Checks the range without pacing, unless an earlier request is still being served.
   void HandleRequest(const wire::ScrubRequest& request);
   TimePoint Advance();
-  // Call before the replica closes.
+  // Call before the replica closes. Blocks for the rest of a scan unless CheckBeforeOverwrite has
+  // returned true.
   void Reset();
 
  private:
@@ -61,10 +62,15 @@ class Scrubber {
     TimePoint next_slice_time = kDistantPast;
   };
 
+  void InitializeProgress();
+  // The replica's newest state when the oldest of the parts' last successful checks began.
+  Version GetScannedVersion() const;
+  bool HasUncheckedTraining() const;
   RangeCheck StartRangeCheck(size_t range_index);
   // Resets `check` once it has succeeded.
   Status ComputeRangeSlice(std::optional<RangeCheck>& check);
   Status ComputePacedSlice();
+  void RecordCorruption(const Status& error);
   void HandleCorruption(const Status& error);
 
   runtime::Environment& environment_;
@@ -75,7 +81,11 @@ class Scrubber {
   const PartitionId partition_;
   std::optional<Progress> progress_;
   std::optional<RangeCheck> requested_check_;
-  std::optional<Version> training_version_;  // The base of the replica's last training pass.
+  // The base of the replica's last training pass, until a whole scan has passed outside the view.
+  std::optional<Version> training_version_;
+  bool may_train_ = false;       // False from a desired state that says "not in the view".
+  size_t idle_check_count_ = 0;  // The checks of parts that have begun since may_train_ was true.
+  Version committed_version_;    // Of the last desired state.
   uint64_t corruption_count_ = 0;
   uint64_t suspicion_id_ = 0;
 };

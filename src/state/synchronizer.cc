@@ -8,6 +8,7 @@ namespace neurocut::state {
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
                            Replica& replica, ExportSource& exports, size_t thread_count,
+                           std::function<bool()> check_replica,
                            std::function<void()> release_replica,
                            std::function<void()> report_progress, std::function<void()> on_loaded)
     : environment_(environment),
@@ -15,6 +16,7 @@ Synchronizer::Synchronizer(runtime::Environment& environment, const model::Netwo
       replica_(replica),
       exports_(exports),
       thread_count_(thread_count),
+      check_replica_(std::move(check_replica)),
       release_replica_(std::move(release_replica)),
       report_progress_(std::move(report_progress)),
       on_loaded_(std::move(on_loaded)),
@@ -54,29 +56,32 @@ TimePoint Synchronizer::Advance() {
     is_following_ = false;
     ++source_rotation_;
   }
-  if (desired_state_) ChooseRequest();
+  if (desired_state_ && !ChooseRequest()) return environment_.GetTime();
   return retry_time_ == kDistantPast ? kDistantFuture : retry_time_;
 }
 
-void Synchronizer::ChooseRequest() {
+bool Synchronizer::ChooseRequest() {
   const wire::DesiredState& desired_state = *desired_state_;
   const bool has_sources = !desired_state.sources().empty();
   if (!desired_state.is_restoring()) {
-    if (!has_sources) return;
+    if (!has_sources) return true;
     if (!replica_.is_open() || needs_snapshot_) {
+      // In the view, further training passes would keep the check from ending.
+      if (!desired_state.is_in_view() && !check_replica_()) return false;
       StartTransfer(ChooseSource(desired_state.sources()), false);
     } else if (!desired_state.is_in_view()) {
       RequestDelta();
     }
-    return;
+    return true;
   }
   if (desired_state.is_in_view() ||
       (replica_.is_open() && replica_.newest()->id == desired_state.state())) {
     // The replay may advance the replica before the next desired state, and this one must not undo
     // it.
     desired_state_.reset();
-    return;
+    return true;
   }
+  if (!check_replica_()) return false;
   const auto& checkpoint_replicas = desired_state.checkpoint_replicas();
   if (runtime::IsInitialState(desired_state.state())) {
     LoadInitialNetwork();
@@ -87,6 +92,7 @@ void Synchronizer::ChooseRequest() {
   } else if (!checkpoint_replicas.empty()) {
     StartTransfer(ChooseSource(checkpoint_replicas), true);
   }
+  return true;
 }
 
 NodeId Synchronizer::ChooseSource(
@@ -202,6 +208,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
         !(desired_state_ && desired_state_->is_restoring())) {
       return FailTransfer();
     }
+    if (!check_replica_()) return FailTransfer();
     release_replica_();
     exports_.SuspendLeases();
     newest_written_version_ = replica_.newest()->version();

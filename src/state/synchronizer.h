@@ -18,10 +18,12 @@ class Synchronizer {
  public:
   // The reference arguments must outlive this object. `release_replica` must discard every user of
   // the replica's partition but `exports`, and `report_progress` asks for a status message soon.
+  // The memory is overwritten only after `check_replica`, which is Scrubber::CheckBeforeOverwrite.
   // `on_loaded`, if set, is called after each load of the initial network.
   Synchronizer(runtime::Environment& environment, const model::Network& network, Replica& replica,
-               ExportSource& exports, size_t thread_count, std::function<void()> release_replica,
-               std::function<void()> report_progress, std::function<void()> on_loaded);
+               ExportSource& exports, size_t thread_count, std::function<bool()> check_replica,
+               std::function<void()> release_replica, std::function<void()> report_progress,
+               std::function<void()> on_loaded);
 
   // Whether the replica trails a peer by one round trip at most.
   bool is_following() const { return is_following_; }
@@ -44,7 +46,8 @@ class Synchronizer {
     wire::Envelope request;
   };
 
-  void ChooseRequest();
+  // Returns false if it must be called again at once, to continue the check of the replica.
+  bool ChooseRequest();
   void RequestDelta();
   // Returns false unless the replica has advanced by that step.
   bool ApplyStep(const wire::DeltaReply& reply);
@@ -61,6 +64,7 @@ class Synchronizer {
   Replica& replica_;
   ExportSource& exports_;
   size_t thread_count_;
+  std::function<bool()> check_replica_;
   std::function<void()> release_replica_;
   std::function<void()> report_progress_;
   std::function<void()> on_loaded_;

@@ -5,6 +5,12 @@
 #include <set>
 
 namespace neurocut::training {
+namespace {
+
+// For this many checkpoint intervals, a server that is out of contact delays the next fallback.
+constexpr int kAbsenceIntervalCount = 10;
+
+}  // namespace
 
 CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
                                      const Membership& membership, Duration interval)
@@ -12,6 +18,7 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
       membership_(membership),
       interval_(interval),
       writers_(environment.topology().partition_count),
+      contact_times_(environment.topology().server_count(), environment.GetTime()),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
     remote_replica_search_starts_.push_back(
@@ -91,13 +98,17 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
 }
 
 bool CheckpointPlanner::PrecedesSuspectSteps(const wire::Checkpoint& checkpoint) const {
+  const Duration absence_timeout =
+      std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
   for (NodeId server; server.value() < environment_.topology().server_count();
        server = server.GetNext()) {
     const wire::ServerStatus* status = membership_.FindStatus(server);
-    if (status == nullptr) continue;
-    if (status->suspicion_id() != 0 ||
-        (membership_.view().Contains(server) &&
-         status->scrubbed_state_version() < checkpoint.state().version())) {
+    if (status != nullptr && status->suspicion_id() != 0) return false;
+    if (!membership_.view().Contains(server) &&
+        environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
+      continue;
+    }
+    if (status == nullptr || status->scrubbed_state_version() < checkpoint.state().version()) {
       return false;
     }
   }
@@ -134,6 +145,13 @@ bool CheckpointPlanner::RunsInRequiredDomains() const {
 
 void CheckpointPlanner::Advance(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
+  for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
+    if (membership_.view().Contains(server) ||
+        (membership_.FindStatus(server) != nullptr &&
+         membership_.links().AreConnected(environment_.self(), server))) {
+      contact_times_[server.value()] = now;
+    }
+  }
   // Servers take this long to hear of a target and to report that they are writing it.
   const bool has_settled =
       now - target_time_ > environment_.tuning().GetStatusTimeout(environment_.topology());

@@ -52,6 +52,7 @@ class CheckpointPlanner {
   // does, and that has been scrubbed since it wrote that if `requires_scrub`.
   bool IsHeldInEveryGroup(const wire::Checkpoint& checkpoint, bool requires_scrub) const;
   // Whether no server can still find that a step up to `checkpoint` has read its corrupt memory.
+  // A server that is out of contact is awaited for a limited time, since the log grows meanwhile.
   bool PrecedesSuspectSteps(const wire::Checkpoint& checkpoint) const;
   // Whether `checkpoint` may become the fallback.
   bool IsScrubbed(const wire::Checkpoint& checkpoint) const;
@@ -66,6 +67,8 @@ class CheckpointPlanner {
   const Membership& membership_;
   const Duration interval_;
   std::vector<std::vector<NodeId>> writers_;  // By partition.
+  // By server, when it was last in the view, or reporting and connected to this coordinator.
+  std::vector<TimePoint> contact_times_;
   // For each partition, the server after which the search for remote replicas starts.
   std::vector<NodeId> remote_replica_search_starts_;
   // The next previous_checkpoint. It stays the same for as long as the scrubs take. Until this

@@ -238,6 +238,111 @@ TEST_P(IntactPeersTest, WrongGradientsLeaveTheModelAfterTheRepair) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IntactPeersTest, testing::Range<uint64_t>(0, 8));
 
+// Returns a server of the only group that has computed a wrong step and has not yet scanned since.
+NodeId CommitWrongStep(UncheckedRun& run) {
+  run.scheduler.RunFor(3s);
+  for (uint32_t index = 0; index < 30; ++index) {
+    const NodeId server(index % 3);
+    run.TrainBatches(10);
+    const size_t detection_count = run.log.CountLines(kDetectionMessage);
+    CorruptUntilAWrongStepCommits(run, server);
+    if (!run.HasReferenceDigest() && run.log.CountLines(kDetectionMessage) == detection_count) {
+      return server;
+    }
+    run.scheduler.RunFor(5s);
+    run.cluster.Kill(server, Crash::kProcess, 100ms);  // Resets its corruption_count.
+    run.scheduler.RunFor(15s);
+  }
+  ADD_FAILURE() << "no wrong step has committed";
+  return NodeId(0);
+}
+
+void TrainDuringPause(UncheckedRun& run, NodeId server, Duration duration) {
+  run.cluster.Pause(server, duration);
+  for (Duration elapsed{}; elapsed < duration; elapsed += 200ms) {
+    run.TrainBatches(1);
+    run.scheduler.RunFor(200ms);
+  }
+  run.scheduler.RunFor(15s);
+}
+
+class PausedTrainerTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(PausedTrainerTest, MemoryIsCheckedBeforeASnapshotOverwritesIt) {
+  const uint64_t seed = GetParam();
+  UncheckedRun run(seed, MakeSmallModel(seed), {.partition_count = 1, .checkpoint_interval = 1h});
+  const NodeId server = CommitWrongStep(run);
+  // Without deltas, a pause that ends before the next scan is enough to need a snapshot.
+  run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_delta_reply()) message.mutable_delta_reply()->clear_state();
+    return true;
+  });
+  run.cluster.Pause(server, 400ms);
+  run.TrainBatches(2);
+  run.scheduler.RunFor(1s);
+  run.cluster.set_interceptor(nullptr);
+  run.scheduler.RunFor(15s);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+TEST_P(PausedTrainerTest, FallbackDoesNotPassItsUnscannedSteps) {
+  const uint64_t seed = GetParam();
+  UncheckedRun run(seed, MakeSmallModel(seed), {.partition_count = 1, .checkpoint_interval = 20ms});
+  TrainDuringPause(run, CommitWrongStep(run), 6s);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedTrainerTest, testing::Range<uint64_t>(0, 8));
+
+TEST(MemoryCorruptionTest, PauseWithIntactMemoryNeedsNoRecovery) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      run.cluster.Pause(server, 6s);
+      run.scheduler.RunFor(15s);
+    }
+    EXPECT_GE(log.CountLines("copied version"), 3);
+    EXPECT_EQ(log.CountLines(kDetectionMessage), 0);
+    EXPECT_EQ(log.CountLines(kRecoveryMessage), 0);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
+}
+
+TEST(MemoryCorruptionTest, DeadServerDelaysTheFallbackForALimitedTime) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
+  run.TrainBatches(10);
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 1h);
+  const uint64_t version = run.cluster.decision().record().version();
+  for (int count = 0; count < 20; ++count) {
+    run.TrainBatches(1);
+    run.scheduler.RunFor(1s);
+  }
+  EXPECT_GT(run.cluster.decision().record().previous_checkpoint().version(), version);
+}
+
+// Open bugs: journal/bug-bit-flip-wrong-gradients-stay.md. Invert each test once its bug is fixed.
+TEST(KnownIssueTest, WrongGradientsStayIfTheCorruptProcessEndsBeforeItsScan) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
+  run.cluster.Kill(CommitWrongStep(run), Crash::kProcess, 100ms);
+  run.scheduler.RunFor(30s);
+  run.TrainBatches(1);
+  EXPECT_FALSE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+TEST(KnownIssueTest, WrongGradientsStayIfTheFallbackPassesThemDuringALongPause) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
+  const NodeId server = CommitWrongStep(run);
+  const size_t suspicion_count = run.log.CountLines(kSuspicionMessage);
+  TrainDuringPause(run, server, 20s);
+  EXPECT_GT(run.log.CountLines(kSuspicionMessage), suspicion_count);
+  EXPECT_FALSE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
 TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts) {
   const auto scenario = [](Simulation& run) {
     const auto is_in_view = [&] {
