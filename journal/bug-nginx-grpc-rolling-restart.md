@@ -9,7 +9,10 @@ Also recorded as `nginx-keeps-hung-gateway`. Both were found by a model testing 
 **Fix.** Both pools have passive checks, and list each gateway again as a backup without them. They prefer the gateway with fewer open requests, and close idle connections after 2 s,
 because a hung gateway fails fast only in a new handshake.
 
-**Tests.** The two `test_nginx_` cases in `system/test_proxies.py` fail with the earlier example. Both reproductions pass.
+The first attempt also stopped resending after 3 s. A model testing it found that half of the scores with a longer `timeout_ms` then failed on a cut-off gateway
+(`nginx-does-not-resend-slow-503`), so that limit is gone.
 
-**Cost.** One request in 10 s tries a hung gateway, and waits 1 s. A request that is sent on an open connection just after a gateway hangs still waits for its client's timeout.
+**Tests.** Each `test_nginx_` case in `system/test_proxies.py` fails with the example from before its fix. The reproductions pass.
+
+**Cost.** While no gateway can score, a score waits for its timeout up to four times. One request in 10 s tries a hung gateway, and waits 1 s. A request that is sent on an open connection just after a gateway hangs still waits for its client's timeout.
 nginx has no active probes, so a load of batches alone keeps using a gateway that is cut off from the cluster.

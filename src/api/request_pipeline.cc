@@ -254,6 +254,8 @@ PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
     version_floor_.RecordScore(*score);
   } else if (auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
     train->version = version_floor_.RecordVersion(train->version);
+  } else if (const auto* admin = std::get_if<wire::AdminReply>(&request.reply)) {
+    version_floor_.RecordVersion(Version(admin->version()));
   }
   return &request;
 }

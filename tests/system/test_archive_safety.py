@@ -94,8 +94,10 @@ def test_a_consistent_snapshot_of_other_parameters_gives_no_score(start_cluster,
 
 
 def test_a_written_directory_without_defaults_serves_as_a_snapshot(
-    start_cluster, network, tmp_path
-):  # noqa: F811
+    start_cluster,
+    network,  # noqa: F811
+    tmp_path,
+):
     path = network / "model.toml"
     text = path.read_text().partition("[contents]")[0]
     features = '[features]\ncategorical = ["customer", "terminal"]\nnumeric = ["amount"]\n'

@@ -11,6 +11,7 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 
 import pytest
 from harness.grpc_call import call_grpc_method
@@ -109,8 +110,11 @@ def test_proxy_serves_http_and_grpc_and_fails_over(create_deployment, start_prox
 
 
 @contextlib.contextmanager
-def serve_as_crashing_gateway(deployment, node, paths):
-    """Passes health checks, but adds each POST to `paths` and closes its connection."""
+def serve_as_crashing_gateway(deployment, node, paths, delay_seconds=0):
+    """Passes health checks, but adds each POST to `paths` and closes its connection.
+
+    The first POST waits for `delay_seconds`.
+    """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
@@ -120,6 +124,7 @@ def serve_as_crashing_gateway(deployment, node, paths):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
             paths.append(self.path)
+            time.sleep(delay_seconds if len(paths) == 1 else 0)
 
     credentials = deployment.get_host_directory(node["host"]) / "credentials"
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -146,6 +151,18 @@ def test_proxy_never_resends_a_request_that_may_take_effect(create_deployment, s
         for path in "/v1/train", "/v1/admin/actions":
             assert proxy.send_request(path, {}).status_code == 502
             assert paths.count(path) == 1
+
+
+def test_nginx_resends_a_score_that_fails_late(create_deployment, start_proxy):
+    deployment = create_deployment()
+    paths = []
+    with contextlib.ExitStack() as stack:
+        for node in deployment.list_node_configs("gateway"):
+            stack.enter_context(serve_as_crashing_gateway(deployment, node, paths, delay_seconds=5))
+        host = start_proxy("nginx", deployment)
+        proxy = dataclasses.replace(deployment.get_gateway(), url=f"https://{host}:8443")
+        assert proxy.send_request("/v1/score", {}).status_code == 502
+        assert len(paths) > 1
 
 
 @pytest.mark.parametrize("name", PROXIES)
