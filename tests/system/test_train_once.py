@@ -92,6 +92,16 @@ def test_a_changed_copy_is_refused(trainer):
     assert trainer.count_applied_rows() == 1900
 
 
+def test_a_grown_file_whose_appended_rows_are_sorted_is_refused(trainer):
+    for end in 500, 1000:
+        trainer.train_rows(ROWS[:end])
+    sorted_rows = sorted(ROWS[500:1010], key=lambda row: row["amount"])
+    assert "in another order" in trainer.get_refusal_of_rows(ROWS[:500] + sorted_rows)
+    trainer.train_rows(ROWS)
+    sorted_rows = sorted(ROWS[500:], key=lambda row: row["amount"])
+    assert "in another order" in trainer.get_refusal_of_rows(ROWS[:500] + sorted_rows)
+
+
 def test_a_sliding_window_is_learned_once_by_the_advice(trainer):
     trainer.train_rows(ROWS[:600])
     for begin, end in (100, 700), (120, 720), (710, 1000), (0, 1500):

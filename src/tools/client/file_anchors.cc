@@ -215,6 +215,13 @@ StatusOr<std::vector<Anchor>> FileAnchors::ListUnusedAnchors(BlockingClient& cli
                                                              const std::string& producer_id,
                                                              RowInterval rows) const {
   std::vector<uint64_t> keys = ListUnorderedKeys(row_hashes_.first(rows.end), kLowestRowCount);
+  // Sorting may leave the earlier parts as they are, and a search then sees only this one's rows.
+  if (rows.begin > 0) {
+    const auto part_hashes = row_hashes_.subspan(rows.begin, rows.size());
+    for (const uint64_t key : ListUnorderedKeys(part_hashes, kLowestRowCount)) {
+      if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+    }
+  }
   const size_t unordered_count = keys.size();
   std::vector<AnchorMetadata> metadata(keys.size(), {.rows = rows, .producer_id = producer_id});
   absl::flat_hash_set<uint64_t> distinct_keys;
@@ -254,6 +261,11 @@ StatusOr<std::vector<Overlap>> FileAnchors::FindOverlaps(BlockingClient& client,
                          [this](uint64_t row) { return window_hashes_[row]; });
   std::ranges::copy(ListUnorderedKeys(row_hashes_.subspan(rows.begin), kQueriedLowestRowCount),
                     std::back_inserter(keys));
+  // Several parts may have been sorted together. The whole file's lowest rows would also match a
+  // file that shares only `parts`.
+  if (rows.begin > 0 && rows.size() > 0) {
+    keys.push_back(std::reduce(row_hashes_.begin(), row_hashes_.end()));
+  }
   ASSIGN_OR_RETURN(const std::vector<AnchorMatch> matches, FetchAnchors(client, keys));
   std::map<std::pair<std::string, uint64_t>, std::vector<AnchorMatch>> matches_by_part;
   for (const AnchorMatch& match : matches) {

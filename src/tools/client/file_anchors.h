@@ -4,7 +4,8 @@
 // The window of a row is the shortest run that ends with it and has 8 distinct rows. An anchor is a
 // producer without rows whose id is a window's hash, and whose metadata names the part that has the
 // window. A part stores the window with the lowest hash of each of its prefixes, of each of its
-// suffixes and of each long interval. Two more anchors are independent of the order of the rows.
+// suffixes and of each long interval. Two more anchors for the part, and two for the file up to its
+// end, are independent of the order of the rows.
 #pragma once
 
 #include <cstdint>

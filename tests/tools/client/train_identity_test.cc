@@ -296,7 +296,7 @@ TEST_F(TrainIdentityTest, AnchorsAreStable) {
   std::string bytes;
   const auto anchors = FileAnchors(row_hashes).ListUnusedAnchors(client, "part", {10, 100});
   for (const Anchor& anchor : anchors.value()) bytes += anchor.producer_id + anchor.metadata;
-  EXPECT_EQ(HashBytes(bytes), 14330557860942870242U);
+  EXPECT_EQ(HashBytes(bytes), 13742529030043680418U);
 }
 
 TEST_F(TrainIdentityTest, PartOfTheSecondReleaseIsRecognized) {
