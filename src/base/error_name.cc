@@ -10,7 +10,8 @@ constexpr const char* kPayloadType = "neurocut/error_name";
 }  // namespace
 
 Status AttachErrorName(Status error, std::string_view name) {
-  error.SetPayload(kPayloadType, absl::Cord(std::string(name)));
+  // Clang cannot link with the constructor from a std::string of an Abseil that GCC has built.
+  error.SetPayload(kPayloadType, absl::Cord(absl::string_view(name.data(), name.size())));
   return error;
 }
 
