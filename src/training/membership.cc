@@ -207,6 +207,21 @@ void Membership::ExcludeUnreachableServers() {
   Exclude(servers, "it has stopped reporting");
   Exclude(connectivity_.disconnected_servers().ListServers(),
           "it has a broken link to the coordinator or to another server");
+  ExcludeFaultyServers();
+}
+
+void Membership::ExcludeFaultyServers() {
+  const runtime::Topology& topology = environment_.topology();
+  const auto is_faulty = [this](NodeId server) {
+    return HasFaultyMemory(servers_[server.value()].status);
+  };
+  std::vector<NodeId> servers = view_.ListServers();
+  std::erase_if(servers, [&](NodeId server) {
+    return !is_faulty(server) ||
+           std::ranges::none_of(topology.ListGroupMembers(topology.GetPartition(server)),
+                                [&](NodeId peer) { return IsInSync(peer) && !is_faulty(peer); });
+  });
+  Exclude(servers, "it has had repeated memory errors");
 }
 
 bool Membership::IsAdmissible(NodeId server) const {
@@ -243,6 +258,7 @@ void Membership::AdmitServers() {
   environment_.Log(runtime::Severity::kInfo,
                    fmt::format("added {} to the view",
                                runtime::DescribeNodes(environment_.topology(), admitted)));
+  ExcludeFaultyServers();
 }
 
 void Membership::ChooseJoiners() {

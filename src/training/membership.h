@@ -19,8 +19,8 @@ namespace neurocut::training {
 // state that it does not hold.
 class Membership {
  public:
-  // Each corruption may cost a recovery, so after the second one a process is admitted only if its
-  // group has no other server.
+  // Each corruption may cost a recovery, so after the second one a process is in the view only
+  // while its group has no other server.
   static bool HasFaultyMemory(const wire::ServerStatus& status);
 
   // The arguments must outlive this object.
@@ -94,6 +94,8 @@ class Membership {
 
   bool IsAdmissible(NodeId server) const;
   void Insert(NodeId server);
+  // Excludes each server with faulty memory whose group has another server in sync.
+  void ExcludeFaultyServers();
 
   runtime::Environment& environment_;
   const replication::ConnectivityMonitor& connectivity_;

@@ -171,7 +171,9 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
   if (now - *covered_time_ < environment_.tuning().max_pause_duration) {
     for (NodeId server; server.value() < environment_.topology().server_count();
          server = server.GetNext()) {
-      if (!membership_.view().Contains(server) && membership_.FindStatus(server) != nullptr &&
+      const wire::ServerStatus* status = membership_.FindStatus(server);
+      if (!membership_.view().Contains(server) && status != nullptr &&
+          !Membership::HasFaultyMemory(*status) &&
           !connectivity_.disconnected_servers().Contains(server)) {
         return;
       }

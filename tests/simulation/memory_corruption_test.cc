@@ -358,6 +358,25 @@ TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsStaysOutOfTheViewUntilItResta
   RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
 }
 
+TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsLeavesTheViewWhenAPeerReturns) {
+  const auto scenario = [](Simulation& run) {
+    const auto is_in_view = [&] {
+      return runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0));
+    };
+    for (int count = 0; count < 2; ++count) {
+      kCorruptions[0](GetStore(run.cluster, NodeId(0)));
+      run.scheduler.RunFor(15s);
+    }
+    run.cluster.Kill(NodeId(1), Crash::kProcess, 10s);
+    run.scheduler.RunFor(9s);
+    EXPECT_TRUE(is_in_view());
+    run.scheduler.RunFor(10s);
+    EXPECT_FALSE(is_in_view());
+    run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 2}, scenario, 1, MakeSmallModel);
+}
+
 // Input 0 activates neuron 1, which activates `fan_out` neurons.
 std::unique_ptr<model::Network> MakeHubModel(uint32_t fan_out) {
   ExplicitNetworkData data;
