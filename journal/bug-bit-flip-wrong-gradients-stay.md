@@ -20,5 +20,8 @@ coordinator during the replay; and a fallback without any copy, in whose place t
 `OnlyTheCorruptReplicaIsReplaced` required that no recovery ran, which is the defect. It now requires one for each report and no divergence, and still no refused
 score. `IdleClusterNeedsNoRecovery` keeps the old requirement where nothing has trained.
 
+`KnownIssueTest.RollbackToASnapshotOfAWrongVersionRestoresItsWrongGradients` shows the open case of the snapshots. A snapshot file that a server withdrew for a memory error
+is offered again after a restart. `WithdrawnSnapshotTest` shows that a rollback then restores it if it is intact, and otherwise is refused and changes nothing.
+
 **Cost.** One memory error in a trainer now stops scoring for a restore and a replay of up to two scans of log: by the documented figures, 50 minutes' worth
 with 25 GB partitions. It does so even if no pass read the cell. That outage was not measured on a large model.

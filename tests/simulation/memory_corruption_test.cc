@@ -1,5 +1,6 @@
 // Bits of a server's memory flip.
 #include "roles/server_node.h"
+#include "tests/simulation/admin_client.h"
 #include "tests/simulation/scenario.h"
 #include "tests/support/random_network.h"
 
@@ -342,6 +343,76 @@ TEST(KnownIssueTest, WrongGradientsStayIfTheFallbackPassesThemDuringALongPause) 
   EXPECT_FALSE(run.HasReferenceDigest());
   EXPECT_EQ(run.scheduler.failure(), "");
 }
+
+StatusOr<wire::AdminReply> CallAdmin(UncheckedRun& run, wire::AdminRequest request) {
+  request.set_request_id(fmt::format("request-{}", run.cluster.decision().record().version()));
+  const auto result = std::make_shared<std::optional<StatusOr<wire::AdminReply>>>();
+  const runtime::AdminCall call{request, Version(run.cluster.decision().record().version())};
+  run.cluster.CallGateway(
+      run.cluster.topology().GetGateway(0), [=](runtime::GatewayService& gateway) {
+        gateway.Administer(call, [=](const StatusOr<wire::AdminReply>& reply) { *result = reply; });
+      });
+  run.scheduler.RunUntil([&] { return result->has_value(); }, 60s);
+  return result->value_or(absl::UnknownError("no reply"));
+}
+
+uint64_t CreateSnapshot(UncheckedRun& run) {
+  const auto reply = CallAdmin(run, MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT));
+  EXPECT_TRUE(reply.ok()) << reply.status();
+  return reply.ok() ? reply->action().snapshot_version() : 0;
+}
+
+Status RollBack(UncheckedRun& run, uint64_t version) {
+  return CallAdmin(run, MakeAdminRequest(wire::AdminRequest::ROLLBACK, version)).status();
+}
+
+TEST(KnownIssueTest, RollbackToASnapshotOfAWrongVersionRestoresItsWrongGradients) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
+  CommitWrongStep(run);
+  const uint64_t wrong_digest = run.cluster.decision().record().digest();
+  const uint64_t version = CreateSnapshot(run);
+  run.scheduler.RunFor(15s);
+  ASSERT_TRUE(run.HasReferenceDigest());
+  EXPECT_TRUE(RollBack(run, version).ok());
+  EXPECT_EQ(run.cluster.decision().record().digest(), wrong_digest);
+}
+
+// The parameter says whether the corrupt cells are among those that the snapshot's file holds.
+class WithdrawnSnapshotTest : public testing::TestWithParam<bool> {};
+
+TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
+  const bool is_file_corrupt = GetParam();
+  UncheckedRun run(1, MakeSmallModel(1),
+                   {.partition_count = 1, .replica_count = 1, .checkpoint_interval = 1h});
+  run.scheduler.RunFor(3s);
+  run.TrainBatches(10);
+  // The first snapshot counts as scrubbed at the end of a scan, most of a second before the next.
+  bool has_scanned = false;
+  run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    has_scanned |= message.server_status().scrubbed_checkpoint_version() != 0;
+    return true;
+  });
+  CreateSnapshot(run);
+  ASSERT_TRUE(run.scheduler.RunUntil([&] { return has_scanned; }, 5s));
+  run.cluster.set_interceptor(nullptr);
+  run.TrainBatches(1);
+  const uint64_t snapshot_digest = run.cluster.decision().record().digest();
+  kCorruptions[is_file_corrupt ? 3 : 0](GetStore(run.cluster, NodeId(0)));
+  const uint64_t version = CreateSnapshot(run);
+  run.TrainBatches(1);  // Otherwise the recovered server writes the snapshot again.
+  ASSERT_EQ(run.log.CountLines(kDetectionMessage), 0);
+  run.WaitForLine(kDetectionMessage);
+  run.TrainBatches(10);
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  run.TrainBatches(1);
+  const Status status = RollBack(run, version);
+  EXPECT_EQ(status.ok(), !is_file_corrupt) << status;
+  EXPECT_EQ(run.cluster.decision().record().digest(),
+            is_file_corrupt ? run.reference.GetDigest() : snapshot_digest);
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, WithdrawnSnapshotTest, testing::Bool());
 
 TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts) {
   const auto scenario = [](Simulation& run) {
