@@ -47,6 +47,8 @@ FailureClassifier::Diagnosis FailureClassifier::ClassifyFailure(const AttemptFai
   if (failure.cause == AttemptFailure::Cause::kStall) {
     return {.are_suspects_faulty = true, .are_batches_faulty = CountStall(failure, view)};
   }
+  // A network that breaks links also explains the stalls so far, and no batch can cause that.
+  if (failure.cause == AttemptFailure::Cause::kBrokenLink) stalls_.reset();
   if (failure.cause != AttemptFailure::Cause::kComputation) return {.are_suspects_faulty = true};
   if (failure.suspects.empty()) return {.are_batches_faulty = true};
   const runtime::Topology& topology = environment_.topology();
