@@ -12,6 +12,9 @@ Found by a model testing the operator's tools.
 **A failed attempt.** The first fix let such names set the order too. A model testing it showed that `token,neuron,weight` then reversed a network that had been read correctly
 (`import-ordinary-word-reverses-network`).
 
+That refusal at first skipped a header in a comment, which was then read by position, as the next model found (`import-comment-header-ignored`). A comment whose
+names suggest the columns is now refused in the same way.
+
 **Tests.** `ImporterTest.HeaderNamesSetTheOrderByTheirStart` and `AmbiguousHeaderNamesAreRefused`.
 
 **Cost.** A few ordinary headers must be renamed. A network that was imported under such a header must be imported again.

@@ -10,4 +10,8 @@ Suspected by a model reading the code, and confirmed against a silent listener.
 
 **Test.** `test_python_client_passes_on_the_timeout_error_of_a_signal_handler` fails without the fix.
 
+**Open.** A model testing the fix found that `socket.create_connection` catches the error while it tries a name's addresses (`alarm-ignored-during-connect`).
+It also waits a whole timeout for each silent one. The client needs a loop of its own, which was not tried.
+`test_python_client_passes_on_a_timeout_error_between_two_addresses` is an expected failure.
+
 **Cost.** None known.

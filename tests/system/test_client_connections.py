@@ -10,7 +10,7 @@ import threading
 import pytest
 from harness.mounts import require_namespaces, write_binary_wrapper
 from harness.processes import TIMEOUT_SECONDS, build_command
-from neurocut import Client
+from neurocut import Client, NeurocutError
 
 STATUS_REQUEST = b"GET /v1/status "
 
@@ -64,10 +64,26 @@ def test_command_connects_to_a_proxy_that_offers_only_tls_1_2(tmp_path):
             assert connection.recv(4096).startswith(STATUS_REQUEST)
 
 
-def test_python_client_passes_on_the_timeout_error_of_a_signal_handler():
-    def raise_timeout(*_):
-        raise TimeoutError("the caller's deadline")
+def raise_timeout(*_):
+    raise TimeoutError("the caller's deadline")
 
+
+@pytest.mark.xfail(strict=True, raises=NeurocutError, reason="create_connection catches it")
+def test_python_client_passes_on_a_timeout_error_between_two_addresses(monkeypatch):
+    def connect_socket(_socket, address):
+        if address[0] == "127.0.0.1":
+            raise_timeout()  # As a signal handler would during this call.
+        raise ConnectionRefusedError
+
+    hosts = ("127.0.0.1", "127.0.0.2")
+    entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (host, 1)) for host in hosts]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: entries)
+    monkeypatch.setattr(socket.socket, "connect", connect_socket)
+    with pytest.raises(TimeoutError, match="the caller's deadline"):
+        Client("http://gateway.test:1", retry_timeout=0).get_status()
+
+
+def test_python_client_passes_on_the_timeout_error_of_a_signal_handler():
     def interrupt_request():
         with listener.accept()[0] as connection:
             connection.recv(4096)

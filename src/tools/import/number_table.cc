@@ -130,10 +130,11 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    if (!is_at_first_row_) return OkStatus();
-    const auto header = ParseTableHeader(line.substr(line.find_first_of("#%") + 1), columns_);
-    if (header.ok() && header->cell_count == columns_.size() && header->named_column_count >= 2 &&
-        !line.contains('>')) {
+    if (!is_at_first_row_ || line.contains('>')) return OkStatus();
+    const std::string_view text = line.substr(line.find_first_of("#%") + 1);
+    const auto header = ParseTableHeader(text, columns_);
+    if (!header.ok()) return ResemblesHeader(text, columns_) ? header.status() : OkStatus();
+    if (header->cell_count == columns_.size() && header->named_column_count >= 2) {
       header_ = *header;
     }
     return OkStatus();

@@ -80,6 +80,21 @@ Status CheckUnnamedColumn(std::string_view name, std::string_view column,
 
 }  // namespace
 
+bool ResemblesHeader(std::string_view line, std::span<const std::string_view> columns) {
+  const std::vector<std::string> names = ListNames(line);
+  const auto is_suggested = [&](std::string_view column) {
+    return std::ranges::any_of(names, [&](const std::string& name) {
+      return name.starts_with(column) || std::ranges::any_of(kSynonyms, [&](const Synonym& each) {
+               return each.second == column && name.starts_with(each.first);
+             });
+    });
+  };
+  // Spaces also separate the words of a sentence.
+  const auto min_count = line.find_first_of(",;\t") == line.npos ? std::ssize(columns) : 2;
+  return names.size() == columns.size() &&
+         std::ranges::count_if(columns, is_suggested) >= min_count;
+}
+
 StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                                        std::span<const std::string_view> columns) {
   std::vector<std::string> names = ListNames(line);

@@ -22,4 +22,7 @@ struct TableHeader {
 StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                                        std::span<const std::string_view> columns);
 
+// Whether the comment `line` lists the columns, even if ParseTableHeader refuses their names.
+bool ResemblesHeader(std::string_view line, std::span<const std::string_view> columns);
+
 }  // namespace neurocut::tools

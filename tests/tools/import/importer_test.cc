@@ -124,7 +124,8 @@ TEST_F(ImporterTest, HeaderNamesSetTheOrderByTheirStart) {
 }
 
 TEST_F(ImporterTest, AmbiguousHeaderNamesAreRefused) {
-  for (const std::string header : {"token,neuron,weight", "tonode,fromnode,weight"}) {
+  for (const std::string header : {"token,neuron,weight", "tonode,fromnode,weight",
+                                   "# tonode,fromnode,value", "# postsyn presyn weight"}) {
     EXPECT_THAT(ImportFiles({header + "\n1,9,0.5\n"}), HasSubstr("may mean target")) << header;
   }
   EXPECT_EQ(ImportFiles({"fromnode,tonode,weight\n1,9,0.5\n"}), "");
