@@ -33,17 +33,15 @@ TEST(CheckpointScrubTest, ReadsTheDeviceInEveryPass) {
 
   const auto count_scrubbed_blocks = [&] {
     const int64_t initial_count = CountBlocksRead();
-    for (int index = 0; index < 5; ++index) {
-      environment.AdvanceTime(1min);
-      store.ScrubNextChunkIfDue();
-      environment.RunAllJobs();
-    }
+    environment.AdvanceTime(1min);
+    store.ScrubNextChunkIfDue();  // The file has one chunk, so this is a whole pass.
+    environment.RunAllJobs();
     return CountBlocksRead() - initial_count;
   };
   // SyncFile evicts the file from the page cache.
   ASSERT_EQ(directory->SyncFile(storage::GetCheckpointName(write.header())), OkStatus());
   if (count_scrubbed_blocks() == 0) GTEST_SKIP() << "the file system counts no device reads";
-  EXPECT_GE(count_scrubbed_blocks(), kChunkBlockCount);
+  for (int pass = 0; pass < 3; ++pass) EXPECT_GE(count_scrubbed_blocks(), kChunkBlockCount);
 }
 
 }  // namespace

@@ -199,8 +199,10 @@ def test_members_shorten_their_election_timeout_after_slow_disks_recover(create_
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
     with restart_member_on_slow_disk(cluster, "controller-2"):
         long_timeout_ms = get_election_timeout_ms(cluster, "controller-2")
+    assert long_timeout_ms >= 1000
     wait_for_commits(cluster, 50)
     cluster.wait_until_healthy()
+    check_training(cluster)
     if get_election_timeout_ms(cluster, "controller-2") >= long_timeout_ms:
         raise TimeoutError(f"the election timeout is still {long_timeout_ms} ms after 5 s")
 
