@@ -11,10 +11,20 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.processes import TIMEOUT_SECONDS, build_command
-from harness.tables import make_table, write_table
+from harness.tables import (
+    RowsLearnedTwiceError,
+    check_row_count,
+    invert_labels,
+    make_table,
+    write_table,
+)
 from harness.workload import PAYMENT_MODEL, make_batch
 
 ROWS = make_table("rows", 1500)
+
+
+class NewRowsRefusedError(Exception):
+    """`train` reported new rows as repeats."""
 
 
 class Trainer:
@@ -92,6 +102,44 @@ def test_a_changed_copy_is_refused(trainer):
     assert trainer.count_applied_rows() == 1900
 
 
+def test_a_copy_with_corrected_labels_in_every_window_is_refused(trainer):
+    trainer.train_rows(ROWS[:60])
+    rows = invert_labels(ROWS[:70], range(1, 60, 7))
+    assert select_advised_rows(rows, trainer.get_refusal_of_rows(rows)) == ROWS[60:70]
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="each anchor has an edit")
+def test_a_copy_with_several_corrected_fields_is_learned_once(trainer):
+    trainer.train_rows(ROWS[:60])
+    rows = ROWS[:60]
+    for index in 3, 10, 17, 24, 35, 42, 49, 56:
+        rows[index] = rows[index] | {"amount": 0}
+    trainer.train_rows(rows, check=False)
+    check_row_count(trainer.count_applied_rows(), len(rows))
+
+
+@pytest.mark.xfail(strict=True, raises=NewRowsRefusedError, reason="the lowest rows are equal")
+def test_independent_files_of_640_field_combinations_are_applied(start_trainer):
+    trainer = start_trainer(
+        '[features]\ncategorical = ["merchant", "channel"]\n[network]\nneurons = 2000\n'
+    )
+    for seed in range(120):
+        generator = random.Random(seed)
+        rows = [
+            {
+                "id": f"t{seed}-{index}",
+                "merchant": f"m{generator.randrange(160)}",
+                "channel": f"c{generator.randrange(4)}",
+                "fraud": int(generator.random() < 0.005),
+            }
+            for index in range(100)
+        ]
+        result = trainer.train_rows(rows, check=False)
+        if "in another order" in result.stderr:
+            raise NewRowsRefusedError(f"seed {seed}: {result.stderr}")
+        assert result.returncode == 0, result.stderr
+
+
 def test_a_grown_file_whose_appended_rows_are_sorted_is_refused(trainer):
     for end in 500, 1000:
         trainer.train_rows(ROWS[:end])
@@ -110,27 +158,29 @@ def test_a_sliding_window_is_learned_once_by_the_advice(trainer):
         assert trainer.count_applied_rows() == end
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor lies in the overlap")
+@pytest.mark.xfail(
+    strict=True, raises=RowsLearnedTwiceError, reason="no anchor lies in the overlap"
+)
 @pytest.mark.parametrize(("begin", "end"), [(995, 1500), (500, 510)], ids=["5-rows", "extract"])
 def test_a_short_overlap_is_learned_once(trainer, begin, end):
     for rows in ROWS[:1000], ROWS[begin:end]:
         trainer.train_rows(rows, check=False)
-    assert trainer.count_applied_rows() <= max(end, 1000)
+    check_row_count(trainer.count_applied_rows(), max(end, 1000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lowest rows differ")
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="the lowest rows differ")
 def test_a_reordered_window_is_learned_once(trainer):
     for rows in ROWS[:1000], ROWS[:500:-1]:
         trainer.train_rows(rows, check=False)
-    assert trainer.count_applied_rows() <= len(ROWS)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not every window is queried")
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="not every window is queried")
 def test_a_short_file_inside_a_very_long_one_is_learned_once(trainer):
     rows = make_table(7, 100_100)
     for file_rows in rows[500:508], rows:
         trainer.train_rows(file_rows, step_rows=10_000, check=False)
-    assert trainer.count_applied_rows() <= len(rows)
+    check_row_count(trainer.count_applied_rows(), len(rows))
 
 
 def test_a_file_of_a_named_run_is_not_learned_again(trainer):

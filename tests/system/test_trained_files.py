@@ -7,9 +7,19 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
-from harness.tables import make_table, write_table
+from harness.tables import (
+    RowsLearnedTwiceError,
+    check_row_count,
+    invert_labels,
+    make_table,
+    write_table,
+)
 
 STORED_DIRECTORY = Path(__file__).parent / "stored/files"
+
+
+class RowsSkippedError(Exception):
+    """`train` skipped rows that the model lacks, and exited with 0."""
 
 
 @pytest.fixture(params=["69dee94", "d6211c7"])
@@ -92,10 +102,11 @@ def test_an_edited_file_is_refused(cluster, tables, train_rows, tmp_path):
     assert "up to the first 300 rows; train any others as a separate file" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release dropped the rollback")
+@pytest.mark.xfail(strict=True, raises=RowsSkippedError, reason="that release dropped the rollback")
 @pytest.mark.parametrize("release", ["d6211c7-resized"])
 def test_rows_that_were_rolled_back_before_a_resize_are_not_skipped(tables, train_rows):
-    assert train_rows(tables["plain"]) != (0, 0)
+    if train_rows(tables["plain"]) == (0, 0):
+        raise RowsSkippedError
 
 
 @pytest.mark.parametrize("release", ["d6211c7-resized"])
@@ -104,6 +115,23 @@ def test_an_unrecorded_rollback_is_mentioned(cluster, tables, tmp_path):
     assert "no record of rollbacks" in cluster.run_client("train", path, label="fraud").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no release stored anchors")
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="no release stored anchors")
 def test_a_window_over_a_stored_file_is_not_learned_again(tables, train_rows):
-    assert train_rows(append_rows(tables["plain"], 50)[100:])[1] <= 50
+    check_row_count(train_rows(append_rows(tables["plain"], 50)[100:])[1], 50)
+
+
+@pytest.mark.parametrize("release", ["d6211c7"])
+def test_the_advice_for_an_edited_run_does_not_call_later_runs_new(cluster, tables, tmp_path):
+    """The runs of this file ended after 100, 250 and 300 rows."""
+    for row_index, first_uncertain_line in (50, 102), (100, 252), (101, 252):
+        path = write_table(tmp_path / "grown.csv", invert_labels(tables["grown"], [row_index]))
+        result = cluster.run_client("train", path, label="fraud", check=False)
+        assert result.returncode == 1
+        assert "as a separate file" not in result.stderr
+        assert f"those of lines {first_uncertain_line} to 301 that" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="its id depends on that row")
+@pytest.mark.parametrize("release", ["d6211c7"])
+def test_a_later_run_without_its_first_row_is_not_learned_again(tables, train_rows):
+    check_row_count(train_rows(tables["grown"][:100] + tables["grown"][101:])[1], 0)

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -44,6 +45,17 @@ StatusOr<ProducerDescription> ParseProducer(const StatusOr<std::string>& respons
 ProducerDescription::Range GetSequences(const FilePart& part) {
   const uint64_t first = GetFirstSequence(part.GetBatchRows());
   return {first, first + (part.rows.size() - 1) / part.GetBatchRows()};
+}
+
+StatusOr<uint64_t> HashUnlabeledRows(RowSpool& spool, RowInterval rows) {
+  uint64_t hash = 0;
+  TableRow row;
+  for (uint64_t row_index = rows.begin; row_index < rows.end; ++row_index) {
+    RETURN_IF_ERROR(spool.ReadRow(row_index, row));
+    row.label = false;
+    hash = HashBytes(ViewBytes(std::array{hash, HashRow(row, spool.options()).as_float32}));
+  }
+  return hash;
 }
 
 }  // namespace
@@ -109,9 +121,14 @@ std::string ComputePartId(const RowSpool& spool, std::string_view previous_part_
 StatusOr<PartMetadata> PartMetadata::Create(RowSpool& spool, RowInterval rows, bool is_shuffled) {
   ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool.ReadPrefix(rows.end));
   const bool may_be_truncated = rows.end == spool.row_count() && spool.may_be_truncated();
+  ASSIGN_OR_RETURN(const uint64_t unlabeled_hash, HashUnlabeledRows(spool, rows));
   return PartMetadata{
-      rows, prefix.hashes, may_be_truncated ? OtherColumnHashes() : prefix.other_columns,
-      static_cast<uint32_t>(rows.size() > 1 ? spool.row_hashes()[rows.begin + 1] : 0), is_shuffled};
+      rows,
+      prefix.hashes,
+      may_be_truncated ? OtherColumnHashes() : prefix.other_columns,
+      static_cast<uint32_t>(rows.size() > 1 ? spool.row_hashes()[rows.begin + 1] : 0),
+      is_shuffled,
+      unlabeled_hash};
 }
 
 std::optional<PartMetadata> PartMetadata::Parse(std::string_view bytes) {

@@ -81,8 +81,9 @@ struct PartMetadata {
   OtherColumnHashes other_columns;  // All 0 if the last row may be truncated.
   uint32_t second_row_hash = 0;     // Of the part; 0 if it has one row.
   uint32_t is_shuffled = 0;
+  uint64_t unlabeled_hash = 0;  // Of the part's own rows, without their labels.
 };
-static_assert(sizeof(PartMetadata) == 56);
+static_assert(sizeof(PartMetadata) == 64);
 
 // The order in which a shuffled part sends its rows. A later run completes the part in the same
 // order, so this must never change.

@@ -30,7 +30,9 @@ StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
   if (own.hashes.as_float32 != stored->hashes.as_float32 &&
       own.hashes.as_float64 != stored->hashes.as_float64) {
     const bool is_anchored = has_windows && rows.size() >= kMinAnchoredRowCount;
-    const bool is_same_start = !is_anchored && own.second_row_hash == stored->second_row_hash;
+    // A few corrected labels can change every stored window.
+    const bool is_same_start = own.unlabeled_hash == stored->unlabeled_hash ||
+                               (!is_anchored && own.second_row_hash == stored->second_row_hash);
     return rows.begin > 0 || rows.size() == 1 || is_same_start ? Match::kSameStart
                                                                : Match::kUnrelated;
   }

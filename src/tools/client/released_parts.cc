@@ -71,8 +71,16 @@ class PrefixHashes {
     const uint64_t key_row_count = uint64_t{1} << probe_index;
     ASSIGN_OR_RETURN(const Hash128 hash,
                      ComputeHash(std::min(first_row_index + key_row_count, spool_.row_count())));
-    return FormatDerivedId(
-        HashBytes128(ViewBytes(std::array{hash.high, hash.low, first_row_index, key_row_count})));
+    return FormatPartId(hash, first_row_index, key_row_count);
+  }
+
+  // Returns the first candidate id of a part whose first row had the other label.
+  StatusOr<std::string> ComputeRelabeledPartId(uint64_t first_row_index) {
+    ASSIGN_OR_RETURN(const Hash128 prefix_hash, ComputeHash(first_row_index));
+    TableRow row;
+    RETURN_IF_ERROR(ReadRespelledRow(spool_, first_row_index, spelling_, row));
+    row.label = !row.label;
+    return FormatPartId(ExtendHash(prefix_hash, row), first_row_index, /*key_row_count=*/1);
   }
 
   // Sets the end and the order of `part` from its metadata. Returns whether it has the spool's
@@ -89,6 +97,11 @@ class PrefixHashes {
   }
 
  private:
+  static std::string FormatPartId(Hash128 hash, uint64_t first_row_index, uint64_t key_row_count) {
+    return FormatDerivedId(
+        HashBytes128(ViewBytes(std::array{hash.high, hash.low, first_row_index, key_row_count})));
+  }
+
   StatusOr<Hash128> ComputeHash(uint64_t row_count) {
     TableRow row;
     while (hashes_.size() <= row_count) {
@@ -134,6 +147,11 @@ StatusOr<ReleasedParts> FollowParts(BlockingClient& client, PrefixHashes hashes,
     FilePart part{.rows = {rows.begin}};
     ASSIGN_OR_RETURN(part.producer_id, hashes.ComputePartId(rows.begin, probe_index));
     ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
+    if (!part.producer.is_used() && probe_index == 0 && rows.begin > 0) {
+      // Otherwise a part whose first label was corrected would count as appended rows.
+      ASSIGN_OR_RETURN(part.producer_id, hashes.ComputeRelabeledPartId(rows.begin));
+      ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
+    }
     if (!part.producer.is_used()) break;
     ASSIGN_OR_RETURN(const bool is_match, hashes.MatchPart(part));
     if (!is_match) {

@@ -146,9 +146,12 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
   const RowInterval new_rows = {known.GetEndRowIndex(), spool.row_count()};
   if (const std::optional<FilePart>& part = known.different_part;
       part && std::ranges::count(overlaps, part->producer_id, &Overlap::producer_id) == 0) {
-    overlaps.push_back({part->producer_id,
-                        part->rows.size(),
-                        {new_rows.begin, std::min(part->rows.end, new_rows.end)}});
+    const uint64_t end = std::min(part->rows.end, new_rows.end);
+    overlaps.push_back({part->producer_id, part->rows.size(), {new_rows.begin, end}});
+    // The later parts of an earlier release have no anchors, and their ids depend on the edit.
+    if (part->producer.is_used() && !PartMetadata::Parse(part->producer.metadata)) {
+      overlaps.back().uncertain_rows.push_back({end, new_rows.end});
+    }
   }
   if (overlaps.empty()) return OkStatus();
   std::vector<RowInterval> learned_rows;

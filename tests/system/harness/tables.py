@@ -20,6 +20,22 @@ def make_table(seed, row_count):
     ]
 
 
+def invert_labels(rows, row_indices):
+    return [
+        row | {"fraud": 1 - row["fraud"]} if index in row_indices else row
+        for index, row in enumerate(rows)
+    ]
+
+
+class RowsLearnedTwiceError(Exception):
+    """The cause of an expected failure, as distinct from a failed set-up."""
+
+
+def check_row_count(applied_row_count, max_row_count):
+    if applied_row_count > max_row_count:
+        raise RowsLearnedTwiceError(f"{applied_row_count} rows applied, over {max_row_count}")
+
+
 def write_table(path, rows, delimiter=","):
     """Writes JSON Lines for the suffix .jsonl, and CSV for any other."""
     with path.open("w", newline="") as file:

@@ -286,7 +286,7 @@ TEST_F(TrainIdentityTest, PartIdAndMetadataAreStable) {
   EXPECT_EQ(producer_id, "file-49e9e1b227d72c2feca05eae8b78dee0");
   EXPECT_THAT(BlockingClient({GetEndpoint()}).Get("/v1/producers/" + producer_id).value(),
               HasSubstr("00000000000000000300000000000000cceeb65761242d11cceeb65761242d11"
-                        "000000000000000040f1e68c0dc6a945bbd48b4100000000"));
+                        "000000000000000040f1e68c0dc6a945bbd48b410000000005af7fb7c39176a5"));
 }
 
 TEST_F(TrainIdentityTest, AnchorsAreStable) {
