@@ -9,9 +9,12 @@ Found by a model testing the cluster under stress.
 **Fix.** `UsualValue` also keeps a median for each connection of the last minute, and stays at or below the median of those. It rises only
 with most requests and most connections. Readiness probes do not count.
 
+At first a connection counted from its first request. A model testing that found that two single requests with a sparse row made a service's ordinary scores
+bulk for a minute (`two-small-requests-demote-live-scores`). A connection now counts from its 16th request.
+
 **Tests.** `CostlyRowsTest.LargeValuesOfOneConnectionStayBulk` in `tests/scoring/overload_test.cc`, and `usual_value_test.cc`.
 
-**Cost.** If only two connections score, the one with twice the other's values is bulk.
+**Cost.** If at least half of the counted connections send rows with half the values of the others, as lasting health checks with sparse rows may, the others' scores are bulk.
 
 **Limits.** A client that has most connections and most requests still sets the usual value. So does a gateway's only client, until 0.1 s after
-another one's first request.
+another connection's 16th request.

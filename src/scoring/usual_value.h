@@ -20,6 +20,7 @@ class UsualValue {
   struct Connection {
     float median = 1;
     TimePoint sample_time;  // Of the last one.
+    uint64_t sample_count = 0;
   };
 
   void UpdateMaxValue(TimePoint now);

@@ -37,11 +37,18 @@ TEST_F(UsualValueTest, RisesOnlyWithMostRequestsAndMostConnections) {
   EXPECT_EQ(RunFor(100s, {{1, {3, 1}}, {2, {1000, 1}}, {3, {1000, 1}}}), 1000);
 }
 
-TEST_F(UsualValueTest, FallsAtOnceForANewConnectionUntilThatExpires) {
+TEST_F(UsualValueTest, FallsForAConnectionWithSixteenRequestsUntilThatExpires) {
   EXPECT_EQ(RunFor(10s, {{1, {1000, 100}}}), 1000);
-  EXPECT_EQ(RunFor(100ms, {{0, {3, 1}}, {1, {1000, 100}}}), 3);
+  EXPECT_GT(RunFor(100ms, {{0, {3, 16}}, {1, {1000, 100}}}), 3);
+  EXPECT_EQ(RunFor(100ms, {{1, {1000, 100}}}), 3);
   EXPECT_EQ(RunFor(59s, {{1, {1000, 100}}}), 3);
   EXPECT_EQ(RunFor(10s, {{1, {1000, 100}}}), 1000);
+}
+
+TEST_F(UsualValueTest, ConnectionsWithFewRequestsDoNotLowerIt) {
+  EXPECT_EQ(RunFor(10s, {{3, {2.5, 100}}}), 2.5);
+  RunFor(100ms, {{1, {1, 1}}, {2, {1, 15}}, {3, {2.5, 100}}});
+  EXPECT_EQ(RunFor(1s, {{3, {2.5, 100}}}), 2.5);
 }
 
 }  // namespace
