@@ -137,6 +137,35 @@ TEST_P(LongBatchTest, ServersThatFailInTurnStayOutUntilTheStepCommits) {
   EXPECT_EQ(GetAppliedRowCount(), model::kMaxRowsPerRequest);
 }
 
+class ThreeReplicaLongBatchTest : public LongBatchTest {
+ protected:
+  // Pauses one server at a time, each for 2 s, while a long batch runs.
+  void PauseServersInTurn(uint32_t pause_count) {
+    StartCluster(MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24), {});
+    run_->history.AllowFailingBatches();
+    SetSliceDuration(45ms);
+    SendUntilAnswered(MakeBatch(model::kMaxRowsPerRequest));
+    run_->scheduler.RunFor(2s);
+    for (uint32_t index = 0; index < pause_count; ++index) {
+      run_->cluster.Pause(NodeId(index % 3), 2s);
+      run_->scheduler.RunFor(4s);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Replicas, ThreeReplicaLongBatchTest, testing::Values(3));
+
+// Open bugs, so both tests assert the violation:
+// journal/bug-last-view-member-pause-stops-scores.md.
+TEST_P(ThreeReplicaLongBatchTest, KnownIssuePausesInTurnLeaveNoStandby) {
+  PauseServersInTurn(2);
+  EXPECT_EQ(runtime::ServerSet(run_->cluster.decision().record().view()).ListServers().size(), 1);
+}
+
+TEST_P(ThreeReplicaLongBatchTest, KnownIssuePausesInTurnGetAValidBatchRefused) {
+  PauseServersInTurn(15);
+  EXPECT_GT(run_->clients.TakeCounters().failed_batch_count, 0);
+}
+
 // A row visits 100 connections, and activates 100 neurons.
 TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
