@@ -9,7 +9,7 @@ Found by a model testing the order of responses. `pipelined-ack-names-version-af
 **Fix.** An admin reply raises it too, so the score is computed again.
 
 **Open.** An acknowledgement that waits behind a later score is given that score's version, because versions must not decrease. If a rollback lies between them,
-the reply names a version that lacks its batch. Its `applied_version` is right. A fix must ask the coordinator again, but only after a rollback; none was tried.
+the reply names a version that lacks its batch. Since the fix, so can one that waits behind the rollback itself (`ack-behind-rollback-names-its-version`). Its `applied_version` is right. A fix must ask the coordinator again, but only after a rollback; none was tried.
 
 **Tests.** `tests/system/test_pipelined_rollback.py`. The first fails without the fix, and the second is an expected failure.
 

@@ -19,6 +19,7 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
       interval_(interval),
       writers_(environment.topology().partition_count),
       contact_times_(environment.topology().server_count(), environment.GetTime()),
+      incarnations_(environment.topology().server_count()),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
     remote_replica_search_starts_.push_back(
@@ -146,9 +147,15 @@ bool CheckpointPlanner::RunsInRequiredDomains() const {
 void CheckpointPlanner::Advance(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
   for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
-    if (membership_.view().Contains(server) ||
-        (membership_.FindStatus(server) != nullptr &&
-         membership_.links().AreConnected(environment_.self(), server))) {
+    const bool is_in_view = membership_.view().Contains(server);
+    const wire::ServerStatus* status = membership_.FindStatus(server);
+    std::optional<uint64_t>& incarnation = incarnations_[server.value()];
+    if (status != nullptr && (is_in_view || !incarnation)) {
+      incarnation = status->timestamp().incarnation();
+    }
+    // A later process has nothing to check, and a restart loop must not prolong the wait.
+    if (is_in_view || (status != nullptr && status->timestamp().incarnation() == incarnation &&
+                       membership_.links().AreConnected(environment_.self(), server))) {
       contact_times_[server.value()] = now;
     }
   }

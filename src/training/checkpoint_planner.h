@@ -69,6 +69,8 @@ class CheckpointPlanner {
   std::vector<std::vector<NodeId>> writers_;  // By partition.
   // By server, when it was last in the view, or reporting and connected to this coordinator.
   std::vector<TimePoint> contact_times_;
+  // By server, the process that was last in the view, or else the first that has reported.
+  std::vector<std::optional<uint64_t>> incarnations_;
   // For each partition, the server after which the search for remote replicas starts.
   std::vector<NodeId> remote_replica_search_starts_;
   // The next previous_checkpoint. It stays the same for as long as the scrubs take. Until this

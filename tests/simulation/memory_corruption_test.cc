@@ -324,6 +324,22 @@ TEST(MemoryCorruptionTest, DeadServerDelaysTheFallbackForALimitedTime) {
   EXPECT_GT(run.cluster.decision().record().previous_checkpoint().version(), version);
 }
 
+TEST(MemoryCorruptionTest, ServerInARestartLoopDelaysTheFallbackForALimitedTime) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
+  run.TrainBatches(10);
+  // No later process gets as far as hearing from the coordinator.
+  run.cluster.set_interceptor([](NodeId, NodeId receiver, wire::Envelope& message) {
+    return receiver != NodeId(0) || !message.has_desired_state();
+  });
+  const uint64_t version = run.cluster.decision().record().version();
+  for (int count = 0; count < 10; ++count) {
+    run.cluster.Kill(NodeId(0), Crash::kProcess, 1500ms);
+    run.scheduler.RunFor(2s);
+    run.TrainBatches(1);
+  }
+  EXPECT_GT(run.cluster.decision().record().previous_checkpoint().version(), version);
+}
+
 // Open bugs: journal/bug-bit-flip-wrong-gradients-stay.md. Invert each test once its bug is fixed.
 TEST(KnownIssueTest, WrongGradientsStayIfTheCorruptProcessEndsBeforeItsScan) {
   UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
