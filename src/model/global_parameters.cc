@@ -20,9 +20,9 @@ GlobalParameters UpdateGlobalParameters(const ModelSettings& settings, GlobalPar
   for (size_t index = 1; index < settings.layers.size(); ++index) {
     const LayerSettings& layer = settings.layers[index];
     if (!layer.is_regulated()) continue;
-    parameters.thresholds[index] =
-        RegulateThreshold(parameters.thresholds[index], totals.active_counts[index],
-                          totals.row_count, totals.row_weights, layer.target_active);
+    parameters.thresholds[index] = RegulateThreshold(
+        parameters.thresholds[index], totals.active_counts[index], totals.row_count,
+        totals.row_weights, layer.target_active, settings.has_relative_regulation);
   }
   return parameters;
 }

@@ -29,12 +29,14 @@ RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows
 }
 
 float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
-                        RowWeights weights, float target_active) {
+                        RowWeights weights, float target_active, bool is_relative) {
   NEUROCUT_CHECK(weights.lower <= weights.upper);
+  // A threshold has the scale of its layer's sums. The lower bound lets it rise from 0.
+  const double max_change = is_relative ? std::clamp(0.2 * threshold, 0x1p-16, 0.1) : 0.1;
   const auto compute_change = [&](double weight, double gain_row_count) {
     if (weight == 0) return 0.0;
     const double excess = static_cast<double>(active_count) / weight / target_active - 1;
-    return 0.1 * std::min(1.0, gain_row_count / 2000) * std::clamp(excess, -1.0, 1.0);
+    return max_change * std::min(1.0, gain_row_count / 2000) * std::clamp(excess, -1.0, 1.0);
   };
   const double lower = static_cast<double>(weights.lower) * 0x1p-32;
   const double upper = static_cast<double>(weights.upper) * 0x1p-32;

@@ -34,8 +34,8 @@ inline RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatc
 
 // `active_count` sums a layer's active neurons over the step's `row_count` > 0 rows. The threshold
 // rises if that exceeds weights.upper * target_active, and falls if it is below
-// weights.lower * target_active.
+// weights.lower * target_active. `is_relative` is ModelSettings::has_relative_regulation.
 float RegulateThreshold(float threshold, uint64_t active_count, uint64_t row_count,
-                        RowWeights weights, float target_active);
+                        RowWeights weights, float target_active, bool is_relative = false);
 
 }  // namespace neurocut::model

@@ -94,6 +94,8 @@ struct ModelSettings {
   uint32_t inputs_per_row = 1;
   // Whether regulation weighs a row by its inputs (model/regulation.h), or counts each row as 1.
   bool has_weighted_regulation = true;
+  // Whether a small threshold moves in proportion to its value, or as far as a large one.
+  bool has_relative_regulation = false;
   // Whether output_bias follows the share of positive labels (model/update_rules.h).
   bool has_base_rate_bias = false;
   // Selected the defaults of the settings above, and is itself no part of the fingerprint.

@@ -101,6 +101,7 @@ uint64_t HashSettings(const ModelSettings& settings) {
     bytes += "square_sum_decay";
     AppendValue(bytes, settings.layers.front().square_sum_decay);
   }
+  if (settings.has_relative_regulation) bytes += "relative_regulation";
   return HashBytes(bytes);
 }
 

@@ -111,6 +111,8 @@ uint32_t ReadCommonSettings(TomlReader& reader, NetworkKind kind, ModelSettings&
   settings.inputs_per_row = inputs_per_row;
   settings.has_weighted_regulation =
       reader.ReadBoolean("training.weighted_regulation").value_or(settings.defaults_version >= 2);
+  settings.has_relative_regulation =
+      reader.ReadBoolean("training.relative_regulation").value_or(settings.defaults_version >= 4);
   settings.activation_cap =
       reader.ReadNumber("network.activation_cap", kMinActivationCap, kMaxActivationCap)
           .value_or(settings.activation_cap);

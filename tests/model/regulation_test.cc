@@ -39,6 +39,18 @@ TEST(RegulationTest, ThresholdMovesOnlyOutsideTheRangeOfWeights) {
   EXPECT_EQ(RegulateThreshold(2, 7, 4000, MakeWeights(0, 0), 10), 2);
 }
 
+TEST(RegulationTest, RelativeChangeIsAtMostAFifthOfTheThreshold) {
+  const auto regulate = [](float threshold, uint64_t active_count) {
+    return RegulateThreshold(threshold, active_count, 4000, MakeWeights(4000, 4000), 10,
+                             /*is_relative=*/true);
+  };
+  EXPECT_FLOAT_EQ(regulate(2, 4'000'000), 2.1F);
+  EXPECT_FLOAT_EQ(regulate(0.01F, 4'000'000), 0.012F);
+  EXPECT_FLOAT_EQ(regulate(0.01F, 0), 0.008F);
+  EXPECT_EQ(regulate(0, 4'000'000), 0x1p-16F);
+  EXPECT_EQ(regulate(0, 0), 0);
+}
+
 // Stored logs replay with this formula.
 TEST(RegulationTest, RowsOfWeightOneFollowTheMeanActivityBitForBit) {
   Random random(1);

@@ -115,15 +115,16 @@ def compute_row_weights(input_masses, inputs_per_row):
     return lower / one, sum(min(2 * share, one) for share in shares) / one
 
 
-def regulate_threshold(threshold, active_count, row_count, row_weights, target_active):
+def regulate_threshold(threshold, active_count, row_count, row_weights, target_active, is_relative):
     def compute_excess(weight):
         return clamp_magnitude(active_count / weight / target_active - 1, 1.0) if weight else 0.0
 
+    max_change = min(max(0.2 * threshold, 2**-16), 0.1) if is_relative else 0.1
     lower, upper = row_weights
     if compute_excess(upper) > 0:
-        threshold += 0.1 * min(1.0, row_count / 2000) * compute_excess(upper)
+        threshold += max_change * min(1.0, row_count / 2000) * compute_excess(upper)
     elif compute_excess(lower) < 0:
-        threshold += 0.1 * min(1.0, lower / 2000) * compute_excess(lower)
+        threshold += max_change * min(1.0, lower / 2000) * compute_excess(lower)
     return round_to_float32(min(max(threshold, 0.0), MAX_PARAMETER))
 
 

@@ -170,7 +170,12 @@ class ExactModel:
                 self._set_parameter(
                     (THRESHOLD, layer),
                     regulate_threshold(
-                        old_value, active_counts[layer], len(labels), row_weights, target_active
+                        old_value,
+                        active_counts[layer],
+                        len(labels),
+                        row_weights,
+                        target_active,
+                        self._training.get("relative_regulation", False),
                     ),
                 )
         self.applied_rows += len(labels)

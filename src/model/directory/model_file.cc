@@ -102,11 +102,12 @@ std::string FormatDigest(Digest digest) { return fmt::format("\"{:016x}\"", dige
 
 std::string FormatTraining(const ModelSettings& settings) {
   std::string text = fmt::format(
-      "\n[training]\noutput_bias_rate = {}\nweighted_regulation = {}\n"
+      "\n[training]\noutput_bias_rate = {}\nweighted_regulation = {}\nrelative_regulation = {}\n"
       "base_rate_bias = {}\ndense_adagrad = {}\nsquare_sum_decay = {}\n\n"
       "[training.input]\noutput_rate = {}\n",
       FormatTomlFloat(settings.output_bias_rate), settings.has_weighted_regulation,
-      settings.has_base_rate_bias, settings.layers.back().has_packed_adagrad,
+      settings.has_relative_regulation, settings.has_base_rate_bias,
+      settings.layers.back().has_packed_adagrad,
       FormatTomlFloat(settings.layers.front().square_sum_decay),
       FormatTomlFloat(settings.layers.front().output_rate));
   const std::span hidden_layers = std::span(settings.layers).subspan(1);
