@@ -18,3 +18,10 @@ names suggest the columns is now refused in the same way.
 **Tests.** `ImporterTest.HeaderNamesSetTheOrderByTheirStart` and `AmbiguousHeaderNamesAreRefused`.
 
 **Cost.** A few ordinary headers must be renamed. A network that was imported under such a header must be imported again.
+
+## Comments
+
+A model testing the clients found that `# exported from weights.pt` reversed a network, because two recognized words made a comment a header, and that
+`# tonode fromnode value` and `# dst i w` were still read by position (`import-prose-comment-reverses-network`, `import-space-comment-header-ignored`). The first
+came from the prefix match above. Now a comment sets the order only if it names both id columns, and is refused if it only suggests that the target is first.
+The cost is a refusal of rare prose, such as `# Total 3 edges, pretrained, float32`. The header tests of `importer_test.cc` have the cases.

@@ -130,13 +130,10 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    if (!is_at_first_row_ || line.contains('>')) return OkStatus();
+    if (!is_at_first_row_) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
-    const auto header = ParseTableHeader(text, columns_);
-    if (!header.ok()) return ResemblesHeader(text, columns_) ? header.status() : OkStatus();
-    if (header->cell_count == columns_.size() && header->named_column_count >= 2) {
-      header_ = *header;
-    }
+    ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
+    if (header) header_ = *header;
     return OkStatus();
   }
 

@@ -78,22 +78,22 @@ Status CheckUnnamedColumn(std::string_view name, std::string_view column,
   return OkStatus();
 }
 
-}  // namespace
-
-bool ResemblesHeader(std::string_view line, std::span<const std::string_view> columns) {
-  const std::vector<std::string> names = ListNames(line);
-  const auto is_suggested = [&](std::string_view column) {
-    return std::ranges::any_of(names, [&](const std::string& name) {
-      return name.starts_with(column) || std::ranges::any_of(kSynonyms, [&](const Synonym& each) {
-               return each.second == column && name.starts_with(each.first);
-             });
-    });
-  };
-  // Spaces also separate the words of a sentence.
-  const auto min_count = line.find_first_of(",;\t") == line.npos ? std::ssize(columns) : 2;
-  return names.size() == columns.size() &&
-         std::ranges::count_if(columns, is_suggested) >= min_count;
+bool SuggestsColumn(std::string_view name, std::string_view column) {
+  return name.starts_with(column) || std::ranges::any_of(kSynonyms, [&](const Synonym& synonym) {
+           return synonym.second == column && name.starts_with(synonym.first);
+         });
 }
+
+bool SuggestsTargetFirst(std::string_view line) {
+  const std::vector<std::string> names = ListNames(line);
+  if (names.size() != 3) return false;
+  if (SuggestsColumn(names[0], "target") && SuggestsColumn(names[1], "source")) return true;
+  // "from" alone is no evidence, as in "exported from PyTorch".
+  return names[0] == "target" ||
+         (names[1] == "source" && !absl::AsciiStrToLower(std::string(line)).contains(" from "));
+}
+
+}  // namespace
 
 StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                                        std::span<const std::string_view> columns) {
@@ -107,10 +107,10 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                        "the header has {} columns named {}; expected one each of {}", cell_count,
                        column, fmt::join(columns, ", "));
     }
-    header.named_column_count += cell_count;
   }
   for (size_t index = 0; index < columns.size(); ++index) {
     auto cell = std::ranges::find(names, columns[index]);
+    header.is_named[index] = cell != names.end();
     if (cell == names.end()) {
       cell = std::ranges::find_if(
           names, [&](const std::string& name) { return std::ranges::count(columns, name) == 0; });
@@ -120,6 +120,30 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
     header.cell_indices[index] = cell - names.begin();
   }
   return header;
+}
+
+StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
+                                                        std::span<const std::string_view> columns) {
+  // A label such as "columns:" may precede the names.
+  if (const size_t index = line.find(": "); index < line.find_first_of(",;")) {
+    line.remove_prefix(index + 1);
+  }
+  if (line.contains('>')) return std::nullopt;
+  const bool has_key_value_pairs = line.contains(": ") || line.contains('=');
+  const auto header = ParseTableHeader(line, columns);
+  if (!has_key_value_pairs && header.ok() && header->cell_count == columns.size()) {
+    const size_t value_index = columns.size() - 1;
+    const auto id_flags = std::span(header->is_named).first(value_index);
+    if (std::ranges::count(id_flags, false) == 0 &&
+        (header->is_named[value_index] || header->cell_indices[value_index] == value_index)) {
+      return *header;
+    }
+  }
+  if (columns.size() != 3 || !SuggestsTargetFirst(line)) return std::nullopt;
+  RETURN_IF_ERROR(header.status());
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the comment may mean target before source; name the columns {}, or delete it",
+                   fmt::join(columns, ", "));
 }
 
 }  // namespace neurocut::tools

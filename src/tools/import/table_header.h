@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -13,7 +14,7 @@ namespace neurocut::tools {
 struct TableHeader {
   std::array<size_t, 3> cell_indices = {0, 1, 2};  // By column.
   size_t cell_count = 0;                           // Of each row.
-  size_t named_column_count = 0;
+  std::array<bool, 3> is_named = {};               // By column.
 };
 
 // A cell names one of the at most three `columns` if its first word is that name or a usual
@@ -22,7 +23,9 @@ struct TableHeader {
 StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                                        std::span<const std::string_view> columns);
 
-// Whether the comment `line` lists the columns, even if ParseTableHeader refuses their names.
-bool ResemblesHeader(std::string_view line, std::span<const std::string_view> columns);
+// Returns nullopt if the comment `line` is prose. It is a header only if it names every id column.
+// Fails if it is no such header, but suggests that the target precedes the source.
+StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
+                                                        std::span<const std::string_view> columns);
 
 }  // namespace neurocut::tools

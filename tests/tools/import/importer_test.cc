@@ -112,20 +112,27 @@ TEST_F(ImporterTest, ReadsOneFileForEachLayerWithNeuronParameters) {
 TEST_F(ImporterTest, HeaderNamesSetTheOrderByTheirStart) {
   for (const std::string header :
        {"targetId,sourceId,weight", "targets,sources,weights", "postsynaptic,presynaptic,weight",
-        "ToNodeId,FromNodeId,Weight", "# targets sources w", "# postsynaptic presynaptic weight"}) {
+        "ToNodeId,FromNodeId,Weight", "# targets sources w", "# columns: target source weight",
+        "# postsynaptic presynaptic weight"}) {
     ASSERT_EQ(ImportFiles({header + "\n9,1,0.5\n9,2,2\n"}), "") << header;
     EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << header;
   }
-  for (const std::string text : {"# prepared for tomorrow\n1,9,0.5\n2,9,2\n",
-                                 "sourceType,source,target,weight\n7,1,9,0.5\n7,2,9,2\n"}) {
+  for (const std::string text :
+       {"# prepared for tomorrow\n1,9,0.5\n2,9,2\n", "# exported from weights.pt\n1,9,0.5\n2,9,2\n",
+        "# source and target\n1,9,0.5\n2,9,2\n",
+        "# model v3, source: prod, weights: float32\n1,9,0.5\n2,9,2\n",
+        "# weights: float32, target: fraud, source: prod\n1,9,0.5\n2,9,2\n",
+        "sourceType,source,target,weight\n7,1,9,0.5\n7,2,9,2\n"}) {
     ASSERT_EQ(ImportFiles({text}), "") << text;
     EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << text;
   }
 }
 
 TEST_F(ImporterTest, AmbiguousHeaderNamesAreRefused) {
-  for (const std::string header : {"token,neuron,weight", "tonode,fromnode,weight",
-                                   "# tonode,fromnode,value", "# postsyn presyn weight"}) {
+  for (const std::string header :
+       {"token,neuron,weight", "tonode,fromnode,weight", "# tonode,fromnode,value",
+        "# postsyn presyn weight", "# tonode fromnode value", "# postsyn presyn w",
+        "# target,origin,value", "# dst i w"}) {
     EXPECT_THAT(ImportFiles({header + "\n1,9,0.5\n"}), HasSubstr("may mean target")) << header;
   }
   EXPECT_EQ(ImportFiles({"fromnode,tonode,weight\n1,9,0.5\n"}), "");
