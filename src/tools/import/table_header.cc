@@ -84,10 +84,11 @@ bool SuggestsColumn(std::string_view name, std::string_view column) {
          });
 }
 
-bool SuggestsTargetFirst(std::string_view line) {
+bool SuggestsTargetFirst(std::string_view line, bool has_key_value_pairs) {
   const std::vector<std::string> names = ListNames(line);
   if (names.size() != 3) return false;
   if (SuggestsColumn(names[0], "target") && SuggestsColumn(names[1], "source")) return true;
+  if (has_key_value_pairs) return false;
   // "from" alone is no evidence, as in "exported from PyTorch".
   return names[0] == "target" ||
          (names[1] == "source" && !absl::AsciiStrToLower(std::string(line)).contains(" from "));
@@ -139,7 +140,7 @@ StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
       return *header;
     }
   }
-  if (columns.size() != 3 || !SuggestsTargetFirst(line)) return std::nullopt;
+  if (columns.size() != 3 || !SuggestsTargetFirst(line, has_key_value_pairs)) return std::nullopt;
   RETURN_IF_ERROR(header.status());
   return MakeError(StatusCode::kInvalidArgument,
                    "the comment may mean target before source; name the columns {}, or delete it",
