@@ -9,7 +9,7 @@ Found by a model testing the fixes of `train`.
 **Fix.** A part's metadata has the hash of its rows without their labels. A file that has the same first row and that hash is an edited copy. Refusing every file with the same first two
 rows was rejected: independent files of few distinct rows often have them.
 
-**Open.** Edits in every anchor are still missed if they include a field or the first row's label. `test_a_copy_with_several_corrected_fields_is_learned_once` is an expected failure.
+That missed edits of fields. [Row keys](file-producer-ids.md#row-keys) find the unchanged rows, as `test_a_copy_with_several_corrected_fields_is_learned_once` shows.
 
 **Test.** `test_a_copy_with_corrected_labels_in_every_window_is_refused` fails without the fix. `PartIdAndMetadataAreStable` has the new field; no release stored the shorter metadata.
 

@@ -1,4 +1,4 @@
-# After an export by `d6211c7`, the resend of a rolled-back batch gets 200 (open)
+# After an export by `d6211c7`, the resend of a rolled-back batch got 200
 
 Found by a model testing the new `batch_rolled_back`.
 
@@ -6,7 +6,9 @@ Found by a model testing the new `batch_rolled_back`.
 
 **Cause.** That release dropped the admin actions from an export, and a rollback leaves the batch ids and `applied_rows` as they are. So the export does not tell whether there was a rollback.
 
-**Why it stays.** The only other answer is 409 for every batch in such an export, which breaks the documented resend after a restore for all who never rolled back.
-The producer query says `unrecorded`, and the docs state the exception. An upgrade in place, and every later export, keep the rollbacks.
+**Fix.** The resend of any batch from before such an export gets 409 `batch_content_unknown`, with its version in the message. Clients already get that
+code once a batch's hash has expired.
 
-**Test.** `test_batch_that_was_undone_before_an_export_of_d6211c7_is_refused` in `system/test_resent_batches.py` is expected to fail.
+**Test.** `test_batch_that_was_undone_before_an_export_of_d6211c7_is_refused` in `system/test_resent_batches.py` fails without the fix.
+
+**Cost.** Clusters that never rolled back get the 409 too, so `test_stored_formats.py` now expects it for that release's export. An upgrade in place, an export of `69dee94` and every later export are not affected.

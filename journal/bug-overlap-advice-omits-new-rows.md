@@ -9,4 +9,4 @@ have matched and has not, the lines in between are reported as uncertain.
 
 **Test.** `TrainIdentityTest.NewRowsNextToAnOverlapAreNotCalledRepeats` fails without the fix.
 
-**Limit.** New rows at an end of the file that are fewer than the distance to the next anchor look like a sliding window.
+New rows between two anchors were still called repeats. The lines now come from [row keys](file-producer-ids.md#row-keys), and from anchors only once those have expired.

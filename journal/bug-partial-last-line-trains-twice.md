@@ -4,10 +4,12 @@
 
 **Cause.** The truncated row was in the hash of the whole part.
 
-**Fix.** A last CSV line without a line feed gets its own part, unless it ends in the label, whose truncation is an error. A
-complete line then still matches, and a changed one is a new row.
+**Failed attempt.** The last line got a part of its own. The file was then not learned again, but the truncated row stayed in the model beside
+the complete one, with exit code 0.
 
-**Test.** `test_a_partly_written_last_line_costs_one_row` in `tests/system/test_train_once.py` fails with d6211c7.
+**Fix.** A truncated value and a complete one without a line feed have the same bytes, so `train` refuses a new last row that ends in an unquoted
+value of a field. A truncated label is an error anyway. A line that ends in another column still gets its own part, because its fields are complete.
 
-**Limit.** The truncated row stays in the model, with a note. It cannot be told from a complete line without a line feed,
-which many programs write.
+**Test.** `test_a_partly_written_last_line_is_refused` in `tests/system/test_train_once.py` and `LastLineThatMayEndWithinAFieldIsRefused`.
+
+**Cost.** A complete CSV file whose last column is a field needs a final line feed, which some programs omit. Files that are already trained are still skipped.

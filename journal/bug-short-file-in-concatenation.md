@@ -4,7 +4,7 @@
 
 **Cause.** The search queried one window of up to 64.
 
-**Fix.** It queries every window of up to 100,000 new rows. Beyond that the interval grows, so the gap remains there.
+**Fix.** It queries every window of up to 100,000 new rows. Beyond that the interval grows, and [row keys](file-producer-ids.md#row-keys) find the file.
 
 **Test.** `TrainIdentityTest.ShortFileInsideALongOneIsRefused` fails without the fix.
 

@@ -9,7 +9,7 @@ Found by a model testing the fixes of `train`.
 **Fix.** An appended part also stores them for its own rows, and a search also queries the sum of the whole file. Querying the whole file's lowest rows was rejected:
 they also match a file that shares only the recognized parts, so new rows would be refused.
 
-**Limit.** Several parts that are sorted together with new rows may still be missed, like any reordered window.
+Several parts that were sorted together with new rows [were still missed](bug-sorted-grown-file-with-one-new-row.md).
 
 **Test.** `test_a_grown_file_whose_appended_rows_are_sorted_is_refused` fails without the fix.
 

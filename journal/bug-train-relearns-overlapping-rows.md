@@ -9,6 +9,10 @@ nothing.
 **Fix.** Each run stores anchors, and a file that matches one is refused with the lines that are new.
 [file-producer-ids.md](file-producer-ids.md) has the design and its cost.
 
+Short overlaps, extracts and reordered windows have no anchor, and were still learned twice. Each batch now also stores
+[keys of its rows](file-producer-ids.md#row-keys). `AnySubsetOfTrainedRowsIsLearnedOnce` checks random subsets in random orders, and
+`test_a_short_overlap_is_learned_once` and `test_a_reordered_window_is_learned_once` were expected failures before.
+
 **Test.** `test_a_changed_copy_is_refused`, `test_a_sliding_window_is_learned_once_by_the_advice` and
 `test_one_of_concurrent_overlapping_windows_is_applied` in `tests/system/test_train_once.py` fail with d6211c7.
 `train_property_test.cc` counts each row through random edits, kills and rollbacks.

@@ -94,6 +94,35 @@ Cost, in three alternating runs on one server of a machine with a load average o
 So one file of 2,000 rows a minute reaches the limit of 20 million producers in about two years, where it took 38. The command also
 holds two hashes, 16 bytes, in memory for each row.
 
+## Row keys
+
+Anchors are a sample, so each tester found another overlap between them: five rows, an extract, a reordered window, a copy with an edit in
+each anchor. Each got one more kind of anchor. Only a hash of every row closes all those gaps.
+
+| Option | Result |
+|---|---|
+| An anchor for each row | The limit of 20 million producers becomes one of rows, after which no file can be trained. |
+| Row hashes in the anchors' metadata | 16 rows for each producer, and nothing says which producers to read. |
+| Keys in each batch, in pages of the applied batch table that expire (chosen) | They reuse the pages' storage, repair and export, and are applied and rolled back with their rows. |
+
+Only the last was built. A row has three keys: of its fields, of all its columns, and of its window. A search queries the first, and the
+others only for rows that match. Anchors remain for what keys cannot cover: rows that are not sent yet, and expired keys. A part's first batch stores one more key, so a search
+can tell whether any of the part's keys have expired, and only otherwise calls an unknown row new.
+
+### Limits that no design removes
+
+- **Rows without ids.** Take a file that ends in five rows, and a next one that starts with five equal rows. They may be the same events or
+  later ones, and the bytes are the same. Any rule errs in one of the two cases. Refusing every equal row would refuse nearly every file: with 10^8 combinations
+  of fields, 10,000 new rows share about 100 with a million earlier ones. So without ids only a number of equal rows that chance does not explain is evidence.
+- **Old rows.** Telling every earlier row from a new one takes memory in proportion to the rows. A controller's memory has a bound, so keys expire.
+- **Runs of the releases.** They stored one hash of each whole run, and batch hashes for 5 minutes. A window without the run's first row cannot
+  compute any stored value, so the cluster answers it exactly as it answers new rows.
+
+### Open
+
+Two concurrent runs with a short overlap both pass the search. Each searches again at its end, and the later one to apply a row reports it. Preventing it needs the
+coordinator to look up each key before each step, on the thread that commits; that was not tried. `KnownIssueConcurrentRunsLearnASharedRowTwice` shows it.
+
 ## Retries
 
 The first version dropped the connection at the first 429. Later batches that were in flight then came back as

@@ -10,6 +10,7 @@
 #include "api/http/json_text.h"
 #include "api/inference/rest_codec.h"
 #include "api/json_replies.h"
+#include "api/row_key_json.h"
 #include "api/status_page/status_page.h"
 #include "api/status_reply.h"
 
@@ -31,7 +32,8 @@ void AppendErrorHeader(StatusCode code, Operation operation, std::string& output
 bool UsesHistory(Operation operation) {
   using enum Operation;
   return operation == kScore || operation == kInfer || operation == kTrain ||
-         operation == kProducer || operation == kExport || operation == kAdminAction;
+         operation == kProducer || operation == kRowKeys || operation == kExport ||
+         operation == kAdminAction;
 }
 
 }  // namespace
@@ -204,6 +206,9 @@ Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
   } else if (operation == Operation::kProducer) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
     pipeline_.StartProducerQuery(std::move(producer_id));
+  } else if (operation == Operation::kRowKeys) {
+    ASSIGN_OR_RETURN(std::vector<uint64_t> keys, ParseRowKeyQuery(message.body));
+    pipeline_.StartRowKeyQuery(std::move(keys));
   } else if (operation == Operation::kStatus || operation == Operation::kMetrics) {
     pipeline_.StartStatusQuery();
   }

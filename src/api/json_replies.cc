@@ -10,6 +10,7 @@
 
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
+#include "api/row_key_json.h"
 #include "base/error_name.h"
 #include "model/arithmetic.h"
 
@@ -64,6 +65,11 @@ void AppendTrainReply(const runtime::TrainReply& reply, std::string& output) {
 }
 
 void AppendProducerReply(const runtime::ProducerReply& reply, std::string& output) {
+  if (!reply.row_tags.empty()) {
+    return AppendJson(
+        {{"version", reply.version.value()}, {"row_tags", FormatHexIntegers(reply.row_tags)}},
+        output);
+  }
   Json ranges = Json::array();
   for (const wire::SequenceRange& range : reply.ranges) {
     ranges.push_back({{"first", range.first()}, {"last", range.last()}});

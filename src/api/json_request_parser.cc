@@ -9,6 +9,7 @@
 
 #include "api/http/json_reader.h"
 #include "api/request_builder.h"
+#include "api/row_key_json.h"
 #include "runtime/producer_metadata.h"
 
 namespace neurocut::api {
@@ -69,6 +70,19 @@ Status ValidateAnchors(const runtime::TrainRequest& request) {
                      "the producer_ids of the batch and its anchors must be distinct");
   }
   return OkStatus();
+}
+
+// `keys_text` and `tag_text` are the values of row_keys and row_tag.
+StatusOr<wire::RowKeys> ParseRowKeys(std::string_view keys_text, std::string_view tag_text,
+                                     size_t row_count) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> keys,
+                   ParseHexIntegers(keys_text, "row_keys", runtime::kMaxRowKeysPerRow * row_count));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> tags, ParseHexIntegers(tag_text, "row_tag", 1));
+  if (tags.front() == 0) return MakeError(StatusCode::kInvalidArgument, "row_tag must not be 0");
+  wire::RowKeys row_keys;
+  row_keys.mutable_keys()->Assign(keys.begin(), keys.end());
+  row_keys.set_tag(tags.front());
+  return row_keys;
 }
 
 // The parser's index takes several times a document's size, so it is freed after a larger one.
@@ -142,6 +156,8 @@ class OnDemandParser final : public JsonRequestParser {
     TrainParameters parameters;
     std::string producer_metadata;
     std::vector<wire::Anchor> anchors;
+    std::string_view row_keys;
+    std::string_view row_tag;
     builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
@@ -154,6 +170,8 @@ class OnDemandParser final : public JsonRequestParser {
         return ReadArray(value, key,
                          [&](JsonValue& anchor) { return ReadAnchor(anchor, anchors); });
       }
+      if (key == "row_keys") return ReadScalarText(value, row_keys);
+      if (key == "row_tag") return ReadScalarText(value, row_tag);
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
       if (key == "max_step_rows")
@@ -166,6 +184,9 @@ class OnDemandParser final : public JsonRequestParser {
     request.producer_metadata = std::move(producer_metadata);
     request.anchors = std::move(anchors);
     RETURN_IF_ERROR(ValidateAnchors(request));
+    if (!row_keys.empty() || !row_tag.empty()) {
+      ASSIGN_OR_RETURN(request.row_keys, ParseRowKeys(row_keys, row_tag, request.labels.size()));
+    }
     return request;
   }
 

@@ -142,6 +142,12 @@ void RequestPipeline::StartProducerQuery(std::string producer_id) {
                               MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
 }
 
+void RequestPipeline::StartRowKeyQuery(std::vector<uint64_t> keys) {
+  SetSize(requests_.back(), 0, 2 * keys.size() * sizeof(uint64_t));
+  server_.service.FindRowTags(std::move(keys),
+                              MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
+}
+
 void RequestPipeline::StartExport(wire::ExportRequest request) {
   SetSize(requests_.back(), 0, size_t{256} << 10);  // The size of the reply.
   server_.service.Export(std::move(request), MakeHandler<wire::ExportReply>(requests_.size() - 1));

@@ -1,5 +1,7 @@
 #include "replication/applied_batch_table.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "replication/applied_batch_table_migration.h"
@@ -33,6 +35,11 @@ StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
                        "a snapshot of the applied batches lacks its page {:016x}", hash);
     }
     applied_batch_table.pages_.push_back(found->second);
+    applied_batch_table.row_key_page_count_ += found->second->has_row_keys() ? 1 : 0;
+  }
+  applied_batch_table.unpaged_row_keys_ = snapshot.row_keys();
+  for (const wire::RowKeys& group : snapshot.row_keys()) {
+    applied_batch_table.unpaged_row_key_count_ += group.keys_size();
   }
   for (const wire::ProducerState& state : snapshot.producers()) {
     RETURN_IF_ERROR(applied_batch_table.RestoreProducer(state));
@@ -70,6 +77,7 @@ std::function<wire::AppliedBatchTableSnapshot()> AppliedBatchTable::CaptureSnaps
   if (admin_state_.ByteSizeLong() != 0) *header.mutable_admin_state() = admin_state_;
   *header.mutable_expired_admin_actions() = expired_admin_actions_;
   *header.mutable_rollback_history() = rollback_history_.message();
+  *header.mutable_row_keys() = unpaged_row_keys_;
   for (const auto& page : pages_) header.add_page_hashes(page->hash());
   std::vector<std::shared_ptr<const AppliedProducer>> producers;
   producers.reserve(residents_.size());
@@ -151,6 +159,34 @@ wire::ProducerState AppliedBatchTable::GetProducer(const std::string& producer_i
   return state;
 }
 
+std::vector<uint64_t> AppliedBatchTable::FindRowTags(std::span<const uint64_t> keys) const {
+  if (keys.empty()) return {};
+  std::vector<uint64_t> tags(keys.size());
+  for (const auto& page : pages_) page->FindRowTags(keys, rollback_history_, tags);
+  absl::flat_hash_map<uint64_t, uint64_t> unpaged_tags;  // By key.
+  for (const uint64_t key : keys) unpaged_tags[key] = 0;
+  for (const wire::RowKeys& group : unpaged_row_keys_) {
+    if (rollback_history_.IsUndone(group.version())) continue;
+    for (const uint64_t key : group.keys()) {
+      const auto found = unpaged_tags.find(key);
+      if (found != unpaged_tags.end() && found->second == 0) found->second = group.tag();
+    }
+  }
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (tags[index] == 0) tags[index] = unpaged_tags[keys[index]];
+  }
+  return tags;
+}
+
+const AppliedBatchTablePage* AppliedBatchTable::FindPage(uint64_t hash) const {
+  const auto find_page = [hash](const auto& pages) {
+    const auto found = std::ranges::find(pages, hash, &AppliedBatchTablePage::hash);
+    return found == pages.end() ? nullptr : found->get();
+  };
+  const AppliedBatchTablePage* page = find_page(pages_);
+  return page != nullptr ? page : find_page(dropped_pages_);
+}
+
 AppliedBatchTable::BatchEffect AppliedBatchTable::PredictEffect(const wire::Batch& batch) const {
   const auto producer = FindProducer(batch.producer_id());
   if (producer == nullptr) return {};
@@ -181,6 +217,7 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
       resident_range_count_ += producer.range_count();
       idempotency_records_.AddRecord({batch.sequence(), batch.content_hash(), record.version(),
                                       producer.index(), elapsed_seconds});
+      if (!batch.row_keys().keys().empty()) AddRowKeys(batch.row_keys());
       for (const wire::Anchor& anchor : batch.anchors()) {
         wire::Batch first_batch;
         first_batch.set_producer_metadata(anchor.producer_metadata());
@@ -199,7 +236,24 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
   }
   idempotency_records_.ExpireRecords(elapsed_seconds);
   // One page for each record bounds the pause.
-  if (producer_count_ >= (pages_.size() + 2) * kProducersPerPage) ArchiveProducers();
+  if (producer_count_ >= (CountProducerPages() + 2) * kProducersPerPage) ArchiveProducers();
+}
+
+void AppliedBatchTable::AddRowKeys(const wire::RowKeys& row_keys) {
+  constexpr size_t kMaxDroppedPageCount = 32;
+  (*unpaged_row_keys_.Add() = row_keys).set_version(version_.value());
+  unpaged_row_key_count_ += row_keys.keys_size();
+  if (unpaged_row_key_count_ < kRowKeysPerPage) return;
+  pages_.push_back(std::make_shared<const AppliedBatchTablePage>(unpaged_row_keys_));
+  unpaged_row_keys_ = RowKeyGroups();
+  unpaged_row_key_count_ = 0;
+  if (++row_key_page_count_ <= kMaxRowKeyPageCount) return;
+  const auto oldest = std::ranges::find_if(pages_, &AppliedBatchTablePage::has_row_keys);
+  dropped_pages_.push_back(*oldest);
+  if (dropped_pages_.size() > kMaxDroppedPageCount) dropped_pages_.pop_front();
+  pages_.erase(oldest);
+  --row_key_page_count_;
+  ++dropped_page_count_;
 }
 
 void AppliedBatchTable::ArchiveProducers() {
@@ -208,7 +262,8 @@ void AppliedBatchTable::ArchiveProducers() {
   wire::ProducerState state;
   for (auto entry = residents_.begin(); entry != residents_.end();) {
     const AppliedProducer& producer = *entry->second;
-    if (producer.index() / kProducersPerPage != pages_.size() || producer.range_count() != 1) {
+    if (producer.index() / kProducersPerPage != CountProducerPages() ||
+        producer.range_count() != 1) {
       ++entry;
       continue;
     }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -32,6 +33,9 @@ namespace neurocut::replication {
 // A producer is resident or archived. Page n takes those of the n-th kProducersPerPage producers
 // that have one range, once as many newer ones exist. Another batch makes an archived producer
 // resident for good, so no producer is in two pages. Snapshots hold only the hashes of the pages.
+//
+// The row keys of batches fill pages of their own, of which the newest kMaxRowKeyPageCount are
+// kept.
 //
 // It also keeps the rollbacks and the newest admin state, which must outlast their records in the
 // same way.
@@ -69,6 +73,10 @@ class AppliedBatchTable {
   size_t resident_producer_count() const { return residents_.size(); }
   size_t resident_range_count() const { return resident_range_count_; }
   const std::vector<std::shared_ptr<const AppliedBatchTablePage>>& pages() const { return pages_; }
+  // How many pages this object has removed from pages().
+  size_t dropped_page_count() const { return dropped_page_count_; }
+  // Also finds a recently dropped page, which a running export may still need. Null if absent.
+  const AppliedBatchTablePage* FindPage(uint64_t hash) const;
 
   bool HasProducer(const std::string& producer_id) const;
   bool IsApplied(const wire::Batch& batch) const;
@@ -78,6 +86,8 @@ class AppliedBatchTable {
   // batch. Absent if neither has it.
   std::optional<AppliedContent> FindAppliedContent(const wire::Batch& batch) const;
   wire::ProducerState GetProducer(const std::string& producer_id) const;
+  // For each key, the tag of the oldest batch with it that no rollback has undone, or 0.
+  std::vector<uint64_t> FindRowTags(std::span<const uint64_t> keys) const;
   BatchEffect PredictEffect(const wire::Batch& batch) const;
 
   // `record` is the next version, and `segments` are those that it names, in order.
@@ -90,6 +100,8 @@ class AppliedBatchTable {
   AppliedProducer& MakeResident(const std::string& producer_id);
   Status RestoreProducer(const wire::ProducerState& state);
   void ArchiveProducers();
+  void AddRowKeys(const wire::RowKeys& row_keys);
+  size_t CountProducerPages() const { return pages_.size() - row_key_page_count_; }
 
   Version version_;
   size_t producer_count_ = 0;
@@ -97,6 +109,11 @@ class AppliedBatchTable {
   absl::btree_map<std::string, std::shared_ptr<AppliedProducer>> residents_;
   size_t resident_range_count_ = 0;
   std::vector<std::shared_ptr<const AppliedBatchTablePage>> pages_;
+  size_t row_key_page_count_ = 0;
+  std::deque<std::shared_ptr<const AppliedBatchTablePage>> dropped_pages_;  // The newest.
+  size_t dropped_page_count_ = 0;
+  RowKeyGroups unpaged_row_keys_;
+  size_t unpaged_row_key_count_ = 0;
   bool has_user_batches_ = false;
   wire::AdminState admin_state_;
   ExpiredActions expired_admin_actions_;

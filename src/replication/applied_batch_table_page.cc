@@ -48,9 +48,17 @@ std::string EncodePage(std::vector<ArchivedProducer> producers) {
 AppliedBatchTablePage::AppliedBatchTablePage(std::vector<ArchivedProducer> producers)
     : AppliedBatchTablePage(EncodePage(std::move(producers))) {}
 
+AppliedBatchTablePage::AppliedBatchTablePage(const RowKeyGroups& groups)
+    : AppliedBatchTablePage(EncodeRowKeyPage(groups)) {}
+
 AppliedBatchTablePage::AppliedBatchTablePage(std::string bytes)
     : bytes_(std::move(bytes)), hash_(HashBytes(bytes_)) {
   for (const Entry entry : ViewEntries(bytes_)) filter_[entry.id_hash.low % kFilterBits] = true;
+  const std::optional<RowKeyPageView> view = RowKeyPageView::Parse(bytes_);
+  has_row_keys_ = view.has_value();
+  for (size_t index = 0; view && index < view->key_count(); ++index) {
+    filter_[view->GetKey(index) % kFilterBits] = true;
+  }
 }
 
 StatusOr<std::shared_ptr<const AppliedBatchTablePage>> AppliedBatchTablePage::FromBytes(
@@ -67,7 +75,7 @@ StatusOr<std::shared_ptr<const AppliedBatchTablePage>> AppliedBatchTablePage::Fr
 }
 
 std::optional<wire::ProducerState> AppliedBatchTablePage::FindProducer(Hash128 id_hash) const {
-  if (!filter_[id_hash.low % kFilterBits]) return std::nullopt;
+  if (has_row_keys_ || !filter_[id_hash.low % kFilterBits]) return std::nullopt;
   const auto entries = ViewEntries(bytes_);
   const auto found = std::ranges::partition_point(
       entries, [id_hash](const Entry& entry) { return entry.id_hash < id_hash; });
@@ -77,6 +85,16 @@ std::optional<wire::ProducerState> AppliedBatchTablePage::FindProducer(Hash128 i
   // The page's hash has been checked. Reporting no producer could apply its batches again.
   NEUROCUT_CHECK(state.ParseFromString(bytes_.substr(entry.state_offset, entry.state_size)));
   return state;
+}
+
+void AppliedBatchTablePage::FindRowTags(std::span<const uint64_t> keys,
+                                        const RollbackHistory& rollbacks,
+                                        std::span<uint64_t> tags) const {
+  const auto view = has_row_keys_ ? RowKeyPageView::Parse(bytes_) : std::nullopt;
+  for (size_t index = 0; view && index < keys.size(); ++index) {
+    if (tags[index] != 0 || !filter_[keys[index] % kFilterBits]) continue;
+    tags[index] = view->FindTag(keys[index], rollbacks);
+  }
 }
 
 }  // namespace neurocut::replication

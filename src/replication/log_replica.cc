@@ -154,9 +154,7 @@ void LogReplica::AddAppliedBatchTablePage(std::string_view bytes) {
 }
 
 std::optional<std::string_view> LogReplica::FindAppliedBatchTablePage(uint64_t hash) const {
-  for (const auto& page : applied_batch_table_.pages()) {
-    if (page->hash() == hash) return page->bytes();
-  }
+  if (const AppliedBatchTablePage* page = applied_batch_table_.FindPage(hash)) return page->bytes();
   return incomplete_snapshot_ ? incomplete_snapshot_->FindPage(hash) : std::nullopt;
 }
 
@@ -292,9 +290,11 @@ void LogReplica::StoreNextAppliedBatchTableFile() {
         });
   };
   const auto& pages = applied_batch_table_.pages();
-  if (stored_page_count_ < pages.size()) {
+  const size_t dropped_count = applied_batch_table_.dropped_page_count();
+  stored_page_count_ = std::max(stored_page_count_, dropped_count);
+  if (stored_page_count_ - dropped_count < pages.size()) {
     is_storing_applied_batch_table_ = true;
-    const auto& page = pages[stored_page_count_++];
+    const auto& page = pages[stored_page_count_++ - dropped_count];
     return start_write([this, page] { return files_.StoreAppliedBatchTablePage(page->bytes()); },
                        std::nullopt);
   }

@@ -107,8 +107,8 @@ class LogReplica {
   std::map<runtime::SegmentKey, SegmentEntry> segments_;
   AppliedBatchTable applied_batch_table_;
   Version stored_applied_batch_table_version_;
-  size_t stored_page_count_ =
-      0;  // The first pages of applied_batch_table_; the last may be in progress.
+  // The dropped pages of applied_batch_table_ and its first ones; the last may be in progress.
+  size_t stored_page_count_ = 0;
   AppliedBatchTablePagesByHash received_pages_;
   std::optional<IncompleteSnapshot> incomplete_snapshot_;
   bool is_storing_applied_batch_table_ = false;

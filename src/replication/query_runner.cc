@@ -31,9 +31,23 @@ void QueryRunner::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply
 
 void QueryRunner::GetProducer(std::string producer_id,
                               runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
+  wire::ProducerQuery request;
+  request.set_producer_id(std::move(producer_id));
+  EnqueueProducerQuery(std::move(request), std::move(on_reply));
+}
+
+void QueryRunner::FindRowTags(std::span<const uint64_t> keys,
+                              runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
+  wire::ProducerQuery request;
+  request.mutable_row_keys()->Assign(keys.begin(), keys.end());
+  EnqueueProducerQuery(std::move(request), std::move(on_reply));
+}
+
+void QueryRunner::EnqueueProducerQuery(wire::ProducerQuery request,
+                                       runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
   Query& query = queued_producer_queries_.emplace_back();
-  query.message.mutable_producer_query()->set_request_id(environment_.DrawRandomBits());
-  query.message.mutable_producer_query()->set_producer_id(std::move(producer_id));
+  request.set_request_id(environment_.DrawRandomBits());
+  *query.message.mutable_producer_query() = std::move(request);
   query.deadline = environment_.GetTime() + environment_.tuning().GetPropagationTimeout();
   query.on_done = [on_reply = std::move(on_reply)](const std::optional<VersionSnapshot>& version,
                                                    std::optional<wire::QueryReply> answer) mutable {
@@ -44,7 +58,8 @@ void QueryRunner::GetProducer(std::string producer_id,
     on_reply(runtime::ProducerReply{Version(answer->applied_batch_table_version()),
                                     {ranges.begin(), ranges.end()},
                                     answer->producer().metadata(),
-                                    answer->producer().rolled_back()});
+                                    answer->producer().rolled_back(),
+                                    {answer->row_tags().begin(), answer->row_tags().end()}});
   };
   StartQueuedQueries();
 }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "replication/version_reader.h"
@@ -20,6 +21,8 @@ class QueryRunner {
 
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply);
   void GetProducer(std::string producer_id, runtime::ReplyHandler<runtime::ProducerReply> on_reply);
+  void FindRowTags(std::span<const uint64_t> keys,
+                   runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void HandleReply(wire::QueryReply& reply);
   TimePoint Advance();
 
@@ -36,6 +39,8 @@ class QueryRunner {
         on_done;
   };
 
+  void EnqueueProducerQuery(wire::ProducerQuery request,
+                            runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   // Returns whether it has started any.
   bool StartQueuedQueries();
 

@@ -66,7 +66,7 @@ wire::ProducerState::RolledBack RollbackHistory::ClassifyProducer(
     // its first batch is retained and its last is undone.
     has_undone_batch |= undone_count != 0;
     if (!has_retained_version) continue;
-    (span.first <= message_.last_unrecorded_version() ? is_unrecorded : has_retained_batch) = true;
+    (IsUnrecorded(span.first) ? is_unrecorded : has_retained_batch) = true;
   }
   if (has_undone_batch && has_retained_batch) return wire::ProducerState::SOME;
   if (is_ambiguous || (has_undone_batch && is_unrecorded)) return wire::ProducerState::UNKNOWN;

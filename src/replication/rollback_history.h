@@ -17,6 +17,10 @@ class RollbackHistory {
   // 0 if there is none.
   uint64_t GetLastRollbackVersion() const;
   bool IsUndone(uint64_t version) const;
+  // Whether a rollback that this history lacks may have undone `version`.
+  bool IsUnrecorded(uint64_t version) const {
+    return version <= message_.last_unrecorded_version();
+  }
   wire::ProducerState::RolledBack ClassifyProducer(const wire::ProducerState& producer) const;
 
   // `version` must exceed that of every earlier rollback.

@@ -189,6 +189,10 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
       log_.applied_batch_table().version().value());
   *message.mutable_query_reply()->mutable_producer() =
       log_.applied_batch_table().GetProducer(query.producer_id());
+  for (const uint64_t tag : log_.applied_batch_table().FindRowTags(
+           {query.row_keys().data(), static_cast<size_t>(query.row_keys_size())})) {
+    message.mutable_query_reply()->add_row_tags(tag);
+  }
   environment_.Send(gateway, message);
 }
 

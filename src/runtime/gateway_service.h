@@ -75,6 +75,7 @@ struct TrainRequest {
   std::optional<uint64_t> field_value_hash;
   // Only with only_if_first, which then also fails if one of these producers exists.
   std::vector<wire::Anchor> anchors;
+  std::optional<wire::RowKeys> row_keys;
 };
 
 struct TrainReply {
@@ -106,6 +107,7 @@ struct ProducerReply {
   std::vector<wire::SequenceRange> ranges;
   std::string metadata;  // The producer_metadata of the first applied batch.
   wire::ProducerState::RolledBack rolled_back = wire::ProducerState::NONE;
+  std::vector<uint64_t> row_tags;  // From FindRowTags, which sets no other member but `version`.
 };
 
 template <typename Reply>
@@ -138,6 +140,11 @@ class GatewayService {
   virtual void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) = 0;
   virtual void GetStatus(ReplyHandler<StatusReply> on_reply) = 0;
   virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
+  // For each key, the tag of the oldest batch with it that the model has, or 0.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the keys.
+  virtual void FindRowTags(std::vector<uint64_t> /*keys*/, ReplyHandler<ProducerReply> on_reply) {
+    on_reply(absl::UnavailableError("this service stores no row keys"));
+  }
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the request.
   virtual void Export(wire::ExportRequest /*request*/, ReplyHandler<wire::ExportReply> on_reply) {
     on_reply(absl::UnavailableError("this service has no parameters to export"));

@@ -25,6 +25,15 @@ Status MakeUnknownOutcome(std::string_view cause) {
 
 // For an id that is applied, or an only_if_first batch that is not the first.
 Status MakeConflict(const wire::Outcome& outcome, uint64_t sequence) {
+  if (outcome.kind() == wire::Outcome::CONTENT_UNKNOWN && outcome.applied_version() != 0) {
+    return AttachErrorName(
+        MakeError(StatusCode::kAlreadyExists,
+                  "sequence {} of this producer_id was applied at version {}, by a release that "
+                  "then dropped its record of rollbacks; only if a rollback undid that version, "
+                  "send these rows with an unused sequence",
+                  sequence, outcome.applied_version()),
+        kBatchContentUnknown);
+  }
   if (outcome.kind() == wire::Outcome::CONTENT_UNKNOWN) {
     return AttachErrorName(
         MakeError(StatusCode::kAlreadyExists,
@@ -107,6 +116,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.set_only_if_first(request.only_if_first);
   batch.set_producer_metadata(std::move(request.producer_metadata));
   batch.mutable_anchors()->Add(request.anchors.begin(), request.anchors.end());
+  if (request.row_keys) *batch.mutable_row_keys() = *std::move(request.row_keys);
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);

@@ -339,9 +339,12 @@ void BatchQueue::ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published) {
       for (wire::Outcome& outcome : *message.mutable_outcomes()->mutable_outcomes()) {
         outcome.set_version(version.value());
         // A rollback may have committed since the batch arrived.
-        if (outcome.kind() == wire::Outcome::DUPLICATE &&
-            applied_batch_table_.rollback_history().IsUndone(outcome.applied_version())) {
+        if (outcome.kind() != wire::Outcome::DUPLICATE) continue;
+        const replication::RollbackHistory& rollbacks = applied_batch_table_.rollback_history();
+        if (rollbacks.IsUndone(outcome.applied_version())) {
           outcome.set_kind(wire::Outcome::ROLLED_BACK);
+        } else if (rollbacks.IsUnrecorded(outcome.applied_version())) {
+          outcome.set_kind(wire::Outcome::CONTENT_UNKNOWN);
         }
       }
       environment_.Send(gateway, message);

@@ -102,6 +102,11 @@ class FakeService final : public runtime::GatewayService {
     }
   }
 
+  void ExpireRowKeys() {
+    const std::lock_guard lock(mutex_);
+    row_keys_.clear();
+  }
+
   Version GetVersion() {
     const std::lock_guard lock(mutex_);
     return version_;
@@ -157,6 +162,10 @@ class FakeService final : public runtime::GatewayService {
       metadata_.emplace(request.producer_id, request.producer_metadata);
       version_ = version_.GetNext();
       applied_batches_.push_back({request.producer_id, version_, request.rows});
+      const wire::RowKeys row_keys = request.row_keys.value_or(wire::RowKeys());
+      for (const uint64_t key : row_keys.keys()) {
+        row_keys_.emplace(key, std::pair(applied_batches_.size() - 1, row_keys.tag()));
+      }
       for (const wire::Anchor& anchor : request.anchors) {
         metadata_.emplace(anchor.producer_id(), anchor.producer_metadata());
         applied_batches_.push_back({anchor.producer_id(), version_});
@@ -195,6 +204,18 @@ class FakeService final : public runtime::GatewayService {
     on_reply(std::move(reply));
   }
 
+  void FindRowTags(std::vector<uint64_t> keys,
+                   runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
+    const std::lock_guard lock(mutex_);
+    runtime::ProducerReply reply{version_};
+    for (const uint64_t key : keys) {
+      auto [entry, end] = row_keys_.equal_range(key);
+      while (entry != end && applied_batches_[entry->second.first].is_undone) ++entry;
+      reply.row_tags.push_back(entry == end ? 0 : entry->second.second);
+    }
+    on_reply(std::move(reply));
+  }
+
  private:
   struct AppliedBatch {
     std::string producer_id;
@@ -224,6 +245,8 @@ class FakeService final : public runtime::GatewayService {
   std::map<std::string, std::map<uint64_t, IdempotencyRecord>> idempotency_records_;
   std::map<std::string, std::string> metadata_;  // By producer id.
   std::vector<AppliedBatch> applied_batches_;
+  // The index in applied_batches_ and the tag, oldest first.
+  std::multimap<uint64_t, std::pair<size_t, uint64_t>> row_keys_;
 };
 
 class GatewayFixture : public testing::Test {

@@ -45,6 +45,46 @@ struct Controller {
   LogRepairer repairer{environment, log, peers};
 };
 
+TEST(RowKeyStorageTest, ControllerAtThePageLimitReplacesItsOldestPages) {
+  // Page i has only the key i, with the tag 1.
+  wire::AppliedBatchTableSnapshot snapshot = AppliedBatchTable(Version(1)).MakeSnapshot();
+  for (uint64_t key = 0; key < kMaxRowKeyPageCount; ++key) {
+    RowKeyGroups groups;
+    groups.Add()->add_keys(key);
+    groups[0].set_tag(1);
+    const AppliedBatchTablePage page(groups);
+    snapshot.add_page_hashes(page.hash());
+    snapshot.add_pages()->assign(page.bytes());
+  }
+  SimulatedDisk disk;
+  Controller controller(disk);
+  controller.log.InstallAppliedBatchTable(snapshot);
+  controller.log.AddRecord(MakeRecord(1, 1));
+  for (uint64_t version = 2; version <= 3; ++version) {
+    wire::Segment segment;
+    segment.set_number(version);
+    segment.set_last_version(version);
+    wire::RowKeys& row_keys =
+        *(*segment.add_batches() = MakeHeader("file", version)).mutable_row_keys();
+    row_keys.mutable_keys()->Resize(kRowKeysPerPage, 1000 * version);
+    row_keys.set_tag(version);
+    wire::Record record = MakeRecord(version, version);
+    record.set_previous_record_hash(controller.log.FindHash(Version(version - 1)).value());
+    record.add_segments()->set_number(version);
+    controller.log.AddSegment(segment, std::nullopt);
+    controller.log.AddRecord(record);
+    for (size_t count = 0; count < kMaxRowKeyPageCount; ++count) controller.WriteFiles();
+  }
+  EXPECT_TRUE(controller.log.FindAppliedBatchTablePage(snapshot.page_hashes(0)));
+
+  const Controller restarted(disk);
+  const AppliedBatchTable& table = restarted.log.applied_batch_table();
+  EXPECT_EQ(table.pages().size(), kMaxRowKeyPageCount);
+  EXPECT_EQ(table.dropped_page_count(), 0);
+  EXPECT_EQ(table.FindRowTags(std::vector<uint64_t>{0, 1, 2, 2000, 3000}),
+            (std::vector<uint64_t>{0, 0, 1, 2, 3}));
+}
+
 TEST(TablePageRepairTest, ControllersThatEachLackAnotherPageRepairEachOther) {
   AppliedBatchTable table{Version()};
   ExpireIdempotencyRecords(table);

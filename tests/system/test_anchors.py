@@ -1,4 +1,4 @@
-"""A first batch creates its anchors atomically, as producers without rows (docs/api.md)."""
+"""A batch stores its anchors and row keys atomically (docs/api.md)."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -47,3 +47,46 @@ def test_invalid_anchors_are_refused(start_cluster):
         (make_first_batch("p", map(str, range(128))), 200),
     ]:
         assert gateway.send_until_decided("/v1/train", batch).status_code == status_code
+
+
+def format_keys(keys):
+    return "".join(f"{key:016x}" for key in keys)
+
+
+def test_row_keys_outlast_a_crash_and_an_export(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, checkpoint_interval_ms=500)
+    gateway = cluster.get_gateway()
+    # The first two batches fill a page.
+    for tag in 1, 2, 3:
+        rows = {"transactions": 10_000 * [{}], "labels": 10_000 * [0]}
+        keys = range(40_000 * tag, 40_000 * (tag + 1))
+        row_keys = {"row_keys": format_keys(keys), "row_tag": format_keys([tag])}
+        gateway.train_batch({"producer_id": "p", "sequence": tag} | rows | row_keys)
+    # After three checkpoints, the stored applied batch table has every batch.
+    for _ in range(3):
+        gateway.wait_for_checkpoint(gateway.get_status()["version"] + 1)
+    cluster.kill_all_processes()
+    cluster.start()
+    cluster.run_client("export", tmp_path / "export")
+    copy = start_cluster(model=tmp_path / "export", servers=1)
+    query = {"row_keys": format_keys([0, 40_000, 80_000, 120_000, 160_000])}
+    for gateway in cluster.get_gateway(), copy.get_gateway():
+        reply = gateway.send_until_decided("/v1/row-keys", query).body
+        assert reply["row_tags"] == format_keys([0, 1, 2, 3, 0])
+
+
+def test_invalid_row_keys_are_refused(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    key = format_keys([1])
+    for path, body, status_code in [
+        ("train", make_batch(0) | {"row_keys": key}, 400),
+        ("train", make_batch(0) | {"row_tag": key}, 400),
+        ("train", make_batch(0) | {"row_keys": key, "row_tag": format_keys([0])}, 400),
+        ("train", make_batch(0) | {"row_keys": 201 * key, "row_tag": key}, 413),
+        ("row-keys", {}, 400),
+        ("row-keys", {"row_keys": key[1:]}, 400),
+        ("row-keys", {"row_keys": 16 * "g"}, 400),
+        ("row-keys", {"row_keys": 257 * key}, 413),
+        ("row-keys", {"row_keys": 256 * key}, 200),
+    ]:
+        assert gateway.send_until_decided(f"/v1/{path}", body).status_code == status_code

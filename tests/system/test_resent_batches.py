@@ -75,12 +75,10 @@ def test_export_of_a_release_tells_only_what_it_recorded(
         cluster.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export has no rollback history")
 def test_batch_that_was_undone_before_an_export_of_d6211c7_is_refused(tmp_path, start_cluster):
     """That release applied make_batch(0), rolled back to version 0 and wrote the stored export."""
     with tarfile.open(Path(__file__).parent / "stored/rollback/d6211c7.tar.xz") as archive:
         archive.extractall(tmp_path)
     gateway = start_cluster(model=tmp_path / "export", servers=1).get_gateway()
-    if fetch_rolled_back(gateway, "ledger") != "unrecorded":
-        pytest.fail("the export lacks the batch")
-    assert gateway.send_until_decided("/v1/train", make_batch(0)).status_code == 409
+    assert fetch_rolled_back(gateway, "ledger") == "unrecorded"
+    assert fetch_conflict_code(gateway, make_batch(0)) == "batch_content_unknown"

@@ -16,9 +16,10 @@ FIRST_RELEASE_ARCHIVE = Path(__file__).parent / "stored/format-1.tar.xz"
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
 def stored_directory(request, tmp_path):
+    directory = tmp_path / request.param.name.removesuffix(".tar.xz")
     with tarfile.open(request.param) as archive:
-        archive.extractall(tmp_path / "stored")
-    return tmp_path / "stored"
+        archive.extractall(directory)
+    return directory
 
 
 def check_model(cluster, expected_file):
@@ -26,7 +27,17 @@ def check_model(cluster, expected_file):
     gateway = cluster.get_gateway()
     assert list(gateway.get_model_state()) == expected["model_state"]
     assert gateway.score_rows(expected["rows"])["logits"] == expected["logits"]
+    # That release's export lacks the rollbacks, so the model may lack the exported batches.
+    has_lost_rollbacks = (
+        expected_file.parent.name == "d6211c7" and cluster.directory.name != "generated"
+    )
+    exported = json.loads(expected_file.with_name("generated.json").read_text())["applied_batches"]
     for batch, applied_version in expected["applied_batches"]:
+        if has_lost_rollbacks and [batch, applied_version] in exported:
+            error = gateway.send_until_decided("/v1/train", batch).body["error"]
+            assert error["code"] == "batch_content_unknown"
+            assert f"applied at version {applied_version}," in error["message"]
+            continue
         reply = gateway.train_batch(batch)
         assert (reply["duplicate"], reply["applied_version"]) == (True, applied_version)
     assert not gateway.train_batch(batch | {"sequence": batch["sequence"] + 1})["duplicate"]

@@ -23,10 +23,6 @@ from harness.workload import PAYMENT_MODEL, make_batch
 ROWS = make_table("rows", 1500)
 
 
-class NewRowsRefusedError(Exception):
-    """`train` reported new rows as repeats."""
-
-
 class Trainer:
     def __init__(self, cluster, directory):
         self.cluster = cluster
@@ -90,14 +86,16 @@ def wait_until_retrying(process):
 def test_a_changed_copy_is_refused(trainer):
     rows = ROWS[:1000]
     trainer.train_rows(rows)
-    for index, lines in (0, "3 to 1001"), (500, "2 to 1001"), (999, "2 to 1000"):
+    for index in 0, 500, 999:
         corrected_row = rows[index] | {"fraud": 1 - rows[index]["fraud"]}
         error = trainer.get_refusal_of_rows([*rows[:index], corrected_row, *rows[index + 1 :]])
-        assert f"lines {lines} repeat rows" in error
+        assert "lines 2 to 1001 repeat rows" in error
     for copy in [*rows[:990], ROWS[-1], *rows[990:]], rows[:900], rows[:5], rows[980:]:
         assert "repeat rows" in trainer.get_refusal_of_rows(copy)
-    for copy in rows[::-1], sorted(ROWS[:1050], key=lambda row: row["amount"]):
-        assert "in another order" in trainer.get_refusal_of_rows(copy)
+    assert "lines 2 to 1001 repeat rows" in trainer.get_refusal_of_rows(rows[::-1])
+    copy = sorted(ROWS[:1050], key=lambda row: row["amount"])
+    new_rows = [row for row in copy if row not in rows]
+    assert select_advised_rows(copy, trainer.get_refusal_of_rows(copy)) == new_rows
     trainer.train_rows(rows[:900], producer_id="again")
     assert trainer.count_applied_rows() == 1900
 
@@ -108,7 +106,6 @@ def test_a_copy_with_corrected_labels_in_every_window_is_refused(trainer):
     assert select_advised_rows(rows, trainer.get_refusal_of_rows(rows)) == ROWS[60:70]
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="each anchor has an edit")
 def test_a_copy_with_several_corrected_fields_is_learned_once(trainer):
     trainer.train_rows(ROWS[:60])
     rows = ROWS[:60]
@@ -118,7 +115,6 @@ def test_a_copy_with_several_corrected_fields_is_learned_once(trainer):
     check_row_count(trainer.count_applied_rows(), len(rows))
 
 
-@pytest.mark.xfail(strict=True, raises=NewRowsRefusedError, reason="the lowest rows are equal")
 def test_independent_files_of_640_field_combinations_are_applied(start_trainer):
     trainer = start_trainer(
         '[features]\ncategorical = ["merchant", "channel"]\n[network]\nneurons = 2000\n'
@@ -134,20 +130,20 @@ def test_independent_files_of_640_field_combinations_are_applied(start_trainer):
             }
             for index in range(100)
         ]
-        result = trainer.train_rows(rows, check=False)
-        if "in another order" in result.stderr:
-            raise NewRowsRefusedError(f"seed {seed}: {result.stderr}")
-        assert result.returncode == 0, result.stderr
+        trainer.train_rows(rows)
+    assert trainer.count_applied_rows() == 120 * 100
 
 
 def test_a_grown_file_whose_appended_rows_are_sorted_is_refused(trainer):
     for end in 500, 1000:
         trainer.train_rows(ROWS[:end])
     sorted_rows = sorted(ROWS[500:1010], key=lambda row: row["amount"])
-    assert "in another order" in trainer.get_refusal_of_rows(ROWS[:500] + sorted_rows)
+    error = trainer.get_refusal_of_rows(ROWS[:500] + sorted_rows)
+    new_rows = [row for row in sorted_rows if row in ROWS[1000:]]
+    assert select_advised_rows(ROWS[:500] + sorted_rows, error) == new_rows
     trainer.train_rows(ROWS)
     sorted_rows = sorted(ROWS[500:], key=lambda row: row["amount"])
-    assert "in another order" in trainer.get_refusal_of_rows(ROWS[:500] + sorted_rows)
+    assert "lines 502 to 1501 repeat" in trainer.get_refusal_of_rows(ROWS[:500] + sorted_rows)
 
 
 def test_a_sliding_window_is_learned_once_by_the_advice(trainer):
@@ -158,24 +154,26 @@ def test_a_sliding_window_is_learned_once_by_the_advice(trainer):
         assert trainer.count_applied_rows() == end
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RowsLearnedTwiceError, reason="no anchor lies in the overlap"
-)
-@pytest.mark.parametrize(("begin", "end"), [(995, 1500), (500, 510)], ids=["5-rows", "extract"])
+@pytest.mark.parametrize(("begin", "end"), [(999, 1500), (995, 1500), (500, 510)])
 def test_a_short_overlap_is_learned_once(trainer, begin, end):
     for rows in ROWS[:1000], ROWS[begin:end]:
         trainer.train_rows(rows, check=False)
     check_row_count(trainer.count_applied_rows(), max(end, 1000))
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="the lowest rows differ")
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="they may be new events")
+def test_a_short_overlap_without_ids_is_learned_once(trainer):
+    for rows in ROWS[:1000], ROWS[995:]:
+        trainer.train_rows([row | {"id": ""} for row in rows], check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
 def test_a_reordered_window_is_learned_once(trainer):
     for rows in ROWS[:1000], ROWS[:500:-1]:
         trainer.train_rows(rows, check=False)
     check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="not every window is queried")
 def test_a_short_file_inside_a_very_long_one_is_learned_once(trainer):
     rows = make_table(7, 100_100)
     for file_rows in rows[500:508], rows:
@@ -189,8 +187,11 @@ def test_a_file_of_a_named_run_is_not_learned_again(trainer):
     assert trainer.count_applied_rows() == len(ROWS)
 
 
-def test_different_files_may_share_rows(trainer):
+@pytest.mark.parametrize("id_format", ["", "{}-{}"])
+def test_different_events_may_have_equal_fields(trainer, id_format):
     files = [ROWS[:500], ROWS[:1] + ROWS[500:1000], ROWS[497:500] + ROWS[1000:] + ROWS[:2]]
+    for index, rows in enumerate(files):
+        rows[:] = [row | {"id": id_format.format(index, row["id"])} for row in rows]
     for rows in 2 * files:
         trainer.train_rows(rows)
     assert trainer.count_applied_rows() == sum(map(len, files))
@@ -245,16 +246,17 @@ def test_one_of_concurrent_overlapping_windows_is_applied(trainer, tmp_path):
     assert trainer.count_applied_rows() == 1000
 
 
-def test_a_partly_written_last_line_costs_one_row(trainer):
+def test_a_partly_written_last_line_is_refused(trainer):
     rows = [{"fraud": row["fraud"]} | row | {"amount": 123.25} for row in ROWS]
-    text = write_table(trainer.path, rows).read_text()
-    for line_count, missing_size, expected_row_count in (501, 1, 500), (1001, 5, 1000):
-        trainer.path.write_text("".join(text.splitlines(True)[:line_count])[:-missing_size])
-        for _ in range(2):
-            trainer.train_file(trainer.path)
-            assert trainer.count_applied_rows() == expected_row_count
+    lines = write_table(trainer.path, rows).read_text().splitlines()
+    trainer.path.write_text("\n".join(lines[:501]))
+    assert "echo >> FILE" in trainer.get_refusal(trainer.path)
+    trainer.path.write_text(trainer.path.read_text() + "\n")
+    trainer.train_file(trainer.path)
+    trainer.path.write_text("\n".join(lines[:1001])[:-4])
+    assert "line 1001 ends in a field's value" in trainer.get_refusal(trainer.path)
     trainer.train_rows(rows)
-    assert trainer.count_applied_rows() == len(rows) + 1
+    assert trainer.count_applied_rows() == len(rows)
 
 
 def test_the_printed_producer_id_stands_for_the_whole_file(trainer):

@@ -18,8 +18,8 @@ from harness.tables import (
 STORED_DIRECTORY = Path(__file__).parent / "stored/files"
 
 
-class RowsSkippedError(Exception):
-    """`train` skipped rows that the model lacks, and exited with 0."""
+class NewRowsRefusedError(Exception):
+    """`train` refused a file that has only new rows."""
 
 
 @pytest.fixture(params=["69dee94", "d6211c7"])
@@ -102,20 +102,20 @@ def test_an_edited_file_is_refused(cluster, tables, train_rows, tmp_path):
     assert "up to the first 300 rows; train any others as a separate file" in error
 
 
-@pytest.mark.xfail(strict=True, raises=RowsSkippedError, reason="that release dropped the rollback")
 @pytest.mark.parametrize("release", ["d6211c7-resized"])
 def test_rows_that_were_rolled_back_before_a_resize_are_not_skipped(tables, train_rows):
-    if train_rows(tables["plain"]) == (0, 0):
-        raise RowsSkippedError
+    assert train_rows(tables["plain"]) == (1, 0)
+    assert train_rows(append_rows(tables["plain"], 50)) == (1, 0)
+    assert train_rows(tables["plain"], producer_id="again") == (0, 300)
 
 
 @pytest.mark.parametrize("release", ["d6211c7-resized"])
-def test_an_unrecorded_rollback_is_mentioned(cluster, tables, tmp_path):
-    path = write_table(tmp_path / "plain.csv", tables["plain"])
-    assert "no record of rollbacks" in cluster.run_client("train", path, label="fraud").stderr
+def test_a_growing_file_needs_assume_no_rollback_once(tables, train_rows):
+    assert train_rows(append_rows(tables["grown"], 50), assume_no_rollback=True) == (0, 50)
+    assert train_rows(append_rows(tables["grown"], 70)) == (0, 20)
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="no release stored anchors")
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="no release stored row keys")
 def test_a_window_over_a_stored_file_is_not_learned_again(tables, train_rows):
     check_row_count(train_rows(append_rows(tables["plain"], 50)[100:])[1], 50)
 
@@ -135,3 +135,13 @@ def test_the_advice_for_an_edited_run_does_not_call_later_runs_new(cluster, tabl
 @pytest.mark.parametrize("release", ["d6211c7"])
 def test_a_later_run_without_its_first_row_is_not_learned_again(tables, train_rows):
     check_row_count(train_rows(tables["grown"][:100] + tables["grown"][101:])[1], 0)
+
+
+@pytest.mark.xfail(strict=True, raises=NewRowsRefusedError, reason="it may be an edited copy")
+@pytest.mark.parametrize("release", ["d6211c7"])
+def test_a_new_file_with_the_first_row_of_a_stored_file_is_applied(tables, train_rows, capsys):
+    rows = append_rows([tables["plain"][0] | {"id": "new"}], 299)
+    if train_rows(rows) == (1, 0):
+        assert "If the files are unrelated, give a new --producer-id" in capsys.readouterr().out
+        assert train_rows(rows, producer_id="new") == (0, 300)
+        raise NewRowsRefusedError

@@ -113,6 +113,8 @@ void AddTrainCommand(CLI::App& app) {
       ->excludes(shuffle);
   command.add_flag("--merge-spellings", options->merges_spellings,
                    "Accept categories such as 1.1 and 1.10 as one value, whatever their labels");
+  command.add_flag("--assume-no-rollback", options->assumes_no_rollback,
+                   "Skip applied rows that predate the cluster's record of rollbacks");
   command.add_option("--producer-id", options->producer_id,
                      "Producer id (default: a hash of the rows)");
   command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")

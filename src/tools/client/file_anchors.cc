@@ -20,10 +20,9 @@ namespace {
 // Stored anchors depend on these four.
 constexpr size_t kWindowDistinctRows = 8;
 constexpr size_t kMaxWindowRows = 256;
-constexpr size_t kLowestRowCount = 6;  // In the anchor of a file's lowest row hashes.
+constexpr size_t kLowestRowCount = 12;  // In the anchor of a file's lowest row hashes.
 constexpr uint64_t kLowestRowsSeed = 1;
 
-constexpr uint64_t kNoWindow = UINT64_MAX;
 // A part's long intervals have this many windows, or this share of them if that is more.
 constexpr uint64_t kMinStoredIntervalSize = 1000;
 constexpr uint64_t kStoredIntervalsPerPart = 16;
@@ -32,7 +31,7 @@ constexpr uint64_t kStoredIntervalsPerPart = 16;
 constexpr uint64_t kIntervalsPerSearch = 100'000;
 constexpr uint64_t kMaxQueriedIntervalSize = 64;
 // The search tries each subset of kLowestRowCount among these.
-constexpr size_t kQueriedLowestRowCount = 10;
+constexpr size_t kQueriedLowestRowCount = 15;
 // Independent files share single rows if they are short, or if rows often repeat. A row that occurs
 // once is in the next such file about twice as often as the ratio of pairs to single rows says.
 constexpr size_t kMinSingleRowCount = 64;
@@ -153,14 +152,6 @@ StatusOr<std::vector<AnchorMatch>> FetchAnchors(BlockingClient& client, std::spa
   return matches;
 }
 
-// Returns the first row of the window that ends with `row_index`.
-uint64_t FindWindowBegin(std::span<const uint64_t> row_hashes, uint64_t row_index) {
-  absl::flat_hash_set<uint64_t> hashes = {row_hashes[row_index]};
-  while (row_index > 0 && hashes.size() < kWindowDistinctRows)
-    hashes.insert(row_hashes[--row_index]);
-  return row_index;
-}
-
 // Both functions extend `overlap` from a matching window, whose last row is `index`, toward an end
 // of the stored part, within `rows`. If an anchor on the way has not matched, that extension is
 // uncertain.
@@ -190,6 +181,13 @@ void PlaceEnd(const AnchorMetadata& anchor, uint64_t index, RowInterval rows, Ov
 }  // namespace
 
 std::string FormatAnchorId(uint64_t hash) { return fmt::format("anchor-{:016x}", hash); }
+
+uint64_t FindWindowBegin(std::span<const uint64_t> row_hashes, uint64_t row_index) {
+  absl::flat_hash_set<uint64_t> hashes = {row_hashes[row_index]};
+  while (row_index > 0 && hashes.size() < kWindowDistinctRows)
+    hashes.insert(row_hashes[--row_index]);
+  return row_index;
+}
 
 FileAnchors::FileAnchors(std::span<const uint64_t> row_hashes)
     : row_hashes_(row_hashes), window_hashes_(row_hashes.size(), kNoWindow) {
@@ -276,7 +274,7 @@ StatusOr<std::vector<Overlap>> FileAnchors::FindOverlaps(BlockingClient& client,
   std::vector<Overlap> overlaps;
   for (auto& [part, windows] : matches_by_part) {
     Overlap& overlap = overlaps.emplace_back(
-        Overlap{part.first, part.second, /*rows=*/{}, windows.front().is_undone});
+        Overlap{part.first, windows.front().metadata.rows, /*rows=*/{}, windows.front().is_undone});
     std::erase_if(windows,
                   [&](const AnchorMatch& match) { return match.key_index >= indices.size(); });
     if (windows.empty()) continue;

@@ -17,6 +17,8 @@
 
 namespace neurocut::tools {
 
+inline constexpr uint64_t kNoWindow = UINT64_MAX;
+
 struct Anchor {
   std::string producer_id;
   std::string metadata;  // Bytes.
@@ -24,10 +26,13 @@ struct Anchor {
 
 std::string FormatAnchorId(uint64_t hash);
 
+// Returns the first row of the window that ends with `row_index`.
+uint64_t FindWindowBegin(std::span<const uint64_t> row_hashes, uint64_t row_index);
+
 // Rows that repeat those of an earlier part.
 struct Overlap {
   std::string producer_id;  // Of that part; empty if it was too long for an anchor.
-  uint64_t part_row_count = 0;
+  RowInterval part_rows;    // In its own file.
   // Empty if the order differs. Beyond the outermost anchors, the files are taken to go on alike.
   RowInterval rows;
   bool is_undone = false;                   // By a rollback.
@@ -41,6 +46,7 @@ class FileAnchors {
   explicit FileAnchors(std::span<const uint64_t> row_hashes);
 
   bool has_windows() const { return has_windows_; }
+  std::span<const uint64_t> window_hashes() const { return window_hashes_; }
 
   // Returns the anchors of a new part that no earlier one has stored.
   StatusOr<std::vector<Anchor>> ListUnusedAnchors(BlockingClient& client,

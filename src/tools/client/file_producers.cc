@@ -32,7 +32,6 @@ StatusOr<ProducerDescription> ParseProducer(const StatusOr<std::string>& respons
     for (const nlohmann::json& range : json.at("ranges")) {
       producer.ranges.push_back({range.at("first"), range.at("last")});
     }
-    // "unrecorded" is no evidence of a rollback, and would refuse the file for ever.
     const std::string rolled_back = json.at("rolled_back");
     producer.may_have_unrecorded_rollback = rolled_back == "unrecorded";
     if (rolled_back != "none" && !producer.may_have_unrecorded_rollback) {
@@ -52,8 +51,7 @@ StatusOr<uint64_t> HashUnlabeledRows(RowSpool& spool, RowInterval rows) {
   TableRow row;
   for (uint64_t row_index = rows.begin; row_index < rows.end; ++row_index) {
     RETURN_IF_ERROR(spool.ReadRow(row_index, row));
-    row.label = false;
-    hash = HashBytes(ViewBytes(std::array{hash, HashRow(row, spool.options()).as_float32}));
+    hash = HashBytes(ViewBytes(std::array{hash, HashFields(row, spool.options())}));
   }
   return hash;
 }
@@ -103,6 +101,19 @@ bool FilePart::OwnsAllSequences() const {
 }
 
 bool FilePart::IsComplete() const { return producer.HasApplied(GetSequences(*this)); }
+
+std::vector<RowInterval> FilePart::ListAppliedRows() const {
+  if (IsComplete()) return {rows};
+  const uint32_t batch_rows = GetBatchRows();
+  const SendOrder order(*this);
+  std::vector<RowInterval> applied_rows;
+  for (uint64_t offset = 0; offset < rows.size(); ++offset) {
+    const uint64_t sequence = GetFirstSequence(batch_rows) + offset / batch_rows;
+    if (!producer.HasApplied({sequence, sequence})) continue;
+    applied_rows.push_back({order.GetRowIndex(offset), order.GetRowIndex(offset) + 1});
+  }
+  return applied_rows;
+}
 
 std::string FormatDerivedId(Hash128 hash) {
   return fmt::format("{}{:016x}{:016x}", kDerivedIdPrefix, hash.high, hash.low);

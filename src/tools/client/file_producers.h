@@ -56,6 +56,7 @@ struct FilePart {
   // Whether all applied sequences belong to the part's batches.
   bool OwnsAllSequences() const;
   bool IsComplete() const;
+  std::vector<RowInterval> ListAppliedRows() const;
 
   std::string producer_id;
   RowInterval rows;

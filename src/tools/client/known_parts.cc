@@ -73,37 +73,20 @@ Status MakeUsedNameError(const FilePart& part) {
                         (range.last - range.first + 1) * part.GetBatchRows()));
 }
 
-// The metadata of a successor anchor, before the part's producer id. Stored as it is.
-struct Successor {
-  uint64_t row_count = 0;
-  // If the part is a row that may be truncated in a field: its slot, and the hash of the remainder.
-  uint64_t truncated_slot = UINT64_MAX;
-  uint64_t remainder_hash = 0;
-};
-
+// That anchor's metadata is the part's row count, and then its producer id.
 std::string ComputeSuccessorId(const KnownParts& known) {
   return FormatAnchorId(HashBytes("after " + known.parts.back().producer_id));
 }
 
-StatusOr<uint64_t> HashRowWithoutSlot(RowSpool& spool, uint64_t row_index, uint64_t slot) {
-  TableRow row;
-  RETURN_IF_ERROR(spool.ReadRow(row_index, row));
-  if (slot < row.values.size()) row.values[slot].clear();
-  return HashRow(row, spool.options()).as_float32;
-}
-
 // Sets known.different_part if a part with another first row follows known.parts.
-Status FindSuccessor(BlockingClient& client, RowSpool& spool, KnownParts& known) {
+Status FindSuccessor(BlockingClient& client, KnownParts& known) {
   ASSIGN_OR_RETURN(const auto anchor, FetchProducer(client, ComputeSuccessorId(known)));
   known.has_successor_anchor = anchor.is_used();
   ByteReader reader(anchor.metadata);
-  const auto successor = reader.ReadValue<Successor>();
+  const auto row_count = reader.ReadValue<uint64_t>();
   if (!reader.ok() || reader.remaining() == known.unused_producer_id) return OkStatus();
   const uint64_t begin = known.GetEndRowIndex();
-  ASSIGN_OR_RETURN(const uint64_t hash, HashRowWithoutSlot(spool, begin, successor.truncated_slot));
-  if (hash == successor.remainder_hash) return OkStatus();  // The writer has completed that row.
-  known.different_part =
-      FilePart{std::string(reader.remaining()), {begin, begin + successor.row_count}};
+  known.different_part = FilePart{std::string(reader.remaining()), {begin, begin + row_count}};
   return OkStatus();
 }
 
@@ -121,7 +104,7 @@ StatusOr<bool> FindNextPart(BlockingClient& client, RowSpool& spool, bool has_wi
     ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
     if (!part.producer.is_used()) {
       known.unused_producer_id = part.producer_id;
-      if (begin > 0 && !known.different_part) RETURN_IF_ERROR(FindSuccessor(client, spool, known));
+      if (begin > 0 && !known.different_part) RETURN_IF_ERROR(FindSuccessor(client, known));
       return false;
     }
     ASSIGN_OR_RETURN(const Match match, ComparePart(spool, has_windows, part));
@@ -186,17 +169,11 @@ StatusOr<KnownParts> FindKnownParts(BlockingClient& client, RowSpool& spool,
   return known;
 }
 
-StatusOr<std::optional<Anchor>> MakeSuccessorAnchor(RowSpool& spool, const KnownParts& known,
-                                                    const FilePart& part) {
+std::optional<Anchor> MakeSuccessorAnchor(const KnownParts& known, const FilePart& part) {
   const bool is_anchored = !known.name && part.rows.size() >= kMinAnchoredRowCount;
   if (known.parts.empty() || known.has_successor_anchor || is_anchored) return std::nullopt;
-  Successor successor{.row_count = part.rows.size()};
-  if (const auto slot = spool.truncated_slot(); slot && part.rows.end == spool.row_count()) {
-    successor.truncated_slot = *slot;
-    ASSIGN_OR_RETURN(successor.remainder_hash, HashRowWithoutSlot(spool, part.rows.begin, *slot));
-  }
   return Anchor{ComputeSuccessorId(known),
-                std::string(ViewBytes(std::array{successor})) + part.producer_id};
+                std::string(ViewBytes(std::array{part.rows.size()})) + part.producer_id};
 }
 
 Status ExtendKnownParts(BlockingClient& client, RowSpool& spool, bool has_windows,

@@ -34,8 +34,7 @@ StatusOr<KnownParts> FindKnownParts(BlockingClient& client, RowSpool& spool,
 // An edit of a short part's first row changes its id and all its windows, and the windows of a file
 // with a name are not searched. Such parts therefore store an anchor whose id follows from the part
 // before them. Returns nullopt if `part`, which follows `known`, needs none.
-StatusOr<std::optional<Anchor>> MakeSuccessorAnchor(RowSpool& spool, const KnownParts& known,
-                                                    const FilePart& part);
+std::optional<Anchor> MakeSuccessorAnchor(const KnownParts& known, const FilePart& part);
 
 // Adds the parts that other runs have started since. Fails like FindKnownParts.
 Status ExtendKnownParts(BlockingClient& client, RowSpool& spool, bool has_windows,

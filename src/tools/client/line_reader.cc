@@ -40,8 +40,8 @@ StatusOr<bool> LineReader::ReadLine() {
     poll(&readable, 1, /*timeout=*/-1);
   }
   if (line_.empty()) return false;
-  has_line_feed_ = line_.ends_with('\n');
-  if (has_line_feed_) line_.pop_back();
+  last_byte_ = line_.back();
+  if (last_byte_ == '\n') line_.pop_back();
   ++line_number_;
   if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
   if (!simdjson::validate_utf8(line_) || line_.contains('\0')) {

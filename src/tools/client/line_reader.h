@@ -23,8 +23,10 @@ class LineReader {
 
   // Without the line feed and the byte order mark.
   std::string& line() { return line_; }
+  // Of the last line that was read, including its line feed if the input has one.
+  char last_byte() const { return last_byte_; }
   // False for a last line that the input does not terminate.
-  bool has_line_feed() const { return has_line_feed_; }
+  bool has_line_feed() const { return last_byte_ == '\n'; }
   uint64_t line_number() const { return line_number_; }
   const std::string& name() const { return name_; }
 
@@ -39,7 +41,7 @@ class LineReader {
   std::unique_ptr<char, void (*)(void*)> buffer_{nullptr, std::free};  // For getline.
   size_t buffer_size_ = 0;
   std::string line_;
-  bool has_line_feed_ = false;
+  char last_byte_ = 0;
   uint64_t line_number_ = 0;
 };
 

@@ -23,10 +23,12 @@ std::string FormatMetadata(std::string_view bytes) {
 
 }  // namespace
 
-PartSender::PartSender(BlockingClient& client, RowSpool& spool, const TrainFileOptions& options,
-                       std::string_view request_key, TrainSummary& summary)
+PartSender::PartSender(BlockingClient& client, RowSpool& spool, const FileRowKeys& row_keys,
+                       const TrainFileOptions& options, std::string_view request_key,
+                       TrainSummary& summary)
     : client_(client),
       spool_(spool),
+      row_keys_(row_keys),
       options_(options),
       request_key_(request_key),
       summary_(summary),
@@ -118,8 +120,9 @@ StatusOr<PartSender::Batch> PartSender::EnqueueBatch(const FilePart& part, const
   body += fmt::format(R"(,{}"sequence":{},"max_step_rows":{},"return_scores":true,"{}":[)",
                       extra_members, GetFirstSequence(batch_rows) + offset / batch_rows,
                       GetStepRows(part), request_key_);
+  std::vector<uint64_t> row_indices;
   for (; offset < batch.offsets.end; ++offset) {
-    RETURN_IF_ERROR(spool_.ReadRow(order.GetRowIndex(offset), row_));
+    RETURN_IF_ERROR(spool_.ReadRow(row_indices.emplace_back(order.GetRowIndex(offset)), row_));
     if (batch.labels.empty()) batch.first_line_number = row_.line_number;
     batch.labels.push_back(row_.label);
     writer_.AppendTransaction(row_, body);
@@ -130,6 +133,7 @@ StatusOr<PartSender::Batch> PartSender::EnqueueBatch(const FilePart& part, const
   body += R"(,"labels":[)";
   for (const bool label : batch.labels) body += label ? "1," : "0,";
   body.back() = ']';
+  body += "," + row_keys_.FormatBatchMembers(part, row_indices, !extra_members.empty());
   client_.EnqueuePost("/v1/train", std::move(body) + "}");
   return batch;
 }

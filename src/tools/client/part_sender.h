@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tools/client/file_anchors.h"
+#include "tools/client/row_keys.h"
 #include "tools/client/train_file.h"
 
 namespace neurocut::tools {
@@ -16,8 +17,8 @@ namespace neurocut::tools {
 // Not thread-safe. The constructor's arguments must outlive it.
 class PartSender {
  public:
-  PartSender(BlockingClient& client, RowSpool& spool, const TrainFileOptions& options,
-             std::string_view request_key, TrainSummary& summary);
+  PartSender(BlockingClient& client, RowSpool& spool, const FileRowKeys& row_keys,
+             const TrainFileOptions& options, std::string_view request_key, TrainSummary& summary);
 
   // For a new part.
   uint32_t ChooseBatchRows(const FilePart& part) const;
@@ -44,7 +45,7 @@ class PartSender {
   uint64_t GetStepRows(const FilePart& part) const;
   // From the row at `offset` in the order of sending on.
   Status SendBatches(const FilePart& part, const SendOrder& order, uint64_t offset);
-  // `extra_members` is JSON text that ends with a comma.
+  // `extra_members` is JSON text that ends with a comma. Only the first batch has any.
   StatusOr<Batch> EnqueueBatch(const FilePart& part, const SendOrder& order, uint32_t batch_rows,
                                uint64_t offset, std::string_view extra_members = {});
   // Returns false for a duplicate.
@@ -53,6 +54,7 @@ class PartSender {
 
   BlockingClient& client_;
   RowSpool& spool_;
+  const FileRowKeys& row_keys_;
   const TrainFileOptions& options_;
   std::string_view request_key_;
   TrainSummary& summary_;

@@ -114,6 +114,32 @@ std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma)
   return number ? fmt::to_string(CoarsenNumber(RestoreFloat32(*number))) : std::string(text);
 }
 
+RowHashes HashRowWithLabel(const TableRow& row, bool label, const TableOptions& options) {
+  const size_t categorical_count = options.features.categorical.size();
+  RowBytes bytes;
+  std::string buffer;
+  bytes.AppendText(label ? "1" : "0");
+  for (size_t index = 0; index < row.values.size(); ++index) {
+    const std::string& text = row.values[index];
+    if (options.has_array_values) {
+      for (const auto token : absl::StrSplit(text, absl::ByAnyChar("[,]"))) {
+        bytes.AppendNumber({token.data(), token.size()});
+      }
+    } else if (index >= categorical_count) {
+      bytes.AppendNumber(text);
+    } else if (options.features.ListsAsVerbatim(options.features.categorical[index])) {
+      bytes.AppendText(text);
+    } else if (index + options.features.timestamp_count < categorical_count) {
+      bytes.AppendText(model::CanonicalizeCategory(text, buffer).value_or(text));
+    } else {
+      // In whole seconds, which every unit keeps.
+      const std::optional<int64_t> time = ParseUnixMilliseconds(text);
+      bytes.AppendText(time ? fmt::to_string(*time / 1000) : text);
+    }
+  }
+  return bytes.ComputeHashes();
+}
+
 }  // namespace
 
 // pandas writes the float32 value 0.1 as 0.1 to CSV, and as 0.1000000015 to JSON.
@@ -136,32 +162,14 @@ std::optional<int64_t> ParseUnixMilliseconds(std::string_view text) {
 }
 
 RowHashes HashRow(const TableRow& row, const TableOptions& options) {
-  const size_t categorical_count = options.features.categorical.size();
-  RowBytes bytes;
-  std::string buffer;
-  bytes.AppendText(row.label ? "1" : "0");
-  for (size_t index = 0; index < row.values.size(); ++index) {
-    const std::string& text = row.values[index];
-    if (options.has_array_values) {
-      for (const auto token : absl::StrSplit(text, absl::ByAnyChar("[,]"))) {
-        bytes.AppendNumber({token.data(), token.size()});
-      }
-    } else if (index >= categorical_count) {
-      bytes.AppendNumber(text);
-    } else if (options.features.ListsAsVerbatim(options.features.categorical[index])) {
-      bytes.AppendText(text);
-    } else if (index + options.features.timestamp_count < categorical_count) {
-      bytes.AppendText(model::CanonicalizeCategory(text, buffer).value_or(text));
-    } else {
-      // In whole seconds, which every unit keeps.
-      const std::optional<int64_t> time = ParseUnixMilliseconds(text);
-      bytes.AppendText(time ? fmt::to_string(*time / 1000) : text);
-    }
-  }
-  return bytes.ComputeHashes();
+  return HashRowWithLabel(row, row.label, options);
 }
 
-void OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options) {
+uint64_t HashFields(const TableRow& row, const TableOptions& options) {
+  return HashRowWithLabel(row, /*label=*/false, options).as_float32;
+}
+
+uint64_t OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options) {
   uint64_t sum = 0;
   for (const auto& [name, text] : row.other_cells) {
     // A column without a name is the index that pandas writes to CSV only.
@@ -172,6 +180,7 @@ void OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options)
                      HashBytes(NormalizeText(name)));
   }
   hashes_.values = HashBytes(ViewBytes(std::array{hashes_.values, sum}));
+  return sum;
 }
 
 }  // namespace neurocut::tools

@@ -1,5 +1,5 @@
-// Decides which rows of two files are the same. Producer ids, their metadata and anchors depend on
-// this, so after any change a file that was applied before it is applied again.
+// Decides which rows of two files are the same. Producer ids, their metadata, anchors and row keys
+// depend on this, so after any change a file that was applied before it is applied again.
 #pragma once
 
 #include <cstdint>
@@ -27,6 +27,9 @@ struct RowHashes {
 // `options` are those of the row's reader.
 RowHashes HashRow(const TableRow& row, const TableOptions& options);
 
+// Like RowHashes::as_float32, but the same for both labels.
+uint64_t HashFields(const TableRow& row, const TableOptions& options);
+
 // Of the columns that are neither fields nor the label, such as transaction ids.
 struct OtherColumnHashes {
   uint64_t value_count = 0;
@@ -36,7 +39,8 @@ struct OtherColumnHashes {
 // The result is independent of the order of the columns. Not thread-safe.
 class OtherColumnHasher {
  public:
-  void AddRow(const TableRow& row, const TableOptions& options);
+  // Returns the hash of the values of `row` alone, or 0 if it has none.
+  uint64_t AddRow(const TableRow& row, const TableOptions& options);
   // Of all rows so far.
   OtherColumnHashes hashes() const { return hashes_; }
 

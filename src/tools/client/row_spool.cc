@@ -46,6 +46,17 @@ uint64_t ExtendHash(uint64_t prefix_hash, uint64_t row_hash) {
   return HashBytes(ViewBytes(std::array{prefix_hash, row_hash}));
 }
 
+// Returns `other_column_hash` if `row` has no timestamp.
+uint64_t HashRowId(const TableRow& row, const model::FeatureSettings& features,
+                   uint64_t other_column_hash) {
+  uint64_t hash = other_column_hash;
+  for (const std::string& text :
+       std::span(row.values).first(features.categorical.size()).last(features.timestamp_count)) {
+    if (!text.empty()) hash = HashBytes(text, hash);
+  }
+  return hash;
+}
+
 }  // namespace
 
 StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
@@ -57,6 +68,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   if (file == nullptr || spool.prefix_file_ == nullptr) return MakeFileError();
   Prefix prefix;
   OtherColumnHasher other_columns;
+  std::vector<uint64_t> id_hashes;
   std::string bytes;
   for (RequestRow row;;) {
     ASSIGN_OR_RETURN(const bool has_row, reader.ReadRow(row));
@@ -64,7 +76,13 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     EncodeValues(reader.table_row(), bytes);
     const RowHeader header = {bytes.size(), row.line_number, row.label};
     const RowHashes hashes = HashRow(reader.table_row(), spool.options_);
-    other_columns.AddRow(reader.table_row(), spool.options_);
+    const uint64_t other_hash = other_columns.AddRow(reader.table_row(), spool.options_);
+    const uint64_t field_hash =
+        row.label ? HashFields(reader.table_row(), spool.options_) : hashes.as_float32;
+    spool.row_keys_.push_back(
+        {field_hash, other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash)});
+    const uint64_t id_hash = HashRowId(reader.table_row(), spool.options_.features, other_hash);
+    if (id_hash != 0) id_hashes.push_back(id_hash);
     prefix = {prefix.byte_count + sizeof(header) + bytes.size(),
               {ExtendHash(prefix.hashes.as_float32, hashes.as_float32),
                ExtendHash(prefix.hashes.as_float64, hashes.as_float64)},
@@ -78,8 +96,11 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.positive_count_ += row.label ? 1 : 0;
     spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
-    spool.truncated_slot_ = reader.table_row().truncated_slot;
+    spool.may_have_truncated_field_ = reader.table_row().truncated_slot.has_value();
   }
+  std::ranges::sort(id_hashes);
+  const size_t id_count = id_hashes.size() - std::ranges::unique(id_hashes).size();
+  spool.has_row_ids_ = 2 * id_count > spool.row_count();
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
 }
@@ -144,6 +165,28 @@ std::vector<RowInterval> MergeIntervals(std::vector<RowInterval> intervals) {
     merged.back().end = std::max(merged.back().end, interval.end);
   }
   return merged;
+}
+
+std::vector<RowInterval> SubtractIntervals(std::vector<RowInterval> intervals,
+                                           std::vector<RowInterval> removed_intervals) {
+  removed_intervals = MergeIntervals(std::move(removed_intervals));
+  std::vector<RowInterval> remainder;
+  for (RowInterval rows : MergeIntervals(std::move(intervals))) {
+    for (auto removed =
+             std::ranges::upper_bound(removed_intervals, rows.begin, {}, &RowInterval::end);
+         removed != removed_intervals.end() && removed->begin < rows.end; ++removed) {
+      remainder.push_back({rows.begin, removed->begin});
+      rows.begin = removed->end;
+    }
+    remainder.push_back(rows);
+  }
+  return MergeIntervals(std::move(remainder));
+}
+
+uint64_t CountRows(std::span<const RowInterval> intervals) {
+  uint64_t row_count = 0;
+  for (const RowInterval& interval : intervals) row_count += interval.size();
+  return row_count;
 }
 
 }  // namespace neurocut::tools

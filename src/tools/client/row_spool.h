@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <cstdio>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +32,11 @@ class RowSpool {
     OtherColumnHashes other_columns;
   };
 
+  struct RowKeys {
+    uint64_t fields = 0;
+    uint64_t columns = 0;  // All but the label. Equals `fields` if no other column has a value.
+  };
+
   // Reads `reader` to its end.
   static StatusOr<RowSpool> Create(RequestRowReader& reader);
 
@@ -43,9 +47,13 @@ class RowSpool {
   size_t max_json_size() const { return max_json_size_; }
   // Both are those of the last TableRow.
   bool may_be_truncated() const { return may_be_truncated_; }
-  std::optional<size_t> truncated_slot() const { return truncated_slot_; }
+  bool may_have_truncated_field() const { return may_have_truncated_field_; }
   // RowHashes::as_float32 of each row.
   std::span<const uint64_t> row_hashes() const { return row_hashes_; }
+  std::span<const RowKeys> row_keys() const { return row_keys_; }
+  // Whether the timestamps and the columns that are not fields have more distinct combinations of
+  // values than half of the row count.
+  bool has_row_ids() const { return has_row_ids_; }
 
   StatusOr<Prefix> ReadPrefix(uint64_t row_count);
   // Sets all but the ids and the other cells. Fastest for consecutive indices.
@@ -67,13 +75,20 @@ class RowSpool {
   uint64_t next_row_index_ = 0;                         // At the position of row_file_.
   std::string buffer_;
   std::vector<uint64_t> row_hashes_;
+  std::vector<RowKeys> row_keys_;
+  bool has_row_ids_ = false;
   uint64_t positive_count_ = 0;
   size_t max_json_size_ = 0;
   bool may_be_truncated_ = false;
-  std::optional<size_t> truncated_slot_;
+  bool may_have_truncated_field_ = false;
 };
 
 // Sorts `intervals`, joins those that overlap or are adjacent, and drops empty ones.
 std::vector<RowInterval> MergeIntervals(std::vector<RowInterval> intervals);
+// Returns the merged rows of `intervals` that are in none of `removed_intervals`.
+std::vector<RowInterval> SubtractIntervals(std::vector<RowInterval> intervals,
+                                           std::vector<RowInterval> removed_intervals);
+// `intervals` must not overlap.
+uint64_t CountRows(std::span<const RowInterval> intervals);
 
 }  // namespace neurocut::tools

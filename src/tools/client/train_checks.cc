@@ -12,31 +12,6 @@ namespace {
 
 using enum ProducerDescription::UndoneBatches;
 
-// Returns the rows of `rows` that are in none of `intervals`.
-std::vector<RowInterval> SubtractIntervals(RowInterval rows, std::vector<RowInterval> intervals) {
-  std::vector<RowInterval> remainder;
-  for (const RowInterval& interval : MergeIntervals(std::move(intervals))) {
-    remainder.push_back({rows.begin, std::min(interval.begin, rows.end)});
-    rows.begin = std::max(rows.begin, interval.end);
-  }
-  remainder.push_back(rows);
-  return MergeIntervals(std::move(remainder));
-}
-
-// Returns the rows of the applied batches.
-std::vector<RowInterval> ListAppliedRows(const FilePart& part) {
-  if (part.IsComplete()) return {part.rows};
-  const uint32_t batch_rows = part.GetBatchRows();
-  const SendOrder order(part);
-  std::vector<RowInterval> rows;
-  for (uint64_t offset = 0; offset < part.rows.size(); ++offset) {
-    const uint64_t sequence = GetFirstSequence(batch_rows) + offset / batch_rows;
-    if (!part.producer.HasApplied({sequence, sequence})) continue;
-    rows.push_back({order.GetRowIndex(offset), order.GetRowIndex(offset) + 1});
-  }
-  return rows;
-}
-
 // Returns advice if the model lacks some rows of the part that `overlap` names.
 StatusOr<std::optional<std::string>> ExplainMissingRows(BlockingClient& client,
                                                         const Overlap& overlap) {
@@ -44,7 +19,7 @@ StatusOr<std::optional<std::string>> ExplainMissingRows(BlockingClient& client,
     return "That run had a --producer-id. If it has not finished or was rolled back, the model "
            "lacks some of them.";
   }
-  FilePart part{.producer_id = overlap.producer_id, .rows = {0, overlap.part_row_count}};
+  FilePart part{.producer_id = overlap.producer_id, .rows = overlap.part_rows};
   ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
   const std::string name = api::QuoteExcerpt(part.producer_id);
   if (part.producer.undone_batches != kNone) {
@@ -55,13 +30,13 @@ StatusOr<std::optional<std::string>> ExplainMissingRows(BlockingClient& client,
   return fmt::format(
       "Its producer {} has not applied all its {} rows, so first finish that run with its own "
       "file.",
-      name, overlap.part_row_count);
+      name, overlap.part_rows.size());
 }
 
 // `covered_rows` are `repeated_rows` and those that may be repeated.
 StatusOr<std::optional<std::string>> AdviseSeparateFile(
-    RowSpool& spool, RowInterval rows, const std::vector<RowInterval>& repeated_rows,
-    const std::vector<RowInterval>& covered_rows) {
+    RowSpool& spool, const std::vector<RowInterval>& rows,
+    const std::vector<RowInterval>& repeated_rows, const std::vector<RowInterval>& covered_rows) {
   const std::vector<RowInterval> new_rows = SubtractIntervals(rows, covered_rows);
   std::vector<RowInterval> certain_rows = repeated_rows;
   std::ranges::copy(new_rows, std::back_inserter(certain_rows));
@@ -69,7 +44,9 @@ StatusOr<std::optional<std::string>> AdviseSeparateFile(
   std::string advice;
   if (!new_rows.empty()) {
     ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(new_rows));
-    advice = fmt::format("If no row was inserted or removed, train {} as a separate file", lines);
+    advice = fmt::format(
+        "Unless they are corrected or shifted copies of earlier rows, train {} as a separate file",
+        lines);
   }
   if (!uncertain_rows.empty()) {
     ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(uncertain_rows));
@@ -77,6 +54,29 @@ StatusOr<std::optional<std::string>> AdviseSeparateFile(
                           advice.empty() ? "Train a separate file with" : ", with", lines);
   }
   return advice.empty() ? std::nullopt : std::optional(advice + ".");
+}
+
+// Anchors give only estimates. Appends those of `overlap`, a complete part, that `matches` does not
+// refute.
+Status AppendEstimatedRows(BlockingClient& client, RowInterval new_rows, const Overlap& overlap,
+                           const RowMatches& matches, std::vector<RowInterval>& repeated_rows,
+                           std::vector<RowInterval>& covered_rows) {
+  ASSIGN_OR_RETURN(bool has_all_keys, HasAllRowKeys(client, overlap.producer_id));
+  std::vector<RowInterval> estimate = overlap.uncertain_rows;
+  estimate.push_back(overlap.rows);
+  // An anchor that ignores the order may also stand for the parts before its own.
+  if (overlap.rows.size() == 0 &&
+      new_rows.begin + CountRows(matches.repeated_rows) < overlap.part_rows.end) {
+    estimate = {new_rows};
+    has_all_keys &= overlap.part_rows.begin <= new_rows.begin;
+  }
+  const auto absent_rows = has_all_keys ? matches.absent_rows : std::vector<RowInterval>();
+  std::ranges::copy(SubtractIntervals(estimate, absent_rows), std::back_inserter(covered_rows));
+  if (!has_all_keys || matches.repeated_rows.empty()) {
+    std::ranges::copy(SubtractIntervals({overlap.rows}, absent_rows),
+                      std::back_inserter(repeated_rows));
+  }
+  return OkStatus();
 }
 
 Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
@@ -93,8 +93,8 @@ Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
   return client.Post("/v1/score", body + "}").status();
 }
 
-// Each row also needs a label and two commas, and a first batch has anchors.
-constexpr size_t kRowOverheadBytes = 3;
+// Each row also needs a label, two commas and three row keys, and a first batch has anchors.
+constexpr size_t kRowOverheadBytes = 3 + 3 * 16;
 constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
 
 uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
@@ -126,13 +126,13 @@ Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
   std::vector<RowInterval> learned_rows;
   for (const FilePart& part : known.parts) {
     if (part.producer.undone_batches != kNone) continue;
-    std::ranges::copy(ListAppliedRows(part), std::back_inserter(learned_rows));
+    std::ranges::copy(part.ListAppliedRows(), std::back_inserter(learned_rows));
   }
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(undone_rows));
   std::string subject = "the file";
   if (!learned_rows.empty()) {
     ASSIGN_OR_RETURN(subject,
-                     spool.FormatLines(SubtractIntervals({0, spool.row_count()}, learned_rows)));
+                     spool.FormatLines(SubtractIntervals({{0, spool.row_count()}}, learned_rows)));
     subject += " as a separate file";
   }
   return MakeError(StatusCode::kAlreadyExists,
@@ -141,49 +141,100 @@ Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
                    lines, subject);
 }
 
+Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known) {
+  if (known.parts.empty() || !known.parts.back().producer.may_have_unrecorded_rollback) {
+    return OkStatus();
+  }
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({{0, known.GetEndRowIndex()}}));
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "an earlier release sent {} and later dropped its record of rollbacks, as it did in an "
+      "export or a resize. If no rollback undid them, pass --assume-no-rollback. Otherwise train "
+      "the undone lines and any new ones as a separate file with a new --producer-id",
+      lines);
+}
+
 Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& known,
-                     std::vector<Overlap> overlaps) {
+                     std::vector<Overlap> overlaps, const RowMatches& matches) {
   const RowInterval new_rows = {known.GetEndRowIndex(), spool.row_count()};
+  std::string cause = "repeat rows that an earlier run sent, perhaps with changes";
   if (const std::optional<FilePart>& part = known.different_part;
       part && std::ranges::count(overlaps, part->producer_id, &Overlap::producer_id) == 0) {
     const uint64_t end = std::min(part->rows.end, new_rows.end);
-    overlaps.push_back({part->producer_id, part->rows.size(), {new_rows.begin, end}});
+    overlaps.push_back({part->producer_id, part->rows, {new_rows.begin, end}});
     // The later parts of an earlier release have no anchors, and their ids depend on the edit.
     if (part->producer.is_used() && !PartMetadata::Parse(part->producer.metadata)) {
       overlaps.back().uncertain_rows.push_back({end, new_rows.end});
+      if (new_rows.begin == 0 && overlaps.size() == 1 && matches.repeated_rows.empty()) {
+        cause =
+            "start with the same row as a file of an earlier release, which stored too little to "
+            "compare the other rows. If the files are unrelated, give a new --producer-id. "
+            "Otherwise this one is an edited copy";
+      }
     }
   }
-  if (overlaps.empty()) return OkStatus();
-  std::vector<RowInterval> learned_rows;
+  if (overlaps.empty() && matches.repeated_rows.empty()) return OkStatus();
+  std::vector<RowInterval> learned_rows = matches.repeated_rows;
   for (const Overlap& overlap : overlaps) {
     if (!overlap.is_undone) learned_rows.push_back(overlap.rows);
   }
-  std::vector<RowInterval> repeated_rows;
-  std::vector<RowInterval> covered_rows;  // Also the uncertain ones.
+  std::vector<RowInterval> repeated_rows = matches.repeated_rows;
+  std::vector<RowInterval> covered_rows = repeated_rows;  // Also the uncertain ones.
+  std::ranges::copy(matches.uncertain_rows, std::back_inserter(covered_rows));
   std::optional<std::string> advice;
   for (const Overlap& overlap : overlaps) {
     const bool is_learned_again = overlap.is_undone && !learned_rows.empty() &&
-                                  SubtractIntervals(overlap.rows, learned_rows).empty();
+                                  SubtractIntervals({overlap.rows}, learned_rows).empty();
     if (is_learned_again) continue;
+    ASSIGN_OR_RETURN(auto explanation, ExplainMissingRows(client, overlap));
+    if (!explanation) {
+      RETURN_IF_ERROR(
+          AppendEstimatedRows(client, new_rows, overlap, matches, repeated_rows, covered_rows));
+      continue;
+    }
     repeated_rows.push_back(overlap.rows);
     covered_rows.push_back(overlap.rows);
     std::ranges::copy(overlap.uncertain_rows, std::back_inserter(covered_rows));
-    if (!advice) {
-      ASSIGN_OR_RETURN(advice, ExplainMissingRows(client, overlap));
-    }
+    if (!advice) advice = std::move(explanation);
   }
-  std::string cause = "repeat rows that an earlier run sent, perhaps with changes";
   if (MergeIntervals(repeated_rows).empty()) {
     repeated_rows = {new_rows};
     cause = "include rows that an earlier run sent in another order";
   } else if (!advice) {
-    ASSIGN_OR_RETURN(advice, AdviseSeparateFile(spool, new_rows, repeated_rows, covered_rows));
+    ASSIGN_OR_RETURN(advice, AdviseSeparateFile(spool, {new_rows}, repeated_rows, covered_rows));
   }
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(repeated_rows));
   return MakeError(StatusCode::kAlreadyExists,
                    "{} {}. {} To apply every row of the file regardless, give a new --producer-id",
                    lines, cause,
                    advice.value_or("Train any rows that it lacked as a separate file."));
+}
+
+Status CheckResumedRows(RowSpool& spool, const std::vector<RowInterval>& unsent_rows,
+                        const RowMatches& matches) {
+  if (matches.repeated_rows.empty()) return OkStatus();
+  std::vector<RowInterval> covered_rows = matches.repeated_rows;
+  std::ranges::copy(matches.uncertain_rows, std::back_inserter(covered_rows));
+  ASSIGN_OR_RETURN(const auto advice,
+                   AdviseSeparateFile(spool, unsent_rows, matches.repeated_rows, covered_rows));
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(matches.repeated_rows));
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "the interrupted run of this file cannot be completed, because {} repeat rows "
+      "that the run of another file sent. {}",
+      lines,
+      advice ? *advice + " Give that file a new --producer-id" : "The model has all other rows");
+}
+
+Status CheckLastLine(RowSpool& spool) {
+  if (!spool.may_have_truncated_field()) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string line,
+                   spool.FormatLines({{spool.row_count() - 1, spool.row_count()}}));
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} ends in a field's value without a line feed, so that value may be "
+                   "truncated. Train the file once its writer has finished. If the line is "
+                   "complete, append a line feed: echo >> FILE",
+                   line);
 }
 
 Status CheckShuffledRows(RowSpool& spool, RowInterval rows) {

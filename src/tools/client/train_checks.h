@@ -9,15 +9,28 @@
 
 #include "tools/client/file_anchors.h"
 #include "tools/client/known_parts.h"
+#include "tools/client/row_keys.h"
 
 namespace neurocut::tools {
 
 // Fails if a rollback has undone rows of `known`, or if another program has used a part's producer.
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known);
 
-// Fails unless `overlaps` is empty and `known` has no different part.
+// Fails if the last part of `known` predates the cluster's record of rollbacks. A later part would
+// show that a run has been told that no rollback undid it.
+Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known);
+
+// Fails if `overlaps` has an entry, `matches` a repeated row or `known` a different part.
 Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& known,
-                     std::vector<Overlap> overlaps);
+                     std::vector<Overlap> overlaps, const RowMatches& matches);
+
+// Fails if `matches` has a repeated row. They are those of `unsent_rows`, which include rows of an
+// interrupted run.
+Status CheckResumedRows(RowSpool& spool, const std::vector<RowInterval>& unsent_rows,
+                        const RowMatches& matches);
+
+// Fails if the input may end within a field's value.
+Status CheckLastLine(RowSpool& spool);
 
 // Fails if `rows`, the last of the file, have a group of one label that their shuffle cannot
 // dilute.

@@ -25,8 +25,9 @@ class Trainer {
         spool_(spool),
         request_key_(request_key),
         anchors_(spool.row_hashes()),
+        row_keys_(spool, anchors_),
         summary_{.row_count = spool.row_count(), .positive_count = spool.positive_count()},
-        sender_(client, spool, options, request_key, summary_) {}
+        sender_(client, spool, row_keys_, options, request_key, summary_) {}
 
   // Whether Run has failed because another run sent some of the rows. No request is outstanding.
   bool has_overlap() const { return has_overlap_; }
@@ -35,6 +36,12 @@ class Trainer {
     ASSIGN_OR_RETURN(known_, FindKnownParts(client_, spool_, model_, options_.producer_id,
                                             anchors_.has_windows()));
     RETURN_IF_ERROR(CheckRelearnedRows());
+    RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
+    if (!options_.assumes_no_rollback) RETURN_IF_ERROR(CheckRollbacksAreRecorded(spool_, known_));
+    const std::vector<RowInterval> unsent_rows = ListUnsentRows();
+    if (!known_.name && !unsent_rows.empty() && unsent_rows[0].begin < known_.GetEndRowIndex()) {
+      RETURN_IF_ERROR(CheckInterruptedParts(unsent_rows));
+    }
     for (int conflict_count = 0; known_.GetEndRowIndex() < spool_.row_count();) {
       RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
       ASSIGN_OR_RETURN(const bool is_sent, SendNextPart());
@@ -52,20 +59,51 @@ class Trainer {
     }
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     RETURN_IF_ERROR(sender_.CheckRefusedBatches());
-    if (std::ranges::any_of(known_.parts, [](const FilePart& part) {
-          return part.producer.may_have_unrecorded_rollback;
-        })) {
-      options_.on_note(
-          "Warning: some of these rows were applied before an export or resize by the second "
-          "release, "
-          "which kept no record of rollbacks. If one undid them, train them with a new "
-          "--producer-id.");
-    }
+    if (!known_.name) RETURN_IF_ERROR(CheckConcurrentRuns(unsent_rows));
     summary_.producer_id = known_.name.value_or(known_.parts.back().producer_id);
     return std::move(summary_);
   }
 
  private:
+  std::vector<RowInterval> ListUnsentRows() const {
+    std::vector<RowInterval> applied_rows;
+    for (const FilePart& part : known_.parts) {
+      std::ranges::copy(part.ListAppliedRows(), std::back_inserter(applied_rows));
+    }
+    return SubtractIntervals({{0, spool_.row_count()}}, std::move(applied_rows));
+  }
+
+  // A file may repeat its own rows.
+  StatusOr<RowMatches> MatchRowsOfOtherFiles(std::vector<RowInterval> rows) {
+    std::vector<std::string> own_producer_ids = {known_.unused_producer_id};
+    for (const FilePart& part : known_.parts) own_producer_ids.push_back(part.producer_id);
+    return row_keys_.MatchRows(client_, std::move(rows), own_producer_ids);
+  }
+
+  // The rows that an interrupted run has not sent have no keys, so another file may have had them.
+  Status CheckInterruptedParts(const std::vector<RowInterval>& unsent_rows) {
+    const RowInterval new_rows = {known_.GetEndRowIndex(), spool_.row_count()};
+    ASSIGN_OR_RETURN(RowMatches matches,
+                     MatchRowsOfOtherFiles(SubtractIntervals(unsent_rows, {new_rows})));
+    if (matches.repeated_rows.empty()) return OkStatus();
+    ASSIGN_OR_RETURN(const RowMatches new_matches, MatchRowsOfOtherFiles({new_rows}));
+    std::ranges::copy(new_matches.repeated_rows, std::back_inserter(matches.repeated_rows));
+    std::ranges::copy(new_matches.uncertain_rows, std::back_inserter(matches.uncertain_rows));
+    return CheckResumedRows(spool_, unsent_rows, matches);
+  }
+
+  // Concurrent runs exclude each other only if their overlap has an anchor.
+  Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
+    ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(sent_rows));
+    if (matches.repeated_rows.empty()) return OkStatus();
+    ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.repeated_rows));
+    return MakeError(StatusCode::kAlreadyExists,
+                     "all rows are applied, but a concurrent run of another file also sent {}, so "
+                     "the model has those twice. To undo that, roll back to a snapshot from before "
+                     "both runs",
+                     lines);
+  }
+
   // The advice for undone rows must not be given again once it has been followed.
   Status CheckRelearnedRows() {
     const auto undone_part = std::ranges::find_if(known_.parts, [](const FilePart& part) {
@@ -78,7 +116,9 @@ class Trainer {
       return overlap.is_undone ||
              std::ranges::count(known_.parts, overlap.producer_id, &FilePart::producer_id) > 0;
     });
-    return CheckOverlaps(client_, spool_, intact, std::move(overlaps));
+    ASSIGN_OR_RETURN(const RowMatches matches,
+                     MatchRowsOfOtherFiles({{intact.GetEndRowIndex(), spool_.row_count()}}));
+    return CheckOverlaps(client_, spool_, intact, std::move(overlaps), matches);
   }
 
   Status SendKnownParts() {
@@ -91,6 +131,7 @@ class Trainer {
   // Checks all new rows, completes the known parts, and sends a new one. Returns false if another
   // run came first.
   StatusOr<bool> SendNextPart() {
+    RETURN_IF_ERROR(CheckLastLine(spool_));
     const RowInterval new_rows = {known_.GetEndRowIndex(), spool_.row_count()};
     FilePart part = {known_.unused_producer_id, new_rows,
                      options_.table.row_order == RowOrder::kShuffled};
@@ -100,8 +141,7 @@ class Trainer {
     // rest.
     ASSIGN_OR_RETURN(std::vector<Anchor> anchors,
                      anchors_.ListUnusedAnchors(client_, part.producer_id, part.rows));
-    ASSIGN_OR_RETURN(const auto successor_anchor, MakeSuccessorAnchor(spool_, known_, part));
-    if (successor_anchor) anchors.push_back(*successor_anchor);
+    if (const auto anchor = MakeSuccessorAnchor(known_, part)) anchors.push_back(*anchor);
     RETURN_IF_ERROR(CheckRowsAreNew());
     if (part.is_shuffled) RETURN_IF_ERROR(CheckShuffledRows(spool_, new_rows));
     if (!options_.merges_spellings) RETURN_IF_ERROR(CheckSpellings(spool_, new_rows));
@@ -121,10 +161,13 @@ class Trainer {
 
   Status CheckRowsAreNew() {
     std::vector<Overlap> overlaps;
+    RowMatches matches;
     if (!known_.name || known_.different_part) {
       ASSIGN_OR_RETURN(overlaps, anchors_.FindOverlaps(client_, known_.parts));
+      ASSIGN_OR_RETURN(matches,
+                       MatchRowsOfOtherFiles({{known_.GetEndRowIndex(), spool_.row_count()}}));
     }
-    if (!overlaps.empty()) {
+    if (!overlaps.empty() || !matches.repeated_rows.empty()) {
       // If another run has just started the same part, the first batch fails and the search
       // resumes.
       ASSIGN_OR_RETURN(const auto producer, FetchProducer(client_, known_.unused_producer_id));
@@ -134,7 +177,7 @@ class Trainer {
     std::erase_if(overlaps, [this](const Overlap& overlap) {
       return overlap.producer_id == known_.unused_producer_id;
     });
-    Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps));
+    Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
     has_overlap_ = absl::IsAlreadyExists(status);
     return status;
   }
@@ -146,11 +189,6 @@ class Trainer {
                       "new events, train them as a separate file with its own --producer-id",
                       part.rows.begin));
     }
-    if (spool_.may_be_truncated() && part.rows.end == spool_.row_count()) {
-      options_.on_note(
-          "The last line has no line feed. If it is incomplete, a later run also learns the "
-          "complete row.");
-    }
   }
 
   BlockingClient& client_;
@@ -159,6 +197,7 @@ class Trainer {
   RowSpool& spool_;
   std::string_view request_key_;
   FileAnchors anchors_;
+  FileRowKeys row_keys_;
   TrainSummary summary_;
   PartSender sender_;
   KnownParts known_;

@@ -36,7 +36,8 @@ struct TrainFileOptions {
   std::optional<uint64_t> step_rows;  // The most that one step takes from this file.
   // Instead of step_rows: the same limit, but no rows are sent ahead for the next step.
   std::optional<uint64_t> max_rows_in_flight;
-  bool merges_spellings = false;  // Skips CheckSpellings.
+  bool merges_spellings = false;     // Skips CheckSpellings.
+  bool assumes_no_rollback = false;  // Skips CheckRollbacksAreRecorded.
   NoteHandler on_note = [](const std::string&) {};
   // Called before the first batch and after each one.
   std::function<void(const TrainSummary&)> on_progress = [](const TrainSummary&) {};

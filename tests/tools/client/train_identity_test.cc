@@ -34,6 +34,11 @@ std::string FormatRows(uint64_t row_count, uint64_t first_index = 0) {
   return text;
 }
 
+// Without a header.
+std::string FormatMoreRows(uint64_t row_count, uint64_t first_index) {
+  return FormatRows(row_count, first_index).substr(kHeader.size());
+}
+
 class TrainIdentityTest : public api::GatewayFixture {
  protected:
   StatusOr<TrainSummary> TrainText(std::string_view content, TrainFileOptions train = {}) {
@@ -191,26 +196,98 @@ TEST_F(TrainIdentityTest, EditOfTheFirstAppendedRowIsRefusedWithAProducerId) {
       api::IsError(kAlreadyExists, "lines 102 to 200 repeat rows"));
 }
 
-TEST_F(TrainIdentityTest, LastLineWithoutALineFeedMayOnlyChangeInItsLastCell) {
+TEST_F(TrainIdentityTest, LastLineThatMayEndWithinAFieldIsRefused) {
   const std::string text = "y,customer,amount\n0,a,1\n";
-  ASSERT_TRUE(TrainText(text + "0,b,1").ok());
-  EXPECT_EQ(TrainText(text + "1,b,1").status().code(), kAlreadyExists);
-  EXPECT_EQ(TrainText(text + "0,b,12\n").value().applied_row_count, 1);
+  EXPECT_THAT(TrainText(text + "0,b,1").status(), api::IsError(kInvalidArgument, "line 3 ends"));
+  EXPECT_EQ(TrainText(text + "0,b,\"12\"").value().applied_row_count, 2);
+  EXPECT_EQ(TrainText(text + "0,b,12").value().skipped_row_count, 2);
 }
 
 TEST_F(TrainIdentityTest, NewRowsNextToAnOverlapAreNotCalledRepeats) {
-  const auto format_more_rows = [](uint64_t row_count, uint64_t first_index) {
-    return FormatRows(row_count, first_index).substr(kHeader.size());
-  };
   ASSERT_TRUE(TrainText(FormatRows(300)).ok());
   ASSERT_TRUE(TrainText(FormatRows(600)).ok());
+  const std::string surrounded_text =
+      FormatRows(100, 5000) + FormatMoreRows(300, 300) + FormatMoreRows(50, 6000);
+  const auto has_surrounding_lines =
+      api::IsError(kAlreadyExists, "train lines 2 to 101, 402 to 451 as a separate file.");
+  const std::string replaced_text = FormatRows(100) + FormatMoreRows(300, 7000);
+  EXPECT_THAT(TrainText(surrounded_text).status(), has_surrounding_lines);
+  EXPECT_THAT(TrainText(replaced_text).status(),
+              api::IsError(kAlreadyExists, "train lines 102 to 401 as a separate file."));
   EXPECT_THAT(
-      TrainText(FormatRows(100, 5000) + format_more_rows(300, 300) + format_more_rows(50, 6000))
-          .status(),
-      api::IsError(kAlreadyExists, "train lines 2 to 101, 402 to 451 as a separate file."));
-  EXPECT_THAT(GetMessage(TrainText(FormatRows(100) + format_more_rows(300, 7000)).status()),
+      TrainText(FormatRows(100) + FormatMoreRows(5, 7000) + FormatMoreRows(195, 105)).status(),
+      api::IsError(kAlreadyExists, "train lines 102 to 106 as a separate file."));
+
+  service.ExpireRowKeys();
+  EXPECT_THAT(TrainText(surrounded_text).status(), has_surrounding_lines);
+  EXPECT_THAT(GetMessage(TrainText(replaced_text).status()),
               testing::ContainsRegex("train lines 302 to 401 as a separate file, with those of "
                                      "lines [0-9]+ to 301 that the earlier file lacked"));
+}
+
+TEST_F(TrainIdentityTest, ShortRunAfterAnEditIsNotCalledNew) {
+  ASSERT_TRUE(TrainText(FormatRows(500)).ok());
+  ASSERT_TRUE(TrainText(FormatRows(505)).ok());
+  EXPECT_THAT(TrainText(FormatRows(499) + "c499,t,1,0\n" + FormatMoreRows(10, 500)).status(),
+              api::IsError(kAlreadyExists,
+                           "lines 507 to 511 as a separate file, with those of lines 502 to 506"));
+}
+
+TEST_F(TrainIdentityTest, RowsWhoseKeysExpiredAreNotCalledNew) {
+  const auto expire_keys = [this](const TrainSummary& summary) {
+    if (summary.applied_row_count <= 300) service.ExpireRowKeys();
+  };
+  ASSERT_TRUE(
+      TrainText(FormatRows(600), {.max_rows_in_flight = 100, .on_progress = expire_keys}).ok());
+  EXPECT_THAT(TrainText(FormatRows(600, 100)).status(),
+              api::IsError(kAlreadyExists, "train lines 502 to 601 as a separate file."));
+}
+
+// An expected failure: 0 rows would be right.
+TEST_F(TrainIdentityTest, KnownIssueExtractIsLearnedTwiceAfterItsRowKeysExpire) {
+  ASSERT_TRUE(TrainText(FormatRows(1000)).ok());
+  service.ExpireRowKeys();
+  EXPECT_EQ(TrainText(FormatRows(10, 500)).value().applied_row_count, 10);
+}
+
+TEST_F(TrainIdentityTest, ExtractAndReorderedWindowWithoutIdsAreRefused) {
+  ASSERT_TRUE(TrainText(FormatRows(1000)).ok());
+  EXPECT_THAT(TrainText(FormatRows(10, 500)).status(),
+              api::IsError(kAlreadyExists, "lines 2 to 11 repeat rows"));
+  std::string text(kHeader);
+  for (int index = 1699; index >= 700; --index) text += FormatMoreRows(1, index);
+  EXPECT_THAT(TrainText(text).status(),
+              api::IsError(kAlreadyExists, "train lines 2 to 701 as a separate file."));
+}
+
+// An expected failure: 399 rows would be right.
+TEST_F(TrainIdentityTest, KnownIssueConcurrentRunsLearnASharedRowTwice) {
+  const auto format_events = [](int first_id) {
+    std::string text = "id,customer,y\n";
+    for (int id = first_id; id < first_id + 200; ++id) {
+      text += fmt::format("{0},c{0},{1}\n", id, id % 2);
+    }
+    return text;
+  };
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary&) {
+    if (std::exchange(has_other_run, true)) return;
+    EXPECT_TRUE(TrainText(format_events(199)).ok());
+  };
+  EXPECT_THAT(TrainText(format_events(0), {.on_progress = start_other_run}).status(),
+              api::IsError(kAlreadyExists, "also sent line 201, so the model has those twice"));
+  EXPECT_EQ(CountAppliedRows(), 400);
+}
+
+TEST_F(TrainIdentityTest, InterruptedRunIsNotCompletedWithRowsOfAnotherFile) {
+  service.SetOutcomes({kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(FormatRows(1000), {.max_rows_in_flight = 100}).ok());
+  ASSERT_TRUE(TrainText(FormatRows(10, 500)).ok());
+  EXPECT_THAT(TrainText(FormatRows(1000)).status(),
+              api::IsError(kAlreadyExists, "train lines 102 to 501, 512 to 1001 as a separate"));
+  ASSERT_TRUE(
+      TrainText(FormatRows(400, 100) + FormatMoreRows(490, 510), {.producer_id = "rest"}).ok());
+  EXPECT_EQ(CountAppliedRows(), 1000);
 }
 
 TEST_F(TrainIdentityTest, ShortFileInsideALongOneIsRefused) {
@@ -228,6 +305,9 @@ TEST_F(TrainIdentityTest, ReorderedCopyWithSomeEqualRowsIsRefused) {
       text += FormatRows(1, index).substr(kHeader.size());
     }
   }
+  EXPECT_THAT(TrainText(text).status(),
+              api::IsError(kAlreadyExists, "train line 2 as a separate file."));
+  service.ExpireRowKeys();
   EXPECT_THAT(TrainText(text).status(), api::IsError(kAlreadyExists, "in another order"));
 }
 
@@ -296,7 +376,7 @@ TEST_F(TrainIdentityTest, AnchorsAreStable) {
   std::string bytes;
   const auto anchors = FileAnchors(row_hashes).ListUnusedAnchors(client, "part", {10, 100});
   for (const Anchor& anchor : anchors.value()) bytes += anchor.producer_id + anchor.metadata;
-  EXPECT_EQ(HashBytes(bytes), 13742529030043680418U);
+  EXPECT_EQ(HashBytes(bytes), 10699408731673169054U);
 }
 
 TEST_F(TrainIdentityTest, PartOfTheSecondReleaseIsRecognized) {

@@ -152,6 +152,24 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
     ExpectCounts(window);
   }
 
+  // Another file has any of the trained rows among new ones, in any order.
+  void MixRows() {
+    ASSERT_EQ(TrainRows(file_rows), OkStatus());
+    Rows rows;
+    AppendRows(rows, 1 + random.DrawBelow(100));
+    const double probability = random.DrawBool(0.5) ? 0.02 : 0.5;
+    for (const Row& row : file_rows) {
+      if (&row != &file_rows.back() && !random.DrawBool(probability)) continue;
+      rows.insert(rows.begin() + static_cast<ptrdiff_t>(random.DrawBelow(rows.size() + 1)), row);
+    }
+    const std::optional<std::string> file_producer_id = std::exchange(producer_id, std::nullopt);
+    const Status status = TrainRows(rows);
+    ASSERT_EQ(status.code(), kAlreadyExists);
+    ASSERT_EQ(TrainRows(SelectAdvisedRows(rows, status)), OkStatus()) << status;
+    ExpectCounts(rows);
+    producer_id = file_producer_id;
+  }
+
   void RollBack() {
     uint64_t version = service.GetVersion().value();
     Status status;
@@ -206,6 +224,14 @@ TEST_P(TrainPropertyTest, EachRowIsInTheModelOnce) {
     if (action == 5) RollBack();
   }
   EXPECT_EQ(TrainRows(file_rows), OkStatus());
+}
+
+TEST_P(TrainPropertyTest, AnySubsetOfTrainedRowsIsLearnedOnce) {
+  for (int step = 0; step < 5 && !HasFailure(); ++step) {
+    AppendRows(file_rows, 10 + random.DrawBelow(120));
+    if (random.DrawBool(0.5)) InterruptRun();
+    MixRows();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TrainPropertyTest, testing::Range(0, 20));

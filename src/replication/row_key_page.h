@@ -1,0 +1,41 @@
+// The layout of a page of the applied batch table that holds row keys (docs/disk-formats.md).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replication/rollback_history.h"
+#include "wire/log.pb.h"
+
+namespace neurocut::replication {
+
+// A page takes whole batches until it has this many keys.
+inline constexpr size_t kRowKeysPerPage = 65'536;
+// About 170 MB, and 5 million rows of `neurocut train`. A query visits every page.
+inline constexpr size_t kMaxRowKeyPageCount = 256;
+
+using RowKeyGroups = google::protobuf::RepeatedPtrField<wire::RowKeys>;
+
+// `groups` are ordered by version, and there are at most kRowKeysPerPage.
+std::string EncodeRowKeyPage(const RowKeyGroups& groups);
+
+// Points into the bytes of a page.
+class RowKeyPageView {
+ public:
+  // Returns nullopt for any other bytes, such as a page of archived producers.
+  static std::optional<RowKeyPageView> Parse(std::string_view bytes);
+
+  size_t key_count() const { return keys_.size() / sizeof(uint64_t); }
+  uint64_t GetKey(size_t index) const;
+  // Returns the tag of the oldest batch with `key` that no rollback has undone, or 0.
+  uint64_t FindTag(uint64_t key, const RollbackHistory& rollbacks) const;
+
+ private:
+  std::string_view groups_;
+  std::string_view keys_;
+  std::string_view group_indices_;
+};
+
+}  // namespace neurocut::replication

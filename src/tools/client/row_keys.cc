@@ -1,0 +1,200 @@
+#include "tools/client/row_keys.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "api/row_key_json.h"
+#include "base/bytes.h"
+#include "runtime/producer_metadata.h"
+#include "tools/client/json_response.h"
+
+namespace neurocut::tools {
+namespace {
+
+// A tag has the hash of the producer id above the part's row count.
+constexpr int kRowCountBits = 32;
+
+uint32_t HashProducerId(std::string_view producer_id) {
+  return static_cast<uint32_t>(HashBytes(producer_id));
+}
+
+// A part's first batch stores it, so it expires no later than the part's other keys.
+uint64_t ComputePartKey(const std::string& producer_id) { return HashBytes("part " + producer_id); }
+
+StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys) {
+  ASSIGN_OR_RETURN(
+      const std::string text,
+      ConvertResponse(
+          client.Post("/v1/row-keys",
+                      fmt::format(R"({{"row_keys":"{}"}})", api::FormatHexIntegers(keys))),
+          [](const nlohmann::json& json) { return json.at("row_tags").get<std::string>(); }));
+  StatusOr<std::vector<uint64_t>> tags = api::ParseHexIntegers(text, "row_tags", keys.size());
+  if (tags.ok() && tags->size() == keys.size()) return tags;
+  return MakeResponseError("expected one tag for each row key");
+}
+
+struct TaggedRow {
+  uint64_t index = 0;
+  uint64_t tag = 0;
+};
+
+// Returns those of `rows` for which a part other than `own_parts` has the key `get_key(index)`. It
+// sends one query at a time, because controllers answer on the thread that commits steps.
+StatusOr<std::vector<TaggedRow>> SelectStoredRows(BlockingClient& client,
+                                                  std::span<const RowInterval> rows,
+                                                  const absl::flat_hash_set<uint32_t>& own_parts,
+                                                  const auto& get_key) {
+  std::vector<TaggedRow> stored_rows;
+  std::vector<uint64_t> indices;
+  std::vector<uint64_t> keys;
+  for (const RowInterval& interval : rows) {
+    for (uint64_t index = interval.begin; index < interval.end; ++index) {
+      indices.push_back(index);
+      keys.push_back(get_key(index));
+      if (keys.size() < runtime::kMaxQueriedRowKeyCount && index + 1 < rows.back().end) continue;
+      ASSIGN_OR_RETURN(const std::vector<uint64_t> tags, FetchTags(client, keys));
+      for (size_t offset = 0; offset < tags.size(); ++offset) {
+        if (tags[offset] == 0 || own_parts.contains(tags[offset] >> kRowCountBits)) continue;
+        stored_rows.push_back({indices[offset], tags[offset]});
+      }
+      indices.clear();
+      keys.clear();
+    }
+  }
+  return stored_rows;
+}
+
+std::vector<RowInterval> ListIntervals(std::span<const TaggedRow> rows) {
+  std::vector<RowInterval> intervals;
+  for (const TaggedRow& row : rows) intervals.push_back({row.index, row.index + 1});
+  return MergeIntervals(std::move(intervals));
+}
+
+struct SharedRows {
+  std::vector<TaggedRow> suspected;  // Their part has a large share of equal rows.
+  std::vector<TaggedRow> repeated;   // Chance does not explain that share.
+};
+
+// Classifies the equal `rows` of a file without ids.
+//
+// In independent samples of one distribution, a row is as likely to equal a given row of the part
+// as one of its own file. So each pair of equal rows in the file predicts `matches_per_pair` rows
+// that occur once in it and also in the part. Chance exceeds the limit below for under 1 part in
+// 100 million. Events that recur once in each file are not independent, hence the minimum share.
+SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t compared_row_count,
+                             std::span<const TaggedRow> rows) {
+  constexpr double kMinShare = 0.25;
+  absl::flat_hash_map<uint64_t, uint32_t> counts;  // By key.
+  for (const RowSpool::RowKeys& keys : spool.row_keys()) ++counts[keys.columns];
+  const auto pair_count = static_cast<double>(
+      std::ranges::count_if(counts, [](const auto& entry) { return entry.second == 2; }));
+  absl::flat_hash_map<uint64_t, double> match_counts;  // By tag.
+  for (const TaggedRow& row : rows) {
+    if (counts[spool.row_keys()[row.index].columns] == 1) ++match_counts[row.tag];
+  }
+  SharedRows shared;
+  for (const TaggedRow& row : rows) {
+    const double part_row_count = static_cast<uint32_t>(row.tag);
+    const double match_count = match_counts[row.tag];
+    if (match_count <
+        kMinShare * std::min(part_row_count, static_cast<double>(compared_row_count))) {
+      continue;
+    }
+    shared.suspected.push_back(row);
+    const double matches_per_pair = 2 * part_row_count / static_cast<double>(spool.row_count());
+    if (match_count >= matches_per_pair * (3 * pair_count + 20) + 8) shared.repeated.push_back(row);
+  }
+  return shared;
+}
+
+// Returns the runs of matching windows that chance does not explain. In a file of few distinct
+// rows, one window can equal one of millions by chance.
+std::vector<RowInterval> SelectImprobableRuns(std::span<const uint64_t> row_hashes,
+                                              std::span<const TaggedRow> last_rows) {
+  constexpr double kMaxBitsPerRow = 8;
+  constexpr double kMinBitsPerRun = 64;
+  if (last_rows.empty()) return {};
+  absl::flat_hash_map<uint64_t, uint32_t> counts;  // By row hash.
+  for (const uint64_t hash : row_hashes) ++counts[hash];
+  std::vector<RowInterval> runs;
+  for (const TaggedRow& row : last_rows) {
+    runs.push_back({FindWindowBegin(row_hashes, row.index), row.index + 1});
+  }
+  runs = MergeIntervals(std::move(runs));
+  std::erase_if(runs, [&](RowInterval run) {
+    double bits = 0;
+    for (const uint64_t hash : row_hashes.subspan(run.begin, run.size())) {
+      const double row_bits = std::log2(static_cast<double>(row_hashes.size()) / counts[hash]);
+      bits += counts[hash] == 1 ? kMaxBitsPerRow : std::min(row_bits, kMaxBitsPerRow);
+    }
+    return bits < kMinBitsPerRun;
+  });
+  return runs;
+}
+
+}  // namespace
+
+StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id) {
+  ASSIGN_OR_RETURN(const auto tags, FetchTags(client, std::array{ComputePartKey(producer_id)}));
+  return tags.front() != 0;
+}
+
+std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
+                                            std::span<const uint64_t> row_indices,
+                                            bool is_first_batch) const {
+  std::vector<uint64_t> keys;
+  if (is_first_batch) keys.push_back(ComputePartKey(part.producer_id));
+  for (const uint64_t index : row_indices) {
+    const RowSpool::RowKeys row = spool_.row_keys()[index];
+    keys.insert(keys.end(), {row.fields, row.columns, anchors_.window_hashes()[index]});
+  }
+  std::erase(keys, kNoWindow);
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  const uint64_t tag = uint64_t{HashProducerId(part.producer_id)} << kRowCountBits |
+                       std::min<uint64_t>(part.rows.size(), UINT32_MAX);
+  return fmt::format(R"("row_keys":"{}","row_tag":"{}")", api::FormatHexIntegers(keys),
+                     api::FormatHexIntegers(std::array{tag}));
+}
+
+StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
+                                            std::span<const std::string> own_producer_ids) const {
+  rows = MergeIntervals(std::move(rows));
+  absl::flat_hash_set<uint32_t> own_parts;
+  for (const std::string& id : own_producer_ids) own_parts.insert(HashProducerId(id));
+  const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
+  ASSIGN_OR_RETURN(const auto field_matches,
+                   SelectStoredRows(client, rows, own_parts,
+                                    [&](uint64_t index) { return keys[index].fields; }));
+  if (field_matches.empty()) return RowMatches{.absent_rows = std::move(rows)};
+  const std::vector<RowInterval> candidates = ListIntervals(field_matches);
+  RowMatches matches{.absent_rows = SubtractIntervals(rows, candidates)};
+  ASSIGN_OR_RETURN(const auto column_matches,
+                   SelectStoredRows(client, candidates, own_parts,
+                                    [&](uint64_t index) { return keys[index].columns; }));
+  ASSIGN_OR_RETURN(const auto window_matches,
+                   SelectStoredRows(client, candidates, own_parts, [&](uint64_t index) {
+                     return anchors_.window_hashes()[index];
+                   }));
+  const SharedRows shared = spool_.has_row_ids()
+                                ? SharedRows{.repeated = column_matches}
+                                : ClassifyEqualRows(spool_, CountRows(rows), column_matches);
+  std::vector<RowInterval> repeats = SelectImprobableRuns(spool_.row_hashes(), window_matches);
+  std::ranges::copy(ListIntervals(shared.repeated), std::back_inserter(repeats));
+  // A window may have rows outside `rows`, or rows that an interrupted run has not sent.
+  matches.repeated_rows = SubtractIntervals(candidates, SubtractIntervals(candidates, repeats));
+  // A tag names only the oldest part with a key, so any equal row may be from the repeated part.
+  matches.uncertain_rows =
+      SubtractIntervals(ListIntervals(shared.repeated.empty() ? shared.suspected : column_matches),
+                        matches.repeated_rows);
+  if (spool_.has_row_ids() && !column_matches.empty()) {
+    matches.absent_rows = SubtractIntervals(rows, matches.repeated_rows);
+  }
+  return matches;
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,47 @@
+// Finds the single rows that the model has from other files (journal/file-producer-ids.md).
+//
+// Each batch stores up to three keys for a row: the hashes of its fields, of all its columns but
+// the label, and of its window. Their tag identifies the part and gives its row count.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tools/client/file_anchors.h"
+
+namespace neurocut::tools {
+
+// Each member is sorted and merged, and no row is in two of them.
+struct RowMatches {
+  std::vector<RowInterval> repeated_rows;
+  // Rows without ids that may be repeats, although they alone would not refuse the file.
+  std::vector<RowInterval> uncertain_rows;
+  // In no batch whose keys the cluster still has.
+  std::vector<RowInterval> absent_rows;
+};
+
+// Whether the cluster still has the keys of all applied batches of a part.
+StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id);
+
+// Immutable, and so thread-safe. The constructor's arguments must outlive it.
+class FileRowKeys {
+ public:
+  FileRowKeys(const RowSpool& spool, const FileAnchors& anchors)
+      : spool_(spool), anchors_(anchors) {}
+
+  // Returns the JSON members of the batch of `part` that has the rows with `row_indices`.
+  std::string FormatBatchMembers(const FilePart& part, std::span<const uint64_t> row_indices,
+                                 bool is_first_batch) const;
+
+  // Compares `rows` with those of all parts except `own_producer_ids`.
+  StatusOr<RowMatches> MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
+                                 std::span<const std::string> own_producer_ids) const;
+
+ private:
+  const RowSpool& spool_;
+  const FileAnchors& anchors_;
+};
+
+}  // namespace neurocut::tools
