@@ -10,8 +10,8 @@ Suspected by a model reading the code, and confirmed against a silent listener.
 
 **Test.** `test_python_client_passes_on_the_timeout_error_of_a_signal_handler` fails without the fix.
 
-**Open.** A model testing the fix found that `socket.create_connection` catches the error while it tries a name's addresses (`alarm-ignored-during-connect`).
-It also waits a whole timeout for each silent one. The client needs a loop of its own, which was not tried.
-`test_python_client_passes_on_a_timeout_error_between_two_addresses` is an expected failure.
+**Several addresses.** A model testing the fix found that `socket.create_connection` catches the error while it tries a name's addresses,
+and waits a whole timeout for each silent one. The client now has its own loop, which starts an attempt every 250 ms.
+`test_python_client_passes_on_a_timeout_error_between_two_addresses` and `test_python_client_skips_addresses_that_drop_packets_or_refuse` fail without it.
 
 **Cost.** None known.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <chrono>
+#include <cmath>
 
 #include "model/categories.h"
 
@@ -50,18 +51,26 @@ std::optional<TimeOfWeek> ParseIsoTime(std::string_view text) {
   return TimeOfWeek{ComputeWeekday(date), hour};
 }
 
-std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
+std::optional<double> ParseUnixSeconds(std::string_view text) {
   double ticks = 0;
   if (std::from_chars(text.begin(), text.end(), ticks).ptr != text.end()) return std::nullopt;
   for (const double ticks_per_second : {1.0, 1e3, 1e6, 1e9}) {
     const double seconds = ticks / ticks_per_second;
-    if (seconds >= kMinUnixSeconds && seconds < kMaxUnixSeconds) {
-      const auto hours = static_cast<uint32_t>(seconds / 3600);
-      return TimeOfWeek{ComputeWeekday(std::chrono::sys_days(std::chrono::days(hours / 24))),
-                        hours % 24};
-    }
+    if (seconds >= kMinUnixSeconds && seconds < kMaxUnixSeconds) return seconds;
   }
   return std::nullopt;
+}
+
+std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
+  return ParseUnixSeconds(text).transform([](double seconds) {
+    const auto hours = static_cast<uint32_t>(seconds / 3600);
+    return TimeOfWeek{ComputeWeekday(std::chrono::sys_days(std::chrono::days(hours / 24))),
+                      hours % 24};
+  });
+}
+
+bool HasShortSignificand(std::string_view text) {
+  return text.find_first_of("Ee") <= std::string_view("1.71194").size();
 }
 
 }  // namespace
@@ -70,7 +79,7 @@ StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::str
   StatusOr<std::string_view> canonical = CanonicalizeCategory(text, buffer);
   if (canonical.ok() || !ParseUnixTime(text)) return canonical;
   // Python writes exact numbers with an exponent from 1e+16 on, so nanoseconds may be this short.
-  if (text.find_first_of("Ee") <= std::string_view("1.71194").size() && !text.ends_with("e+18")) {
+  if (HasShortSignificand(text) && !text.ends_with("e+18")) {
     return MakeError(
         StatusCode::kInvalidArgument,
         "the Unix time has at most 6 digits, which do not determine the hour; save the "
@@ -80,6 +89,12 @@ StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::str
   std::from_chars(text.begin(), text.end(), ticks);
   buffer = std::to_string(static_cast<int64_t>(ticks));
   return buffer;
+}
+
+TimePrecision ClassifyTimePrecision(std::string_view text) {
+  if (!HasShortSignificand(text)) return TimePrecision::kFull;
+  return std::fmod(ParseUnixSeconds(text).value_or(0), 900) == 0 ? TimePrecision::kUnknown
+                                                                 : TimePrecision::kLikelyRounded;
 }
 
 StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text) {

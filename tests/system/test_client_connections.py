@@ -6,11 +6,13 @@ import socket
 import ssl
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.mounts import require_namespaces, write_binary_wrapper
 from harness.processes import TIMEOUT_SECONDS, build_command
-from neurocut import Client, NeurocutError
+from neurocut import Client
+from neurocut.transport import Gateway
 
 STATUS_REQUEST = b"GET /v1/status "
 
@@ -68,16 +70,34 @@ def raise_timeout(*_):
     raise TimeoutError("the caller's deadline")
 
 
-@pytest.mark.xfail(strict=True, raises=NeurocutError, reason="create_connection catches it")
+def set_addresses(monkeypatch, hosts, port):
+    entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (host, port)) for host in hosts]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: entries)
+
+
+def test_python_client_skips_addresses_that_drop_packets_or_refuse(monkeypatch):
+    with create_listener(backlog=0) as full_listener, ThreadPoolExecutor(1) as threads:
+        address = full_listener.getsockname()
+        with (
+            socket.create_connection(address),
+            create_listener("127.0.0.3", address[1]) as listener,
+        ):
+            set_addresses(monkeypatch, ("127.0.0.1", "127.0.0.2", "127.0.0.3"), address[1])
+            gateway = Gateway(f"http://gateway.test:{address[1]}", token=None, ca_file=None)
+            status = threads.submit(gateway.send_request, "/v1/status", None, TIMEOUT_SECONDS + 5)
+            with listener.accept()[0] as connection:
+                assert connection.recv(4096).startswith(STATUS_REQUEST)
+                connection.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"version": 7}')
+            assert status.result()["version"] == 7
+
+
 def test_python_client_passes_on_a_timeout_error_between_two_addresses(monkeypatch):
     def connect_socket(_socket, address):
         if address[0] == "127.0.0.1":
             raise_timeout()  # As a signal handler would during this call.
         raise ConnectionRefusedError
 
-    hosts = ("127.0.0.1", "127.0.0.2")
-    entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (host, 1)) for host in hosts]
-    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: entries)
+    set_addresses(monkeypatch, ("127.0.0.1", "127.0.0.2"), port=1)
     monkeypatch.setattr(socket.socket, "connect", connect_socket)
     with pytest.raises(TimeoutError, match="the caller's deadline"):
         Client("http://gateway.test:1", retry_timeout=0).get_status()

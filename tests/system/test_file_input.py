@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import socket
 import subprocess
 
@@ -39,6 +40,25 @@ def test_standard_input_is_read_from_its_offset_and_from_a_socket(start_cluster,
             reader.close()
             writer.sendall(path.read_bytes().replace(b"{", b"{" + 100_000 * b" "))
         assert list_scores(process.communicate()[0].decode()) == expected_scores
+
+
+@pytest.mark.parametrize(
+    ("header", "line", "row_count"), [("", '{"amount": 1}\n', 1), ("amount\n", "1\n", 19)]
+)
+def test_scores_are_printed_while_a_pipe_stays_open(start_cluster, header, line, row_count):
+    command = build_command("score", "-", url=start_cluster(servers=1).list_urls()[0])
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as process:
+        # The first write ends within a line.
+        for text, line_count in (
+            (header + row_count * line + line[:1], 1 + row_count),
+            (line[1:], 1),
+        ):
+            process.stdin.write(text.encode())
+            assert select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0]
+            assert process.stdout.read(4096).count(b"\n") == line_count
+    assert process.returncode == 0
 
 
 def test_an_id_with_a_decimal_comma_is_the_same_category(start_cluster, tmp_path):

@@ -12,6 +12,10 @@ USUAL_VALUES = {"version": "2.5", "authentication": "pin"}
 TIMED_MODEL = '[features]\ntimestamps = ["time"]\n[network]\nneurons = 5_000\n'
 
 
+class ValueMisreadError(Exception):
+    """The cause of an expected failure, as distinct from a failed set-up."""
+
+
 def make_rows(risky_rate):
     generator = random.Random(1)
     rows = []
@@ -82,3 +86,55 @@ def test_a_unix_time_may_have_float_notation(start_cluster, tmp_path):
     for time in "1.71194E+12", "1.71194e+09", "2024-03-31T10:99":
         body = {"transactions": [{"time": time}]}
         assert gateway.send_until_decided("/v1/score", body).status_code == 400
+
+
+def test_a_column_of_rounded_unix_times_is_refused(start_cluster, tmp_path):
+    model = tmp_path / "timed.toml"
+    model.write_text(TIMED_MODEL)
+    cluster = start_cluster(model=model, servers=1)
+    # 1.71198e9 and 1.71207e9 are whole hours.
+    for significands, is_refused in [
+        (["1.71198", "1.71194", "1.71194", "1.71195"], True),
+        (["1.71194", "1.71194", "1.711940001", "1.71195"], False),
+        (["1.71198", "1.71207"], False),
+    ]:
+        for exponent in "E9", "e+18":
+            rows = [{"time": significand + exponent} for significand in significands]
+            result = cluster.run_client(
+                "score", write_table(tmp_path / "rows.csv", rows), check=False
+            )
+            assert (result.returncode, "at most 6 digits" in result.stderr) == (
+                is_refused,
+                is_refused,
+            )
+
+
+@pytest.mark.xfail(strict=True, raises=ValueMisreadError, reason="an exact time has the same text")
+def test_a_single_rounded_unix_time_is_refused(start_cluster, tmp_path):
+    model = tmp_path / "timed.toml"
+    model.write_text(TIMED_MODEL)
+    gateway = start_cluster(model=model, servers=1).get_gateway()
+    body = {"transactions": [{"time": f"{1_711_944_000e9:g}"}]}
+    if gateway.send_until_decided("/v1/score", body).status_code == 200:
+        raise ValueMisreadError
+
+
+@pytest.mark.xfail(strict=True, raises=ValueMisreadError, reason="they may spell one number")
+def test_versions_in_http_batches_stay_distinct_or_are_refused(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    rows = [{"terminal": version} for version in PAIRS["version"]]
+    batch = {"producer_id": "feed", "sequence": 0, "transactions": rows, "labels": [1, 0]}
+    status_code = gateway.send_until_decided("/v1/train", batch).status_code
+    if status_code == 200 and len(set(gateway.score_rows(rows)["scores"])) == 1:
+        raise ValueMisreadError
+
+
+def test_files_have_more_absent_markers_than_requests(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    status_codes = {"": 200, "NaT": 200, "NULL": 200, "NA": 400, "n/a": 400, "#N/A": 400}
+    rows = [{"customer": "c1", "amount": marker} for marker in status_codes]
+    output = cluster.run_client("score", write_table(tmp_path / "rows.csv", rows)).stdout
+    assert len({line.split(",")[0] for line in output.splitlines()[1:]}) == 1
+    for row in rows:
+        response = cluster.get_gateway().send_until_decided("/v1/score", {"transactions": [row]})
+        assert response.status_code == status_codes[row["amount"]]

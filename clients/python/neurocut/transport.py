@@ -7,6 +7,7 @@ import math
 import os
 import random
 import selectors
+import socket
 import ssl
 import time
 from collections import deque
@@ -15,6 +16,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from neurocut.errors import NeurocutError
+from neurocut.sockets import connect_socket, is_signal_timeout
 
 INITIAL_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
@@ -101,9 +103,8 @@ class Gateway:
         is_connected = False
         deadline = time.monotonic() + timeout
         try:
-            connection.timeout = timeout
             if connection.sock is None:
-                connection.connect()
+                self._open_connection(connection, timeout)
             else:
                 connection.sock.settimeout(timeout)
             is_connected = True
@@ -113,8 +114,7 @@ class Gateway:
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
-            # The socket's own timeout cannot be early, so this one is from a signal handler.
-            if isinstance(error, TimeoutError) and not error.errno and time.monotonic() < deadline:
+            if is_signal_timeout(error, deadline):
                 raise
             self.close()
             is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
@@ -140,6 +140,13 @@ class Gateway:
         """Closes the idle connections."""
         while (connection := self._take_idle_connection()) is not None:
             connection.close()
+
+    def _open_connection(self, connection: http.client.HTTPConnection, timeout: float) -> None:
+        connection.sock = connect_socket(self._host, self._port, timeout)
+        connection.sock.settimeout(timeout)
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self._tls is not None:
+            connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self._host)
 
     def _parse_response(self, status_code: int, content: bytes) -> Any:
         try:

@@ -41,7 +41,7 @@ class BlockingClient::State {
   std::optional<StatusOr<std::string>> AwaitResponse(size_t max_round_count) {
     NEUROCUT_CHECK(!requests_.empty());
     std::optional<StatusOr<std::string>>& outcome = requests_.front().outcome;
-    TimePoint retry_deadline = kDistantFuture;
+    TimePoint retry_deadline = std::exchange(cancelled_retry_deadline_, kDistantFuture);
     Duration backoff = kInitialBackoff;
     for (size_t attempt_count = 1;; ++attempt_count) {
       SendRequests();
@@ -59,6 +59,7 @@ class BlockingClient::State {
       PrepareRetry();
       if (attempt_count / endpoints_.size() == max_round_count) {
         requests_.clear();
+        cancelled_retry_deadline_ = retry_deadline;
         return std::nullopt;
       }
     }
@@ -164,6 +165,7 @@ class BlockingClient::State {
   const RetryPolicy policy_;
   size_t endpoint_index_ = 0;
   std::deque<Request> requests_;
+  TimePoint cancelled_retry_deadline_ = kDistantFuture;  // The next request inherits it.
   ReplyParser reply_parser_;
   uint64_t score_version_ = 0;  // Of the scores that were returned last.
   boost::asio::io_context io_context_{1};

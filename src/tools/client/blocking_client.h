@@ -46,7 +46,8 @@ class BlockingClient {
   void EnqueuePost(std::string_view path, std::string json_body);
   StatusOr<std::string> AwaitResponse();
   // Like AwaitResponse, but if each endpoint has failed `max_round_count` times before the retries
-  // end, it drops all outstanding requests and returns nullopt.
+  // end, it drops all outstanding requests and returns nullopt. The retries of the next request
+  // then end when these would have.
   std::optional<StatusOr<std::string>> AwaitResponseOrCancel(size_t max_round_count);
   // Whether AwaitResponse has a successful response to return without waiting.
   bool HasResponse() const;

@@ -71,6 +71,8 @@ class ColumnMap {
 
   void AddIgnoredColumn(std::string_view column);
   Status ConvertCell(size_t slot, std::string_view text, TableRow& row);
+  // Fails if the first two distinct values of a timestamp column may both be rounded.
+  Status CheckTimePrecision(size_t slot, std::string_view text);
 
   TableOptions options_;
   size_t field_count_;
@@ -82,6 +84,8 @@ class ColumnMap {
   // keys thus need no lookup.
   std::vector<std::optional<size_t>> next_slots_;
   LabelParser labels_;
+  // By slot, the first timestamp. Empty once the column has had one that is not rounded.
+  absl::flat_hash_map<size_t, std::string> first_rounded_times_;
   std::vector<Occurrences> slot_occurrences_;
   std::vector<Occurrences> id_occurrences_;
   std::vector<std::pair<std::string, Occurrences>> ignored_columns_;

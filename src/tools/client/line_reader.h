@@ -2,19 +2,21 @@
 
 #include <cstdint>
 #include <cstdio>
-#include <cstdlib>
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace neurocut::tools {
 
 // Reads the lines of a UTF-8 file or of standard input. Not thread-safe.
 class LineReader {
  public:
-  // `path` "-" is standard input, from its present offset on.
-  static StatusOr<LineReader> Open(const std::string& path);
+  // `path` "-" is standard input, from its present offset on. See TableOptions::on_slow_input.
+  static StatusOr<LineReader> Open(const std::string& path,
+                                   std::function<Status()> on_slow_input = nullptr);
 
   // Replaces line() and returns true, or returns false at the end of the input.
   StatusOr<bool> ReadLine();
@@ -35,11 +37,18 @@ class LineReader {
 
  private:
   LineReader() = default;
+  // Replaces buffer_ with the next bytes, or sets is_at_end_.
+  Status FillBuffer();
+  Status WaitForInput();
 
   std::string name_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
-  std::unique_ptr<char, void (*)(void*)> buffer_{nullptr, std::free};  // For getline.
-  size_t buffer_size_ = 0;
+  std::function<Status()> on_slow_input_;
+  Duration waited_time_{};  // Since the last call of on_slow_input_.
+  // The buffer of file_ is not used, because poll cannot see it.
+  std::string buffer_;
+  size_t buffer_offset_ = 0;
+  bool is_at_end_ = false;
   std::string line_;
   char last_byte_ = 0;
   uint64_t line_number_ = 0;

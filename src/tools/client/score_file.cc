@@ -20,36 +20,53 @@ constexpr size_t kResponsesPerIncrease = 64;
 
 class FileScorer {
  public:
-  FileScorer(BlockingClient& client, RequestRowReader& reader, const ScoreFileOptions& options)
-      : client_(client), reader_(reader), options_(options) {}
+  FileScorer(BlockingClient& client, const ScoreFileOptions& options)
+      : client_(client), options_(options) {}
 
-  Status Run() {
+  // Scores all rows before an invalid one, and then returns its error.
+  Status Run(RequestRowReader& reader) {
+    request_key_ = reader.request_key();
+    for (size_t byte_count = 0;;) {
+      RequestRow row;
+      const StatusOr<bool> has_row = reader.ReadRow(row);
+      if (!has_row.value_or(false)) {
+        RETURN_IF_ERROR(FlushRows());
+        return has_row.status();
+      }
+      options_.on_ids(reader.ids());
+      byte_count += row.json.size();
+      rows_.push_back(std::move(row));
+      if (rows_.size() - sent_row_count_ < max_request_rows_ && byte_count < kTargetRequestBytes) {
+        continue;
+      }
+      byte_count = 0;
+      RETURN_IF_ERROR(SendRows(kMaxRequestsInFlight - 1));
+    }
+  }
+
+  // Scores all rows that have been read. After a failure it only returns that error.
+  Status FlushRows() {
+    if (flush_status_.ok()) flush_status_ = SendRows(/*max_outstanding_count=*/0);
+    return flush_status_;
+  }
+
+ private:
+  // Enqueues all rows, and awaits responses until at most `max_outstanding_count` remain.
+  Status SendRows(size_t max_outstanding_count) {
     while (true) {
       while (request_sizes_.size() < kMaxRequestsInFlight && EnqueueRequest()) {
       }
-      if (request_sizes_.empty()) return has_more_rows_.status();
+      if (request_sizes_.size() <= max_outstanding_count) return OkStatus();
       RETURN_IF_ERROR(AwaitScores());
     }
   }
 
- private:
-  // Returns false at the end of the input, and after an invalid row.
-  bool ReadRow() {
-    if (!has_more_rows_.value_or(false)) return false;
-    RequestRow row;
-    has_more_rows_ = reader_.ReadRow(row);
-    if (!has_more_rows_.value_or(false)) return false;
-    options_.on_ids(reader_.ids());
-    rows_.push_back(std::move(row));
-    return true;
-  }
-
   // Returns false if no row is left.
   bool EnqueueRequest() {
-    std::string body = fmt::format(R"({{"{}":[)", reader_.request_key());
+    std::string body = fmt::format(R"({{"{}":[)", request_key_);
     size_t row_count = 0;
     for (; row_count < max_request_rows_ && body.size() < kTargetRequestBytes; ++row_count) {
-      if (sent_row_count_ == rows_.size() && !ReadRow()) break;
+      if (sent_row_count_ == rows_.size()) break;
       body.append(rows_[sent_row_count_++].json).append(",");
     }
     if (row_count == 0) return false;
@@ -87,10 +104,10 @@ class FileScorer {
   }
 
   BlockingClient& client_;
-  RequestRowReader& reader_;
   const ScoreFileOptions& options_;
   ReplyParser parser_;
-  StatusOr<bool> has_more_rows_ = true;
+  std::string_view request_key_;
+  Status flush_status_;
   std::deque<RequestRow> rows_;  // Read and not yet scored. Requests have the first ones.
   size_t sent_row_count_ = 0;
   std::deque<size_t> request_sizes_;
@@ -102,9 +119,11 @@ class FileScorer {
 
 Status ScoreFile(BlockingClient& client, const ModelDescription& model,
                  const ScoreFileOptions& options) {
-  ASSIGN_OR_RETURN(RequestRowReader reader,
-                   RequestRowReader::Open(options.path, model, options.table));
-  RETURN_IF_ERROR(FileScorer(client, reader, options).Run());
+  FileScorer scorer(client, options);
+  TableOptions table = options.table;
+  table.on_slow_input = [&scorer] { return scorer.FlushRows(); };
+  ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(options.path, model, table));
+  RETURN_IF_ERROR(scorer.Run(reader));
   return reader.ReportOmissions(options.on_note);
 }
 

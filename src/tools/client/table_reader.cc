@@ -98,7 +98,7 @@ class JsonLinesReader final : public TableReader {
 
 StatusOr<std::unique_ptr<TableReader>> OpenInFileOrder(const std::string& path,
                                                        TableOptions options) {
-  ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path));
+  ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path, options.on_slow_input));
   ASSIGN_OR_RETURN(const bool has_line, lines.ReadNonBlankLine());
   if (!has_line) return MakeError(StatusCode::kInvalidArgument, "{} is empty", lines.name());
   const std::string_view start =

@@ -43,6 +43,8 @@ struct TableOptions {
   // Fill TableRow::other_cells and nested_keys.
   bool keeps_other_cells = false;
   RowOrder row_order = RowOrder::kFile;
+  // Optional. Called within ReadRow after each 20 ms of waiting for a pipe. An error fails ReadRow.
+  std::function<Status()> on_slow_input;
 };
 
 struct TableRow {

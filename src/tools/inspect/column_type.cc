@@ -150,6 +150,8 @@ bool IsDateText(std::string_view text) {
       R"(|{day}[-.]{month}[-.]\d\d|{month}-{day}-\d\d)"
       R"(|[0-3]?\d[- ][JFMASOND][A-Za-z]{{2,8}}[- ](19|20)?\d\d)"
       R"(|[JFMASOND][a-z]{{2,8}} [0-3]?\d, (19|20)\d\d)"
+      R"(|\[?[0-3]?\d/{name}/(19|20)?\d\d)"           // Apache's logs.
+      R"(|{weekday}?{name}  ?[0-3]?\d [0-2]\d(?=:))"  // ctime and syslog, up to the hour.
       R"(|{weekday}?([0-3]?\d ?{name} ?(19|20)?|{name} [0-3]?\d,? (19|20))\d\d)($|[ T:]\d))",
       fmt::arg("day", R"((0[1-9]|[12]\d|3[01]))"), fmt::arg("month", "(0[1-9]|1[0-2])"),
       fmt::arg("weekday", "([MTWFS][a-z]{2,8},? )"),

@@ -39,6 +39,15 @@ TEST_F(BlockingClientTest, RetriesOnlyWhatMaySucceedLater) {
   EXPECT_THAT(client.Post("/v1/score", kScoreBody).status(), api::IsError(kOutOfRange, "injected"));
 }
 
+TEST_F(BlockingClientTest, CancellingDoesNotRestartTheRetryTimeout) {
+  // The first backoff is longer than this.
+  BlockingClient client({GetEndpoint()}, {.retry_timeout = 1ms});
+  service.SetOutcomes({kUnavailable, kUnavailable});
+  client.EnqueuePost("/v1/score", std::string(kScoreBody));
+  EXPECT_FALSE(client.AwaitResponseOrCancel(/*max_round_count=*/1));
+  EXPECT_EQ(client.Post("/v1/score", kScoreBody).status().code(), kUnavailable);
+}
+
 TEST_F(BlockingClientTest, FailsOverFromASilentAndAStoppedGateway) {
   api::FakeService silent_service;
   silent_service.HoldScores();

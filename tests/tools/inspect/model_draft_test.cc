@@ -158,8 +158,10 @@ TEST(ModelDraftTest, PlaceholdersDoNotChangeTheTypeOfTimes) {
 }
 
 TEST(ModelDraftTest, DatesInOtherFormatsAreLeftOut) {
-  for (const char* pattern : {"{:02}.03.24", "{:02}-03-24", "{:02}MAR2024", "{:02}MAR2024:10:15:00",
-                              "Mar {} 2024", "Sun, {} Mar 2024"}) {
+  for (const char* pattern :
+       {"{:02}.03.24", "{:02}-03-24", "{:02}MAR2024", "{:02}MAR2024:10:15:00", "Mar {} 2024",
+        "Sun, {} Mar 2024", "Sun Mar {:2} 10:15:00 2024", "Mar {:2} 10:15:00",
+        "[{:02}/Mar/2024:10:15:00 +0000]", "{:02}/Mar/2024"}) {
     EXPECT_THAT(DraftColumn([&](int, uint32_t random) {
                   return fmt::format(fmt::runtime(pattern), random % 28 + 1);
                 }),
