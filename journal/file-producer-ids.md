@@ -109,6 +109,18 @@ Only the last was built. A row has three keys: of its fields, of all its columns
 others only for rows that match. Anchors remain for what keys cannot cover: rows that are not sent yet, and expired keys. A part's first batch stores one more key, so a search
 can tell whether any of the part's keys have expired, and only otherwise calls an unknown row new.
 
+### Cost
+
+Seconds of `train` in three alternating runs of `bench/files/time_files.py`, on 6 cores of a shared machine:
+
+| Rows | d6211c7 | With anchors | With row keys too |
+|---|---|---|---|
+| 20,000 of 49 fields | 1.58, 1.78, 2.31 | 2.25, 2.84, 2.85 | 2.71, 2.61, 3.19 |
+| 200,000 of 3 fields | 12.8, 14.4, 12.5 | 16.0, 16.7, 16.1 | 17.9, 18.7, 18.1 |
+
+After 7 million rows, all 256 pages were in use. Each controller's resident memory was 390 MB, and the export had 162 MB. A file of 500,000 rows then took 37 s, of which
+17 s were its batches. The command holds 24 more bytes for each row.
+
 ### Limits that no design removes
 
 - **Rows without ids.** Take a file that ends in five rows, and a next one that starts with five equal rows. They may be the same events or
