@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFileName = "earlier-lineage";
 
 StatusOr<storage::LogContents> ReadLog(const fs::path& data_directory) {
+  // Opening would create it, and a node refuses a log without an identity file.
+  if (!PathExists(data_directory / kLogDirectoryName)) return storage::LogContents();
   ASSIGN_OR_RETURN(const auto directory,
                    transport::OpenPosixDirectory(data_directory / kLogDirectoryName));
   return storage::LogFiles(*directory).Open();
@@ -31,18 +33,23 @@ wire::Record ReadEarlierLineage(const fs::path& config_directory) {
   return record;
 }
 
-Status WriteEarlierLineage(const fs::path& old_config_directory,
-                           const std::vector<fs::path>& old_controller_directories,
-                           const fs::path& config_directory) {
+wire::Record ReadNewestRecord(const std::vector<fs::path>& controller_directories) {
   wire::Record head;
-  for (const fs::path& directory : old_controller_directories) {
-    // A majority has the exported version, so one controller's disk may fail.
+  for (const fs::path& directory : controller_directories) {
+    // A majority has each acknowledged version, so one controller's disk may fail.
     for (const wire::Record& record : ReadLog(directory).value_or(storage::LogContents()).records) {
       if (std::pair(record.epoch(), record.version()) > std::pair(head.epoch(), head.version())) {
         head = record;
       }
     }
   }
+  return head;
+}
+
+Status WriteEarlierLineage(const fs::path& old_config_directory,
+                           const std::vector<fs::path>& old_controller_directories,
+                           const fs::path& config_directory) {
+  const wire::Record head = ReadNewestRecord(old_controller_directories);
   wire::Record earlier = ReadEarlierLineage(old_config_directory);
   earlier.set_version(head.version());
   auto& lineage = *earlier.mutable_lineage();

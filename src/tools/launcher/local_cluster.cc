@@ -11,6 +11,7 @@
 #include "plan/sizing.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/model_mirror.h"
+#include "tools/launcher/recovery_checks.h"
 #include "tools/launcher/resize.h"
 #include "transport/posix_directory.h"
 
@@ -162,6 +163,7 @@ Status WriteNewConfig(const fs::path& model, const model::Network& network,
           cluster::WriteNodeCredentials(authority, node, directory / config.credentials_path));
     }
   }
+  RETURN_IF_ERROR(WriteFirstStartMarker(directory));
   return cluster::WriteClusterFile(directory / cluster::kClusterFileName, config);
 }
 
@@ -227,6 +229,9 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
                      DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
+    if (options.accepted_cluster_id != cluster.config.cluster_id) {
+      RETURN_IF_ERROR(CheckNodesHaveData(cluster));
+    }
     RepairModel(paths.GetConfigDirectory() / cluster.config.model_path, paths.GetNodesDirectory());
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));

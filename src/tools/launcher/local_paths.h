@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster_file.h"
 
@@ -29,6 +30,15 @@ struct LocalPaths {
   std::filesystem::path GetNodesDirectory() const { return root / "nodes"; }
   std::filesystem::path GetNodeDirectory(const std::string& name) const {
     return GetNodesDirectory() / name;
+  }
+  std::vector<std::filesystem::path> ListControllerDirectories(
+      const cluster::ClusterConfig& config) const {
+    std::vector<std::filesystem::path> directories;
+    for (const cluster::NodeConfig& node : config.nodes) {
+      if (node.role == runtime::Role::kController)
+        directories.push_back(GetNodeDirectory(node.name));
+    }
+    return directories;
   }
   std::filesystem::path GetLogFile(const std::string& name) const {
     return root / "logs" / (name + ".log");

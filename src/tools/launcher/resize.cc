@@ -10,6 +10,7 @@
 #include "plan/sizing.h"
 #include "roles/earlier_lineage.h"
 #include "tools/launcher/model_mirror.h"
+#include "tools/launcher/recovery_checks.h"
 
 namespace neurocut::tools {
 namespace {
@@ -144,11 +145,6 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
   ASSIGN_OR_RETURN(const std::string fingerprint, GetOriginalFingerprint(paths, config));
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(network_directory));
   ASSIGN_OR_RETURN(const auto layers, cluster::BuildLayerAssignment(config, network->settings()));
-  std::vector<fs::path> controller_directories;
-  for (const cluster::NodeConfig& node : config.nodes) {
-    if (node.role != runtime::Role::kController) continue;
-    controller_directories.push_back(paths.GetNodeDirectory(node.name));
-  }
   return cluster::CreateDirectoryAtomically(
       paths.GetResizedConfigDirectory(), [&](const fs::path& staging) {
         ASSIGN_OR_RETURN(config.model_path,
@@ -158,8 +154,8 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
           RETURN_IF_ERROR(CopyCredentials(paths.GetConfigDirectory(), config, staging));
         }
         RETURN_IF_ERROR(cluster::WriteFileAtomically(staging / kFingerprintFileName, fingerprint));
-        RETURN_IF_ERROR(roles::WriteEarlierLineage(paths.GetConfigDirectory(),
-                                                   controller_directories, staging));
+        RETURN_IF_ERROR(roles::WriteEarlierLineage(
+            paths.GetConfigDirectory(), paths.ListControllerDirectories(config), staging));
         return cluster::WriteClusterFile(staging / cluster::kClusterFileName, config);
       });
 }
@@ -168,6 +164,7 @@ Status FinishResize(const LocalPaths& paths) {
   const fs::path directory = paths.GetResizeDirectory();
   if (!PathExists(directory)) return OkStatus();
   if (PathExists(paths.GetResizedConfigDirectory())) {
+    RETURN_IF_ERROR(WriteFirstStartMarker(paths.GetResizedConfigDirectory()));
     RETURN_IF_ERROR(RemoveOldNodes(paths));
     RETURN_IF_ERROR(MoveIfPresent(paths.GetConfigDirectory(), directory / "old-cluster"));
     RETURN_IF_ERROR(MoveIfPresent(paths.GetResizedConfigDirectory(), paths.GetConfigDirectory()));

@@ -12,6 +12,7 @@
 #include "tools/export/final_export.h"
 #include "tools/launcher/log_files.h"
 #include "tools/launcher/readiness.h"
+#include "tools/launcher/recovery_checks.h"
 #include "tools/launcher/supervisor.h"
 
 namespace neurocut::tools {
@@ -56,8 +57,9 @@ Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>&
   return OkStatus();
 }
 
-Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
-                      const FileDescriptor& ready_pipe) {
+// Returns the cluster id that clients see.
+StatusOr<std::string> AwaitReadiness(const UpOptions& options, const LocalCluster& cluster,
+                                     Supervisor& supervisor, const FileDescriptor& ready_pipe) {
   ASSIGN_OR_RETURN(std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
   const runtime::Topology topology = cluster::BuildTopology(cluster.config);
   const TimePoint start_time = BootClock::now();
@@ -77,15 +79,16 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
       if (!supervisor.IsFailing(topology.GetGateway(index)))
         gateways.push_back(all_gateways[index]);
     }
-    const Readiness readiness = CheckReadiness(gateways, topology.server_count());
+    Readiness readiness = CheckReadiness(gateways, topology.server_count());
+    readiness.detail += DescribeLackOfSpace(cluster);
     const TimePoint now = BootClock::now();
     if (readiness.serves_scores) {
-      if (readiness.are_nodes_healthy) return OkStatus();
+      if (readiness.are_nodes_healthy) return identity->GetId();
       serving_time = std::min(serving_time, now);
       if (!cluster.is_new &&
           (!failing_nodes.empty() || now - serving_time > kRecoveryHealthTimeout)) {
         PrintLine("Degraded: " + readiness.detail);
-        return OkStatus();
+        return identity->GetId();
       }
     }
     if (now - start_time > std::chrono::seconds(options.start_timeout_seconds)) {
@@ -131,18 +134,37 @@ void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
 std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   std::vector<std::string> arguments;
   if (options.accept_bare_majority) arguments.emplace_back("--accept-bare-majority");
-  if (!options.accepted_cluster_id.empty()) {
-    arguments.push_back("--accept-lost-commits=" + options.accepted_cluster_id);
+  if (!options.cluster.accepted_cluster_id.empty()) {
+    arguments.push_back("--accept-lost-commits=" + options.cluster.accepted_cluster_id);
   }
   return arguments;
+}
+
+// Returns the id that --accept-lost-commits must change, or an empty string without the option.
+std::string ReadIdToReplace(const UpOptions& options, const LocalCluster& cluster) {
+  return options.cluster.accepted_cluster_id.empty() ? "" : ReadPublicClusterId(cluster);
+}
+
+Status FinishStart(const UpOptions& options, const LocalCluster& cluster, const std::string& old_id,
+                   Supervisor& supervisor, const FileDescriptor& ready_pipe) {
+  ASSIGN_OR_RETURN(const std::string id, AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  RemoveFirstStartMarker(cluster.paths);
+  // This cannot be checked before the start, because a server may know a later id than the logs.
+  if (old_id.empty() || id != old_id) return OkStatus();
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "--accept-lost-commits had no effect, because the cluster in {} has the id {}; pass "
+      "that id, or omit the option",
+      cluster.paths.root.string(), id);
 }
 
 StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
                                       const std::filesystem::path& directory,
                                       const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
+  const std::string old_id = ReadIdToReplace(options, cluster);
   Supervisor supervisor(cluster, ListNodeArguments(options));
-  RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  RETURN_IF_ERROR(FinishStart(options, cluster, old_id, supervisor, ready_pipe));
   ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
   RETURN_IF_ERROR(CheckNoFinalPause(
       gateways, "to resize it, start it with its old layout and run `neurocut training resume`"));
@@ -155,10 +177,12 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalClust
 }
 
 // If `ready_pipe` is open, detaches once the cluster is ready, says so on the pipe and closes it.
-Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
+Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
   const auto export_cluster = [&](const LocalCluster& old_cluster,
                                   const std::filesystem::path& directory) {
-    return ExportOldLayout(options, old_cluster, directory, ready_pipe);
+    StatusOr<std::string> id = ExportOldLayout(options, old_cluster, directory, ready_pipe);
+    options.cluster.accepted_cluster_id.clear();  // The old layout has accepted the loss.
+    return id;
   };
   ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));
   const cluster::ClusterConfig& config = cluster.config;
@@ -169,8 +193,9 @@ Status Supervise(const UpOptions& options, FileDescriptor& ready_pipe) {
       config.CountNodes(runtime::Role::kServer), config.partition_count(),
       plan::FormatReplicaCounts(cluster::BuildTopology(config).ListReplicaCounts()),
       config.CountNodes(runtime::Role::kController), config.CountNodes(runtime::Role::kGateway)));
+  const std::string old_id = ReadIdToReplace(options, cluster);
   Supervisor supervisor(cluster, ListNodeArguments(options));
-  RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  RETURN_IF_ERROR(FinishStart(options, cluster, old_id, supervisor, ready_pipe));
   supervisor.ClearNodeArguments();  // They apply to this start only.
   PrintEndpoints(cluster);
   if (ready_pipe.is_open()) {

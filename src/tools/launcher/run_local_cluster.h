@@ -11,7 +11,6 @@ struct UpOptions {
   LocalClusterOptions cluster;
   bool is_detached = false;
   bool accept_bare_majority = false;  // See EtcdOptions.
-  std::string accepted_cluster_id;    // See ControllerOptions.
   uint32_t start_timeout_seconds = 900;
 };
 

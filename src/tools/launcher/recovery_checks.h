@@ -1,0 +1,24 @@
+// Checks of the data directory with which `neurocut up` recovers a cluster. All calls block.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "tools/launcher/local_cluster.h"
+
+namespace neurocut::tools {
+
+// Records in a new configuration directory that its nodes have no data yet.
+Status WriteFirstStartMarker(const std::filesystem::path& config_directory);
+void RemoveFirstStartMarker(const LocalPaths& paths);
+
+// Fails if no node has data after the first start, which the nodes would take for a new cluster.
+Status CheckNodesHaveData(const LocalCluster& cluster);
+
+// The cluster id that clients saw last. The nodes must have stopped.
+std::string ReadPublicClusterId(const LocalCluster& cluster);
+
+// Returns an empty string unless a controller's disk is too full for its etcd member to start.
+std::string DescribeLackOfSpace(const LocalCluster& cluster);
+
+}  // namespace neurocut::tools
