@@ -119,7 +119,8 @@ Seconds of `train` in three alternating runs of `bench/files/time_files.py`, on 
 | 200,000 of 3 fields | 12.8, 14.4, 12.5 | 16.0, 16.7, 16.1 | 17.9, 18.7, 18.1 |
 
 After 7 million rows, all 256 pages were in use. Each controller's resident memory was 390 MB, and the export had 162 MB. A file of 500,000 rows then took 37 s, of which
-17 s were its batches. The command holds 24 more bytes for each row.
+17 s were its batches. The command holds up to 32 more bytes for each row.
+In one of two runs of 6.5 million rows the coordinator changed once, while other jobs shared the machine; the cause is unknown. In the other, no score was refused or took over 18 ms.
 
 ### Limits that no design removes
 

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.processes import TIMEOUT_SECONDS, build_command
 from harness.tables import (
+    NewRowsRefusedError,
     RowsLearnedTwiceError,
     check_row_count,
     invert_labels,
@@ -179,6 +180,42 @@ def test_a_short_file_inside_a_very_long_one_is_learned_once(trainer):
     for file_rows in rows[500:508], rows:
         trainer.train_rows(file_rows, step_rows=10_000, check=False)
     check_row_count(trainer.count_applied_rows(), len(rows))
+
+
+def test_a_sorted_copy_with_another_export_date_is_learned_once_by_the_advice(trainer):
+    trainer.train_rows([row | {"exported": "monday"} for row in ROWS[:1000]])
+    rows = sorted((row | {"exported": "tuesday"} for row in ROWS), key=lambda row: row["amount"])
+    trainer.train_rows(select_advised_rows(rows, trainer.get_refusal_of_rows(rows)))
+    assert trainer.count_applied_rows() == len(ROWS)
+
+
+def test_a_row_with_another_status_is_not_called_new(trainer):
+    rows = [row | {"status": "paid"} for row in ROWS]
+    trainer.train_rows(rows[:1000])
+    rows[700]["status"] = "chargeback"
+    window = invert_labels(rows, [700])[500:]
+    assert select_advised_rows(window, trainer.get_refusal_of_rows(window)) == rows[1000:]
+
+
+def test_a_column_that_depends_on_the_customer_is_no_id(trainer):
+    for rows in ROWS[:500], ROWS[499:1000]:
+        trainer.train_rows([row | {"id": "", "phone": row["customer"][1:]} for row in rows])
+    assert trainer.count_applied_rows() == 1001
+
+
+@pytest.mark.xfail(strict=True, raises=NewRowsRefusedError, reason="a row number looks like an id")
+def test_files_that_each_number_their_rows_are_applied(trainer):
+    trainer.train_rows([row | {"id": index} for index, row in enumerate(ROWS[:100])])
+    rows = [row | {"id": index} for index, row in enumerate(ROWS[100:199] + ROWS[99:100])]
+    if "line 101 repeat" in trainer.train_rows(rows, check=False).stderr:
+        raise NewRowsRefusedError
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="a file may repeat its rows")
+def test_an_overlap_that_is_appended_to_a_trained_file_is_learned_once(trainer):
+    for rows in ROWS[:1000], ROWS[:1000] + ROWS[700:]:
+        trainer.train_rows(rows, check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
 def test_a_file_of_a_named_run_is_not_learned_again(trainer):

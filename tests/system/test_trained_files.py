@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from harness.cluster import Cluster
 from harness.tables import (
+    NewRowsRefusedError,
     RowsLearnedTwiceError,
     check_row_count,
     invert_labels,
@@ -16,10 +17,6 @@ from harness.tables import (
 )
 
 STORED_DIRECTORY = Path(__file__).parent / "stored/files"
-
-
-class NewRowsRefusedError(Exception):
-    """`train` refused a file that has only new rows."""
 
 
 @pytest.fixture(params=["69dee94", "d6211c7"])

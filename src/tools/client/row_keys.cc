@@ -17,6 +17,9 @@ namespace {
 
 // A tag has the hash of the producer id above the part's row count.
 constexpr int kRowCountBits = 32;
+// The least share of a part that refuses a file: of equal rows, and of rows with only equal fields.
+constexpr double kMinEqualShare = 0.25;
+constexpr double kMinChangedShare = 0.75;
 
 uint32_t HashProducerId(std::string_view producer_id) {
   return static_cast<uint32_t>(HashBytes(producer_id));
@@ -79,29 +82,29 @@ struct SharedRows {
   std::vector<TaggedRow> repeated;   // Chance does not explain that share.
 };
 
-// Classifies the equal `rows` of a file without ids.
+// Classifies `rows`, whose `key` equals that of an earlier row.
 //
 // In independent samples of one distribution, a row is as likely to equal a given row of the part
 // as one of its own file. So each pair of equal rows in the file predicts `matches_per_pair` rows
 // that occur once in it and also in the part. Chance exceeds the limit below for under 1 part in
-// 100 million. Events that recur once in each file are not independent, hence the minimum share.
-SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t compared_row_count,
+// 100 million. Events that recur once in each file are not independent, hence `min_share`.
+SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t RowSpool::RowKeys::* key,
+                             double min_share, uint64_t compared_row_count,
                              std::span<const TaggedRow> rows) {
-  constexpr double kMinShare = 0.25;
   absl::flat_hash_map<uint64_t, uint32_t> counts;  // By key.
-  for (const RowSpool::RowKeys& keys : spool.row_keys()) ++counts[keys.columns];
+  for (const RowSpool::RowKeys& keys : spool.row_keys()) ++counts[keys.*key];
   const auto pair_count = static_cast<double>(
       std::ranges::count_if(counts, [](const auto& entry) { return entry.second == 2; }));
   absl::flat_hash_map<uint64_t, double> match_counts;  // By tag.
   for (const TaggedRow& row : rows) {
-    if (counts[spool.row_keys()[row.index].columns] == 1) ++match_counts[row.tag];
+    if (counts[spool.row_keys()[row.index].*key] == 1) ++match_counts[row.tag];
   }
   SharedRows shared;
   for (const TaggedRow& row : rows) {
     const double part_row_count = static_cast<uint32_t>(row.tag);
     const double match_count = match_counts[row.tag];
     if (match_count <
-        kMinShare * std::min(part_row_count, static_cast<double>(compared_row_count))) {
+        min_share * std::min(part_row_count, static_cast<double>(compared_row_count))) {
       continue;
     }
     shared.suspected.push_back(row);
@@ -180,17 +183,27 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
                    SelectStoredRows(client, candidates, own_parts, [&](uint64_t index) {
                      return anchors_.window_hashes()[index];
                    }));
-  const SharedRows shared = spool_.has_row_ids()
-                                ? SharedRows{.repeated = column_matches}
-                                : ClassifyEqualRows(spool_, CountRows(rows), column_matches);
+  const SharedRows shared =
+      spool_.has_row_ids() ? SharedRows{.repeated = column_matches}
+                           : ClassifyEqualRows(spool_, &RowSpool::RowKeys::columns, kMinEqualShare,
+                                               CountRows(rows), column_matches);
+  // A column such as an export date or a status may differ between two copies of a row.
+  const std::vector<RowInterval> changed_rows =
+      ListIntervals(ClassifyEqualRows(spool_, &RowSpool::RowKeys::fields,
+                                      shared.repeated.empty() ? kMinChangedShare : 0,
+                                      CountRows(rows), field_matches)
+                        .repeated);
   std::vector<RowInterval> repeats = SelectImprobableRuns(spool_.row_hashes(), window_matches);
   std::ranges::copy(ListIntervals(shared.repeated), std::back_inserter(repeats));
+  if (shared.repeated.empty()) std::ranges::copy(changed_rows, std::back_inserter(repeats));
   // A window may have rows outside `rows`, or rows that an interrupted run has not sent.
   matches.repeated_rows = SubtractIntervals(candidates, SubtractIntervals(candidates, repeats));
   // A tag names only the oldest part with a key, so any equal row may be from the repeated part.
-  matches.uncertain_rows =
-      SubtractIntervals(ListIntervals(shared.repeated.empty() ? shared.suspected : column_matches),
-                        matches.repeated_rows);
+  matches.uncertain_rows = SubtractIntervals(
+      changed_rows.empty()
+          ? ListIntervals(shared.repeated.empty() ? shared.suspected : column_matches)
+          : candidates,
+      matches.repeated_rows);
   if (spool_.has_row_ids() && !column_matches.empty()) {
     matches.absent_rows = SubtractIntervals(rows, matches.repeated_rows);
   }

@@ -16,7 +16,7 @@ namespace neurocut::tools {
 // Each member is sorted and merged, and no row is in two of them.
 struct RowMatches {
   std::vector<RowInterval> repeated_rows;
-  // Rows without ids that may be repeats, although they alone would not refuse the file.
+  // Rows that may be repeats, although they alone would not refuse the file.
   std::vector<RowInterval> uncertain_rows;
   // In no batch whose keys the cluster still has.
   std::vector<RowInterval> absent_rows;

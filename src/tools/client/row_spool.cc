@@ -46,10 +46,14 @@ uint64_t ExtendHash(uint64_t prefix_hash, uint64_t row_hash) {
   return HashBytes(ViewBytes(std::array{prefix_hash, row_hash}));
 }
 
-// Returns `other_column_hash` if `row` has no timestamp.
-uint64_t HashRowId(const TableRow& row, const model::FeatureSettings& features,
-                   uint64_t other_column_hash) {
-  uint64_t hash = other_column_hash;
+size_t CountDistinctHashes(std::vector<uint64_t> hashes) {
+  std::ranges::sort(hashes);
+  return hashes.size() - std::ranges::unique(hashes).size();
+}
+
+// Returns 0 if `row` has none.
+uint64_t HashTimestamps(const TableRow& row, const model::FeatureSettings& features) {
+  uint64_t hash = 0;
   for (const std::string& text :
        std::span(row.values).first(features.categorical.size()).last(features.timestamp_count)) {
     if (!text.empty()) hash = HashBytes(text, hash);
@@ -68,6 +72,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   if (file == nullptr || spool.prefix_file_ == nullptr) return MakeFileError();
   Prefix prefix;
   OtherColumnHasher other_columns;
+  std::vector<uint64_t> time_hashes;
   std::vector<uint64_t> id_hashes;
   std::string bytes;
   for (RequestRow row;;) {
@@ -81,8 +86,9 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
         row.label ? HashFields(reader.table_row(), spool.options_) : hashes.as_float32;
     spool.row_keys_.push_back(
         {field_hash, other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash)});
-    const uint64_t id_hash = HashRowId(reader.table_row(), spool.options_.features, other_hash);
-    if (id_hash != 0) id_hashes.push_back(id_hash);
+    const uint64_t time_hash = HashTimestamps(reader.table_row(), spool.options_.features);
+    if (time_hash != 0) time_hashes.push_back(time_hash);
+    if (other_hash != 0) id_hashes.push_back(time_hash + other_hash);
     prefix = {prefix.byte_count + sizeof(header) + bytes.size(),
               {ExtendHash(prefix.hashes.as_float32, hashes.as_float32),
                ExtendHash(prefix.hashes.as_float64, hashes.as_float64)},
@@ -98,9 +104,13 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
     spool.may_have_truncated_field_ = reader.table_row().truncated_slot.has_value();
   }
-  std::ranges::sort(id_hashes);
-  const size_t id_count = id_hashes.size() - std::ranges::unique(id_hashes).size();
-  spool.has_row_ids_ = 2 * id_count > spool.row_count();
+  const size_t time_count = CountDistinctHashes(std::move(time_hashes));
+  const size_t id_count = CountDistinctHashes(std::move(id_hashes));
+  std::vector<uint64_t> column_hashes(spool.row_count());
+  std::ranges::transform(spool.row_keys_, column_hashes.begin(), &RowKeys::columns);
+  spool.has_row_ids_ = 2 * time_count > spool.row_count() ||
+                       (2 * id_count > spool.row_count() &&
+                        100 * id_count >= 99 * CountDistinctHashes(std::move(column_hashes)));
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
 }

@@ -51,8 +51,9 @@ class RowSpool {
   // RowHashes::as_float32 of each row.
   std::span<const uint64_t> row_hashes() const { return row_hashes_; }
   std::span<const RowKeys> row_keys() const { return row_keys_; }
-  // Whether the timestamps and the columns that are not fields have more distinct combinations of
-  // values than half of the row count.
+  // Whether over half of the rows have distinct timestamps, or distinct values in those and the
+  // columns that are not fields. The latter must also distinguish 99% of the distinct rows, which a
+  // customer's phone number does not.
   bool has_row_ids() const { return has_row_ids_; }
 
   StatusOr<Prefix> ReadPrefix(uint64_t row_count);

@@ -142,10 +142,13 @@ Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
 }
 
 Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known) {
-  if (known.parts.empty() || !known.parts.back().producer.may_have_unrecorded_rollback) {
-    return OkStatus();
+  uint64_t end = 0;
+  for (const FilePart& part : known.parts) {
+    if (part.producer.may_have_unrecorded_rollback) end = part.rows.end;
+    if (PartMetadata::Parse(part.producer.metadata)) end = 0;
   }
-  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({{0, known.GetEndRowIndex()}}));
+  if (end == 0) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({{0, end}}));
   return MakeError(
       StatusCode::kAlreadyExists,
       "an earlier release sent {} and later dropped its record of rollbacks, as it did in an "
@@ -187,7 +190,10 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
                                   SubtractIntervals({overlap.rows}, learned_rows).empty();
     if (is_learned_again) continue;
     ASSIGN_OR_RETURN(auto explanation, ExplainMissingRows(client, overlap));
-    if (!explanation) {
+    // Other files may have supplied the rows that an interrupted run lacks.
+    const bool is_in_model =
+        overlap.rows.size() > 0 && SubtractIntervals({overlap.rows}, matches.repeated_rows).empty();
+    if (!explanation || is_in_model) {
       RETURN_IF_ERROR(
           AppendEstimatedRows(client, new_rows, overlap, matches, repeated_rows, covered_rows));
       continue;

@@ -16,8 +16,8 @@ namespace neurocut::tools {
 // Fails if a rollback has undone rows of `known`, or if another program has used a part's producer.
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known);
 
-// Fails if the last part of `known` predates the cluster's record of rollbacks. A later part would
-// show that a run has been told that no rollback undid it.
+// Fails if a part of `known` predates the cluster's record of rollbacks, unless one of this release
+// follows it, whose run was told that no rollback undid it.
 Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known);
 
 // Fails if `overlaps` has an entry, `matches` a repeated row or `known` a different part.

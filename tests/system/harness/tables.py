@@ -31,6 +31,10 @@ class RowsLearnedTwiceError(Exception):
     """The cause of an expected failure, as distinct from a failed set-up."""
 
 
+class NewRowsRefusedError(Exception):
+    """`train` refused a file that has only new rows."""
+
+
 def check_row_count(applied_row_count, max_row_count):
     if applied_row_count > max_row_count:
         raise RowsLearnedTwiceError(f"{applied_row_count} rows applied, over {max_row_count}")

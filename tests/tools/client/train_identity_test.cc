@@ -6,6 +6,7 @@
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
 #include "tools/client/file_anchors.h"
+#include "tools/client/train_checks.h"
 #include "tools/client/train_file.h"
 
 namespace neurocut::tools {
@@ -288,6 +289,23 @@ TEST_F(TrainIdentityTest, InterruptedRunIsNotCompletedWithRowsOfAnotherFile) {
   ASSERT_TRUE(
       TrainText(FormatRows(400, 100) + FormatMoreRows(490, 510), {.producer_id = "rest"}).ok());
   EXPECT_EQ(CountAppliedRows(), 1000);
+  EXPECT_THAT(TrainText(FormatRows(500, 700)).status(),
+              api::IsError(kAlreadyExists, "train lines 302 to 501 as a separate file."));
+}
+
+TEST_F(TrainIdentityTest, LaterPartOfAReleaseDoesNotConfirmAnUnrecordedOne) {
+  const TemporaryFile file(FormatRows(20));
+  BlockingClient client({GetEndpoint()});
+  auto reader = RequestRowReader::Open(file.path(), FetchModelDescription(client).value(),
+                                       {.label_column = "y"});
+  RowSpool spool = RowSpool::Create(reader.value()).value();
+  KnownParts known;
+  known.parts.resize(2);
+  known.parts[0].rows = {0, 10};
+  known.parts[0].producer.may_have_unrecorded_rollback = true;
+  known.parts[1].rows = {10, 20};
+  EXPECT_THAT(CheckRollbacksAreRecorded(spool, known),
+              api::IsError(kAlreadyExists, "lines 2 to 11"));
 }
 
 TEST_F(TrainIdentityTest, ShortFileInsideALongOneIsRefused) {
