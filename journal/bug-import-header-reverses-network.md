@@ -25,3 +25,7 @@ A model testing the clients found that `# exported from weights.pt` reversed a n
 `# tonode fromnode value` and `# dst i w` were still read by position (`import-prose-comment-reverses-network`, `import-space-comment-header-ignored`). The first
 came from the prefix match above. Now a comment sets the order only if it names both id columns, and is refused if it only suggests that the target is first.
 The cost is a refusal of rare prose, such as `# Total 3 edges, pretrained, float32`. The header tests of `importer_test.cc` have the cases.
+
+That change took any text before `: ` for a label, so `# target: int, source: int, weight: float` was read by position, and `# post-training, pre-release, v3`
+still reversed a network. A model testing the clients found both. Now a label names no id column, and a comment changes the order only if it names the value too.
+Both examples are refused.

@@ -86,12 +86,34 @@ bool SuggestsColumn(std::string_view name, std::string_view column) {
 
 bool SuggestsTargetFirst(std::string_view line, bool has_key_value_pairs) {
   const std::vector<std::string> names = ListNames(line);
-  if (names.size() != 3) return false;
+  if (names.size() < 2) return false;
   if (SuggestsColumn(names[0], "target") && SuggestsColumn(names[1], "source")) return true;
-  if (has_key_value_pairs) return false;
+  if (has_key_value_pairs || names.size() != 3) return false;
   // "from" alone is no evidence, as in "exported from PyTorch".
   return names[0] == "target" ||
          (names[1] == "source" && !absl::AsciiStrToLower(std::string(line)).contains(" from "));
+}
+
+// Removes a leading label such as "columns:" or "columns =", unless it names an id column.
+std::string_view RemoveLabel(std::string_view line) {
+  const size_t index = std::min(line.find(": "), line.find('='));
+  if (index >= line.find_first_of(",;\t")) return line;
+  const bool is_column_name =
+      std::ranges::any_of(ListNames(line.substr(0, index)), [](const std::string& name) {
+        return SuggestsColumn(name, "target") || SuggestsColumn(name, "source");
+      });
+  return is_column_name ? line : line.substr(index + 1);
+}
+
+// Prose such as "post-training, pre-release, v3" names both ids too. So a comment changes the
+// order only if its remaining cell names the value.
+bool IsCompleteHeader(const TableHeader& header, std::string_view line) {
+  const size_t value_index = header.cell_count - 1;
+  if (std::ranges::count(std::span(header.is_named).first(value_index), false) > 0) return false;
+  if (header.is_named[value_index] || header.cell_indices == TableHeader().cell_indices)
+    return true;
+  const std::string value_name = ListNames(line)[header.cell_indices[value_index]];
+  return value_name == "w" || value_name.starts_with("val") || value_name == "count";
 }
 
 }  // namespace
@@ -125,20 +147,13 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
 
 StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
                                                         std::span<const std::string_view> columns) {
-  // A label such as "columns:" may precede the names.
-  if (const size_t index = line.find(": "); index < line.find_first_of(",;")) {
-    line.remove_prefix(index + 1);
-  }
+  line = RemoveLabel(line);
   if (line.contains('>')) return std::nullopt;
   const bool has_key_value_pairs = line.contains(": ") || line.contains('=');
   const auto header = ParseTableHeader(line, columns);
-  if (!has_key_value_pairs && header.ok() && header->cell_count == columns.size()) {
-    const size_t value_index = columns.size() - 1;
-    const auto id_flags = std::span(header->is_named).first(value_index);
-    if (std::ranges::count(id_flags, false) == 0 &&
-        (header->is_named[value_index] || header->cell_indices[value_index] == value_index)) {
-      return *header;
-    }
+  if (!has_key_value_pairs && header.ok() && header->cell_count == columns.size() &&
+      IsCompleteHeader(*header, line)) {
+    return *header;
   }
   if (columns.size() != 3 || !SuggestsTargetFirst(line, has_key_value_pairs)) return std::nullopt;
   RETURN_IF_ERROR(header.status());

@@ -113,7 +113,7 @@ TEST_F(ImporterTest, HeaderNamesSetTheOrderByTheirStart) {
   for (const std::string header :
        {"targetId,sourceId,weight", "targets,sources,weights", "postsynaptic,presynaptic,weight",
         "ToNodeId,FromNodeId,Weight", "# targets sources w", "# columns: target source weight",
-        "# postsynaptic presynaptic weight"}) {
+        "# postsynaptic presynaptic weight", "# columns = target, source, weight"}) {
     ASSERT_EQ(ImportFiles({header + "\n9,1,0.5\n9,2,2\n"}), "") << header;
     EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << header;
   }
@@ -132,7 +132,9 @@ TEST_F(ImporterTest, AmbiguousHeaderNamesAreRefused) {
   for (const std::string header :
        {"token,neuron,weight", "tonode,fromnode,weight", "# tonode,fromnode,value",
         "# postsyn presyn weight", "# tonode fromnode value", "# postsyn presyn w",
-        "# target,origin,value", "# dst i w"}) {
+        "# target,origin,value", "# dst i w", "# target: int, source: int, weight: float",
+        "# post\tpre\tweight (unit: nS)", "# target source weight (nS)", "# Target from production",
+        "# post-training, pre-release, v3"}) {
     EXPECT_THAT(ImportFiles({header + "\n1,9,0.5\n"}), HasSubstr("may mean target")) << header;
   }
   EXPECT_EQ(ImportFiles({"fromnode,tonode,weight\n1,9,0.5\n"}), "");
