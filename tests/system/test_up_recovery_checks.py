@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from harness.processes import get_error_output
-from harness.workload import make_batch
+from harness.workload import PAYMENT_MODEL, make_batch
 
 
 def get_cluster_id(cluster):
@@ -14,6 +14,24 @@ def get_cluster_id(cluster):
 
 def get_start_error(cluster, **options):
     return get_error_output("up", data_dir=cluster.directory, detach=True, **options)
+
+
+def read_gateway_logs(cluster):
+    return [path.read_text() for path in sorted(cluster.directory.rglob("gateway-*.log"))]
+
+
+def test_empty_nodes_directory_is_refused_after_an_unfinished_first_start(tmp_path, monkeypatch):
+    (tmp_path / "model.toml").write_text(PAYMENT_MODEL)
+    options = {"data_dir": tmp_path / "data", "detach": True, "start_timeout": 3}
+    (tmp_path / "etcd").write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && exec {shutil.which("etcd")} "$1"\nexec sleep 60\n'
+    )
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    error = get_error_output("up", model=tmp_path / "model.toml", servers=1, port=0, **options)
+    assert "was not ready" in error
+    shutil.rmtree(tmp_path / "data/nodes")
+    assert "holds no node's data" in get_error_output("up", **options)
 
 
 @pytest.mark.parametrize("server_count", [1, 2])
@@ -45,7 +63,9 @@ def test_acceptance_with_an_outdated_id_is_refused(start_cluster):
     cluster.start(accept_lost_commits=first_id)
     second_id = get_cluster_id(cluster)
     cluster.stop()
+    logs = read_gateway_logs(cluster)
     assert f"has the id {second_id}" in get_start_error(cluster, accept_lost_commits=first_id)
+    assert read_gateway_logs(cluster) == logs != [], "a gateway was started"
     cluster.stop()
     cluster.start(accept_lost_commits=second_id, servers=2)
     assert get_cluster_id(cluster) not in (first_id, second_id)
@@ -67,3 +87,19 @@ def test_start_on_a_full_disk_names_the_cause(start_cluster, tmp_path):
     finally:
         cluster.stop()
         subprocess.run(["umount", "--lazy", nodes_directory], check=True)
+
+
+class GatewayStartedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=GatewayStartedError, reason="a server may know that id")
+def test_acceptance_with_an_unknown_id_starts_no_gateway(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster_id = get_cluster_id(cluster)
+    cluster.stop()
+    logs = read_gateway_logs(cluster)
+    error = get_start_error(cluster, accept_lost_commits="1" * len(cluster_id))
+    assert f"has the id {cluster_id}" in error
+    if read_gateway_logs(cluster) != logs:
+        raise GatewayStartedError

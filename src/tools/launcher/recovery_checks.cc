@@ -1,5 +1,7 @@
 #include "tools/launcher/recovery_checks.h"
 
+#include <algorithm>
+
 #include "base/files.h"
 #include "base/replace_file.h"
 #include "replication/lineage.h"
@@ -14,13 +16,23 @@ constexpr std::string_view kFirstStartMarkerName = "first-start";
 // An etcd member preallocates two log files of 64 MB.
 constexpr uint64_t kMemberMegabytes = 128;
 
+bool HasNodeData(const LocalCluster& cluster) {
+  return std::ranges::any_of(cluster.config.nodes, [&](const cluster::NodeConfig& node) {
+    std::error_code error;
+    return !fs::is_empty(cluster.paths.GetNodeDirectory(node.name), error) && !error;
+  });
+}
+
 }  // namespace
 
 Status WriteFirstStartMarker(const fs::path& config_directory) {
   return ReplaceFile(config_directory / kFirstStartMarkerName, "");
 }
 
-void RemoveFirstStartMarker(const LocalPaths& paths) {
+void RemoveFirstStartMarker(const LocalCluster& cluster) {
+  const LocalPaths& paths = cluster.paths;
+  if (!PathExists(paths.GetConfigDirectory() / kFirstStartMarkerName) || !HasNodeData(cluster))
+    return;
   std::error_code ignored;
   fs::remove(paths.GetConfigDirectory() / kFirstStartMarkerName, ignored);
   SyncPath(paths.GetConfigDirectory()).IgnoreError();
@@ -28,11 +40,7 @@ void RemoveFirstStartMarker(const LocalPaths& paths) {
 
 Status CheckNodesHaveData(const LocalCluster& cluster) {
   if (PathExists(cluster.paths.GetConfigDirectory() / kFirstStartMarkerName)) return OkStatus();
-  for (const cluster::NodeConfig& node : cluster.config.nodes) {
-    std::error_code error;
-    if (!fs::is_empty(cluster.paths.GetNodeDirectory(node.name), error) && !error)
-      return OkStatus();
-  }
+  if (HasNodeData(cluster)) return OkStatus();
   return MakeError(StatusCode::kDataLoss,
                    "{} holds no node's data; mount or restore it, or give up its commits with "
                    "--accept-lost-commits {}",

@@ -10,7 +10,8 @@ namespace neurocut::tools {
 
 // Records in a new configuration directory that its nodes have no data yet.
 Status WriteFirstStartMarker(const std::filesystem::path& config_directory);
-void RemoveFirstStartMarker(const LocalPaths& paths);
+// Has no effect until a node has data.
+void RemoveFirstStartMarker(const LocalCluster& cluster);
 
 // Fails if no node has data after the first start, which the nodes would take for a new cluster.
 Status CheckNodesHaveData(const LocalCluster& cluster);

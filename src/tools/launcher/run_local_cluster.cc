@@ -66,6 +66,7 @@ StatusOr<std::string> AwaitReadiness(const UpOptions& options, const LocalCluste
   TimePoint progress_time = start_time + kProgressInterval;
   TimePoint serving_time = kDistantFuture;
   while (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) {
+    RemoveFirstStartMarker(cluster);  // Batches can commit before every node is healthy.
     std::vector<NodeId> failing_nodes;
     for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
       if (supervisor.IsFailing(node)) failing_nodes.push_back(node);
@@ -140,17 +141,7 @@ std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   return arguments;
 }
 
-// Returns the id that --accept-lost-commits must change, or an empty string without the option.
-std::string ReadIdToReplace(const UpOptions& options, const LocalCluster& cluster) {
-  return options.cluster.accepted_cluster_id.empty() ? "" : ReadPublicClusterId(cluster);
-}
-
-Status FinishStart(const UpOptions& options, const LocalCluster& cluster, const std::string& old_id,
-                   Supervisor& supervisor, const FileDescriptor& ready_pipe) {
-  ASSIGN_OR_RETURN(const std::string id, AwaitReadiness(options, cluster, supervisor, ready_pipe));
-  RemoveFirstStartMarker(cluster.paths);
-  // This cannot be checked before the start, because a server may know a later id than the logs.
-  if (old_id.empty() || id != old_id) return OkStatus();
+Status MakeAcceptedIdError(const LocalCluster& cluster, const std::string& id) {
   return MakeError(
       StatusCode::kInvalidArgument,
       "--accept-lost-commits had no effect, because the cluster in {} has the id {}; pass "
@@ -158,11 +149,31 @@ Status FinishStart(const UpOptions& options, const LocalCluster& cluster, const 
       cluster.paths.root.string(), id);
 }
 
+// Returns the id that --accept-lost-commits must change, or an empty string without the option.
+StatusOr<std::string> ReadIdToReplace(const UpOptions& options, const LocalCluster& cluster) {
+  const std::string& accepted_id = options.cluster.accepted_cluster_id;
+  if (accepted_id.empty()) return "";
+  std::string id = ReadPublicClusterId(cluster);
+  if (accepted_id == cluster.config.cluster_id && accepted_id != id) {
+    return MakeAcceptedIdError(cluster, id);
+  }
+  return id;
+}
+
+Status FinishStart(const UpOptions& options, const LocalCluster& cluster, const std::string& old_id,
+                   Supervisor& supervisor, const FileDescriptor& ready_pipe) {
+  ASSIGN_OR_RETURN(const std::string id, AwaitReadiness(options, cluster, supervisor, ready_pipe));
+  RemoveFirstStartMarker(cluster);
+  // Before the start only the first id is certainly outdated: a server may know a later id than the
+  // logs.
+  return old_id.empty() || id != old_id ? OkStatus() : MakeAcceptedIdError(cluster, id);
+}
+
 StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
                                       const std::filesystem::path& directory,
                                       const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
-  const std::string old_id = ReadIdToReplace(options, cluster);
+  ASSIGN_OR_RETURN(const std::string old_id, ReadIdToReplace(options, cluster));
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(FinishStart(options, cluster, old_id, supervisor, ready_pipe));
   ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
@@ -193,7 +204,7 @@ Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
       config.CountNodes(runtime::Role::kServer), config.partition_count(),
       plan::FormatReplicaCounts(cluster::BuildTopology(config).ListReplicaCounts()),
       config.CountNodes(runtime::Role::kController), config.CountNodes(runtime::Role::kGateway)));
-  const std::string old_id = ReadIdToReplace(options, cluster);
+  ASSIGN_OR_RETURN(const std::string old_id, ReadIdToReplace(options, cluster));
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(FinishStart(options, cluster, old_id, supervisor, ready_pipe));
   supervisor.ClearNodeArguments();  // They apply to this start only.
