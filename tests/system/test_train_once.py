@@ -361,3 +361,35 @@ def test_a_table_is_the_same_in_each_format_of_pandas(start_trainer, tmp_path):
         for date_format in "epoch", "iso":
             copy.to_json(path, orient="records", lines=True, date_format=date_format)
             assert "Skipped 1500 rows" in trainer.train_file(path).stdout
+
+
+def test_appended_rows_of_another_file_are_found_although_their_fields_recur(trainer):
+    other_rows = [row | {"id": f"other-{row['id']}"} for row in ROWS[100:600:100]]
+    trainer.train_rows(ROWS[:1000])
+    trainer.train_rows(other_rows)
+    rows = ROWS[:1000] + other_rows + ROWS[1000:]
+    assert select_advised_rows(rows, trainer.get_refusal_of_rows(rows)) == ROWS[1000:]
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="the advice lists no lines")
+def test_the_advice_for_a_window_after_a_rollback_learns_each_row_once(trainer):
+    trainer.train_rows(ROWS[:500])
+    version = trainer.create_snapshot()
+    trainer.train_rows(ROWS[500:1000])
+    trainer.cluster.run_client("rollback", to_version=version)
+    rows = ROWS[250:]
+    error = trainer.get_refusal_of_rows(rows)
+    if re.search(r"train lines? \d", error):
+        rows = select_advised_rows(rows, error)
+    output = trainer.train_rows(rows, producer_id="again").stdout
+    check_row_count(int(re.search(r"Applied ([\d,]+) rows", output)[1].replace(",", "")), 1000)
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="its key has the partial id")
+def test_a_row_with_a_truncated_id_is_learned_once(trainer):
+    rows = [row | {"reference": f"t{index:06}"} for index, row in enumerate(ROWS[:300])]
+    trainer.path.write_text(write_table(trainer.path, rows[:200]).read_text()[:-3])
+    if trainer.train_file(trainer.path, check=False).returncode != 0:
+        trainer.train_rows(rows[:200])
+    trainer.train_rows(select_advised_rows(rows[195:], trainer.get_refusal_of_rows(rows[195:])))
+    check_row_count(trainer.count_applied_rows(), len(rows))

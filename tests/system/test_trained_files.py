@@ -100,9 +100,10 @@ def test_an_edited_file_is_refused(cluster, tables, train_rows, tmp_path):
 
 
 @pytest.mark.parametrize("release", ["d6211c7-resized"])
-def test_rows_that_were_rolled_back_before_a_resize_are_not_skipped(tables, train_rows):
-    assert train_rows(tables["plain"]) == (1, 0)
-    assert train_rows(append_rows(tables["plain"], 50)) == (1, 0)
+def test_rows_that_were_rolled_back_before_a_resize_are_not_skipped(tables, train_rows, capsys):
+    for rows in tables["plain"], append_rows(tables["plain"], 50):
+        assert train_rows(rows) == (1, 0)
+        assert "--assume-no-rollback" in capsys.readouterr().out
     assert train_rows(tables["plain"], producer_id="again") == (0, 300)
 
 
@@ -142,3 +143,12 @@ def test_a_new_file_with_the_first_row_of_a_stored_file_is_applied(tables, train
         assert "If the files are unrelated, give a new --producer-id" in capsys.readouterr().out
         assert train_rows(rows, producer_id="new") == (0, 300)
         raise NewRowsRefusedError
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="that run has no row keys")
+@pytest.mark.parametrize("release", ["69dee94"])
+def test_the_advice_for_an_edited_file_does_not_call_the_first_run_new(tables, train_rows, capsys):
+    assert train_rows(append_rows(tables["plain"], 50)) == (0, 50)
+    assert train_rows(invert_labels(append_rows(tables["plain"], 70), [100])) == (1, 0)
+    if "train lines 2 to " in capsys.readouterr().out:
+        raise RowsLearnedTwiceError

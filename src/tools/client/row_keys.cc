@@ -170,11 +170,14 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
   absl::flat_hash_set<uint32_t> own_parts;
   for (const std::string& id : own_producer_ids) own_parts.insert(HashProducerId(id));
   const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
-  ASSIGN_OR_RETURN(const auto field_matches,
-                   SelectStoredRows(client, rows, own_parts,
+  // A tag names only the oldest part with a key, so an own part's tag can hide another file's row.
+  ASSIGN_OR_RETURN(auto field_matches,
+                   SelectStoredRows(client, rows, /*own_parts=*/{},
                                     [&](uint64_t index) { return keys[index].fields; }));
   if (field_matches.empty()) return RowMatches{.absent_rows = std::move(rows)};
   const std::vector<RowInterval> candidates = ListIntervals(field_matches);
+  std::erase_if(field_matches,
+                [&](const TaggedRow& row) { return own_parts.contains(row.tag >> kRowCountBits); });
   RowMatches matches{.absent_rows = SubtractIntervals(rows, candidates)};
   ASSIGN_OR_RETURN(const auto column_matches,
                    SelectStoredRows(client, candidates, own_parts,
