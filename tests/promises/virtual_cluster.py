@@ -79,7 +79,10 @@ class VirtualCluster:
                 raise RuntimeError(f"nodes {exited} exited without a signal; see their logs")
             if time.monotonic() > deadline:
                 statuses = list(map(self._summarize_status, self.get_hosts("gateway")))
-                raise TimeoutError(f"timed out waiting until {description}: {statuses}")
+                voters = [host.name for host in self.hosts if host.is_etcd_voting()]
+                raise TimeoutError(
+                    f"timed out waiting until {description}: {statuses}; etcd voters: {voters}"
+                )
             time.sleep(0.1)
         return result
 

@@ -95,7 +95,8 @@ class VirtualHost:
         return self._process is not None and self._process.poll() is not None
 
     def is_etcd_voting(self):
-        states = re.findall(rb"etcd: (\w+)", self._log_path.read_bytes()[self._log_offset :])
+        # A warning about one failed call also has "etcd: ", but not at the start of its message.
+        states = re.findall(rb"\] etcd: (\w+)", self._log_path.read_bytes()[self._log_offset :])
         return states[-1:] == [b"voting"]
 
     def disconnect_and_stop(self):
