@@ -98,7 +98,7 @@ void HttpSession::HandleHeader(bool has_buffered_input) {
 void HttpSession::HandleMessage() {
   if (!std::exchange(is_message_refused_, false)) {
     PendingRequest& request = AddRequest();
-    if (Status status = StartRequest(); !status.ok()) request.reply = std::move(status);
+    if (Status status = StartRequest(request); !status.ok()) request.reply = std::move(status);
     parser_->DiscardBody();
   }
   operation_ = Operation::kNone;
@@ -152,7 +152,7 @@ PendingRequest& HttpSession::AddRequest() {
   return request;
 }
 
-Status HttpSession::StartRequest() {
+Status HttpSession::StartRequest(PendingRequest& request) {
   HttpMessage& message = parser_->message();
   const runtime::CommitTokens* tokens = server_.options.commit_tokens;
   if (!message.cluster_id.empty() && message.cluster_id != server_.options.cluster_id) {
@@ -169,15 +169,16 @@ Status HttpSession::StartRequest() {
   if (tokens == nullptr || message.commit_token.empty() || !UsesHistory(operation_)) {
     return StartOperation(operation_, message);
   }
-  if (const std::optional<Status> status = tokens->CheckToken(message.commit_token)) {
-    return status->ok() ? StartOperation(operation_, message) : *status;
+  // A score's check is limited by the timeout in its body, so it follows the parsing.
+  if (operation_ == Operation::kScore || operation_ == Operation::kInfer) {
+    request.commit_token = message.commit_token;
+    return StartOperation(operation_, message);
   }
   std::string token = message.commit_token;
-  pipeline_.StartAfterTokenCheck(
+  return pipeline_.StartAfterTokenCheck(
       std::move(token), [this, operation = operation_, message = std::move(message)]() mutable {
         return StartOperation(operation, message);
       });
-  return OkStatus();
 }
 
 Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
@@ -407,6 +408,7 @@ bool HttpSession::HasExpired(TimePoint now) {
   }
   if (is_closing_) return now >= written_at_ + kLingerTimeout;
   if (pipeline_.needs_client_confirmation()) ConfirmClient(now);
+  if (pipeline_.ExpireTokenCheck(now)) WriteResponses();
   if (is_paused_ && !pipeline_.empty() && stream_.GetQueuedByteCount() == 0 &&
       DetectDisconnect(now)) {
     return true;

@@ -33,7 +33,7 @@ class HttpSession final : public Session {
   void RefuseMessage(Status error);
 
   PendingRequest& AddRequest();
-  Status StartRequest();
+  Status StartRequest(PendingRequest& request);
   Status StartOperation(Operation operation, HttpMessage& message);
 
   void AppendResponse(const PendingRequest& request, bool is_last, TimePoint now);

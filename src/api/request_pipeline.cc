@@ -21,6 +21,13 @@ bool IsScore(Operation operation) {
 
 bool HasRows(Operation operation) { return IsScore(operation) || operation == Operation::kTrain; }
 
+Status MakeUnconfirmedBatchError(std::string_view cause) {
+  return MakeError(StatusCode::kDeadlineExceeded,
+                   "an earlier response on this connection has a later version, and {}; send the "
+                   "batch again",
+                   cause);
+}
+
 // Moves from `reply` and returns true if a request awaits `ticket`.
 bool DeliverReply(ThreadContext& thread, uint64_t ticket, ServiceReply& reply) {
   const auto found = thread.recipients.find(ticket);
@@ -168,11 +175,29 @@ void RequestPipeline::ConfirmClient() {
   server_.service.Administer(std::move(*call), MakeHandler<wire::AdminReply>(0));
 }
 
-void RequestPipeline::StartAfterTokenCheck(std::string token,
-                                           std::move_only_function<Status()> start) {
+Status RequestPipeline::StartAfterTokenCheck(std::string token,
+                                             std::move_only_function<Status()> start) {
+  runtime::CommitTokens* tokens = server_.options.commit_tokens;
+  if (tokens == nullptr) return start();
+  if (const std::optional<Status> status = tokens->CheckToken(token)) {
+    return status->ok() ? start() : *status;
+  }
   deferred_start_ = std::move(start);
-  server_.options.commit_tokens->AwaitCheck(
-      std::move(token), thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1)));
+  tokens->AwaitCheck(std::move(token),
+                     thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1)));
+  return OkStatus();
+}
+
+bool RequestPipeline::ExpireTokenCheck(TimePoint now) {
+  if (!deferred_start_) return false;
+  PendingRequest& request = requests_.back();
+  if (!IsScore(request.operation) || now < request.received_at + request.score.timeout)
+    return false;
+  deferred_start_ = nullptr;
+  thread_.recipients.erase(std::exchange(request.ticket, 0));
+  request.reply = absl::FailedPreconditionError(
+      "timeout_ms passed before this gateway read a version as new as the commit token");
+  return true;
 }
 
 void RequestPipeline::KeepBody(std::string body) {
@@ -212,7 +237,11 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
     if (thread_.score_count++ % kScoresPerStageSample == 0) {
       request.parse_end_time = BootClock::now();
     }
-    SubmitScore(request_index, Version(), now);
+    if (request.commit_token.empty()) return SubmitScore(request_index, Version(), now);
+    request.reply = StartAfterTokenCheck(std::move(request.commit_token), [this] {
+      SubmitScore(requests_.size() - 1, Version(), BootClock::now());
+      return OkStatus();
+    });
   } else if (auto* train = std::get_if<runtime::TrainRequest>(&body.content)) {
     const size_t row_count = train->labels.size();
     SetSize(request, row_count, train->rows.size() + kRowOverheadBytes * row_count);
@@ -248,13 +277,20 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
     SubmitBody(request_index, std::move(*body), BootClock::now());
     return true;
   }
+  if (request.held_acknowledgement) {
+    ReleaseAcknowledgement(request, reply);
+    return true;
+  }
   request.reply = std::move(reply);
   if (IsProbe(request.operation) && IsReady(request.GetStatus())) request.reply = OkStatus();
   return request_index == 0;
 }
 
 PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
-  if (requests_.empty() || requests_.front().ticket != 0 || !CheckFirstScore(now)) return nullptr;
+  if (requests_.empty() || requests_.front().ticket != 0 || !CheckFirstScore(now) ||
+      !CheckFirstAcknowledgement()) {
+    return nullptr;
+  }
   PendingRequest& request = requests_.front();
   if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {
     version_floor_.RecordScore(*score);
@@ -264,6 +300,33 @@ PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
     version_floor_.RecordVersion(Version(admin->version()));
   }
   return &request;
+}
+
+bool RequestPipeline::CheckFirstAcknowledgement() {
+  PendingRequest& first = requests_.front();
+  auto* reply = std::get_if<runtime::TrainReply>(&first.reply);
+  if (reply == nullptr || reply->version >= version_floor_.floor()) return true;
+  if (reply->version < last_rollback_version_) {
+    first.reply = MakeUnconfirmedBatchError("a rollback has followed the batch");
+    return true;
+  }
+  if (version_floor_.floor() <= admin_state_version_) return true;
+  first.held_acknowledgement = std::move(*reply);
+  server_.service.Administer({.cancellation = cancellation_.get_token()},
+                             MakeHandler<wire::AdminReply>(0));
+  return false;
+}
+
+void RequestPipeline::ReleaseAcknowledgement(PendingRequest& request,
+                                             const ServiceReply& state_reply) {
+  request.reply = *std::exchange(request.held_acknowledgement, std::nullopt);
+  const auto* admin = std::get_if<wire::AdminReply>(&state_reply);
+  if (admin == nullptr || Version(admin->version()) < version_floor_.floor()) {
+    request.reply = MakeUnconfirmedBatchError("the gateway could not check for a later rollback");
+    return;
+  }
+  admin_state_version_ = Version(admin->version());
+  last_rollback_version_ = Version(admin->state().last_rollback_version());
 }
 
 bool RequestPipeline::CheckFirstScore(TimePoint now) {
@@ -286,7 +349,9 @@ bool RequestPipeline::CheckFirstScore(TimePoint now) {
   // The new score will overtake the later requests' versions, so they are all submitted again,
   // in order. One at a time, each would overtake its successors in turn, without end.
   std::exchange(score_cancellation_, std::stop_source()).request_stop();
-  for (size_t index = 0; index < requests_.size(); ++index) {
+  // The newest request has not been submitted while it awaits its token check.
+  const size_t started_count = requests_.size() - (deferred_start_ ? 1 : 0);
+  for (size_t index = 0; index < started_count; ++index) {
     const PendingRequest& request = requests_[index];
     const bool is_cancelled = request.ticket != 0;
     if (request.score.row_count > 0 &&

@@ -37,6 +37,9 @@ struct PendingRequest {
   InferenceFormat format;
   std::string body;                                      // Only after KeepBody.
   std::unique_ptr<runtime::AdminCall> unconfirmed_call;  // Until ConfirmClient.
+  std::string commit_token;                              // Of a score, until its body is parsed.
+  // The reply of a batch, while the admin state is read to find the last rollback.
+  std::optional<runtime::TrainReply> held_acknowledgement;
 };
 
 // The requests of one HTTP/1.x connection or one gRPC call. They run concurrently, and their
@@ -72,7 +75,8 @@ class RequestPipeline {
   // An action without a seen_version may be of any age, so it waits for ConfirmClient.
   void StartAdminRequest(runtime::AdminCall call);
   // Calls `start`, which starts the request, once `token` has passed CommitTokens::AwaitCheck.
-  void StartAfterTokenCheck(std::string token, std::move_only_function<Status()> start);
+  // Returns the request's error if that is known at once.
+  Status StartAfterTokenCheck(std::string token, std::move_only_function<Status()> start);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
 
@@ -82,6 +86,10 @@ class RequestPipeline {
   }
   // Starts that request. Call it once the client has shown that it still waits for the response.
   void ConfirmClient();
+
+  // Refuses a score whose timeout has passed during its token check. Returns true if it did, and
+  // the caller must then call Session::WriteResponses.
+  bool ExpireTokenCheck(TimePoint now);
 
   // Returns true if the caller must call Session::WriteResponses.
   bool AcceptReply(uint64_t request_number, ServiceReply reply);
@@ -105,6 +113,10 @@ class RequestPipeline {
   void SubmitScore(size_t request_index, Version min_version, TimePoint now);
   // Returns false if the first request was submitted again.
   bool CheckFirstScore(TimePoint now);
+  // An acknowledgement gets the connection's version, unless a rollback may lie between the two.
+  // Returns false if the first request must wait for the admin state.
+  bool CheckFirstAcknowledgement();
+  void ReleaseAcknowledgement(PendingRequest& request, const ServiceReply& state_reply);
 
   ThreadContext& thread_;
   Session& session_;
@@ -120,6 +132,9 @@ class RequestPipeline {
   bool is_parsing_ = false;         // In the background.
   std::move_only_function<Status()> deferred_start_;  // Of the newest request.
   VersionFloor version_floor_;
+  // No rollback has a version in (last_rollback_version_, admin_state_version_].
+  Version last_rollback_version_;
+  Version admin_state_version_;
   std::stop_source cancellation_;
   std::stop_source score_cancellation_;  // Replaced when the scores are submitted again.
 };

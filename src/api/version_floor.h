@@ -31,6 +31,8 @@ class VersionFloor {
     return std::nullopt;
   }
 
+  Version floor() const { return floor_; }
+
   // Call it for each version that is written. Returns the newest version so far.
   Version RecordVersion(Version version) { return floor_ = std::max(floor_, version); }
   void RecordScore(const runtime::ScoreReply& score) {

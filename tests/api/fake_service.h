@@ -178,6 +178,13 @@ class FakeService final : public runtime::GatewayService {
     on_reply(std::move(reply));
   }
 
+  void Administer(runtime::AdminCall /*call*/,
+                  runtime::ReplyHandler<wire::AdminReply> on_reply) override {
+    wire::AdminReply reply;
+    reply.set_version(UINT64_MAX);  // Tests answer scores with any version.
+    on_reply(std::move(reply));
+  }
+
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) override {
     const std::lock_guard lock(mutex_);
     on_reply(status_);

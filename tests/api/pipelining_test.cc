@@ -1,4 +1,5 @@
 // The order and freshness of scores on one connection.
+#include "runtime/commit_tokens.h"
 #include "tests/api/fake_service.h"
 #include "tests/api/socket_client.h"
 
@@ -58,6 +59,39 @@ TEST_F(PipeliningTest, CancelsSupersededScores) {
   first.Reply(5, runtime::kMaxVersionAge);
   EXPECT_FALSE(service.TakeScoreCall().request.cancellation.stop_requested());
   EXPECT_TRUE(superseded_second.request.cancellation.stop_requested());
+}
+
+// Leaves the result of its only check to the test.
+class HeldCommitTokens final : public runtime::CommitTokens {
+ public:
+  bool HasVersion() const override { return true; }
+  std::string GetToken() const override { return "7:1:cluster"; }
+  std::optional<Status> CheckToken(std::string_view /*token*/) const override {
+    return std::nullopt;
+  }
+  void AwaitCheck(std::string /*token*/, std::move_only_function<void(Status)> on_done) override {
+    handler.set_value(std::move(on_done));
+  }
+
+  std::promise<std::move_only_function<void(Status)>> handler;
+};
+
+TEST_F(PipeliningTest, ScoringAgainDoesNotSkipALaterTokenCheck) {
+  HeldCommitTokens tokens;
+  HttpServerOptions token_options = options;
+  token_options.commit_tokens = &tokens;
+  const auto token_server = HttpServer::Start(token_options, service).value();
+  SocketClient client({.url = {.address = token_server->address()}});
+  client.Send(FormatLongTimeoutScore(1) +
+              FormatPost("/v1/score", R"({"transactions":[{"amount":1}],"timeout_ms":60000})",
+                         "Neurocut-Commit: 9:2:cluster\r\n"));
+  auto finish_check = tokens.handler.get_future().get();
+  service.TakeScoreCall().Reply(5, runtime::kMaxVersionAge);
+  service.TakeScoreCall().Reply(6);
+  ExpectScore(client, 1, 6);
+  ASSERT_EQ(service.CountHeldScores(), 0);
+  finish_check(absl::InvalidArgumentError("lost"));
+  EXPECT_EQ(client.Receive().status_code, 400);
 }
 
 TEST_F(PipeliningTest, ScoresAgainOnlyIfTheStateDiffers) {

@@ -7,16 +7,11 @@ import json
 import socket
 from urllib.parse import urlsplit
 
-import pytest
 from harness.processes import TIMEOUT_SECONDS
 from harness.workload import PROBE_ROWS, make_batch
 from test_admin_requests import ACTIONS_PATH, wait_for_commits
 
 SCORE_REQUEST = {"transactions": PROBE_ROWS, "timeout_ms": 60_000}
-
-
-class UndoneBatchError(Exception):
-    """An acknowledgement names a version that lacks its batch."""
 
 
 @contextlib.contextmanager
@@ -54,7 +49,6 @@ def test_score_behind_a_rollback_has_its_parameters(start_cluster):
     assert score["logits"] == initial_logits
 
 
-@pytest.mark.xfail(strict=True, raises=UndoneBatchError, reason="it gets the connection's version")
 def test_acknowledgement_behind_a_late_score_names_a_version_with_its_batch(start_cluster):
     cluster = start_cluster(servers=1)
     gateway = cluster.get_gateway()
@@ -69,5 +63,19 @@ def test_acknowledgement_behind_a_late_score_names_a_version_with_its_batch(star
                 break
         assert read_response()[0] == 200
         status_code, acknowledgement = read_response()
-    if status_code == 200 and acknowledgement["version"] >= min_version:
-        raise UndoneBatchError
+    assert status_code == 504, acknowledgement
+    assert gateway.send_until_decided("/v1/train", batch).status_code == 409
+
+
+def test_acknowledgement_behind_a_late_score_ignores_an_earlier_rollback(start_cluster):
+    cluster = start_cluster(servers=1)
+    gateway = cluster.get_gateway()
+    gateway.train_batch(make_batch(0))
+    cluster.run_client("rollback", to_version=0)
+    min_version = gateway.train_batch(make_batch(1))["version"] + 10
+    score = ("/v1/score", SCORE_REQUEST | {"min_version": min_version})
+    with send_pipelined_requests(gateway, score, ("/v1/train", make_batch(2))) as read_response:
+        assert read_response()[0] == 200
+        status_code, acknowledgement = read_response()
+    assert status_code == 200, acknowledgement
+    assert acknowledgement["version"] >= min_version

@@ -38,8 +38,9 @@ def run_program(name, *arguments, request=None):
     )
 
 
-def run_grpcurl(gateway, *arguments, request=None):
-    options = ["-cacert", gateway.ca_file] if gateway.ca_file else ["-plaintext"]
+def run_grpcurl(gateway, *arguments, request=None, options=()):
+    options = list(options)
+    options += ["-cacert", gateway.ca_file] if gateway.ca_file else ["-plaintext"]
     if gateway.token:
         options += ["-H", f"authorization: Bearer {gateway.token}"]
     if request is not None:

@@ -16,7 +16,9 @@ constexpr Duration kWatchInterval = 1s;
 
 }  // namespace
 
-void GrpcCall::Start(std::string_view path, std::string_view authorization) {
+void GrpcCall::Start(std::string_view path, std::string_view authorization,
+                     std::string commit_token) {
+  commit_token_ = std::move(commit_token);
   const auto check_access = [&]() -> Status {
     const StatusOr<Rights> rights = pipeline_.Authenticate(authorization);
     const StatusOr<GrpcMethod> method = FindGrpcMethod(path);
@@ -102,6 +104,7 @@ Status GrpcCall::ReadMessages() {
     std::string message;
     message.swap(message_);
     PendingRequest& request = pipeline_.AddRequest(method_.operation);
+    request.commit_token = commit_token_;
     if (Status status = StartRequest(message); !status.ok()) request.reply = std::move(status);
     if (!method_.is_streaming) final_status_ = OkStatus();
   }
@@ -139,8 +142,11 @@ void GrpcCall::AppendResponse(const PendingRequest& request, TimePoint now) {
           std::min(output_stale_at_, score->current.committed_after + runtime::kMaxVersionAge);
       *response.mutable_infer_response() =
           BuildGrpcInference(*score, request.format, options.model_name, now);
-      (*response.mutable_infer_response()->mutable_parameters())["cluster_id"].set_string_param(
-          options.cluster_id);
+      auto& parameters = *response.mutable_infer_response()->mutable_parameters();
+      parameters["cluster_id"].set_string_param(options.cluster_id);
+      if (options.commit_tokens != nullptr) {
+        parameters["commit_token"].set_string_param(options.commit_tokens->GetToken());
+      }
     } else {
       response.set_error_message(fmt::format(
           "{}: {}", FindHttpError(&HttpError::code, status.code()).name, GetMessage(status)));
@@ -208,6 +214,7 @@ bool GrpcCall::HasExpired(TimePoint now) {
   if (method_.is_streaming && server_.HasGracePeriodEnded()) Fail(server_.CheckNotDraining());
   if (!output_.empty()) return now >= std::min(output_stale_at_, written_at_ + limits.send_timeout);
   ContinueWatch(now);
+  pipeline_.ExpireTokenCheck(now);
   const bool is_receiving = !method_.is_streaming || message_size_ || !input_.empty();
   receive_deadline_ = is_receiving && !pipeline_.IsFull()
                           ? std::min(receive_deadline_, now + limits.receive_timeout)

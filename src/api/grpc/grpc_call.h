@@ -18,7 +18,7 @@ class GrpcCall {
   // The arguments must outlive the call. Call Start first.
   GrpcCall(ThreadContext& thread, Session& session) : thread_(thread), pipeline_(thread, session) {}
 
-  void Start(std::string_view path, std::string_view authorization);
+  void Start(std::string_view path, std::string_view authorization, std::string commit_token);
   // Takes no more input, and ends with `error` after the responses to the earlier messages.
   void Fail(Status error);
 
@@ -50,6 +50,7 @@ class GrpcCall {
   ServerContext& server_ = thread_.server;
   RequestPipeline pipeline_;
   GrpcMethod method_;
+  std::string commit_token_;  // From the call's metadata, or empty.
 
   // The message that is being received, and the bytes after it that wait for the pipeline.
   std::optional<size_t> message_size_;

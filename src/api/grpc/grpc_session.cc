@@ -98,6 +98,7 @@ class GrpcSession final : public Session {
   struct RequestHeader {
     std::string path;
     std::string authorization;
+    std::string commit_token;
     bool is_grpc = false;
     size_t byte_count = 0;
   };
@@ -155,6 +156,7 @@ class GrpcSession final : public Session {
     const std::string_view value = ViewText(value_data, value_size);
     if (name == ":path") header_.path = value;
     if (name == "authorization") header_.authorization = value;
+    if (name == "neurocut-commit") header_.commit_token = value;
     if (name == "content-type") header_.is_grpc = value.starts_with(kContentType);
     return 0;
   }
@@ -165,7 +167,7 @@ class GrpcSession final : public Session {
       active_at_ = BootClock::now();
       if (header_.is_grpc) {
         GrpcCall& call = calls_.try_emplace(id, thread_, *this).first->second.call;
-        call.Start(header_.path, header_.authorization);
+        call.Start(header_.path, header_.authorization, header_.commit_token);
       } else {
         ResetStream(id, NGHTTP2_HTTP_1_1_REQUIRED);
       }
