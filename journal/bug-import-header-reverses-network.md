@@ -29,3 +29,9 @@ The cost is a refusal of rare prose, such as `# Total 3 edges, pretrained, float
 That change took any text before `: ` for a label, so `# target: int, source: int, weight: float` was read by position, and `# post-training, pre-release, v3`
 still reversed a network. A model testing the clients found both. Now a label names no id column, and a comment changes the order only if it names the value too.
 Both examples are refused.
+
+The next model found seven comments that named the target first and were read by position, such as `# Exported from PyTorch: target, source, weight`, and three
+that `--transpose` overrode (`import-comment-label-reverses-network`, `import-transpose-ignores-comment-header`). Each rule for labels had left another gap.
+Now one rule covers whatever is not a header: a comment is refused if any word for the second column precedes a word for the first.
+`ImporterTest.CommentThatContradictsTheColumnOrderIsRefused` has the cases. The cost is a refusal of more prose: `# weights: float32, target: fraud, source: prod`
+moved from the accepted examples to that test.

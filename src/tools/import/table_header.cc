@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -94,6 +95,25 @@ bool SuggestsTargetFirst(std::string_view line, bool has_key_value_pairs) {
          (names[1] == "source" && !absl::AsciiStrToLower(std::string(line)).contains(" from "));
 }
 
+// Whether a word for `later_column` precedes a word for `earlier_column` anywhere in `line`.
+bool HasReversedWords(std::string_view line, std::string_view earlier_column,
+                      std::string_view later_column) {
+  std::string text = SeparateWords(line);
+  std::ranges::replace_if(text, std::not_fn(absl::ascii_isalpha), ' ');
+  const std::vector<std::string> words = ListNames(text);
+  const auto later_word = std::ranges::find_if(
+      words, [&](const std::string& word) { return word.starts_with(later_column); });
+  return std::any_of(later_word, words.end(),
+                     [&](const std::string& word) { return word.starts_with(earlier_column); });
+}
+
+Status MakeOrderError(std::string_view first_column, std::string_view second_column,
+                      std::span<const std::string_view> columns) {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the comment may mean {} before {}; name the columns {}, or delete it",
+                   first_column, second_column, fmt::join(columns, ", "));
+}
+
 // Removes a leading label such as "columns:" or "columns =", unless it names an id column.
 std::string_view RemoveLabel(std::string_view line) {
   const size_t index = std::min(line.find(": "), line.find('='));
@@ -147,19 +167,21 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
 
 StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
                                                         std::span<const std::string_view> columns) {
-  line = RemoveLabel(line);
-  if (line.contains('>')) return std::nullopt;
-  const bool has_key_value_pairs = line.contains(": ") || line.contains('=');
-  const auto header = ParseTableHeader(line, columns);
-  if (!has_key_value_pairs && header.ok() && header->cell_count == columns.size() &&
-      IsCompleteHeader(*header, line)) {
+  const std::string_view text = RemoveLabel(line);
+  const bool is_list = !text.contains('>');
+  const bool has_key_value_pairs = text.contains(": ") || text.contains('=');
+  const auto header = ParseTableHeader(text, columns);
+  if (is_list && !has_key_value_pairs && header.ok() && header->cell_count == columns.size() &&
+      IsCompleteHeader(*header, text)) {
     return *header;
   }
-  if (columns.size() != 3 || !SuggestsTargetFirst(line, has_key_value_pairs)) return std::nullopt;
+  if (columns.size() != 3) return std::nullopt;
+  if (HasReversedWords(line, columns[0], columns[1])) {
+    return MakeOrderError(columns[1], columns[0], columns);
+  }
+  if (!is_list || !SuggestsTargetFirst(text, has_key_value_pairs)) return std::nullopt;
   RETURN_IF_ERROR(header.status());
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the comment may mean target before source; name the columns {}, or delete it",
-                   fmt::join(columns, ", "));
+  return MakeOrderError("target", "source", columns);
 }
 
 }  // namespace neurocut::tools

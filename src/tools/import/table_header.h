@@ -24,7 +24,8 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
                                        std::span<const std::string_view> columns);
 
 // Returns nullopt if the comment `line` is prose. It is a header only if it names every id column.
-// Fails if it is no such header, but suggests that the target precedes the source.
+// Fails if it is no such header, but suggests that the target precedes the source, or has words for
+// the id columns in another order than `columns`.
 StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
                                                         std::span<const std::string_view> columns);
 

@@ -121,7 +121,6 @@ TEST_F(ImporterTest, HeaderNamesSetTheOrderByTheirStart) {
        {"# prepared for tomorrow\n1,9,0.5\n2,9,2\n", "# exported from weights.pt\n1,9,0.5\n2,9,2\n",
         "# source and target\n1,9,0.5\n2,9,2\n",
         "# model v3, source: prod, weights: float32\n1,9,0.5\n2,9,2\n",
-        "# weights: float32, target: fraud, source: prod\n1,9,0.5\n2,9,2\n",
         "sourceType,source,target,weight\n7,1,9,0.5\n7,2,9,2\n"}) {
     ASSERT_EQ(ImportFiles({text}), "") << text;
     EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << text;
@@ -138,6 +137,24 @@ TEST_F(ImporterTest, AmbiguousHeaderNamesAreRefused) {
     EXPECT_THAT(ImportFiles({header + "\n1,9,0.5\n"}), HasSubstr("may mean target")) << header;
   }
   EXPECT_EQ(ImportFiles({"fromnode,tonode,weight\n1,9,0.5\n"}), "");
+}
+
+TEST_F(ImporterTest, CommentThatContradictsTheColumnOrderIsRefused) {
+  for (const std::string comment :
+       {"# Exported from PyTorch: target, source, weight", "# Layer 1 to 2: target source weight",
+        "# Pretrained weights: target, source, weight", "# Format: <target> <source> <weight>",
+        "# Columns:\ttarget\tsource\tweight", "# columns target source weight",
+        "## target_id source_id w_ij", "%% ToNodeId FromNodeId w", "# dst <- src, and w > 0",
+        "# weights: float32, target: fraud, source: prod"}) {
+    EXPECT_THAT(ImportFiles({comment + "\n9,1,0.5\n"}), HasSubstr("may mean target before source"))
+        << comment;
+  }
+  for (const std::string comment :
+       {"# source,target,strength", "# src dst coef", "# pre,post,syn_count"}) {
+    EXPECT_THAT(ImportFiles({comment + "\n1,9,0.5\n"}, {.is_transposed = true}),
+                HasSubstr("may mean source before target"))
+        << comment;
+  }
 }
 
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
