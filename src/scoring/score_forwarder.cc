@@ -67,6 +67,7 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
   struct Replies {
     wire::Envelope message;
     int missing_count = 0;
+    bool has_failure = false;  // A row over the work limit fails on any gateway, so it is none.
   };
   const auto replies = std::make_shared<Replies>(Replies{.missing_count = message.requests_size()});
   replies->message.mutable_forwarded_replies()->set_call_id(message.call_id());
@@ -80,7 +81,11 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
         entry->set_age_ns((environment_.GetTime() - reply->current.committed_after).count());
         entry->mutable_logits()->Assign(reply->logits.begin(), reply->logits.end());
       }
-      if (--replies->missing_count == 0) SendReplies(peer, replies->message);
+      replies->has_failure |= !reply.ok() && !absl::IsOutOfRange(reply.status());
+      if (--replies->missing_count != 0) return;
+      // Without pass_duration_ns, `peer` stops forwarding to this gateway.
+      if (replies->has_failure) return environment_.Send(peer, replies->message);
+      SendReplies(peer, replies->message);
     };
     batcher_.Score({.rows = std::move(*request.mutable_rows()),
                     .row_count = request.row_count(),
@@ -112,7 +117,7 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
     const runtime::CurrentVersion current{Version(reply.version()),
                                           call.send_time - Duration(reply.age_ns())};
     if (reply.logits().empty() || !CheckFreshness(current, now).ok()) {
-      peer_pass_durations_.erase(peer);
+      if (!reply.logits().empty()) peer_pass_durations_.erase(peer);
       ScoreLocally(std::move(request));
     } else {
       request.on_reply(runtime::ScoreReply{current,

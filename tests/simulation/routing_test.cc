@@ -54,17 +54,21 @@ TEST(RoutingTest, PausedScorerDelaysNoScore) {
 // Returns the share of the scores of the next two seconds that were forwarded.
 double MeasureForwardedShare(Simulation& simulation) {
   simulation.clients.TakeCounters();
-  const uint64_t initial_count = simulation.coverage.GetCount(Branch::kForwardedScore);
+  // Like served_score_count, this includes the requests that exceed the work limit.
+  const auto count_forwarded_scores = [&] {
+    return simulation.coverage.GetCount(Branch::kForwardedScore) +
+           simulation.coverage.GetCount(Branch::kFailedForwardedScore);
+  };
+  const uint64_t initial_count = count_forwarded_scores();
   simulation.scheduler.RunFor(2s);
   const ClientCounters counters = simulation.clients.TakeCounters();
   EXPECT_EQ(counters.refused_score_count, 0);
-  return static_cast<double>(simulation.coverage.GetCount(Branch::kForwardedScore) -
-                             initial_count) /
+  return static_cast<double>(count_forwarded_scores() - initial_count) /
          static_cast<double>(counters.served_score_count);
 }
 
 TEST(RoutingTest, GatewayForwardsOnlyWhileItIsSlowerThanPeersThatAnswer) {
-  RunScenario({.gateway_count = 3}, [](Simulation& simulation) {
+  const auto run_scenario = [](Simulation& simulation) {
     const runtime::Topology& topology = simulation.cluster.topology();
     uint32_t slow_gateway_count = 0;
     bool drops_forwarded_requests = false;
@@ -94,7 +98,9 @@ TEST(RoutingTest, GatewayForwardsOnlyWhileItIsSlowerThanPeersThatAnswer) {
     simulation.scheduler.RunFor(6s);
     EXPECT_EQ(MeasureForwardedShare(simulation), 0);
     simulation.cluster.set_interceptor(nullptr);
-  });
+  };
+  // The models of some seeds have a work limit that many rows exceed.
+  RunScenario({.gateway_count = 3}, run_scenario, 10);
 }
 
 TEST(RoutingTest, StageOfOverASecondCompletes) {
