@@ -102,16 +102,16 @@ Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request, 
   return IsBulk(request) ? bulk_ : live_;
 }
 
-void Batcher::AdmitRequest(PendingScore request, TimePoint now) {
+void Batcher::AdmitRequest(PendingScore request, TimePoint now, bool is_in_burst) {
   const runtime::ScoreRequest& content = request.content;
-  ClassQueue& queue = ChooseQueue(content, now);
+  ClassQueue& queue = is_in_burst ? bulk_ : ChooseQueue(content, now);
   const std::optional<AdmissionController::Ticket> ticket = queue.context.admission.Admit(
       now, content.connection_id,
       queue.context.estimator.EstimateUnroundedSize(content.row_count, content.rows.size()),
       request.GetDeadline() - now);
   if (!ticket) return request.on_reply(MakeOverloadError());
   request.ticket = *ticket;
-  if (&queue == &bulk_ && IsCostly(content)) TrackCostlyRequest(request);
+  if (is_in_burst || (&queue == &bulk_ && IsCostly(content))) TrackCostlyRequest(request);
   queue.waiting_size += ticket->size;
   queue.waiting.push_back(std::move(request));
 }
@@ -122,13 +122,19 @@ TimePoint Batcher::AdvanceDeferredRequests(TimePoint now) {
   if (!has_read && now < next_poll_time_) return next_poll_time_;
   const runtime::CurrentVersion& current = versions_.snapshot().current;
   const Status freshness = has_read ? CheckFreshness(current, now) : OkStatus();
+  // One version releases all that a connection has queued. At most one pass of that is live.
+  absl::flat_hash_map<uint64_t, double> released_sizes;
   for (PendingScore& request : deferred_) {
     const Version min_version = request.content.min_version;
     Status status = freshness;
     if (request.content.cancellation.stop_requested()) {
       status = absl::CancelledError();
     } else if (min_version <= current.version) {
-      AdmitRequest(std::exchange(request, {}), now);
+      double& released_size = released_sizes[request.content.connection_id];
+      const bool is_in_burst = released_size >= tuning_.max_scoring_pass_size;
+      released_size += live_.context.estimator.EstimateUnroundedSize(request.content.row_count,
+                                                                     request.content.rows.size());
+      AdmitRequest(std::exchange(request, {}), now, is_in_burst);
       continue;
     } else if (now >= request.GetDeadline()) {
       status = MakeError(StatusCode::kFailedPrecondition,

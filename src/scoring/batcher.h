@@ -49,7 +49,8 @@ class Batcher {
   // Keeps `request` in costly_pipelines_ until it is answered.
   void TrackCostlyRequest(PendingScore& request);
   ClassQueue& ChooseQueue(const runtime::ScoreRequest& request, TimePoint now);
-  void AdmitRequest(PendingScore request, TimePoint now);
+  // With `is_in_burst`, `request` counts as costly whatever its rows.
+  void AdmitRequest(PendingScore request, TimePoint now, bool is_in_burst = false);
   // Returns when to call it again.
   TimePoint AdvanceDeferredRequests(TimePoint now);
   void AdvanceQueue(ClassQueue& queue, TimePoint now);

@@ -160,6 +160,22 @@ TEST_F(IsolationTest, ScoresWithLargeInputValues) {
   EXPECT_GT(RunWithClient({.window = 8, .input_value = 1000}).row_count, 0);
 }
 
+// They take no capacity while they wait, and then reach admission in one burst.
+TEST_F(IsolationTest, RequestsThatWaitForOneVersion) {
+  constexpr int kRequestCount = 2000;
+  int reply_count = 0;
+  runtime::ScoreRequest request = run_.MakeScoreRequest({.row_count = 10});
+  request.connection_id = ~uint64_t{0};
+  request.min_version = Version(run_.cluster().decision().record().version() + 5);
+  run_.cluster().CallGateway(run_.gateway(), [&](runtime::GatewayService& service) {
+    for (int index = 0; index < kRequestCount; ++index) {
+      service.Score(request, [&](const auto&) { ++reply_count; });
+    }
+  });
+  RunWithClient({});
+  EXPECT_EQ(reply_count, kRequestCount);
+}
+
 // The costly connection sends most requests, for long enough to move a median of all requests.
 void ExpectCostlyRowsToDelayNoOthers(ClientOptions options, Duration duration) {
   LoadedCluster run;
