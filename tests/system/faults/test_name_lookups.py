@@ -4,7 +4,6 @@ import signal
 
 import pytest
 from harness.dns import DnsCluster
-from harness.load import REFUSAL_CODES
 from harness.mounts import require_namespaces
 
 IPV6_NETWORK = "fd12::/64"
@@ -49,7 +48,7 @@ def test_controller_rejoins_while_another_has_no_address(start_scenario, fault):
     assert cluster.count_log_lines("etcd: catching up", "controller-1") > 0
     # Every further commit needs the vote of controller-1.
     cluster.kill_nodes("controller-2")
-    scenario.finish(REFUSAL_CODES)
+    scenario.finish()
 
 
 @pytest.mark.parametrize("uses_names", [True, False], ids=["names", "addresses"])
@@ -57,4 +56,4 @@ def test_cluster_serves_on_ipv6_only(start_scenario, uses_names):
     scenario = start_scenario(DnsCluster, network=IPV6_NETWORK, uses_names=uses_names)
     scenario.cluster.kill_nodes("controller-1")
     scenario.restart_nodes("controller-1")
-    scenario.finish(REFUSAL_CODES)
+    scenario.finish()

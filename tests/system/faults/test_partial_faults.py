@@ -2,11 +2,14 @@
 
 import contextlib
 import subprocess
+import time
 
 import pytest
 from harness.load import REFUSAL_CODES
 from harness.namespaces import NamespaceCluster
 from harness.processes import wait_until
+
+MAX_INTERRUPTION_SECONDS = 5  # docs/failures.md
 
 
 def test_coordinator_reaches_only_a_replica_that_other_zones_cannot_use(start_scenario):
@@ -19,11 +22,15 @@ def test_coordinator_reaches_only_a_replica_that_other_zones_cannot_use(start_sc
     remote_gateways = [name for name in cluster.list_names("gateway") if name not in zone]
     cuts = {coordinator: remote_servers, local_server: remote_servers + remote_gateways}
     with cluster.drop_packets(cuts):
+        time.sleep(MAX_INTERRUPTION_SECONDS)
+        load = scenario.start_load(train_rate=0)
         cluster.wait_for_training()
-        cluster.wait_for_scores()
-        cluster.wait_for_training()
+        load.wait_for_progress()
+        scenario.loads.remove(load)
+        assert not load.stop()["scoring"]["failures"]
     scenario.wait_for_recovery()
-    scenario.finish(REFUSAL_CODES)
+    report = scenario.finish(REFUSAL_CODES)
+    assert report["longest_version_gap_ms"] < 1000 * MAX_INTERRUPTION_SECONDS
 
 
 def test_idle_gateway_that_reaches_no_server_of_a_partition_says_so(create_scenario):

@@ -3,7 +3,6 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.load import REFUSAL_CODES
 from harness.processes import wait_until
 from harness.prometheus import fetch_metrics
 
@@ -102,4 +101,4 @@ def test_poisoned_model_is_rolled_back_while_nodes_are_killed(create_scenario, t
     cluster.run_client("training", "resume")
     for server in servers:
         scenario.check_server_state(server)
-    scenario.finish(REFUSAL_CODES)
+    scenario.finish()
