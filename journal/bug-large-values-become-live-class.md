@@ -14,7 +14,8 @@ bulk for a minute (`two-small-requests-demote-live-scores`). A connection now co
 
 **Tests.** `CostlyRowsTest.LargeValuesOfOneConnectionStayBulk` in `tests/scoring/overload_test.cc`, and `usual_value_test.cc`.
 
-**Cost.** If at least half of the counted connections send rows with half the values of the others, as lasting health checks with sparse rows may, the others' scores are bulk.
+**Cost.** If at least half of the counted connections send rows with half the values of the others, as lasting health checks with sparse rows may, the others' scores are bulk
+(`KnownIssueTest.ConnectionWithSmallValuesMakesAnotherOnesScoresBulk`). A connection's id is its address in memory, so successive short connections can count as one.
 
 **Limits.** A client that has most connections and most requests still sets the usual value. So does a gateway's only client, until 0.1 s after
 another connection's 16th request.

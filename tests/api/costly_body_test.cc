@@ -127,5 +127,28 @@ TEST(BackgroundParserTest, JobWithinTheBudgetOvertakesACostlyOne) {
   EXPECT_TRUE(result.get());
 }
 
+// An expected failure: it asserts the violation of
+// journal/bug-costly-bodies-delay-other-clients.md.
+TEST(BackgroundParserTest, KnownIssueJobsOverTheBudgetWaitForEachOther) {
+  std::promise<void> second_job_done;
+  const std::future<void> second_job = second_job_done.get_future();
+  std::promise<bool> was_overtaken;
+  std::future<bool> result = was_overtaken.get_future();
+  const HttpServerOptions options = MakeOptionsWithCrosses();
+  BackgroundParser parser(options, nullptr);
+  parser.SubmitJob([&](BodyParser&, size_t max_work) {
+    if (max_work != ParseBudget::kUnlimitedWork) return false;
+    was_overtaken.set_value(second_job.wait_for(1s) == std::future_status::ready);
+    return true;
+  });
+  parser.SubmitJob([&](BodyParser&, size_t max_work) {
+    if (max_work < size_t{9} << 20) return false;
+    second_job_done.set_value();
+    return true;
+  });
+  EXPECT_FALSE(result.get());
+  EXPECT_EQ(second_job.wait_for(60s), std::future_status::ready);
+}
+
 }  // namespace
 }  // namespace neurocut::api
