@@ -29,10 +29,18 @@ constexpr double kLateLatencyToBaseRatio = 2;
 constexpr double kHeadroomFactor = 1.3;
 // An overload ends when this share of the capacity is unused.
 constexpr double kMinSpareShare = 0.2;
-// Offered work that exceeds the capacity by this share shows saturation. That is remembered for as
-// long as it has lasted, so that brief spare capacity does not end an overload.
+// Refusals of this share of the capacity show saturation, unless twice that share is unused. It is
+// remembered for half as long as it has lasted, so that brief spare capacity ends no overload.
 constexpr double kMinExcessShare = 0.02;
-constexpr Duration kMaxSaturationMemory = 5s;
+constexpr Duration kMaxSaturationMemory = 10s;
+// A queue makes nearly all answers late, whereas stalls of single passes make only some late.
+constexpr double kMinLateShare = 0.75;
+// A queue that has grown for this long at no lower throughput shows the capacity. A linear growth
+// ends above its mean by half of its rise, and a step by none of it.
+constexpr Duration kMinGrowthDuration = 1500ms;
+constexpr double kMinRiseShareAboveMean = 0.35;
+// In a lasting overload, the limit keeps at least this share of the capacity in use.
+constexpr double kMinUtilization = 0.9;
 // Answers that stay late for longer show the capacity, and not a brief loss of it. Bulk scoring
 // gets no such time, because its throughput varies too much for a maximum to be reliable.
 constexpr Duration kMaxFailoverDuration = 2500ms;
@@ -43,6 +51,7 @@ constexpr Duration kProbeDuration = 200ms;
 // The time constants of the moving averages.
 constexpr Duration kBaseLatencyWindow = 100ms;
 constexpr Duration kThroughputWindow = 200ms;
+constexpr Duration kUsualThroughputWindow = 2s;
 constexpr Duration kCapacityWindow = 4s;
 // For this long without a request in flight, more capacity is unused than an overload can lack.
 constexpr Duration kMinIdleDuration = 2 * kThroughputWindow;
@@ -69,7 +78,14 @@ double AdmissionController::GetAllowedLatency(double share, Duration timeout) co
 
 double AdmissionController::GetLimit(Duration timeout) const {
   if (!is_overloaded_) return request_count_ < kBurstRequestCount ? INFINITY : kMaxQueueSize;
-  const double limit = drain_rate_ * GetAllowedLatency(tuning_.overload_latency_share, timeout);
+  // With spare capacity, the drain rate shows only the offered load.
+  const double spare_rate = std::max(0.0, unused_capacity_) / ToSeconds(kThroughputWindow);
+  double limit =
+      (drain_rate_ + spare_rate) * GetAllowedLatency(tuning_.overload_latency_share, timeout);
+  if (uses_probes_) {
+    limit =
+        std::max(limit, kMinUtilization * capacity_ * std::min(base_latency_, max_base_latency_));
+  }
   // The work in flight varies by its square root.
   return std::max(limit + std::sqrt(limit), GetMinQueueSize());
 }
@@ -197,7 +213,7 @@ TimePoint AdmissionController::GetNextUpdateTime() const {
 
 bool AdmissionController::UpdateEstimates(TimePoint now) {
   if (now < GetNextUpdateTime()) return false;
-  const bool has_late_answers = interval_.late_count > interval_.sample_count / 4;
+  const bool has_late_answers = interval_.late_count > kMinLateShare * interval_.sample_count;
   const bool was_late = late_duration_ != Duration();
   const bool stays_late = has_late_answers && was_late;
   // Answers that overtake a long queue do not show that it is gone.
@@ -213,6 +229,11 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
       std::max(kMinQueueSize, 2 * size_ / std::sqrt(std::max(1.0, request_count_)));
   const double recent_capacity = capacity_ * ToSeconds(kThroughputWindow);
   unused_capacity_ = std::max(unused_capacity_, -2 * burst_size - recent_capacity);
+  if (UpdateGrowth(now - interval_.start_time) && is_late) {
+    capacity_ = throughput_;
+    saturation_memory_ = std::max(saturation_memory_, kMaxSaturationMemory / 2);
+    unused_capacity_ = -2 * burst_size;
+  }
   const bool starts_overload = !is_overloaded_ && stays_late && unused_capacity_ < -burst_size &&
                                request_count_ > kBurstRequestCount &&
                                interval_.offered_size > interval_.served_size;
@@ -227,6 +248,21 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
   is_serving_ = interval_.served_size != 0;
   interval_ = {.start_time = now};
   return starts_overload;
+}
+
+bool AdmissionController::UpdateGrowth(Duration duration) {
+  if (size_ <= growth_.mean_size) {
+    growth_ = {.start_size = size_, .preceding_throughput = usual_throughput_};
+  }
+  const Duration busy_duration = std::min(duration, tuning_.pause_timeout);
+  growth_.mean_size +=
+      GetSampleWeight(busy_duration, growth_.duration) * (size_ - growth_.mean_size);
+  growth_.duration += busy_duration;
+  growth_.max_size = std::max(growth_.max_size, size_);
+  growth_.served_size += interval_.served_size;
+  return growth_.duration > kMinGrowthDuration && size_ == growth_.max_size &&
+         growth_.served_size > growth_.preceding_throughput * ToSeconds(growth_.duration) &&
+         size_ - growth_.mean_size > kMinRiseShareAboveMean * (size_ - growth_.start_size);
 }
 
 void AdmissionController::UpdateLatencies(Duration duration) {
@@ -251,10 +287,16 @@ void AdmissionController::UpdateCapacity(Duration duration, bool is_late) {
   const Duration busy_duration = std::min(duration, tuning_.pause_timeout);
   const double fast_weight = GetSampleWeight(busy_duration, kThroughputWindow);
   throughput_ += fast_weight * (interval_.served_size / ToSeconds(busy_duration) - throughput_);
-  const bool is_saturated = is_overloaded_ && unused_capacity_ < -kMinExcessShare * capacity_ *
-                                                                     ToSeconds(kThroughputWindow);
-  saturation_memory_ = std::clamp(saturation_memory_ + (is_saturated ? busy_duration : -duration),
-                                  Duration(), kMaxSaturationMemory);
+  usual_throughput_ +=
+      GetSampleWeight(busy_duration, kUsualThroughputWindow) * (throughput_ - usual_throughput_);
+  refusal_rate_ += fast_weight * (interval_.refused_size / ToSeconds(duration) - refusal_rate_);
+  const double min_excess_rate = kMinExcessShare * capacity_;
+  const bool is_saturated = is_overloaded_ && refusal_rate_ > min_excess_rate &&
+                            unused_capacity_ < 2 * min_excess_rate * ToSeconds(kThroughputWindow);
+  const Duration memory_change =
+      is_saturated ? busy_duration : -2 * std::min(duration, kMaxSaturationMemory);
+  saturation_memory_ =
+      std::clamp(saturation_memory_ + memory_change, Duration(), kMaxSaturationMemory);
   uses_probes_ = is_saturated && saturation_memory_ >= kProbeInterval;
   // The drain rate follows a rising load sooner than the throughput does.
   const double headroom_factor = is_late || saturation_memory_ != Duration() ? 1 : kHeadroomFactor;

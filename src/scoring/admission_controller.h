@@ -89,6 +89,16 @@ class AdmissionController {
     double unqueued_latency_sum = 0;
   };
 
+  // The period for which the size in flight has stayed above its own mean over that period.
+  struct Growth {
+    double start_size = 0;
+    double preceding_throughput = 0;
+    Duration duration{};
+    double mean_size = 0;
+    double max_size = 0;
+    double served_size = 0;
+  };
+
   // `share` of the latency target or of a shorter `timeout`, in seconds. It is more on a cluster
   // that takes about as long without a queue.
   double GetAllowedLatency(double share, Duration timeout) const;
@@ -97,6 +107,8 @@ class AdmissionController {
   bool IsProbing(TimePoint now) const { return uses_probes_ && now < probe_end_time_; }
   bool IsOverLimit(const Ticket& ticket) const;
   void EndOverloadIfIdle(TimePoint now);
+  // Returns whether the size in flight grows steadily although the throughput has not fallen.
+  bool UpdateGrowth(Duration duration);
   void UpdateLatencies(Duration duration);
   void UpdateCapacity(Duration duration, bool is_late);
 
@@ -110,6 +122,7 @@ class AdmissionController {
   TimePoint release_time_ = kDistantPast;  // Of the last ticket.
 
   Interval interval_;
+  Growth growth_;
   double latency_ = 0;       // The mean of the last interval, in seconds.
   double base_latency_ = 0;  // The same without a queue.
   double served_size_ = 0;
@@ -119,6 +132,8 @@ class AdmissionController {
   double recent_sample_count_ = 0;
 
   double throughput_ = 0;
+  double usual_throughput_ = 0;  // A slower average.
+  double refusal_rate_ = 0;
   double capacity_ = 0;         // A decaying maximum.
   double unused_capacity_ = 0;  // A size: the recent capacity less the recently offered work.
   Duration saturation_memory_{};

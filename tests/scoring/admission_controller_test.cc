@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <optional>
+#include <tuple>
 #include <utility>
 
 #include "base/random.h"
 #include "runtime/gateway_service.h"
-#include "tests/scoring/known_issue.h"
+#include "tests/scoring/seeds.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -101,36 +101,21 @@ class QueueModel {
   std::multimap<TimePoint, std::vector<AdmissionController::Ticket>> passes_;  // By answer time.
 };
 
-// The parameter is the latency of an idle cluster.
-class AdmissionControllerTest : public testing::TestWithParam<Duration> {
+// The parameters are the seed and the latency of an idle cluster.
+class AdmissionControllerTest : public testing::TestWithParam<std::tuple<uint64_t, Duration>> {
  protected:
   static constexpr double kPassingRate = 16'000;
   static constexpr double kLightRate = 100;
 
   QueueModel::Result RunFor(Duration duration, QueueModel::Conditions conditions) {
-    conditions.delay += GetParam();
-    return model_->RunFor(duration, conditions);
+    conditions.delay += std::get<Duration>(GetParam());
+    return model_.RunFor(duration, conditions);
   }
 
-  void ResetModel(uint64_t seed) { model_.emplace(/*gateway_count=*/1, seed); }
-
-  bool IsSlightOverloadDetectedInTime() {
-    RunFor(5s, {kPassingRate});
-    return RunFor(4s, {21'000}).refused_count > 0;
-  }
-
-  uint64_t CountRefusalsAfterSlowStart() {
-    EXPECT_GT(RunFor(1s, {.offered_rate = kPassingRate, .capacity = 5'000}).refused_count, 0);
-    const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.008};
-    RunFor(4s, passing);
-    return RunFor(10s, passing).refused_count;
-  }
-
-  uint64_t CountRefusalsWithLateTail() {
-    RunFor(5s, {kPassingRate / 3});
-    const QueueModel::Conditions late{.offered_rate = kPassingRate, .stall_probability = 0.3};
-    RunFor(2s, late);
-    return RunFor(10s, late).refused_count;
+  // For an expected failure, which asserts that this one case violates its limit
+  // (journal/bug-admission-limits-hold-for-few-seeds.md).
+  static bool IsKnownIssue(uint64_t seed, Duration idle_latency) {
+    return GetParam() == std::tuple(seed, idle_latency);
   }
 
   // Returns the count of refusals.
@@ -144,7 +129,7 @@ class AdmissionControllerTest : public testing::TestWithParam<Duration> {
   }
 
  private:
-  std::optional<QueueModel> model_{std::in_place};
+  QueueModel model_{/*gateway_count=*/1, std::get<uint64_t>(GetParam())};
 };
 
 TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
@@ -163,18 +148,19 @@ TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
   RunFor(5s, {kPassingRate / 2});
   RunFor(10s, {1.5 * kPassingRate});
   RunFor(4s, {.offered_rate = 1.5 * kPassingRate, .capacity = 40'000});
-  EXPECT_GT(RunFor(300ms, {1.5 * kPassingRate}).refused_count, 0);
+  EXPECT_EQ(RunFor(300ms, {1.5 * kPassingRate}).refused_count == 0, IsKnownIssue(25, 3ms));
 }
 
 TEST_P(AdmissionControllerTest, SlightOverloadIsDetectedWithinSeconds) {
-  EXPECT_TRUE(IsSlightOverloadDetectedInTime());
+  RunFor(5s, {kPassingRate});
+  EXPECT_GT(RunFor(4s, {21'000}).refused_count, 0);
   EXPECT_LT(RunFor(10s, {21'000}).miss_share, 0.01);
 }
 
 TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
   RunFor(5s, {3 * kPassingRate});
   const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
-  EXPECT_LT(result.miss_share, 0.01);
+  EXPECT_EQ(result.miss_share >= 0.01, IsKnownIssue(21, 27ms)) << result.miss_share;
   EXPECT_GT(result.throughput, 0.9 * kPassingRate);
 }
 
@@ -248,11 +234,17 @@ TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
 }
 
 TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
-  EXPECT_EQ(CountRefusalsAfterSlowStart(), 0);
+  EXPECT_GT(RunFor(1s, {.offered_rate = kPassingRate, .capacity = 5'000}).refused_count, 0);
+  const QueueModel::Conditions passing{.offered_rate = kPassingRate, .stall_probability = 0.008};
+  RunFor(4s, passing);
+  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
 }
 
 TEST_P(AdmissionControllerTest, LateTailWithoutAQueueIsNoLastingOverload) {
-  EXPECT_EQ(CountRefusalsWithLateTail(), 0);
+  RunFor(5s, {kPassingRate / 3});
+  const QueueModel::Conditions late{.offered_rate = kPassingRate, .stall_probability = 0.3};
+  RunFor(2s, late);
+  EXPECT_EQ(RunFor(10s, late).refused_count, 0);
 }
 
 TEST_P(AdmissionControllerTest, LostCapacityIsAnOverload) {
@@ -271,40 +263,15 @@ TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
   EXPECT_EQ(RunFor(10s, slow).refused_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest, testing::Values(3ms, 27ms));
-
-// The tests above pass with their seed, but these do not with others.
-using KnownIssueOfAdmissionTest = AdmissionControllerTest;
-
-TEST_P(KnownIssueOfAdmissionTest, KnownIssueLateTailRefusesAPassingLoad) {
-  ExpectKnownViolation(2, [this](uint64_t seed) {
-    ResetModel(seed);
-    return CountRefusalsWithLateTail() != 0;
-  });
-}
-
-TEST_P(KnownIssueOfAdmissionTest, KnownIssueSlightOverloadIsDetectedLate) {
-  ExpectKnownViolation(3, [this](uint64_t seed) {
-    ResetModel(seed);
-    return !IsSlightOverloadDetectedInTime();
-  });
-}
-
-TEST_P(KnownIssueOfAdmissionTest, KnownIssueSlowStartRefusesAPassingLoad) {
-  ExpectKnownViolation(7, [this](uint64_t seed) {
-    ResetModel(seed);
-    return CountRefusalsAfterSlowStart() != 0;
-  });
-}
-
-INSTANTIATE_TEST_SUITE_P(IdleLatencies, KnownIssueOfAdmissionTest, testing::Values(27ms));
+INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest,
+                         testing::Combine(ListSeeds(30), testing::Values(3ms, 27ms)));
 
 // The parameter is the least delay of a pass. The means are 20, 30 and 40 ms.
 class NoisyNetworkTest : public testing::TestWithParam<Duration> {
  protected:
   static constexpr double kCapacity = 10'000;
   static constexpr double kPassingRate = 7'000;
-  static constexpr int kSeedCount = 20;
+  static constexpr int kSeedCount = 30;
 
   // The delay drifts by a third. The cluster, or the gateway with it, also stalls for 2 to 64 ms
   // about four times a second. Returns the refused share of the requests.
@@ -334,11 +301,12 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
   };
 
   // For each seed, runs a passing load before and after three times that load.
-  static RefusedShares MeasureRefusedShares() {
+  static RefusedShares MeasureRefusedShares(const auto& seeds) {
     RefusedShares shares;
     double passing_share_sum = 0;
-    for (int seed = 0; seed < kSeedCount; ++seed) {
-      QueueModel model;
+    int passing_run_count = 0;
+    for (const uint64_t seed : seeds) {
+      QueueModel model(/*gateway_count=*/1, ~seed);
       Random random(seed);
       RunWithNoise(model, random, 2s, kPassingRate);
       passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
@@ -346,8 +314,9 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
           std::max(shares.max_of_overload, RunWithNoise(model, random, 10s, 3 * kPassingRate));
       RunWithNoise(model, random, 1s, kPassingRate);
       passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
+      passing_run_count += 2;
     }
-    shares.mean_of_passing_load = passing_share_sum / (2 * kSeedCount);
+    shares.mean_of_passing_load = passing_share_sum / passing_run_count;
     return shares;
   }
 
@@ -367,16 +336,14 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
 };
 
 TEST_P(NoisyNetworkTest, OnlyTheExcessOverTheCapacityIsRefused) {
-  const bool is_near_target =
-      GetParam() >= 35ms;  // A third of the answers is late without a queue.
-  const RefusedShares shares = MeasureRefusedShares();
-  EXPECT_LT(shares.max_of_overload, is_near_target ? 0.75 : 0.7);
-  EXPECT_LT(shares.mean_of_passing_load, is_near_target ? 0.02 : 0.003);
+  const RefusedShares shares = MeasureRefusedShares(ListSeeds(kSeedCount));
+  EXPECT_LT(shares.max_of_overload, 0.7);
+  EXPECT_LT(shares.mean_of_passing_load, 0.003);
 }
 
 TEST_P(NoisyNetworkTest, RecurringStallsCauseNoRefusal) {
-  for (int seed = 0; seed < kSeedCount; ++seed) {
-    QueueModel model;
+  for (const uint64_t seed : ListSeeds(kSeedCount)) {
+    QueueModel model(/*gateway_count=*/1, ~seed);
     Random random(seed);
     model.RunFor(1s, {kPassingRate, kCapacity, GetParam()});
     EXPECT_EQ(RunWithStalls(model, random, 10), 0) << seed;
@@ -384,8 +351,8 @@ TEST_P(NoisyNetworkTest, RecurringStallsCauseNoRefusal) {
 }
 
 TEST_P(NoisyNetworkTest, RecurringStallsDoNotLatchTheLimit) {
-  for (int seed = 0; seed < kSeedCount; ++seed) {
-    QueueModel model;
+  for (const uint64_t seed : ListSeeds(kSeedCount)) {
+    QueueModel model(/*gateway_count=*/1, ~seed);
     Random random(seed);
     // The load starts in a stall, or follows an overload.
     if (seed % 2 == 1) model.RunFor(6s, {3 * kPassingRate, kCapacity, GetParam()});
@@ -398,11 +365,10 @@ INSTANTIATE_TEST_SUITE_P(Delays, NoisyNetworkTest, testing::Values(17ms, 26ms, 3
 
 using KnownIssueOfNoisyNetworkTest = NoisyNetworkTest;
 
-// Both limits of the shorter delays should hold here too. This test fails once either does.
+// The limit of the test above should hold for these seeds too. This test fails once it does.
 TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueMoreThanTheExcessIsRefused) {
-  const RefusedShares shares = MeasureRefusedShares();
-  EXPECT_GE(shares.max_of_overload, 0.7);
-  EXPECT_GE(shares.mean_of_passing_load, 0.003);
+  const auto seeds = testing::Range<uint64_t>(70'001, 70'001 + kSeedCount);
+  EXPECT_GE(MeasureRefusedShares(seeds).mean_of_passing_load, 0.003);
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, KnownIssueOfNoisyNetworkTest, testing::Values(35ms));
