@@ -115,7 +115,8 @@ void TrainDriver::HandleOutcome(const PoolOutcome& outcome) {
       http_status == 200 ? parser_.ParseTrainReply(outcome.response.body) : nullptr;
   if (reply == nullptr || (!reply->scores.empty() && reply->scores.size() != kRowsPerBatch)) {
     attempt.set_http_status(http_status == 200 ? 0 : http_status);
-    if (http_status / 100 != 4 && !std::exchange(batch.may_be_applied, true)) {
+    if (http_status / 100 != 4) {
+      batch.may_be_applied = true;  // After 503 too, so that verify can check that promise.
       attempt.set_send_time_us(FloorMicroseconds(outcome.request.send_time));
     }
     if (http_status == 0 &&

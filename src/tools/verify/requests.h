@@ -35,7 +35,7 @@ const history::TrainingAttempt* FindAcknowledgement(BatchRef batch);
 
 // Whether the reply's status promises that the request applied nothing.
 inline bool IsRefused(const history::TrainingAttempt& attempt) {
-  return attempt.http_status() >= 400 && attempt.http_status() < 500;
+  return attempt.http_status() / 100 == 4 || attempt.http_status() == 503;
 }
 
 }  // namespace neurocut::tools

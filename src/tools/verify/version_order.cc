@@ -95,9 +95,9 @@ void CheckFreshness(const SeenVersions& seen, ScoresRef scores, Check& check) {
   const double age_ms =
       (static_cast<double>(scores->last_send_time_us()) - first.reply_time_us) / 1000;
   const uint64_t stated_age_ms = scores->max_version_age_ms();
-  check.Expect(age_ms <= kMaxVersionAgeMs && stated_age_ms <= kMaxVersionAgeMs, [&] {
-    if (stated_age_ms > kMaxVersionAgeMs) {
-      return fmt::format("one of {} has version_age_ms {}; the limit is {}",
+  check.Expect(age_ms <= kMaxVersionAgeMs && stated_age_ms < kMaxVersionAgeMs, [&] {
+    if (stated_age_ms >= kMaxVersionAgeMs) {
+      return fmt::format("one of {} has version_age_ms {}, which must be below {}",
                          DescribeRequest(scores), stated_age_ms, kMaxVersionAgeMs);
     }
     return fmt::format(

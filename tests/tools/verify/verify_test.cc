@@ -157,6 +157,15 @@ TEST_F(VerifyTest, FailsOnARefusedBatchThatIsApplied) {
   EXPECT_THAT(FinishAndVerify(), ElementsAre("exactly once"));
 }
 
+TEST_F(VerifyTest, Status503PromisesThatNothingWasApplied) {
+  history::TrainingBatch& batch = run.AddBatch();
+  run.AddAttempt(batch, 503);
+  EXPECT_THAT(FinishAndVerify(), IsEmpty());
+  run.Commit({&batch});
+  run.Acknowledge(batch, run.GetVersion()).set_duplicate(true);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("exactly once"));
+}
+
 TEST_F(VerifyTest, FailsOnAnUnresolvedBatch) {
   history::TrainingBatch& batch = run.AddBatch();
   run.AddAttempt(batch, 0);
@@ -209,6 +218,14 @@ TEST_F(VerifyTest, FailsOnAStaleScore) {
 
 TEST_F(VerifyTest, FailsOnAStatedAgeOverTheLimit) {
   run.Score(5).set_max_version_age_ms(2001);
+  EXPECT_THAT(FinishAndVerify(), ElementsAre("freshness"));
+}
+
+TEST_F(VerifyTest, StatedAgeMustBeBelowTheLimit) {
+  history::ScoredVersion& scored = run.Score(5);
+  scored.set_max_version_age_ms(1999);
+  EXPECT_THAT(FinishAndVerify(), IsEmpty());
+  scored.set_max_version_age_ms(2000);
   EXPECT_THAT(FinishAndVerify(), ElementsAre("freshness"));
 }
 
