@@ -1,11 +1,13 @@
 #include "roles/run_node.h"
 
 #include <malloc.h>
+#include <sysexits.h>
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <cstdlib>
 
 #include "api/http_server.h"
 #include "base/allocator.h"
@@ -294,6 +296,13 @@ Status RunRole(const NodeContext& context, std::optional<wire::AcceptedLoss>& re
                                                          : RunGateway(context, restart_loss);
 }
 
+// The node's files tolerate SIGKILL at any moment, and so this exit too.
+void ExitWithRunningJob(const Status& result) {
+  fmt::print(stderr, "neurocut node: exiting although a disk or compute job is still running{}{}\n",
+             result.ok() ? "" : ", after this error: ", GetMessage(result));
+  std::_Exit(GetExitStatus(result));
+}
+
 Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>& restart_loss) {
   std::signal(SIGHUP, SIG_IGN);  // Until the watcher handles it.
   ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
@@ -330,6 +339,7 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
         counts = new_counts;
         StoreCountsInBackground(*loop, options.data_directory, counts);
       }};
+  loop_options.on_shutdown_timeout = ExitWithRunningJob;
   loop_options.tuning = cluster::BuildTuning(config);
   loop_options.topology.assignment = *assignment;
   ASSIGN_OR_RETURN(loop, transport::EventLoop::Create(std::move(loop_options)));
@@ -348,6 +358,11 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
 }
 
 }  // namespace
+
+int GetExitStatus(const Status& result) {
+  if (result.ok()) return EXIT_SUCCESS;
+  return transport::IsReplacedError(result) ? EX_CONFIG : EXIT_FAILURE;
+}
 
 Status RunNode(const NodeOptions& options) {
   RetainFreedMemory();

@@ -19,8 +19,12 @@ struct NodeOptions {
   std::string accepted_cluster_id;    // See ControllerOptions.
 };
 
-// Returns on SIGTERM or SIGINT, or with the error that stopped the node. Changes process-wide
-// settings: the allocator's thresholds, signal handlers and the open file limit.
+// The exit status of a process that ends with `result`.
+int GetExitStatus(const Status& result);
+
+// Returns on SIGTERM or SIGINT, or with the error that stopped the node. Ends the process instead
+// if a job does not return. Changes process-wide settings: the allocator's thresholds, signal
+// handlers and the open file limit.
 Status RunNode(const NodeOptions& options);
 
 }  // namespace neurocut::roles

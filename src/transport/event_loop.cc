@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <future>
 #include <mutex>
 #include <random>
 
@@ -22,6 +23,7 @@ using boost::system::error_code;
 // The longest that ready events are handled before Node::Advance and the flush.
 constexpr Duration kMaxPollDuration = 1ms;
 constexpr Duration kHealthCheckInterval = 250ms;
+constexpr Duration kShutdownTimeout = 3s;
 constexpr size_t kMaxClusterIdBytes = 128;
 
 uint64_t DrawSystemRandomBits() {
@@ -225,9 +227,21 @@ class AsioEventLoop final : public EventLoop {
     });
   }
 
+  // Discards the jobs that have not started.
+  void JoinJobThreads() {
+    const std::future<void> joined = std::async(std::launch::async, [this] {
+      for (std::optional<asio::thread_pool>& thread : job_threads_) thread.reset();
+    });
+    if (joined.wait_for(kShutdownTimeout) == std::future_status::timeout &&
+        context_.options.on_shutdown_timeout) {
+      context_.options.on_shutdown_timeout(result_);
+    }
+    joined.wait();
+  }
+
   void Shutdown() {
     links_.reset();
-    for (std::optional<asio::thread_pool>& thread : job_threads_) thread.reset();
+    JoinJobThreads();
     std::vector<runtime::Callback>
         discarded;  // Destroyed after the unlock: a destructor may call Post.
     const std::lock_guard lock(mutex_);

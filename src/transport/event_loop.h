@@ -33,6 +33,9 @@ struct EventLoopOptions {
   ReplacementCounts replacement_counts;
   // Runs on the node's thread whenever a count has risen, and gets all of them. May be null.
   std::function<void(const ReplacementCounts&)> on_replacement;
+  // Gets Run's result if a job still runs 3 s after the loop has stopped, as on a hung disk. Run
+  // cannot return before that job does, so it may end the process. May be null.
+  std::function<void(const Status&)> on_shutdown_timeout;
 };
 
 // Totals over the links to other nodes.

@@ -1,11 +1,9 @@
 #include "tools/cli/command.h"
 
-#include <sysexits.h>
-
 #include <cstdio>
 #include <cstring>
 
-#include "transport/replacements.h"
+#include "roles/run_node.h"
 
 namespace neurocut::tools {
 
@@ -16,7 +14,7 @@ void SetCommandAction(CLI::App& command, std::function<Status()> action) {
   command.callback([name = std::move(name), action = std::move(action)] {
     if (const Status status = action(); !status.ok()) {
       fmt::print(stderr, "neurocut {}: {}\n", name, GetMessage(status));
-      throw CLI::RuntimeError(transport::IsReplacedError(status) ? EX_CONFIG : 1);
+      throw CLI::RuntimeError(roles::GetExitStatus(status));
     }
   });
 }

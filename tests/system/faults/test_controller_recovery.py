@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from harness.fault_cluster import FaultCluster
 from harness.namespaces import NamespaceCluster
-from harness.processes import wait_until
+from harness.processes import TIMEOUT_SECONDS, read_process_state, wait_until
 from harness.workload import PAYMENT_MODEL, make_batch
 
 
@@ -145,6 +145,19 @@ def test_hung_disk_of_the_first_controller_does_not_block_a_cold_start(create_sc
         cluster.kill_nodes("controller-1", "controller-2", "controller-3")
         cluster.start_nodes("controller-1", "controller-2", "controller-3")
         check_training(cluster)
+
+
+@pytest.mark.parametrize("name", ["gateway-0", "server-0", "controller-0"])
+def test_node_whose_disk_hangs_exits_on_sigterm(create_scenario, name):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    process = cluster.processes[name]
+    with inject_into_calls(cluster, [name], "fsync,fdatasync:delay_enter=1000s"):
+        wait_for_commits(cluster, 30)  # Every role syncs a file within that many commits.
+        process.terminate()
+        # The thread that the tracer holds keeps the process from being reaped.
+        wait_until(lambda: read_process_state(process.pid)[0] == "Z", f"{name} has exited")
+    assert process.wait(TIMEOUT_SECONDS) == 0
+    wait_for_text(cluster, name, "a disk or compute job is still running")
 
 
 def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):

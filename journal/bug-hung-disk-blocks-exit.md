@@ -1,0 +1,13 @@
+# A node whose disk hung did not exit on `SIGTERM`
+
+A model testing the gateway found it. Servers and controllers had it too.
+
+**How it showed.** The gateway drained its connections, and then stayed until it got `SIGKILL`.
+
+**Cause.** The event loop joins its job threads when it stops, and one of them was syncing the witness file.
+
+**Fix.** After 3 s the process says so and exits without the job, with the status that it would have had. Its files already tolerate `SIGKILL`. The same applies to a node that stops with an error.
+
+**Test.** `test_node_whose_disk_hangs_exits_on_sigterm` in `tests/system/faults/test_controller_recovery.py`.
+
+**Cost.** None measured. If the kernel holds the thread in an uninterruptible wait, the process cannot be reaped before that ends, as after `SIGKILL`.
