@@ -1,15 +1,16 @@
-# `up` served a restored copy before it refused an outdated id
+# A wrong id in `--accept-lost-commits` let a restored copy serve
 
 **Found by** a model testing the runbooks. A cluster had accepted a loss, and a copy of it was restored and started with the id of `cluster.toml`. `up` exited
-with 1, but had by then acknowledged batches at old versions under the unchanged id.
+with 1, but had by then acknowledged batches at old versions under the unchanged id. With `node`, the copy served for good.
 
-**Cause.** The ids were compared only once the cluster was ready.
+**Cause.** A controller ignored any id but the present one, because another controller may have accepted the loss already. `up` compared the ids only once the cluster was ready.
 
-**Fix.** If the logs have a later id than `cluster.toml`, `up` refuses that first id before it starts a node.
+**Fix.** A controller with the option stays unconfirmed, so it answers no version read and gives no vote, until it sees an acceptance that no record has yet, or a
+confirmed controller. If the id is wrong, requests get 503 with the present one. `up` first reads the ids in the logs, the stored evidence and the witness files, and starts no node.
 
-**Test.** `test_acceptance_with_an_outdated_id_is_refused`.
+A first fix refused only the id of `cluster.toml`, and only in `up`. Exiting on a wrong id was rejected: a controller that starts after the acceptance has one too.
 
-**Cost.** None.
+**Tests.** `test_controllers_with_an_unknown_accepted_id_serve_nothing` in `test_lost_commits.py`, and the three `test_acceptance_*` in `test_up_recovery_checks.py`.
 
-**Open.** Any other wrong id is still refused only after the start, because a server may know a later id than the logs. `node` ignores a wrong id.
-Starting on private gateway ports, as a resize does, has not been tried. See `test_acceptance_with_an_unknown_id_starts_no_gateway`.
+**Cost.** An option that was left on the controllers now blocks the next start of the whole cluster. That start has the same disks and options as a restored copy with
+an outdated id, so nothing can tell them apart. Restarts in turn still work. `test_accepting_the_loss_changes_the_cluster_id` asserted the old behaviour, and now asserts both of these.

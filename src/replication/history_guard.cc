@@ -11,14 +11,6 @@ namespace {
 constexpr char kFileName[] = "lost-commit";
 constexpr char kTemporaryFileName[] = "lost-commit.tmp";
 
-// A damaged file counts as absent. The other controllers and the witness have the same evidence.
-std::optional<wire::LostCommit> ReadLostCommit(runtime::Directory& directory) {
-  const auto block = storage::ReadBlock(directory, kFileName, storage::kFirstBlockOffset);
-  wire::LostCommit lost_commit;
-  if (!block.ok() || !lost_commit.ParseFromString(block->payload)) return std::nullopt;
-  return lost_commit;
-}
-
 Status StoreLostCommit(runtime::Directory& directory,
                        const std::optional<wire::LostCommit>& lost_commit) {
   if (!lost_commit) return directory.RemoveFile(kFileName);
@@ -30,22 +22,39 @@ Status StoreLostCommit(runtime::Directory& directory,
 
 }  // namespace
 
+std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id) {
+  return fmt::format(
+      "--accept-lost-commits names {}, but the cluster has the id {}; pass that id if its data "
+      "directories were put back, and otherwise omit the option",
+      accepted_id, present_id);
+}
+
+// A damaged file counts as absent. The other controllers and the witness have the same evidence.
+std::optional<wire::LostCommit> HistoryGuard::ReadLostCommit(runtime::Directory& directory) {
+  const auto block = storage::ReadBlock(directory, kFileName, storage::kFirstBlockOffset);
+  wire::LostCommit lost_commit;
+  if (!block.ok() || !lost_commit.ParseFromString(block->payload)) return std::nullopt;
+  return lost_commit;
+}
+
 HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
                            const LogReplica& log, runtime::Directory& directory,
-                           std::string cluster_id)
+                           std::string cluster_id, std::string accepted_cluster_id)
     : environment_(environment),
       consensus_(consensus),
       log_(log),
       directory_(directory),
       cluster_id_(std::move(cluster_id)),
+      accepted_cluster_id_(std::move(accepted_cluster_id)),
       lost_commit_(ReadLostCommit(directory)),
       check_times_(environment.topology().node_count(), kDistantPast) {
   if (!lost_commit_) return;
   ObserveClaim(GetClaim(*lost_commit_));
-  environment_.Log(runtime::Severity::kWarning, DescribeLoss());
+  environment_.Log(runtime::Severity::kWarning, DescribeStop());
 }
 
-std::string HistoryGuard::DescribeLoss() const {
+std::string HistoryGuard::DescribeStop() const {
+  if (!lost_commit_) return DescribeWrongAcceptedId(accepted_cluster_id_, GetPresentClusterId());
   return fmt::format(
       "the controllers have lost commits: {}. The cluster has stopped, because continuing would "
       "fork "
@@ -111,7 +120,10 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
     SetLostCommit(heartbeat.lost_commit());
   }
   const wire::Record* head = log_.head();
-  if (head == nullptr || !HaveDiverged(*head, heartbeat.head())) return true;
+  if (head == nullptr || !HaveDiverged(*head, heartbeat.head())) {
+    has_confirmed_peer_ |= heartbeat.has_durable_version();  // Only a confirmed one sends it.
+    return true;
+  }
   // A record from after the acceptance belongs to the history that was kept.
   const bool is_peer_kept = heartbeat.head().epoch() >= accepted_loss_.epoch();
   if (is_peer_kept && head->epoch() < accepted_loss_.epoch()) {
@@ -215,6 +227,13 @@ bool HistoryGuard::HaveAllNodesReported() const {
   return true;
 }
 
+bool HistoryGuard::IsAcceptanceMissing() const {
+  if (accepted_cluster_id_.empty() || is_confirmed_ || has_confirmed_peer_) return false;
+  // No version has been served under the id of an acceptance that no record has yet.
+  const wire::Record* head = log_.head();
+  return accepted_loss_.epoch() <= (head == nullptr ? 0 : head->accepted_loss().epoch());
+}
+
 void HistoryGuard::Advance(bool has_recent_commit) {
   if (!has_checked_nodes_) {
     const TimePoint now = environment_.GetTime();
@@ -231,8 +250,14 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && CheckClaim(entry.first, claim));
   });
   is_confirmed_ |= has_recent_commit;
+  const bool was_refused = is_acceptance_refused_;
+  is_acceptance_refused_ =
+      has_checked_nodes_ && IsAcceptanceMissing() && accepted_cluster_id_ != GetPresentClusterId();
+  if (is_acceptance_refused_ && !was_refused) {
+    environment_.Log(runtime::Severity::kWarning, DescribeStop());
+  }
   if (has_pending_claims()) return ReadRegisterIfDue();
-  is_confirmed_ |= has_checked_nodes_;
+  is_confirmed_ |= has_checked_nodes_ && !IsAcceptanceMissing();
 }
 
 // Every claim was committed before it arrived, so a read that starts later must reach its version.
@@ -291,7 +316,7 @@ void HistoryGuard::SetLostCommit(std::optional<wire::LostCommit> lost_commit) {
   if (lost_commit_) ObserveClaim(GetClaim(*lost_commit_));
   environment_.Log(
       runtime::Severity::kWarning,
-      lost_commit_ ? DescribeLoss() : "the missing commits were found or given up; the stop ends");
+      lost_commit_ ? DescribeStop() : "the missing commits were found or given up; the stop ends");
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
       [this, lost_commit = lost_commit_] { return StoreLostCommit(directory_, lost_commit); },

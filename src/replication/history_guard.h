@@ -14,23 +14,35 @@
 
 namespace neurocut::replication {
 
+std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id);
+
 // Compares one controller's log with the commits that other nodes have seen, to detect commits that
 // the controllers have lost with their disks.
 //
 // A failure rests on proof, never on a timeout: a node has seen another record than the log's at
 // some version, or a version that a later read of the register does not reach. That proof is stored
 // in the log's directory. It stands until the log has the commit, or an operator accepts the loss.
+//
+// An operator who asks for an acceptance may have put back every disk, which leaves no proof. So a
+// request that has no effect stops the controller too, unless it can join a confirmed one.
 class HistoryGuard {
  public:
+  // Blocks. A missing or damaged file gives no value.
+  static std::optional<wire::LostCommit> ReadLostCommit(runtime::Directory& directory);
+
   // The reference arguments must outlive this object. `cluster_id` is that of the cluster file.
-  // Blocks while it reads a stored failure.
+  // `accepted_cluster_id` is that of --accept-lost-commits, or empty. Blocks while it reads a
+  // stored failure.
   HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-               const LogReplica& log, runtime::Directory& directory, std::string cluster_id);
+               const LogReplica& log, runtime::Directory& directory, std::string cluster_id,
+               std::string accepted_cluster_id = "");
 
   // Present while commits are known to be lost.
   const std::optional<wire::LostCommit>& lost_commit() const { return lost_commit_; }
-  // The cause and the remedies. Requires lost_commit().
-  std::string DescribeLoss() const;
+  // Whether commits are lost, or accepted_cluster_id is not the present id.
+  bool is_stopped() const { return lost_commit_ || is_acceptance_refused_; }
+  // The cause and the remedies. Requires is_stopped().
+  std::string DescribeStop() const;
   // The id that an acceptance must name. It is that of the latest accepted loss that any node
   // knows, so that an old option has no effect when the controllers lose that acceptance too.
   std::string GetPresentClusterId() const;
@@ -82,6 +94,8 @@ class HistoryGuard {
   bool IsResolved(const Claim& claim) const;
   void ObserveClaim(const Claim& claim);
   bool HaveAllNodesReported() const;
+  // Whether accepted_cluster_id_ forbids the first confirmation among the controllers.
+  bool IsAcceptanceMissing() const;
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
@@ -94,12 +108,15 @@ class HistoryGuard {
   const LogReplica& log_;
   runtime::Directory& directory_;
   const std::string cluster_id_;
+  const std::string accepted_cluster_id_;
   std::optional<wire::LostCommit> lost_commit_;
   wire::AcceptedLoss accepted_loss_;
   wire::AcceptedLoss reported_loss_;  // The latest in any claim.
   Epoch reported_epoch_;
   bool has_checked_nodes_ = false;
   bool is_confirmed_ = false;
+  bool has_confirmed_peer_ = false;
+  bool is_acceptance_refused_ = false;
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.

@@ -24,7 +24,8 @@ ControllerNode::ControllerNode(
       repairer_(environment_, log_, peers_),
       row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
-      history_(environment_, consensus, log_, log, options_.cluster_id) {}
+      history_(environment_, consensus, log_, log, options_.cluster_id,
+               options_.accepted_cluster_id) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
@@ -33,7 +34,7 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (message.has_version_read()) reports_.ObserveVersionRead(sender, message.version_read());
   const bool is_in_history = CheckHistory(sender, message);
   // During a stop, heartbeats may still bring the missing commits.
-  if (history_.lost_commit() && !message.has_heartbeat()) return SendHistoryError(sender, message);
+  if (history_.is_stopped() && !message.has_heartbeat()) return SendHistoryError(sender, message);
   switch (message.body_case()) {
     case wire::Envelope::kHeartbeat:
       if (environment_.topology().GetRole(sender) != runtime::Role::kController) return;
@@ -101,21 +102,18 @@ void ControllerNode::ObserveAcceptedLoss() {
 
 // The other nodes' reports come first, because they may show that the option is out of date.
 void ControllerNode::AcceptLossIfRequested() {
-  if (options_.accepted_cluster_id.empty() || !history_.has_checked_nodes() ||
-      std::exchange(has_handled_acceptance_, true)) {
+  if (options_.accepted_cluster_id.empty() || has_requested_acceptance_ ||
+      !history_.has_checked_nodes() ||
+      options_.accepted_cluster_id != history_.GetPresentClusterId()) {
     return;
   }
-  if (options_.accepted_cluster_id == history_.GetPresentClusterId()) {
-    return election_.RequestLossAcceptance(history_.accepted_loss(), history_.reported_epoch());
-  }
-  environment_.Log(runtime::Severity::kWarning,
-                   fmt::format("--accept-lost-commits names cluster id {}, and the id is now {}",
-                               options_.accepted_cluster_id, history_.GetPresentClusterId()));
+  has_requested_acceptance_ = true;
+  election_.RequestLossAcceptance(history_.accepted_loss(), history_.reported_epoch());
 }
 
 // The process keeps running, so that clients and operators get the error instead of a timeout.
 void ControllerNode::SendHistoryError(NodeId sender, const wire::Envelope& request) {
-  const std::string error = history_.DescribeLoss();
+  const std::string error = history_.DescribeStop();
   wire::Envelope message;
   if (request.has_version_read()) {
     *message.mutable_version_reply()->mutable_timestamp() = request.version_read().timestamp();

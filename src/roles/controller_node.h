@@ -74,7 +74,7 @@ class ControllerNode final : public runtime::Node {
   replication::Election election_;
   replication::HistoryGuard history_;
   std::optional<training::Coordinator> coordinator_;
-  bool has_handled_acceptance_ = false;
+  bool has_requested_acceptance_ = false;
 
   std::set<uint64_t> log_read_ids_;  // Of the reads in progress.
   wire::Envelope heartbeat_;         // The last one sent.

@@ -89,11 +89,6 @@ def test_start_on_a_full_disk_names_the_cause(start_cluster, tmp_path):
         subprocess.run(["umount", "--lazy", nodes_directory], check=True)
 
 
-class GatewayStartedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=GatewayStartedError, reason="a server may know that id")
 def test_acceptance_with_an_unknown_id_starts_no_gateway(start_cluster):
     cluster = start_cluster(servers=1)
     cluster_id = get_cluster_id(cluster)
@@ -101,5 +96,18 @@ def test_acceptance_with_an_unknown_id_starts_no_gateway(start_cluster):
     logs = read_gateway_logs(cluster)
     error = get_start_error(cluster, accept_lost_commits="1" * len(cluster_id))
     assert f"has the id {cluster_id}" in error
-    if read_gateway_logs(cluster) != logs:
-        raise GatewayStartedError
+    assert read_gateway_logs(cluster) == logs != [], "a gateway was started"
+
+
+def test_acceptance_takes_an_id_that_the_logs_have_lost(start_cluster):
+    cluster = start_cluster(servers=1)
+    first_id = get_cluster_id(cluster)
+    cluster.stop()
+    cluster.start(accept_lost_commits=first_id)
+    second_id = get_cluster_id(cluster)
+    cluster.stop()
+    for node in cluster.list_node_configs("controller"):
+        shutil.rmtree(cluster.directory / "nodes" / node["name"])
+    assert f"has the id {second_id}" in get_start_error(cluster, accept_lost_commits=first_id)
+    cluster.start(accept_lost_commits=second_id)
+    assert get_cluster_id(cluster) not in (first_id, second_id)

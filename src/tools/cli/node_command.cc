@@ -32,8 +32,8 @@ void AddNodeCommand(CLI::App& app) {
 void AddLostCommitsOption(CLI::App& command, std::string& cluster_id) {
   command
       .add_option("--accept-lost-commits", cluster_id,
-                  "Give up the commits that the controllers lack, and draw a new cluster id. It "
-                  "has an effect only while the cluster has the given id")
+                  "Give up the commits that the controllers lack, and draw a new cluster id. The "
+                  "cluster does not start unless it has the given id")
       ->type_name("CLUSTER_ID");
 }
 

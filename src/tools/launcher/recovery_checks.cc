@@ -4,8 +4,12 @@
 
 #include "base/files.h"
 #include "base/replace_file.h"
+#include "replication/history_guard.h"
 #include "replication/lineage.h"
+#include "replication/witness_file.h"
+#include "roles/data_directory.h"
 #include "roles/earlier_lineage.h"
+#include "transport/posix_directory.h"
 
 namespace neurocut::tools {
 namespace {
@@ -21,6 +25,28 @@ bool HasNodeData(const LocalCluster& cluster) {
     std::error_code error;
     return !fs::is_empty(cluster.paths.GetNodeDirectory(node.name), error) && !error;
   });
+}
+
+// The accepted loss of the logs, and then those in the evidence that the controllers will hear.
+std::vector<wire::AcceptedLoss> ReadAcceptedLosses(const LocalCluster& cluster) {
+  std::vector<wire::AcceptedLoss> losses = {
+      roles::ReadNewestRecord(cluster.paths.ListControllerDirectories(cluster.config))
+          .accepted_loss()};
+  for (const cluster::NodeConfig& node : cluster.config.nodes) {
+    const bool is_controller = node.role == runtime::Role::kController;
+    fs::path path = cluster.paths.GetNodeDirectory(node.name);
+    if (is_controller) path /= roles::kLogDirectoryName;
+    if (!PathExists(path)) continue;  // Opening would create it.
+    const auto directory = transport::OpenPosixDirectory(path);
+    if (!directory.ok()) continue;  // Its node cannot start either.
+    if (is_controller) {
+      const auto lost_commit = replication::HistoryGuard::ReadLostCommit(**directory);
+      if (lost_commit) losses.push_back(lost_commit->record().accepted_loss());
+    } else if (const auto id = replication::WitnessFile::ReadRecordId(**directory); id.ok()) {
+      losses.push_back(id->accepted_loss());
+    }
+  }
+  return losses;
 }
 
 }  // namespace
@@ -47,10 +73,21 @@ Status CheckNodesHaveData(const LocalCluster& cluster) {
                    cluster.paths.GetNodesDirectory().string(), cluster.config.cluster_id);
 }
 
-std::string ReadPublicClusterId(const LocalCluster& cluster) {
-  const wire::Record head =
-      roles::ReadNewestRecord(cluster.paths.ListControllerDirectories(cluster.config));
-  return replication::GetPublicClusterId(cluster.config.cluster_id, head.accepted_loss());
+Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_cluster_id) {
+  if (accepted_cluster_id.empty()) return OkStatus();
+  const std::vector<wire::AcceptedLoss> losses = ReadAcceptedLosses(cluster);
+  const auto get_id = [&](const wire::AcceptedLoss& loss) {
+    return replication::GetPublicClusterId(cluster.config.cluster_id, loss);
+  };
+  const wire::AcceptedLoss& latest =
+      *std::ranges::max_element(losses, {}, &wire::AcceptedLoss::epoch);
+  // The acceptances of two histories can have the same epoch.
+  const bool is_latest = std::ranges::any_of(losses, [&](const wire::AcceptedLoss& loss) {
+    return loss.epoch() == latest.epoch() && get_id(loss) == accepted_cluster_id;
+  });
+  if (is_latest) return OkStatus();
+  return absl::InvalidArgumentError(
+      replication::DescribeWrongAcceptedId(accepted_cluster_id, get_id(latest)));
 }
 
 std::string DescribeLackOfSpace(const LocalCluster& cluster) {

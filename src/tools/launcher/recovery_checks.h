@@ -16,8 +16,9 @@ void RemoveFirstStartMarker(const LocalCluster& cluster);
 // Fails if no node has data after the first start, which the nodes would take for a new cluster.
 Status CheckNodesHaveData(const LocalCluster& cluster);
 
-// The cluster id that clients saw last. The nodes must have stopped.
-std::string ReadPublicClusterId(const LocalCluster& cluster);
+// Fails unless `accepted_cluster_id` is empty, or the latest cluster id on any node's disk. The
+// nodes must have stopped.
+Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_cluster_id);
 
 // Returns an empty string unless a controller's disk is too full for its etcd member to start.
 std::string DescribeLackOfSpace(const LocalCluster& cluster);

@@ -57,9 +57,8 @@ Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>&
   return OkStatus();
 }
 
-// Returns the cluster id that clients see.
-StatusOr<std::string> AwaitReadiness(const UpOptions& options, const LocalCluster& cluster,
-                                     Supervisor& supervisor, const FileDescriptor& ready_pipe) {
+Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
+                      const FileDescriptor& ready_pipe) {
   ASSIGN_OR_RETURN(std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
   const runtime::Topology topology = cluster::BuildTopology(cluster.config);
   const TimePoint start_time = BootClock::now();
@@ -84,12 +83,12 @@ StatusOr<std::string> AwaitReadiness(const UpOptions& options, const LocalCluste
     readiness.detail += DescribeLackOfSpace(cluster);
     const TimePoint now = BootClock::now();
     if (readiness.serves_scores) {
-      if (readiness.are_nodes_healthy) return identity->GetId();
+      if (readiness.are_nodes_healthy) return OkStatus();
       serving_time = std::min(serving_time, now);
       if (!cluster.is_new &&
           (!failing_nodes.empty() || now - serving_time > kRecoveryHealthTimeout)) {
         PrintLine("Degraded: " + readiness.detail);
-        return identity->GetId();
+        return OkStatus();
       }
     }
     if (now - start_time > std::chrono::seconds(options.start_timeout_seconds)) {
@@ -141,41 +140,20 @@ std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   return arguments;
 }
 
-Status MakeAcceptedIdError(const LocalCluster& cluster, const std::string& id) {
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "--accept-lost-commits had no effect, because the cluster in {} has the id {}; pass "
-      "that id, or omit the option",
-      cluster.paths.root.string(), id);
-}
-
-// Returns the id that --accept-lost-commits must change, or an empty string without the option.
-StatusOr<std::string> ReadIdToReplace(const UpOptions& options, const LocalCluster& cluster) {
-  const std::string& accepted_id = options.cluster.accepted_cluster_id;
-  if (accepted_id.empty()) return "";
-  std::string id = ReadPublicClusterId(cluster);
-  if (accepted_id == cluster.config.cluster_id && accepted_id != id) {
-    return MakeAcceptedIdError(cluster, id);
-  }
-  return id;
-}
-
-Status FinishStart(const UpOptions& options, const LocalCluster& cluster, const std::string& old_id,
-                   Supervisor& supervisor, const FileDescriptor& ready_pipe) {
-  ASSIGN_OR_RETURN(const std::string id, AwaitReadiness(options, cluster, supervisor, ready_pipe));
+Status FinishStart(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
+                   const FileDescriptor& ready_pipe) {
+  RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
   RemoveFirstStartMarker(cluster);
-  // Before the start only the first id is certainly outdated: a server may know a later id than the
-  // logs.
-  return old_id.empty() || id != old_id ? OkStatus() : MakeAcceptedIdError(cluster, id);
+  return OkStatus();
 }
 
 StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
                                       const std::filesystem::path& directory,
                                       const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
-  ASSIGN_OR_RETURN(const std::string old_id, ReadIdToReplace(options, cluster));
+  RETURN_IF_ERROR(CheckAcceptedId(cluster, options.cluster.accepted_cluster_id));
   Supervisor supervisor(cluster, ListNodeArguments(options));
-  RETURN_IF_ERROR(FinishStart(options, cluster, old_id, supervisor, ready_pipe));
+  RETURN_IF_ERROR(FinishStart(options, cluster, supervisor, ready_pipe));
   ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
   RETURN_IF_ERROR(CheckNoFinalPause(
       gateways, "to resize it, start it with its old layout and run `neurocut training resume`"));
@@ -204,9 +182,9 @@ Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
       config.CountNodes(runtime::Role::kServer), config.partition_count(),
       plan::FormatReplicaCounts(cluster::BuildTopology(config).ListReplicaCounts()),
       config.CountNodes(runtime::Role::kController), config.CountNodes(runtime::Role::kGateway)));
-  ASSIGN_OR_RETURN(const std::string old_id, ReadIdToReplace(options, cluster));
+  RETURN_IF_ERROR(CheckAcceptedId(cluster, options.cluster.accepted_cluster_id));
   Supervisor supervisor(cluster, ListNodeArguments(options));
-  RETURN_IF_ERROR(FinishStart(options, cluster, old_id, supervisor, ready_pipe));
+  RETURN_IF_ERROR(FinishStart(options, cluster, supervisor, ready_pipe));
   supervisor.ClearNodeArguments();  // They apply to this start only.
   PrintEndpoints(cluster);
   if (ready_pipe.is_open()) {

@@ -47,25 +47,25 @@ def train_batches(cluster, batch_count):
         cluster.get_gateway().train_batch(make_batch(sequence, ROWS_PER_BATCH))
 
 
-def check_stop(cluster):
-    """No request succeeds from the controllers' start until every gateway reports the loss."""
+def check_stop(cluster, message=LOSS_MESSAGE):
+    """No request succeeds from the controllers' start until every gateway reports `message`."""
     for index in range(len(cluster.list_urls())):
         gateway = cluster.get_gateway(index)
 
         def reports_loss(gateway=gateway):
             response = gateway.send_request("/v1/score", {"transactions": PROBE_ROWS})
             assert response.status_code == 503, response
-            return LOSS_MESSAGE in response.text
+            return message in response.text
 
         wait_until(reports_loss, f"gateway-{index} reports the loss")
         response = gateway.send_request("/v1/train", make_batch(1000))
         assert response.status_code == 503
-        assert LOSS_MESSAGE in response.text
+        assert message in response.text
         status = gateway.fetch_json("/v1/status")
         assert (status["phase"], status["version"], status["is_fresh"]) == ("blocked", None, False)
-    assert LOSS_MESSAGE in cluster.run_client("status").stdout
+    assert message in cluster.run_client("status").stdout
     for name in cluster.list_names("controller"):
-        cluster.wait_for_log_line(LOSS_MESSAGE, name)
+        cluster.wait_for_log_line(message, name)
         assert "coordinating epoch" not in cluster.get_log_file(name).read_text()
 
 
@@ -209,14 +209,37 @@ def test_accepting_the_loss_changes_the_cluster_id(create_scenario, restarts_eve
         for sequence in range(1, 4):
             send_batch(client, sequence)
 
-        # The option stays on the controllers' command lines, and has no second effect.
+        # The option stays on the controllers' command lines, and accepts no second loss.
+        for name in copies:
+            cluster.kill_nodes(name)
+            cluster.start_nodes(name)
+            cluster.wait_until_healthy()
         cluster.stop()
         for name in ("server-0", "gateway-0"):
             cluster.wipe_disk(name)
+        cluster.start_nodes(*cluster.nodes)
+        check_stop(cluster, f"the cluster has the id {new_id}")
+        cluster.stop()
+        cluster.controller_options.clear()
         cluster.start()
         assert get_cluster_id(cluster) == new_id
         assert client.get_applied_sequences("ledger") == [range(4)]
     assert list(cluster.get_data_directory("server-1").glob("checkpoints/lost-checkpoint-*"))
+
+
+def test_controllers_with_an_unknown_accepted_id_serve_nothing(create_scenario):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    old_id = get_cluster_id(cluster)
+    cluster.stop()
+    cluster.controller_options["accept_lost_commits"] = "1" * len(old_id)
+    cluster.start_nodes(*cluster.nodes)
+    check_stop(cluster, f"the cluster has the id {old_id}")
+
+    cluster.kill_nodes(*copies)
+    cluster.controller_options["accept_lost_commits"] = old_id
+    cluster.start_nodes(*copies)
+    wait_for_new_id(cluster, old_id)
+    cluster.wait_until_healthy()
 
 
 def lose_and_accept_commits(create_scenario):
@@ -261,6 +284,7 @@ def test_forgotten_option_accepts_no_second_loss_and_the_runbook_does(create_sce
 def test_new_gateway_gives_no_client_the_id_from_before_an_acceptance(create_scenario):
     cluster, _ = lose_and_accept_commits(create_scenario)
     cluster.stop()
+    cluster.controller_options.clear()
     names = cluster.list_names("gateway")
     for name in names:
         cluster.wipe_disk(name)
