@@ -1,4 +1,4 @@
-# A file that repeats its own rows learns both copies (open)
+# A file that repeats its own rows learned both copies
 
 Found by a model testing the [row keys](file-producer-ids.md#row-keys) of `train`.
 
@@ -6,6 +6,8 @@ Found by a model testing the [row keys](file-producer-ids.md#row-keys) of `train
 
 **Cause.** It counts as the first file with appended rows, and a file is not compared with itself.
 
-**Not fixed.** Each line is learned once, as it is if the file is trained in one run. A refusal would stop a growing log for good at its first duplicate line; it was not tried.
+**Fix.** The new rows are compared with the earlier rows of the file, by their ids and their windows. That needs no stored key, so it also covers expired keys and runs of the releases.
 
-**Test.** `test_an_overlap_that_is_appended_to_a_trained_file_is_learned_once` is an expected failure.
+**Tests.** `test_an_overlap_that_is_appended_to_a_trained_file_is_learned_once` was an expected failure. `AppendedRowsThatRepeatTheirOwnFileAreRefusedWithoutIdsOrKeys` is new.
+
+**Cost.** A growing log is refused until such a line is deleted. A file with a `--producer-id` is not checked. Equal lines within one run are still each applied, as the file says.

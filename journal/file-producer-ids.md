@@ -76,8 +76,7 @@ file queries each window, or from 100,000 rows on the minimum of every 2 to 64, 
 hashes, and the 6 lowest that occur once, in a file whose rows rarely repeat.
 
 With 400 seeds, the property test found that an edit of a short last part escaped: its first row is in its id and in all its windows. A
-part of under 32 rows, and any later part of a file with `--producer-id`, now also stores an anchor whose id follows from the part before it. For a last line without a line feed,
-that anchor allows a change of the last cell only.
+part of under 32 rows, and any later part of a file with `--producer-id`, now also stores an anchor whose id follows from the part before it.
 
 An anchor shows where the files align, but not that the rows between anchors are equal. So the overlap is refused with the
 new lines, and not skipped.
@@ -108,6 +107,9 @@ each anchor. Each got one more kind of anchor. Only a hash of every row closes a
 Only the last was built. A row has three keys: of its fields, of all its columns, and of its window. A search queries the first, and the
 others only for rows that match. Anchors remain for what keys cannot cover: rows that are not sent yet, and expired keys. A part's first batch stores one more key, so a search
 can tell whether any of the part's keys have expired, and only otherwise calls an unknown row new.
+
+The rows of the releases have neither keys nor anchors. A part that is appended to them stores one more anchor, whose id follows from the part's tag. A search that finds the part by
+any means can therefore tell that rows before it may be in the model.
 
 ### Cost
 

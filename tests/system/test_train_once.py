@@ -211,11 +211,13 @@ def test_files_that_each_number_their_rows_are_applied(trainer):
         raise NewRowsRefusedError
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="a file may repeat its rows")
-def test_an_overlap_that_is_appended_to_a_trained_file_is_learned_once(trainer):
-    for rows in ROWS[:1000], ROWS[:1000] + ROWS[700:]:
-        trainer.train_rows(rows, check=False)
-    check_row_count(trainer.count_applied_rows(), len(ROWS))
+@pytest.mark.parametrize("begin", [700, 999])
+def test_an_overlap_that_is_appended_to_a_trained_file_is_learned_once(trainer, begin):
+    trainer.train_rows(ROWS[:1000])
+    rows = ROWS[:1000] + ROWS[begin:]
+    assert select_advised_rows(rows, trainer.get_refusal_of_rows(rows)) == ROWS[1000:]
+    trainer.train_rows(ROWS)
+    assert trainer.count_applied_rows() == len(ROWS)
 
 
 def test_a_file_of_a_named_run_is_not_learned_again(trainer):
@@ -291,7 +293,7 @@ def test_a_partly_written_last_line_is_refused(trainer):
     trainer.path.write_text(trainer.path.read_text() + "\n")
     trainer.train_file(trainer.path)
     trainer.path.write_text("\n".join(lines[:1001])[:-4])
-    assert "line 1001 ends in a field's value" in trainer.get_refusal(trainer.path)
+    assert "line 1001 ends in an unquoted value" in trainer.get_refusal(trainer.path)
     trainer.train_rows(rows)
     assert trainer.count_applied_rows() == len(rows)
 
@@ -371,7 +373,6 @@ def test_appended_rows_of_another_file_are_found_although_their_fields_recur(tra
     assert select_advised_rows(rows, trainer.get_refusal_of_rows(rows)) == ROWS[1000:]
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="the advice lists no lines")
 def test_the_advice_for_a_window_after_a_rollback_learns_each_row_once(trainer):
     trainer.train_rows(ROWS[:500])
     version = trainer.create_snapshot()
@@ -379,13 +380,12 @@ def test_the_advice_for_a_window_after_a_rollback_learns_each_row_once(trainer):
     trainer.cluster.run_client("rollback", to_version=version)
     rows = ROWS[250:]
     error = trainer.get_refusal_of_rows(rows)
-    if re.search(r"train lines? \d", error):
-        rows = select_advised_rows(rows, error)
-    output = trainer.train_rows(rows, producer_id="again").stdout
-    check_row_count(int(re.search(r"Applied ([\d,]+) rows", output)[1].replace(",", "")), 1000)
+    assert "a new --producer-id, because a rollback has undone lines 252 to 751" in error
+    assert select_advised_rows(rows, error) == ROWS[500:]
+    assert "Applied 1000 rows" in trainer.train_rows(ROWS[500:], producer_id="again").stdout
+    assert "train line" not in trainer.get_refusal_of_rows(rows)
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="its key has the partial id")
 def test_a_row_with_a_truncated_id_is_learned_once(trainer):
     rows = [row | {"reference": f"t{index:06}"} for index, row in enumerate(ROWS[:300])]
     trainer.path.write_text(write_table(trainer.path, rows[:200]).read_text()[:-3])

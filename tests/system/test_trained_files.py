@@ -1,6 +1,7 @@
 """`neurocut train` recognizes the files that each release trained (store_trained_files.py)."""
 
 import json
+import re
 import tarfile
 from datetime import UTC, datetime
 from pathlib import Path
@@ -145,10 +146,18 @@ def test_a_new_file_with_the_first_row_of_a_stored_file_is_applied(tables, train
         raise NewRowsRefusedError
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="that run has no row keys")
-@pytest.mark.parametrize("release", ["69dee94"])
 def test_the_advice_for_an_edited_file_does_not_call_the_first_run_new(tables, train_rows, capsys):
     assert train_rows(append_rows(tables["plain"], 50)) == (0, 50)
-    assert train_rows(invert_labels(append_rows(tables["plain"], 70), [100])) == (1, 0)
-    if "train lines 2 to " in capsys.readouterr().out:
-        raise RowsLearnedTwiceError
+    rows = append_rows(tables["plain"], 70)
+    for row_index in 0, 100:
+        assert train_rows(invert_labels(rows, [row_index])) == (1, 0)
+        error = capsys.readouterr().out
+        assert set(re.findall(r"train lines? ([\d, to]+) as a", error)) <= {"352 to 371"}
+        assert "lines 352 to 371" in error
+    # Only the row keys of the appended rows match this copy.
+    rows = sorted(append_rows(tables["plain"], 400), key=lambda row: row["amount"])
+    assert train_rows(rows) == (1, 0)
+    assert "train line" not in capsys.readouterr().out
+    # A window that starts within the appended rows has none of the first run.
+    assert train_rows(append_rows(tables["plain"], 70)[320:]) == (1, 0)
+    assert "train lines 32 to 51 as a separate file." in capsys.readouterr().out

@@ -162,6 +162,7 @@ void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
   row.ids.assign(id_occurrences_.size(), "");
   row.other_cells.clear();
   row.nested_keys.clear();
+  row.nested_cells.clear();
   row.decimal_comma_slots.clear();
   row.line_number = line_number;
 }

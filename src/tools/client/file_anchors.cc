@@ -226,7 +226,7 @@ StatusOr<std::vector<Anchor>> FileAnchors::ListUnusedAnchors(BlockingClient& cli
   const uint64_t interval_size =
       std::max(kMinStoredIntervalSize, rows.size() / kStoredIntervalsPerPart);
   for (const uint64_t index : SelectWindows(window_hashes_, rows, interval_size)) {
-    if (keys.size() + 1 == runtime::kMaxAnchorCount) break;  // The caller may add one.
+    if (keys.size() + 2 == runtime::kMaxAnchorCount) break;  // The caller may add two.
     if (!distinct_keys.insert(window_hashes_[index]).second) continue;
     AnchorMetadata anchor{.rows = rows, .row_index = index, .producer_id = producer_id};
     if (keys.size() > unordered_count) {

@@ -131,12 +131,11 @@ std::string ComputePartId(const RowSpool& spool, std::string_view previous_part_
 
 StatusOr<PartMetadata> PartMetadata::Create(RowSpool& spool, RowInterval rows, bool is_shuffled) {
   ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool.ReadPrefix(rows.end));
-  const bool may_be_truncated = rows.end == spool.row_count() && spool.may_be_truncated();
   ASSIGN_OR_RETURN(const uint64_t unlabeled_hash, HashUnlabeledRows(spool, rows));
   return PartMetadata{
       rows,
       prefix.hashes,
-      may_be_truncated ? OtherColumnHashes() : prefix.other_columns,
+      prefix.other_columns,
       static_cast<uint32_t>(rows.size() > 1 ? spool.row_hashes()[rows.begin + 1] : 0),
       is_shuffled,
       unlabeled_hash};

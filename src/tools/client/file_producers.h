@@ -79,8 +79,8 @@ struct PartMetadata {
 
   RowInterval rows;
   RowHashes hashes;
-  OtherColumnHashes other_columns;  // All 0 if the last row may be truncated.
-  uint32_t second_row_hash = 0;     // Of the part; 0 if it has one row.
+  OtherColumnHashes other_columns;
+  uint32_t second_row_hash = 0;  // Of the part; 0 if it has one row.
   uint32_t is_shuffled = 0;
   uint64_t unlabeled_hash = 0;  // Of the part's own rows, without their labels.
 };

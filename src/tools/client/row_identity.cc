@@ -171,14 +171,16 @@ uint64_t HashFields(const TableRow& row, const TableOptions& options) {
 
 uint64_t OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options) {
   uint64_t sum = 0;
-  for (const auto& [name, text] : row.other_cells) {
+  const auto add_cell = [&](std::string_view name, std::string_view text) {
     // A column without a name is the index that pandas writes to CSV only.
     // It writes an infinity to JSON as null.
-    if (name.empty() || IsAbsentCell(text) || text == "inf" || text == "-inf") continue;
+    if (name.empty() || IsAbsentCell(text) || text == "inf" || text == "-inf") return;
     ++hashes_.value_count;
     sum += HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma),
                      HashBytes(NormalizeText(name)));
-  }
+  };
+  for (const auto& [name, text] : row.other_cells) add_cell(name, text);
+  for (const auto& [path, text] : row.nested_cells) add_cell(path, text);
   hashes_.values = HashBytes(ViewBytes(std::array{hashes_.values, sum}));
   return sum;
 }

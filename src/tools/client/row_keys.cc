@@ -88,6 +88,9 @@ struct SharedRows {
 // as one of its own file. So each pair of equal rows in the file predicts `matches_per_pair` rows
 // that occur once in it and also in the part. Chance exceeds the limit below for under 1 part in
 // 100 million. Events that recur once in each file are not independent, hence `min_share`.
+//
+// A tag names only the oldest part with a key. So a part is taken to have as large a share of rows
+// with other tags as the rest of the file has.
 SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t RowSpool::RowKeys::* key,
                              double min_share, uint64_t compared_row_count,
                              std::span<const TaggedRow> rows) {
@@ -96,15 +99,21 @@ SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t RowSpool::RowKeys::
   const auto pair_count = static_cast<double>(
       std::ranges::count_if(counts, [](const auto& entry) { return entry.second == 2; }));
   absl::flat_hash_map<uint64_t, double> match_counts;  // By tag.
+  double total_match_count = 0;
   for (const TaggedRow& row : rows) {
-    if (counts[spool.row_keys()[row.index].*key] == 1) ++match_counts[row.tag];
+    if (counts[spool.row_keys()[row.index].*key] != 1) continue;
+    ++match_counts[row.tag];
+    ++total_match_count;
   }
   SharedRows shared;
   for (const TaggedRow& row : rows) {
     const double part_row_count = static_cast<uint32_t>(row.tag);
     const double match_count = match_counts[row.tag];
-    if (match_count <
-        min_share * std::min(part_row_count, static_cast<double>(compared_row_count))) {
+    const auto row_count = static_cast<double>(compared_row_count);
+    const double min_count = min_share * std::min(part_row_count, row_count);
+    const double hidden_share =
+        (total_match_count - match_count) / std::max(row_count - match_count, 1.0);
+    if (total_match_count < min_count || match_count < min_count * (1 - hidden_share)) {
       continue;
     }
     shared.suspected.push_back(row);
@@ -141,6 +150,11 @@ std::vector<RowInterval> SelectImprobableRuns(std::span<const uint64_t> row_hash
 
 }  // namespace
 
+uint64_t ComputePartTag(const std::string& producer_id, uint64_t row_count) {
+  return uint64_t{HashProducerId(producer_id)} << kRowCountBits |
+         std::min<uint64_t>(row_count, UINT32_MAX);
+}
+
 StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id) {
   ASSIGN_OR_RETURN(const auto tags, FetchTags(client, std::array{ComputePartKey(producer_id)}));
   return tags.front() != 0;
@@ -158,8 +172,7 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
   std::erase(keys, kNoWindow);
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  const uint64_t tag = uint64_t{HashProducerId(part.producer_id)} << kRowCountBits |
-                       std::min<uint64_t>(part.rows.size(), UINT32_MAX);
+  const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
   return fmt::format(R"("row_keys":"{}","row_tag":"{}")", api::FormatHexIntegers(keys),
                      api::FormatHexIntegers(std::array{tag}));
 }
@@ -191,14 +204,19 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
                            : ClassifyEqualRows(spool_, &RowSpool::RowKeys::columns, kMinEqualShare,
                                                CountRows(rows), column_matches);
   // A column such as an export date or a status may differ between two copies of a row.
-  const std::vector<RowInterval> changed_rows =
-      ListIntervals(ClassifyEqualRows(spool_, &RowSpool::RowKeys::fields,
-                                      shared.repeated.empty() ? kMinChangedShare : 0,
-                                      CountRows(rows), field_matches)
-                        .repeated);
+  const std::vector<TaggedRow> changed_rows =
+      ClassifyEqualRows(spool_, &RowSpool::RowKeys::fields,
+                        shared.repeated.empty() ? kMinChangedShare : 0, CountRows(rows),
+                        field_matches)
+          .repeated;
   std::vector<RowInterval> repeats = SelectImprobableRuns(spool_.row_hashes(), window_matches);
-  std::ranges::copy(ListIntervals(shared.repeated), std::back_inserter(repeats));
-  if (shared.repeated.empty()) std::ranges::copy(changed_rows, std::back_inserter(repeats));
+  if (!repeats.empty()) {
+    for (const TaggedRow& row : window_matches) matches.repeated_part_tags.insert(row.tag);
+  }
+  for (const TaggedRow& row : shared.repeated.empty() ? changed_rows : shared.repeated) {
+    repeats.push_back({row.index, row.index + 1});
+    matches.repeated_part_tags.insert(row.tag);
+  }
   // A window may have rows outside `rows`, or rows that an interrupted run has not sent.
   matches.repeated_rows = SubtractIntervals(candidates, SubtractIntervals(candidates, repeats));
   // A tag names only the oldest part with a key, so any equal row may be from the repeated part.
@@ -211,6 +229,37 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
     matches.absent_rows = SubtractIntervals(rows, matches.repeated_rows);
   }
   return matches;
+}
+
+void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) const {
+  if (first_row_index == 0) return;
+  const auto select_equal_rows = [&](const auto& get_key) {
+    absl::flat_hash_map<uint64_t, bool> has_earlier_row;  // By the key of a later row.
+    for (uint64_t index = first_row_index; index < spool_.row_count(); ++index) {
+      if (get_key(index) != kNoWindow) has_earlier_row[get_key(index)] = false;
+    }
+    for (uint64_t index = 0; index < first_row_index; ++index) {
+      const auto found = has_earlier_row.find(get_key(index));
+      if (found != has_earlier_row.end()) found->second = true;
+    }
+    std::vector<TaggedRow> rows;
+    for (uint64_t index = first_row_index; index < spool_.row_count(); ++index) {
+      if (has_earlier_row[get_key(index)]) rows.push_back({index});
+    }
+    return rows;
+  };
+  std::vector<RowInterval> repeats = SelectImprobableRuns(
+      spool_.row_hashes(),
+      select_equal_rows([&](uint64_t index) { return anchors_.window_hashes()[index]; }));
+  if (spool_.has_row_ids()) {
+    std::ranges::copy(ListIntervals(select_equal_rows(
+                          [&](uint64_t index) { return spool_.row_keys()[index].columns; })),
+                      std::back_inserter(repeats));
+  }
+  std::ranges::copy(matches.repeated_rows, std::back_inserter(repeats));
+  matches.repeated_rows = SubtractIntervals(repeats, {{0, first_row_index}});
+  matches.uncertain_rows = SubtractIntervals(matches.uncertain_rows, matches.repeated_rows);
+  matches.absent_rows = SubtractIntervals(matches.absent_rows, matches.repeated_rows);
 }
 
 }  // namespace neurocut::tools

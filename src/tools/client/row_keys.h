@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,14 +14,17 @@
 
 namespace neurocut::tools {
 
-// Each member is sorted and merged, and no row is in two of them.
+// Each list is sorted and merged, and no row is in two of them.
 struct RowMatches {
   std::vector<RowInterval> repeated_rows;
   // Rows that may be repeats, although they alone would not refuse the file.
   std::vector<RowInterval> uncertain_rows;
   // In no batch whose keys the cluster still has.
   std::vector<RowInterval> absent_rows;
+  std::set<uint64_t> repeated_part_tags;  // Of the parts that have `repeated_rows`.
 };
+
+uint64_t ComputePartTag(const std::string& producer_id, uint64_t row_count);
 
 // Whether the cluster still has the keys of all applied batches of a part.
 StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id);
@@ -38,6 +42,9 @@ class FileRowKeys {
   // Compares `rows` with those of all parts except `own_producer_ids`.
   StatusOr<RowMatches> MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
                                  std::span<const std::string> own_producer_ids) const;
+
+  // Adds the rows from `first_row_index` on that repeat rows before it. That needs no stored key.
+  void MatchOwnRows(uint64_t first_row_index, RowMatches& matches) const;
 
  private:
   const RowSpool& spool_;

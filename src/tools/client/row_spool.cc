@@ -102,7 +102,6 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.positive_count_ += row.label ? 1 : 0;
     spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
-    spool.may_have_truncated_field_ = reader.table_row().truncated_slot.has_value();
   }
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
   const size_t id_count = CountDistinctHashes(std::move(id_hashes));

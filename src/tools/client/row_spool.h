@@ -45,9 +45,8 @@ class RowSpool {
   uint64_t positive_count() const { return positive_count_; }
   // The size of the longest RequestRow::json.
   size_t max_json_size() const { return max_json_size_; }
-  // Both are those of the last TableRow.
+  // That of the last TableRow.
   bool may_be_truncated() const { return may_be_truncated_; }
-  bool may_have_truncated_field() const { return may_have_truncated_field_; }
   // RowHashes::as_float32 of each row.
   std::span<const uint64_t> row_hashes() const { return row_hashes_; }
   std::span<const RowKeys> row_keys() const { return row_keys_; }
@@ -81,7 +80,6 @@ class RowSpool {
   uint64_t positive_count_ = 0;
   size_t max_json_size_ = 0;
   bool may_be_truncated_ = false;
-  bool may_have_truncated_field_ = false;
 };
 
 // Sorts `intervals`, joins those that overlap or are adjacent, and drops empty ones.

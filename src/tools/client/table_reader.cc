@@ -31,6 +31,29 @@ Status ReadCellText(api::JsonValue& value, std::string_view key, std::string_vie
   return status.ok() ? status : AddContext(status, "column " + api::QuoteExcerpt(key));
 }
 
+Status KeepNestedCells(api::JsonValue& value, const std::string& path, int depth, TableRow& row) {
+  constexpr int kMaxDepth = 32;  // Bounds the stack. Deeper values are skipped.
+  const std::string_view token = api::GetToken(value);
+  if (token != "{" && token != "[") {
+    std::string_view text;
+    const Status status = ReadCellText(value, path, text);
+    row.nested_cells.emplace_back(path, status.ok() ? text : token);
+    return OkStatus();
+  }
+  if (depth == kMaxDepth) return OkStatus();
+  if (token == "[") {
+    size_t index = 0;
+    return api::ReadArray(value, path, [&](api::JsonValue& element) {
+      return KeepNestedCells(element, fmt::format("{}.{}", path, index++), depth + 1, row);
+    });
+  }
+  return api::ReadObject(value, [&](api::JsonMember& member) -> Status {
+    std::string_view key;
+    RETURN_IF_ERROR(api::ReadKey(member, key));
+    return KeepNestedCells(member.value(), fmt::format("{}.{}", path, key), depth + 1, row);
+  });
+}
+
 class JsonLinesReader final : public TableReader {
  public:
   // `lines` is at the first row.
@@ -82,7 +105,7 @@ class JsonLinesReader final : public TableReader {
     const std::string_view token = api::GetToken(value);
     if (token == "{" || token == "[") {
       row.nested_keys.push_back(key);
-      return OkStatus();
+      return KeepNestedCells(value, std::string(key), /*depth=*/0, row);
     }
     std::string_view text;
     const Status status = ReadCellText(value, key, text);

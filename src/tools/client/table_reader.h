@@ -40,7 +40,7 @@ struct TableOptions {
   bool has_decimal_point = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
-  // Fill TableRow::other_cells and nested_keys.
+  // Fill TableRow::other_cells, nested_keys and nested_cells.
   bool keeps_other_cells = false;
   RowOrder row_order = RowOrder::kFile;
   // Optional. Called within ReadRow after each 20 ms of waiting for a pipe. An error fails ReadRow.
@@ -57,13 +57,14 @@ struct TableRow {
   uint64_t line_number = 0;
   // The input ends in this row, without a line feed, and a part of its last cell would be valid.
   bool may_be_truncated = false;
-  std::optional<size_t> truncated_slot;  // Of that cell in `values`, if it is a field.
   std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is neither a field nor the label.
   // Valid until the reader's next row.
   std::vector<std::pair<std::string_view, std::string_view>> other_cells;
   // Likewise, the key of each JSON object or array.
   std::vector<std::string_view> nested_keys;
+  // Likewise, the scalars within those, with paths such as "_id.$oid" and "tags.0".
+  std::vector<std::pair<std::string, std::string_view>> nested_cells;
 };
 
 // Reads UTF-8 text. A file whose first character is '{' is JSON Lines, and any other is CSV with a

@@ -5,6 +5,7 @@
 #include "api/http/json_text.h"
 #include "api/limits.h"
 #include "tools/client/label_order.h"
+#include "tools/client/released_prefix.h"
 #include "tools/client/spelling_counter.h"
 
 namespace neurocut::tools {
@@ -12,25 +13,24 @@ namespace {
 
 using enum ProducerDescription::UndoneBatches;
 
-// Returns advice if the model lacks some rows of the part that `overlap` names.
-StatusOr<std::optional<std::string>> ExplainMissingRows(BlockingClient& client,
-                                                        const Overlap& overlap) {
-  if (overlap.producer_id.empty()) {
+// Returns advice if the model has some rows of `part`, but perhaps not all.
+std::optional<std::string> ExplainMissingRows(const FilePart& part) {
+  if (part.producer_id.empty()) {
     return "That run had a --producer-id. If it has not finished or was rolled back, the model "
            "lacks some of them.";
   }
-  FilePart part{.producer_id = overlap.producer_id, .rows = overlap.part_rows};
-  ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
   const std::string name = api::QuoteExcerpt(part.producer_id);
   if (part.producer.undone_batches != kNone) {
-    return fmt::format("A rollback has undone {} rows of its producer {}.",
-                       part.producer.undone_batches == kAll ? "all" : "some", name);
+    return fmt::format(
+        "A rollback has undone some rows of its producer {}. Roll back to a snapshot from before "
+        "that run, and run this command again for advice.",
+        name);
   }
   if (part.producer.is_used() && part.IsComplete()) return std::nullopt;
   return fmt::format(
       "Its producer {} has not applied all its {} rows, so first finish that run with its own "
       "file.",
-      name, overlap.part_rows.size());
+      name, part.rows.size());
 }
 
 // `covered_rows` are `repeated_rows` and those that may be repeated.
@@ -70,13 +70,86 @@ Status AppendEstimatedRows(BlockingClient& client, RowInterval new_rows, const O
     estimate = {new_rows};
     has_all_keys &= overlap.part_rows.begin <= new_rows.begin;
   }
-  const auto absent_rows = has_all_keys ? matches.absent_rows : std::vector<RowInterval>();
-  std::ranges::copy(SubtractIntervals(estimate, absent_rows), std::back_inserter(covered_rows));
-  if (!has_all_keys || matches.repeated_rows.empty()) {
-    std::ranges::copy(SubtractIntervals({overlap.rows}, absent_rows),
-                      std::back_inserter(repeated_rows));
+  if (has_all_keys) {
+    estimate = SubtractIntervals(estimate, matches.absent_rows);
+  } else {
+    repeated_rows.push_back(overlap.rows);
   }
+  std::ranges::copy(estimate, std::back_inserter(covered_rows));
   return OkStatus();
+}
+
+// The rows of a file that earlier runs of other files sent. The lists may overlap.
+struct SentRows {
+  std::vector<RowInterval> repeated;  // In the model.
+  std::vector<RowInterval> covered;   // Those, and the rows that may be in the model.
+  std::vector<RowInterval> undone;    // By a rollback, although another run may have sent them too.
+  std::optional<std::string> incomplete_part_advice;  // The model may lack rows of that part.
+  bool can_list_missing_rows = true;
+};
+
+StatusOr<SentRows> ClassifySentRows(BlockingClient& client, RowInterval new_rows,
+                                    std::span<const Overlap> overlaps, const RowMatches& matches) {
+  std::vector<RowInterval> learned_rows = matches.repeated_rows;
+  for (const Overlap& overlap : overlaps) {
+    if (!overlap.is_undone) learned_rows.push_back(overlap.rows);
+  }
+  SentRows sent = {.repeated = matches.repeated_rows, .covered = matches.repeated_rows};
+  std::ranges::copy(matches.uncertain_rows, std::back_inserter(sent.covered));
+  for (const Overlap& overlap : overlaps) {
+    FilePart part{.producer_id = overlap.producer_id, .rows = overlap.part_rows};
+    if (!part.producer_id.empty()) {
+      ASSIGN_OR_RETURN(part.producer, FetchProducer(client, part.producer_id));
+    }
+    if (part.producer_id.empty() ? overlap.is_undone : part.producer.undone_batches == kAll) {
+      sent.undone.push_back(overlap.rows.size() > 0 ? overlap.rows : new_rows);
+      continue;
+    }
+    const bool is_learned_again = overlap.is_undone && !learned_rows.empty() &&
+                                  SubtractIntervals({overlap.rows}, learned_rows).empty();
+    if (is_learned_again) continue;
+    std::optional<std::string> explanation = ExplainMissingRows(part);
+    // Other files may have supplied the rows that an interrupted run lacks.
+    const bool is_in_model =
+        overlap.rows.size() > 0 && SubtractIntervals({overlap.rows}, matches.repeated_rows).empty();
+    RETURN_IF_ERROR(
+        AppendEstimatedRows(client, new_rows, overlap, matches, sent.repeated, sent.covered));
+    if (!explanation || is_in_model) continue;
+    if (!sent.incomplete_part_advice) sent.incomplete_part_advice = std::move(explanation);
+    ASSIGN_OR_RETURN(const bool has_all_keys, HasAllRowKeys(client, part.producer_id));
+    sent.can_list_missing_rows &= has_all_keys;
+  }
+  return sent;
+}
+
+// Returns how to learn the rows of the file that the model lacks.
+StatusOr<std::optional<std::string>> AdviseMissingRows(RowSpool& spool, const KnownParts& known,
+                                                       const SentRows& sent) {
+  if (!sent.can_list_missing_rows) return sent.incomplete_part_advice;
+  const RowInterval new_rows = {known.GetEndRowIndex(), spool.row_count()};
+  const std::vector<RowInterval> undone_rows = SubtractIntervals(sent.undone, sent.repeated);
+  // A file that starts with all known parts completes them, unless it has a new --producer-id.
+  const bool is_complete = std::ranges::all_of(known.parts, &FilePart::IsComplete);
+  if (!is_complete && (known.name || sent.incomplete_part_advice || !undone_rows.empty())) {
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({{0, new_rows.begin}}));
+    return fmt::format(
+        "An earlier run of this file has not finished, so first train {} as a separate file with "
+        "the same options, which completes it, and run this command again for advice.",
+        lines);
+  }
+  ASSIGN_OR_RETURN(auto advice,
+                   AdviseSeparateFile(spool, {{is_complete ? new_rows.begin : 0, new_rows.end}},
+                                      sent.repeated, sent.covered));
+  if (advice && sent.incomplete_part_advice) {
+    return fmt::format(
+        "{} The next advice applies only if that is impossible and that run has stopped. {} Give "
+        "that file a new --producer-id.",
+        *sent.incomplete_part_advice, *advice);
+  }
+  if (!advice || undone_rows.empty()) return advice;
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(undone_rows));
+  return fmt::format("{} Give that file a new --producer-id, because a rollback has undone {}.",
+                     *advice, lines);
 }
 
 Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
@@ -161,13 +234,14 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
                      std::vector<Overlap> overlaps, const RowMatches& matches) {
   const RowInterval new_rows = {known.GetEndRowIndex(), spool.row_count()};
   std::string cause = "repeat rows that an earlier run sent, perhaps with changes";
+  RowInterval later_part_rows;
   if (const std::optional<FilePart>& part = known.different_part;
       part && std::ranges::count(overlaps, part->producer_id, &Overlap::producer_id) == 0) {
     const uint64_t end = std::min(part->rows.end, new_rows.end);
     overlaps.push_back({part->producer_id, part->rows, {new_rows.begin, end}});
     // The later parts of an earlier release have no anchors, and their ids depend on the edit.
     if (part->producer.is_used() && !PartMetadata::Parse(part->producer.metadata)) {
-      overlaps.back().uncertain_rows.push_back({end, new_rows.end});
+      later_part_rows = {end, new_rows.end};
       if (new_rows.begin == 0 && overlaps.size() == 1 && matches.repeated_rows.empty()) {
         cause =
             "start with the same row as a file of an earlier release, which stored too little to "
@@ -177,37 +251,18 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
     }
   }
   if (overlaps.empty() && matches.repeated_rows.empty()) return OkStatus();
-  std::vector<RowInterval> learned_rows = matches.repeated_rows;
-  for (const Overlap& overlap : overlaps) {
-    if (!overlap.is_undone) learned_rows.push_back(overlap.rows);
-  }
-  std::vector<RowInterval> repeated_rows = matches.repeated_rows;
-  std::vector<RowInterval> covered_rows = repeated_rows;  // Also the uncertain ones.
-  std::ranges::copy(matches.uncertain_rows, std::back_inserter(covered_rows));
-  std::optional<std::string> advice;
-  for (const Overlap& overlap : overlaps) {
-    const bool is_learned_again = overlap.is_undone && !learned_rows.empty() &&
-                                  SubtractIntervals({overlap.rows}, learned_rows).empty();
-    if (is_learned_again) continue;
-    ASSIGN_OR_RETURN(auto explanation, ExplainMissingRows(client, overlap));
-    // Other files may have supplied the rows that an interrupted run lacks.
-    const bool is_in_model =
-        overlap.rows.size() > 0 && SubtractIntervals({overlap.rows}, matches.repeated_rows).empty();
-    if (!explanation || is_in_model) {
-      RETURN_IF_ERROR(
-          AppendEstimatedRows(client, new_rows, overlap, matches, repeated_rows, covered_rows));
-      continue;
-    }
-    repeated_rows.push_back(overlap.rows);
-    covered_rows.push_back(overlap.rows);
-    std::ranges::copy(overlap.uncertain_rows, std::back_inserter(covered_rows));
-    if (!advice) advice = std::move(explanation);
+  ASSIGN_OR_RETURN(SentRows sent, ClassifySentRows(client, new_rows, overlaps, matches));
+  ASSIGN_OR_RETURN(const RowInterval released_rows,
+                   EstimateReleasedPrefix(client, known, new_rows, overlaps, matches));
+  sent.covered.insert(sent.covered.end(), {later_part_rows, released_rows});
+  ASSIGN_OR_RETURN(const auto advice, AdviseMissingRows(spool, known, sent));
+  std::vector<RowInterval> repeated_rows = sent.repeated;
+  if (MergeIntervals(repeated_rows).empty()) {
+    for (const Overlap& overlap : overlaps) repeated_rows.push_back(overlap.rows);
   }
   if (MergeIntervals(repeated_rows).empty()) {
     repeated_rows = {new_rows};
     cause = "include rows that an earlier run sent in another order";
-  } else if (!advice) {
-    ASSIGN_OR_RETURN(advice, AdviseSeparateFile(spool, {new_rows}, repeated_rows, covered_rows));
   }
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(repeated_rows));
   return MakeError(StatusCode::kAlreadyExists,
@@ -233,11 +288,11 @@ Status CheckResumedRows(RowSpool& spool, const std::vector<RowInterval>& unsent_
 }
 
 Status CheckLastLine(RowSpool& spool) {
-  if (!spool.may_have_truncated_field()) return OkStatus();
+  if (!spool.may_be_truncated()) return OkStatus();
   ASSIGN_OR_RETURN(const std::string line,
                    spool.FormatLines({{spool.row_count() - 1, spool.row_count()}}));
   return MakeError(StatusCode::kInvalidArgument,
-                   "{} ends in a field's value without a line feed, so that value may be "
+                   "{} ends in an unquoted value without a line feed, so that value may be "
                    "truncated. Train the file once its writer has finished. If the line is "
                    "complete, append a line feed: echo >> FILE",
                    line);

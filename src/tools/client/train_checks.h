@@ -29,7 +29,7 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
 Status CheckResumedRows(RowSpool& spool, const std::vector<RowInterval>& unsent_rows,
                         const RowMatches& matches);
 
-// Fails if the input may end within a field's value.
+// Fails if the input may end within a value. Row keys cover every column, and not only the fields.
 Status CheckLastLine(RowSpool& spool);
 
 // Fails if `rows`, the last of the file, have a group of one label that their shuffle cannot

@@ -6,6 +6,7 @@
 
 #include "api/http/json_text.h"
 #include "tools/client/part_sender.h"
+#include "tools/client/released_prefix.h"
 #include "tools/client/train_checks.h"
 
 namespace neurocut::tools {
@@ -33,8 +34,14 @@ class Trainer {
   bool has_overlap() const { return has_overlap_; }
 
   StatusOr<TrainSummary> Run() {
-    ASSIGN_OR_RETURN(known_, FindKnownParts(client_, spool_, model_, options_.producer_id,
-                                            anchors_.has_windows()));
+    StatusOr<KnownParts> known =
+        FindKnownParts(client_, spool_, model_, options_.producer_id, anchors_.has_windows());
+    // Only a part that has the same last row shows that this row is complete.
+    if (known.ok() ? known->GetEndRowIndex() < spool_.row_count()
+                   : absl::IsAlreadyExists(known.status())) {
+      RETURN_IF_ERROR(CheckLastLine(spool_));
+    }
+    ASSIGN_OR_RETURN(known_, std::move(known));
     RETURN_IF_ERROR(CheckRelearnedRows());
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     if (!options_.assumes_no_rollback) RETURN_IF_ERROR(CheckRollbacksAreRecorded(spool_, known_));
@@ -73,20 +80,28 @@ class Trainer {
     return SubtractIntervals({{0, spool_.row_count()}}, std::move(applied_rows));
   }
 
-  // A file may repeat its own rows.
-  StatusOr<RowMatches> MatchRowsOfOtherFiles(std::vector<RowInterval> rows) {
-    std::vector<std::string> own_producer_ids = {known_.unused_producer_id};
-    for (const FilePart& part : known_.parts) own_producer_ids.push_back(part.producer_id);
+  StatusOr<RowMatches> MatchRowsOfOtherFiles(const KnownParts& known,
+                                             std::vector<RowInterval> rows) {
+    std::vector<std::string> own_producer_ids = {known.unused_producer_id};
+    for (const FilePart& part : known.parts) own_producer_ids.push_back(part.producer_id);
     return row_keys_.MatchRows(client_, std::move(rows), own_producer_ids);
+  }
+
+  // Compares the rows after `known` with those of all earlier runs.
+  StatusOr<RowMatches> MatchNewRows(const KnownParts& known) {
+    ASSIGN_OR_RETURN(RowMatches matches,
+                     MatchRowsOfOtherFiles(known, {{known.GetEndRowIndex(), spool_.row_count()}}));
+    if (!known.name) row_keys_.MatchOwnRows(known.GetEndRowIndex(), matches);
+    return matches;
   }
 
   // The rows that an interrupted run has not sent have no keys, so another file may have had them.
   Status CheckInterruptedParts(const std::vector<RowInterval>& unsent_rows) {
     const RowInterval new_rows = {known_.GetEndRowIndex(), spool_.row_count()};
     ASSIGN_OR_RETURN(RowMatches matches,
-                     MatchRowsOfOtherFiles(SubtractIntervals(unsent_rows, {new_rows})));
+                     MatchRowsOfOtherFiles(known_, SubtractIntervals(unsent_rows, {new_rows})));
     if (matches.repeated_rows.empty()) return OkStatus();
-    ASSIGN_OR_RETURN(const RowMatches new_matches, MatchRowsOfOtherFiles({new_rows}));
+    ASSIGN_OR_RETURN(const RowMatches new_matches, MatchNewRows(known_));
     std::ranges::copy(new_matches.repeated_rows, std::back_inserter(matches.repeated_rows));
     std::ranges::copy(new_matches.uncertain_rows, std::back_inserter(matches.uncertain_rows));
     return CheckResumedRows(spool_, unsent_rows, matches);
@@ -94,7 +109,7 @@ class Trainer {
 
   // Concurrent runs exclude each other only if their overlap has an anchor.
   Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
-    ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(sent_rows));
+    ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows));
     if (matches.repeated_rows.empty()) return OkStatus();
     ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.repeated_rows));
     return MakeError(StatusCode::kAlreadyExists,
@@ -110,14 +125,18 @@ class Trainer {
       return part.producer.undone_batches == ProducerDescription::UndoneBatches::kAll;
     });
     if (undone_part == known_.parts.end()) return OkStatus();
-    const KnownParts intact{.parts = {known_.parts.begin(), undone_part}};
+    const KnownParts intact{.name = known_.name, .parts = {known_.parts.begin(), undone_part}};
+    RETURN_IF_ERROR(CheckKnownParts(spool_, intact));
     ASSIGN_OR_RETURN(std::vector<Overlap> overlaps, anchors_.FindOverlaps(client_, intact.parts));
     std::erase_if(overlaps, [this](const Overlap& overlap) {
       return overlap.is_undone ||
              std::ranges::count(known_.parts, overlap.producer_id, &FilePart::producer_id) > 0;
     });
-    ASSIGN_OR_RETURN(const RowMatches matches,
-                     MatchRowsOfOtherFiles({{intact.GetEndRowIndex(), spool_.row_count()}}));
+    ASSIGN_OR_RETURN(const RowMatches matches, MatchNewRows(intact));
+    if (overlaps.empty() && matches.repeated_rows.empty()) return OkStatus();
+    for (const FilePart& part : std::span(undone_part, known_.parts.end())) {
+      overlaps.push_back({part.producer_id, part.rows, part.rows});
+    }
     return CheckOverlaps(client_, spool_, intact, std::move(overlaps), matches);
   }
 
@@ -131,17 +150,16 @@ class Trainer {
   // Checks all new rows, completes the known parts, and sends a new one. Returns false if another
   // run came first.
   StatusOr<bool> SendNextPart() {
-    RETURN_IF_ERROR(CheckLastLine(spool_));
     const RowInterval new_rows = {known_.GetEndRowIndex(), spool_.row_count()};
     FilePart part = {known_.unused_producer_id, new_rows,
                      options_.table.row_order == RowOrder::kShuffled};
-    // If its writer completes the last row, only the part of that row stops matching.
-    if (spool_.may_be_truncated() && new_rows.size() > 1) --part.rows.end;
     // An anchor that is stored after this makes the first batch fail, and the search finds the
     // rest.
     ASSIGN_OR_RETURN(std::vector<Anchor> anchors,
                      anchors_.ListUnusedAnchors(client_, part.producer_id, part.rows));
     if (const auto anchor = MakeSuccessorAnchor(known_, part)) anchors.push_back(*anchor);
+    ASSIGN_OR_RETURN(const auto prefix_anchor, MakeReleasedPrefixAnchor(client_, known_, part));
+    if (prefix_anchor) anchors.push_back(*prefix_anchor);
     RETURN_IF_ERROR(CheckRowsAreNew());
     if (part.is_shuffled) RETURN_IF_ERROR(CheckShuffledRows(spool_, new_rows));
     if (!options_.merges_spellings) RETURN_IF_ERROR(CheckSpellings(spool_, new_rows));
@@ -164,8 +182,7 @@ class Trainer {
     RowMatches matches;
     if (!known_.name || known_.different_part) {
       ASSIGN_OR_RETURN(overlaps, anchors_.FindOverlaps(client_, known_.parts));
-      ASSIGN_OR_RETURN(matches,
-                       MatchRowsOfOtherFiles({{known_.GetEndRowIndex(), spool_.row_count()}}));
+      ASSIGN_OR_RETURN(matches, MatchNewRows(known_));
     }
     if (!overlaps.empty() || !matches.repeated_rows.empty()) {
       // If another run has just started the same part, the first batch fails and the search

@@ -181,6 +181,16 @@ TEST_F(TrainIdentityTest, OverlapWithAnInterruptedRunAsksToFinishIt) {
               api::IsError(kAlreadyExists, "train lines 202 to 501 as a separate file"));
 }
 
+TEST_F(TrainIdentityTest, OverlapWithARunThatCannotBeFinishedListsTheMissingLines) {
+  service.SetOutcomes({kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(FormatRows(500), {.max_rows_in_flight = 100}).ok());
+  EXPECT_THAT(TrainText(FormatRows(500, 50)).status(),
+              api::IsError(kAlreadyExists,
+                           "train lines 52 to 501 as a separate file. Give that file a new"));
+  service.ExpireRowKeys();
+  EXPECT_THAT(GetMessage(TrainText(FormatRows(500, 50)).status()), Not(HasSubstr("train line")));
+}
+
 TEST_F(TrainIdentityTest, EditOfAFewAppendedRowsIsRefused) {
   ASSERT_TRUE(TrainText(FormatRows(100)).ok());
   ASSERT_TRUE(TrainText(FormatRows(100) + "a,t,1,0\nb,t,1,0\n").ok());
@@ -200,8 +210,98 @@ TEST_F(TrainIdentityTest, EditOfTheFirstAppendedRowIsRefusedWithAProducerId) {
 TEST_F(TrainIdentityTest, LastLineThatMayEndWithinAFieldIsRefused) {
   const std::string text = "y,customer,amount\n0,a,1\n";
   EXPECT_THAT(TrainText(text + "0,b,1").status(), api::IsError(kInvalidArgument, "line 3 ends"));
+  EXPECT_EQ(CountAppliedRows(), 0);
   EXPECT_EQ(TrainText(text + "0,b,\"12\"").value().applied_row_count, 2);
   EXPECT_EQ(TrainText(text + "0,b,12").value().skipped_row_count, 2);
+
+  // The row before the completed one stays applied, and the completed one may not change.
+  const std::string longer_text = text + "0,b,12\n";
+  EXPECT_EQ(TrainText(longer_text + "0,c,\"1\"").value().applied_row_count, 1);
+  for (const char* last_line : {"1,c,\"1\"", "1,c,1\n", "0,c,12\n"}) {
+    EXPECT_EQ(TrainText(longer_text + last_line).status().code(), kAlreadyExists) << last_line;
+  }
+  EXPECT_EQ(TrainText(longer_text + "1,c,1").status().code(), kInvalidArgument);
+  EXPECT_EQ(TrainText(text + "1,b,12\n").status().code(), kAlreadyExists);
+  EXPECT_EQ(CountAppliedRows(), 3);
+}
+
+TEST_F(TrainIdentityTest, MissingLineFeedDoesNotHideOtherIds) {
+  ASSERT_TRUE(TrainText("y,customer,id\n0,a,1\n1,b,2\n").ok());
+  EXPECT_EQ(TrainText("y,customer,id\n0,a,1\n1,b,2").value().skipped_row_count, 2);
+  EXPECT_THAT(TrainText("y,customer,id\n0,a,3\n1,b,4").status(),
+              api::IsError(kInvalidArgument, "line 3 ends"));
+}
+
+TEST_F(TrainIdentityTest, AdviceForAGrownFileCoversItsInterruptedRun) {
+  ASSERT_TRUE(TrainText(FormatRows(100, 1000)).ok());
+  service.SetOutcomes({kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(FormatRows(500), {.max_rows_in_flight = 100}).ok());
+  EXPECT_THAT(TrainText(FormatRows(500) + FormatMoreRows(150, 1000)).status(),
+              api::IsError(kAlreadyExists, "train lines 2 to 501, 602 to 651 as a separate file."));
+  ASSERT_TRUE(TrainText(FormatRows(500) + FormatMoreRows(50, 1100)).ok());
+  EXPECT_EQ(CountAppliedRows(), 650);
+}
+
+TEST_F(TrainIdentityTest, NewIdsWithRecurringFieldsAreNotCalledRepeats) {
+  std::string text = "id,customer,y\n";
+  for (int id = 0; id < 100; ++id) text += fmt::format("{0},c{0},{1}\n", id, id % 2);
+  ASSERT_TRUE(TrainText(text).ok());
+  ASSERT_TRUE(TrainText(text + "100,a,0\n101,b,0\n").ok());
+  EXPECT_THAT(TrainText(text + "200,d,0\n201,c7,0\n202,e,0\n").status(),
+              api::IsError(kAlreadyExists,
+                           "train lines 102, 104 as a separate file, with those of line 103 that"));
+}
+
+TEST_F(TrainIdentityTest, NestedJsonValuesCountAsOtherColumns) {
+  const auto format_event = [](int id, int customer) {
+    return fmt::format(R"({{"_id":{{"parts":[0,{{"oid":{}}}],"rate":NaN}},"customer":{},"y":0}}{})",
+                       id, customer, '\n');
+  };
+  ASSERT_TRUE(TrainText(format_event(1, 1) + format_event(2, 2)).ok());
+  EXPECT_THAT(TrainText(format_event(3, 1) + format_event(4, 2)).status(),
+              api::IsError(kAlreadyExists, "columns that are not fields"));
+  EXPECT_THAT(TrainText(format_event(2, 2) + format_event(5, 1)).status(),
+              api::IsError(kAlreadyExists, "train line 2 as a separate file."));
+  const std::string csv_text = "_id.parts.1.oid,_id.parts.0,customer,y\n1,0,1,0\n2,0,2,0\n";
+  EXPECT_EQ(TrainText(csv_text).value().skipped_row_count, 2);
+  const std::string deep_value = std::string(100'000, '[') + std::string(100'000, ']');
+  EXPECT_TRUE(TrainText(R"({"customer":9,"y":1,"deep":)" + deep_value + "}").ok());
+}
+
+TEST_F(TrainIdentityTest, RecurringFieldsOfAnOlderFileDoNotHideACopyWithOtherIds) {
+  // Each month has the customers below 300, at every third row.
+  const auto format_month = [](int month, std::string_view export_name, int row_count, int step) {
+    std::string text = "id,customer,y\n";
+    for (int count = 0; count < row_count; ++count) {
+      const int index = count * step % row_count;
+      const int customer = index % 3 == 0 && index < 900 ? index / 3 : 10'000 * month + index;
+      text += fmt::format("{}-{},{},{}\n", export_name, index, customer, index % 2);
+    }
+    return text;
+  };
+  ASSERT_TRUE(TrainText(format_month(1, "january", 1000, 1)).ok());
+  ASSERT_TRUE(TrainText(format_month(2, "february", 1000, 1)).ok());
+  EXPECT_EQ(TrainText(format_month(2, "final", 1900, 7)).status().code(), kAlreadyExists);
+  EXPECT_TRUE(TrainText(format_month(3, "march", 1000, 1)).ok());
+}
+
+TEST_F(TrainIdentityTest, AppendedRowsThatRepeatTheirOwnFileAreRefusedWithoutIdsOrKeys) {
+  ASSERT_TRUE(TrainText(FormatRows(500)).ok());
+  service.ExpireRowKeys();
+  EXPECT_THAT(TrainText(FormatRows(500) + FormatMoreRows(100, 490)).status(),
+              api::IsError(kAlreadyExists, "train lines 512 to 601 as a separate file."));
+  EXPECT_EQ(TrainText(FormatRows(500) + FormatMoreRows(3, 7)).value().applied_row_count, 3);
+}
+
+TEST_F(TrainIdentityTest, AdviceForAppendedRowsOfAnUndoneFileOmitsTheAppliedRows) {
+  ASSERT_TRUE(TrainText(FormatRows(300)).ok());
+  const Version version = service.GetVersion();
+  ASSERT_TRUE(TrainText(FormatRows(100, 1000)).ok());
+  service.RollBack(version);
+  EXPECT_THAT(TrainText(FormatRows(300) + FormatMoreRows(150, 1000)).status(),
+              api::IsError(kAlreadyExists,
+                           "train lines 302 to 451 as a separate file. Give that file a new "
+                           "--producer-id, because a rollback has undone lines 302 to 401."));
 }
 
 TEST_F(TrainIdentityTest, NewRowsNextToAnOverlapAreNotCalledRepeats) {

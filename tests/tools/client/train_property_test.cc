@@ -2,7 +2,9 @@
 // succeeds leaves each row of the file in it. After a refusal, its advice is followed.
 #include <absl/strings/str_split.h>
 
+#include <fstream>
 #include <map>
+#include <ranges>
 #include <regex>
 #include <set>
 
@@ -24,6 +26,9 @@ struct Row {
 };
 
 using Rows = std::vector<Row>;
+
+constexpr char kAdvisedLines[] = "train lines? ([0-9, to]+) as a sep";
+constexpr char kUncertainLines[] = "those of lines? ([0-9, to]+) that the earlier";
 
 class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamInterface<int> {
  protected:
@@ -52,7 +57,8 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
   }
 
   Status TrainRows(const Rows& rows, std::function<void()> on_progress = [] {}) {
-    const TemporaryFile file(FormatRows(rows));
+    const std::string text = FormatRows(rows);
+    const TemporaryFile file(text);
     const auto batch_rows = static_cast<uint32_t>(10 + random.DrawBelow(60));
     const TrainFileOptions train = {
         .path = file.path(),
@@ -63,7 +69,15 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
         .max_rows_in_flight = batch_rows,
         .on_progress = [&](const TrainSummary&) { on_progress(); }};
     BlockingClient client({GetEndpoint()}, {.retry_timeout = 60s});
-    Status status = TrainFile(client, FetchModelDescription(client).value(), train).status();
+    const ModelDescription model = FetchModelDescription(client).value();
+    const Version version = service.GetVersion();
+    Status status = TrainFile(client, model, train).status();
+    if (GetMessage(status).contains("append a line feed")) {
+      EXPECT_TRUE(text.starts_with("y,") && !text.ends_with('\n'));
+      EXPECT_EQ(service.GetVersion(), version);
+      std::ofstream(file.path(), std::ios::app) << '\n';
+      status = TrainFile(client, model, train).status();
+    }
     ExpectCounts(status.ok() ? rows : Rows());
     return status;
   }
@@ -76,11 +90,15 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
 
   // Returns all rows if `error` advises no separate file.
   static Rows SelectAdvisedRows(const Rows& rows, const Status& error) {
+    return SelectRows(rows, error, kAdvisedLines).value_or(rows);
+  }
+
+  // The first group of `pattern` is a list of lines.
+  static std::optional<Rows> SelectRows(const Rows& rows, const Status& error,
+                                        const char* pattern) {
     const std::string message(GetMessage(error));
     std::smatch match;
-    if (!std::regex_search(message, match, std::regex("train lines? ([0-9, to]+) as a sep"))) {
-      return rows;
-    }
+    if (!std::regex_search(message, match, std::regex(pattern))) return std::nullopt;
     Rows selected;
     const std::string intervals = match[1];
     for (const auto interval : absl::StrSplit(intervals, ", ")) {
@@ -191,6 +209,45 @@ class TrainPropertyTest : public api::GatewayFixture, public testing::WithParamI
     ASSERT_EQ(TrainRows(file_rows), OkStatus());
   }
 
+  void FollowAdvice(const Rows& rows, bool has_new_id = false, int depth = 0) {
+    producer_id.reset();
+    if (has_new_id) producer_id = fmt::format("run-{}", next_customer_++);
+    const Status status = TrainRows(rows);
+    producer_id.reset();
+    if (status.ok()) return;
+    const std::string message(GetMessage(status));
+    SCOPED_TRACE(message);
+    ASSERT_EQ(status.code(), kAlreadyExists);
+    ASSERT_LT(depth, 8);
+    const bool prefers_next_advice = message.contains("The next advice applies only if") &&
+                                     (interrupted_files.empty() || random.DrawBool(0.5));
+    if (!prefers_next_advice && message.contains("Roll back to a snapshot from before")) {
+      service.RollBack(snapshots.front());
+      ++rollback_count;
+    } else if (!prefers_next_advice && message.contains("first finish that run")) {
+      ASSERT_FALSE(interrupted_files.empty());
+      for (const Rows& file : std::exchange(interrupted_files, {})) FollowAdvice(file);
+    } else if (message.contains("first train line")) {
+      FollowAdvice(SelectAdvisedRows(rows, status), false, depth + 1);
+    } else {
+      Rows selected = SelectRows(rows, status, kAdvisedLines)
+                          .value_or(message.contains("train the file with") ? rows : Rows());
+      const std::vector<float> logits = service.GetAppliedLogits();
+      for (const Row& row : SelectRows(rows, status, kUncertainLines).value_or(Rows())) {
+        if (std::ranges::count(logits, row.logit) == 0) selected.push_back(row);
+      }
+      const bool needs_new_id =
+          std::regex_search(message, std::regex("(with|that file) a new --producer-id"));
+      const int initial_rollback_count = rollback_count;
+      if (!selected.empty()) FollowAdvice(selected, needs_new_id, depth + 1);
+      if (rollback_count == initial_rollback_count) return ExpectCounts(rows);
+    }
+    if (!HasFailure()) FollowAdvice(rows, false, depth + 1);
+  }
+
+  std::vector<Version> snapshots;
+  std::vector<Rows> interrupted_files;
+  int rollback_count = 0;
   Random random{static_cast<uint64_t>(GetParam())};
   Rows file_rows;
   std::optional<std::string> producer_id;
@@ -231,6 +288,30 @@ TEST_P(TrainPropertyTest, AnySubsetOfTrainedRowsIsLearnedOnce) {
     AppendRows(file_rows, 10 + random.DrawBelow(120));
     if (random.DrawBool(0.5)) InterruptRun();
     MixRows();
+  }
+}
+
+TEST_P(TrainPropertyTest, AdviceForAnyRangeOfEventsLearnsEachRowOnce) {
+  Rows events;
+  for (int step = 0; step < 12 && !HasFailure(); ++step) {
+    SCOPED_TRACE(fmt::format("step {}", step));
+    snapshots.push_back(service.GetVersion());
+    AppendRows(events, 20 + random.DrawBelow(100));
+    const auto begin = static_cast<ptrdiff_t>(random.DrawBelow(events.size()));
+    if (random.DrawBool(0.6)) file_rows.clear();
+    std::ranges::copy_if(events | std::views::drop(begin), std::back_inserter(file_rows),
+                         [this](const Row& row) {
+                           return std::ranges::count(file_rows, row.logit, &Row::logit) == 0;
+                         });
+    if (random.DrawBool(0.1)) std::ranges::reverse(file_rows);
+    if (random.DrawBool(0.3)) {
+      service.SetOutcomes({kOk, kPermissionDenied});
+      if (absl::IsPermissionDenied(TrainRows(file_rows))) interrupted_files.push_back(file_rows);
+      service.SetOutcomes({});
+    } else {
+      FollowAdvice(file_rows);
+    }
+    if (random.DrawBool(0.3)) service.RollBack(snapshots[random.DrawBelow(snapshots.size())]);
   }
 }
 
