@@ -12,7 +12,8 @@ after it. The coordinator restores the fallback and replays the log, and the exi
 A checkpoint now becomes the fallback only once every server that has trained has completed a scan since its state, and no id is open; one writer's scan says
 nothing about the other trainers. Bad memory could now cause one outage after another, so a process with a second error stays out of the view if its group has another.
 
-Not covered: snapshots and exports of the wrong versions; a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
+[Line checksums](bug-bit-flip-wrong-scores.md) now keep a flipped bit in a replica from giving wrong gradients (`BitFlipTest`).
+Not covered after an error that they miss: snapshots and exports of the wrong versions; a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
 the loss of both that process and the
 coordinator during the replay; and a fallback without any copy, in whose place the newest checkpoint is used.
 

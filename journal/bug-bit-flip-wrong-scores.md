@@ -1,12 +1,12 @@
-# One flipped bit gives wrong scores until the scrub finds it (open)
+# One flipped bit gave wrong scores until the scrub found it
 
 Found by a model testing the documented caveats.
 
-**How it shows.** With one bit of a bias flipped in one of three replicas, 30% to 50% of the replies were wrong for about 6 s.
+**How it showed.** With one bit of a bias flipped in one of three replicas, 30% to 50% of the replies were wrong for about 6 s.
 
-**Cause.** Passes read cells unchecked, and only the scrub compares them with the digest.
+**Cause.** Passes read cells unchecked, and only the scrub compared them with the digest.
 
-**Attempt.** A prototype made the router accept a stage's reply only when a second replica had sent the same bytes, and fail the pass if the replicas disagreed.
+**Failed attempt.** A prototype made the router accept a stage's reply only when a second replica had sent the same bytes, and fail the pass if the replicas disagreed.
 The reproduction then passed, without a wrong reply. It was not kept, because it broke other promises:
 
 | Check, in simulation | With the prototype |
@@ -20,6 +20,21 @@ The reproduction then passed, without a wrong reply. It was not kept, because it
 Every score costs twice the work, and waits for the slower of two replicas, which undoes hedging. A group with one server in the view still answers unchecked.
 The prototype asked the replicas one after the other; asking both at once would shorten the latency, but not the work.
 
-A checksum for each cache line was not built. It would cover the cells, but not the indices, the bias bounds or the buffers that a pass also reads. A faster scrub only shortens the window.
+**Fix.** Each cache line of the cells, the indices and the line copies has 16 bits of a CRC-32C. Old values and bias bounds have smaller checksums. A pass verifies what it reads,
+and a step what it overwrites. A write updates a checksum by the difference, so it cannot hide an earlier error. After a mismatch the server declines the request and discards its replica.
+Chunks of consecutive slices can share a line, so `StepWriter` stores those changes on one thread.
 
-**Test.** `test_no_score_comes_from_corrupt_memory` in `tests/system/test_memory_corruption.py` is expected to fail. ECC memory remains the remedy.
+**Tests.** `test_no_score_comes_from_corrupt_memory` was expected to fail and now passes. `MemoryErrorsTest` flips a bit in each byte of each array that a pass reads, and requires a failure or the intact reply.
+`BitFlipTest` compares every score and digest of a simulated cluster with the reference's. The tests of the scrub and the replay need a wrong step to commit, so they now corrupt values with valid checksums.
+
+**Cost.** `engine_benchmark --no-avx512 --partitions 4 --step-rows 4000` on the stand-in with 1 million neurons: medians and ranges of three rounds of one run each, on a busy machine.
+The full stand-in and a cluster's capacity were not measured.
+
+| Measure | Before | After |
+|---|---|---|
+| Score, us a row | 90 (89 to 97) | 134 (133 to 144) |
+| Score one version behind, us a row | 104 (97 to 132) | 166 (149 to 190) |
+| Train, us a row | 138 (138 to 183) | 205 (191 to 220) |
+| Bytes a connection | 9.04 | 9.31 |
+
+**Still open.** About one in 65,536 errors of several bits keeps the checksum, and only the scrub finds it. The buffers of passes and steps, and the memory of gateways and controllers, are unchecked.

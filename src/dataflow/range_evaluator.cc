@@ -52,7 +52,7 @@ RangeEvaluator::RangeEvaluator(StageData& stage, uint32_t row_begin, uint32_t ro
 }
 
 void RangeEvaluator::ComputeForwardSlice(int64_t time_budget, engine::LayerScratch& scratch) {
-  while (!is_complete()) {
+  while (!is_complete() && !stage_->partition.is_corrupt()) {
     const bool has_rows = next_row_ < row_end_;
     const bool has_unreturned_neurons =
         stage_->graph.GetRoute(stage_->task.layers[finished_layer_count_]).is_returned() &&
@@ -166,6 +166,7 @@ int64_t RangeEvaluator::ComputeRows(int64_t time_budget, engine::LayerScratch& s
   const size_t first_connection = output.connections.size();
   const uint64_t previous_visit_count = output.visit_count;
   time += stage_->kernels[finished_layer_count_].ComputeRows(input, time_budget, scratch, output);
+  if (stage_->partition.is_corrupt()) return time;
   if (is_gathered) {
     for (auto& connection : std::span(output.connections).subspan(first_connection)) {
       connection.source_position = gathered_origins_[connection.source_position];
@@ -217,13 +218,10 @@ int64_t RangeEvaluator::ReturnList() {
   const uint32_t layer_index = stage_->task.layers[finished_layer_count_];
   const plan::LayerRoute& route = stage_->graph.GetRoute(layer_index);
   const engine::CellStore& store = stage_->partition.store();
-  const std::span<const uint64_t> destinations =
-      layer_index == 0 ? store.input_destinations.span() : store.destinations.span();
+  const engine::CheckedArray<uint64_t>& destinations =
+      layer_index == 0 ? store.input_destinations : store.destinations;
   const engine::LocalIndex first_index = layer_index == 0 ? 0 : store.layer_offsets[1];
-  const uint32_t word_count = destinations.empty() ? 0 : CountDestinationWords(route);
-  const auto get_destinations = [=](const ActiveNeuron& neuron) -> const uint64_t& {
-    return destinations[neuron.index - first_index];
-  };
+  const uint32_t word_count = destinations.size() == 0 ? 0 : CountDestinationWords(route);
 
   uint32_t position = next_position_;
   const size_t count = std::min(kMaxListSize, neurons.items.size() - position);
@@ -254,12 +252,16 @@ int64_t RangeEvaluator::ReturnList() {
     distinct_neurons[index] = &neurons.items[record++->tag];
   });
   if (word_count > 0) {
-    for (const ActiveNeuron* neuron : distinct_neurons) PrefetchLine(&get_destinations(*neuron));
+    engine::LineVerifier verifier;
+    for (const ActiveNeuron* neuron : distinct_neurons) {
+      destinations.AddLineTo(verifier, neuron->index - first_index);
+    }
+    if (!store.RecordCheck(verifier.VerifyLines())) return time;
   }
   for (uint32_t word = 0; word < word_count; ++word) {
     Appender masks(returned.destinations[word], distinct_neurons.size());
     for (const ActiveNeuron* neuron : distinct_neurons) {
-      const uint64_t mask = get_destinations(*neuron) & route.destinations;
+      const uint64_t mask = destinations[neuron->index - first_index] & route.destinations;
       masks.Append(static_cast<uint32_t>(std::rotr(mask, route.destination_shift) >> 32 * word));
     }
   }

@@ -46,6 +46,11 @@ struct StageEvaluator::State {
     return (phase == Phase::kForward || phase == Phase::kBackward) && split_count > 1 &&
            ranges.size() > 1 && !AreRangesComplete() && !IsOverBudget();
   }
+  Status CheckMemory() const {
+    if (!stage.partition.is_corrupt()) return OkStatus();
+    return MakeError(StatusCode::kDataLoss, "the memory of partition {} is corrupt",
+                     stage.partition.id().value());
+  }
   void ComputeRangeSlice(RangeEvaluator& range, int64_t budget, engine::Workspace& workspace,
                          size_t thread_index);
 
@@ -306,6 +311,9 @@ uint32_t StageEvaluator::stage_index() const { return state_->stage.header.stage
 StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
   State& state = *state_;
   NEUROCUT_CHECK(state.phase != Phase::kAwaitingBackward && state.phase != Phase::kFinished);
+  const engine::CellStore& store = state.stage.partition.store();
+  if (state.phase == Phase::kDecoding) store.RecordCheck(store.HashLayout() == store.layout_hash);
+  RETURN_IF_ERROR(state.CheckMemory());
   state.time_budget = engine::kSliceWork;
   while (state.phase == Phase::kDecoding && state.time_budget > 0) {
     if (state.DecodeList()) continue;
@@ -321,6 +329,7 @@ StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
   if (state.phase == Phase::kForward) state.ComputeForward(workspace);
   if (state.phase == Phase::kBackward) state.ComputeBackward(workspace);
   while (state.phase == Phase::kEncodingErrors && state.time_budget > 0) state.EncodeErrors();
+  RETURN_IF_ERROR(state.CheckMemory());
   return state.phase == Phase::kForwardComplete || state.phase == Phase::kBackwardComplete;
 }
 
@@ -334,7 +343,7 @@ bool StageEvaluator::ComputeRangeSlice(size_t range_index, engine::Workspace& wo
   RangeEvaluator& range = state_->ranges[range_index];
   state_->ComputeRangeSlice(range, engine::kSliceWork, workspace, /*thread_index=*/0);
   workspace.CollectVisitCounts();
-  return range.is_complete() || state_->IsOverBudget();
+  return range.is_complete() || state_->IsOverBudget() || state_->stage.partition.is_corrupt();
 }
 
 std::string StageEvaluator::TakeReply() {

@@ -64,6 +64,10 @@ void StageRunner::FinishTask(StageTask task) {
     const TimePoint now = environment_.GetTime();
     gradients->busy_duration += now - std::exchange(busy_start_time_, now);
   }
+  // A reply with an error message would blame the request instead of this server.
+  if (task.context.partition.is_corrupt()) {
+    return SendReply(task.key, task.is_backward, absl::UnavailableError(""));
+  }
   if (!task.status.ok()) {
     environment_.Log(runtime::Severity::kWarning, GetMessage(task.status));
     return SendReply(task.key, task.is_backward, task.status);

@@ -107,13 +107,22 @@ void TrimRanges(const CellStore& store, LocalIndex target, bool keeps_lower_targ
     PrefetchLine(end - std::min(sizes[position], kCellsPerLine + 1));
     PrefetchLine(end - std::min(sizes[position], 2 * kCellsPerLine + 1));
   }
+  LineVerifier verifier;
   for (const uint32_t position : positions) {
     const ParameterIndex begin = begins[position];
     const ParameterIndex end = begin + sizes[position];
     const ParameterIndex bound = FindLowerBound(lines, begin, end, target);
+    // The search has compared the cells on both sides of `bound`. If those are intact, it is
+    // correct.
+    if (bound == begin || bound == end) {
+      store.cells.AddLineTo(verifier, std::min(bound, end - 1));
+    } else {
+      store.cells.AddPairTo(verifier, bound - 1);
+    }
     begins[position] = keeps_lower_targets ? begin : bound;
     sizes[position] = keeps_lower_targets ? bound - begin : end - bound;
   }
+  store.RecordCheck(verifier.VerifyLines());
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -185,9 +194,8 @@ size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& sto
   if (store.layer_offsets[layer_index] == store.layer_offsets[layer_index + 1]) {
     std::ranges::fill(sizes, 0);
   } else if (store.layers.has_offsets()) {
-    store.layers.FindRanges(layer_index, ids, sizes.data());
-  } else {
-    store.sources.FindRanges(ids, sizes.data());
+    store.RecordCheck(store.layers.FindRanges(layer_index, ids, sizes.data()));
+  } else if (store.RecordCheck(store.sources.FindRanges(ids, sizes.data()))) {
     search_count = TrimToLayer(settings, store, layer_index, sources, lowest_id, ranges, buffer);
   }
   uint64_t* size_sum = ranges.size_sums.data();

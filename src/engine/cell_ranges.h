@@ -28,7 +28,8 @@ std::span<const uint32_t> FindSourcesInRange(std::span<const Activation> sources
                                              ScratchArray<uint32_t>& buffer);
 
 // Replaces `ranges` with one for each of `sources`, which are in layers before `layer_index`.
-// Returns the number of searches for a layer's boundary within a source's cells.
+// Returns the number of searches for a layer's boundary within a source's cells. The ranges are
+// unspecified if store.is_corrupt() afterward.
 size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& store,
                       uint32_t layer_index, std::span<const Activation> sources, CellRanges& ranges,
                       ScratchArray<uint32_t>& buffer);

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/destination_bit.h"
+#include "base/random.h"
 
 namespace neurocut::engine {
 namespace {
@@ -228,10 +229,24 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
   if (partition_count >= kMinFilteredInputReaders && HasLaterInputReader(network.settings())) {
     LoadInputDestinations(*slice, threads, store);
   }
+  store.cells.ComputeChecksums();
+  store.inputs.ComputeChecksums();
+  store.destinations.ComputeChecksums();
+  store.input_destinations.ComputeChecksums();
+  store.layout_hash = store.HashLayout();
   for (const std::string_view block : store.ListIndexBlocks()) {
     store.index_block_hashes.push_back(HashBytes(block));
   }
   return store;
+}
+
+uint64_t CellStore::HashLayout() const {
+  uint64_t hash = uint64_t{connection_count} << 32 | first_input;
+  const auto add_array = [&](std::string_view bytes) { hash = MixBits(hash) + HashBytes(bytes); };
+  add_array(ViewBytes(layer_offsets));
+  add_array(ViewBytes(layers.skip_flags()));
+  for (const auto& layer_indices : source_layers) add_array(ViewBytes(layer_indices));
+  return hash;
 }
 
 Status CellStore::ValidateChanges(std::span<const Change> changes) const {
@@ -268,8 +283,8 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
-  return cells.size_bytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
-         destinations.size_bytes() + input_destinations.size_bytes();
+  return cells.GetMemoryBytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
+         destinations.GetMemoryBytes() + input_destinations.GetMemoryBytes();
 }
 
 }  // namespace neurocut::engine

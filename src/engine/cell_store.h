@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <bit>
 #include <cmath>
 #include <cstdint>
 #include <span>
@@ -12,7 +14,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
-#include "engine/huge_page_array.h"
+#include "engine/checked_array.h"
 #include "engine/layer_index.h"
 #include "engine/rank_bitmap.h"
 #include "engine/source_index.h"
@@ -58,7 +60,7 @@ inline bool IsBroadcastLayer(const model::ModelSettings& settings, uint32_t laye
          settings.layers[layer_index].has_outgoing_connections;
 }
 
-// Only the values of `cells` change after loading.
+// Only the values of `cells` change after loading, and only through SetValue.
 struct CellStore {
   // Fails with kOutOfRange if ParameterIndex cannot number the partition's parameters.
   static StatusOr<CellStore> Load(const model::Network& network, PartitionId partition,
@@ -94,6 +96,27 @@ struct CellStore {
            records.begin();
   }
 
+  // Updates the line's checksum by the difference, so that an earlier memory error stays
+  // detectable. Calls for different lines may run concurrently.
+  void SetValue(ParameterIndex index, float value) {
+    Cell& cell = cells[index];
+    cells.checksums()[index / kCellsPerLine] ^= ComputeChecksumChange(
+        index % kCellsPerLine,
+        std::bit_cast<uint64_t>(cell) ^ std::bit_cast<uint64_t>(Cell{cell.key, value}));
+    cell.value = value;
+  }
+
+  // Whether a reader has found a memory error. Results that were incomplete at that time are then
+  // invalid. It never becomes false again. These three are thread-safe.
+  bool is_corrupt() const { return std::atomic_ref(has_failed_check).load(); }
+  // Returns `is_intact`, and makes is_corrupt() true if that is false.
+  bool RecordCheck(bool is_intact) const {
+    if (!is_intact) std::atomic_ref(has_failed_check).store(true);
+    return is_intact;
+  }
+  // Of the members that passes read and that are too small for a CheckedArray.
+  uint64_t HashLayout() const;
+
   // Whether `value` is within the range of the cell `index`.
   bool IsValidValue(ParameterIndex index, float value) const {
     if (IsConnection(index)) return std::abs(value) <= model::kMaxParameter;
@@ -110,7 +133,7 @@ struct CellStore {
   uint64_t GetMemoryBytes() const;
 
   // The connections by source and then by target, followed by the neurons.
-  HugePageArray<Cell> cells;
+  CheckedArray<Cell> cells;
   uint32_t connection_count = 0;
   SourceIndex sources;
   LayerIndex layers;
@@ -121,14 +144,16 @@ struct CellStore {
   std::vector<LocalIndex> layer_offsets;
   // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It
   // is empty if there are so few partitions that nearly every neuron reaches all of them.
-  HugePageArray<uint64_t> destinations;
+  CheckedArray<uint64_t> destinations;
   // The same for the inputs. Empty unless many partitions may read them after the first stage.
-  HugePageArray<uint64_t> input_destinations;
+  CheckedArray<uint64_t> input_destinations;
   model::SourceLayers source_layers;  // NetworkSlice::GetSourceLayers.
   // For each range that starts with a connection, the word of `sources` that has its source.
   std::vector<uint32_t> range_source_words;
   // HashBytes of each element of ListIndexBlocks().
   std::vector<uint64_t> index_block_hashes;
+  uint64_t layout_hash = 0;  // HashLayout() at the time of loading.
+  mutable bool has_failed_check = false;
 };
 
 // The digest term of a neuron cell.

@@ -57,13 +57,21 @@ class ChangeSet {
 
   // The values before this step of the changed cells in the non-empty range [begin, end).
   std::span<const Change> FindOldValues(ParameterIndex begin, ParameterIndex end) const {
-    const Change* first = old_values_.data() + GetOffset(GetBucket(begin));
-    const Change* last = old_values_.data() + GetOffset(GetBucket(end - 1) + 1);
+    // The limits keep a corrupt offset within the array.
+    const size_t end_offset =
+        std::min<size_t>(GetOffset(GetBucket(end - 1) + 1), old_values_.size());
+    const Change* first =
+        old_values_.data() + std::min<size_t>(GetOffset(GetBucket(begin)), end_offset);
+    const Change* last = old_values_.data() + end_offset;
     first = std::ranges::lower_bound(first, last, begin, {}, &Change::index);
     return {first, std::ranges::lower_bound(first, last, end, {}, &Change::index)};
   }
+  // Whether `old_values`, a result of FindOldValues(begin, end), is intact and complete.
+  bool VerifyOldValues(std::span<const Change> old_values, ParameterIndex begin,
+                       ParameterIndex end) const;
 
  private:
+  bool IsIntact(size_t position) const;
   size_t GetBucket(ParameterIndex index) const { return uint64_t{index} >> bucket_shift_; }
   // The position in old_values_ where `bucket` starts.
   const uint32_t& GetOffset(size_t bucket) const {
@@ -75,6 +83,7 @@ class ChangeSet {
   std::vector<std::string> deltas_;
   size_t bucket_shift_ = 0;
   ScratchArray<Change> old_values_;
+  ScratchArray<uint8_t> checksums_;           // One for each old value.
   ScratchArray<uint32_t> bucket_offsets_{1};  // Up to the end of the last non-empty bucket.
 };
 
@@ -100,6 +109,10 @@ class ParameterReader {
       for (const Change& change : later_steps_[index]->FindOldValues(begin, end)) visit(change);
     }
   }
+
+  // `line` is a copy of the line `index` as it was after the later steps. Writes the values of this
+  // version into it. Returns false if an old value is corrupt.
+  [[nodiscard]] bool RestoreLine(LineIndex index, CellLine& line) const;
 
   Cell ReadCell(ParameterIndex index) const { return {store_.cells[index].key, ReadValue(index)}; }
 

@@ -60,10 +60,11 @@ LayerIndex::LayerIndex(const model::ModelSettings& settings, const CellStore& st
       }
     }
   });
+  offsets_.ComputeChecksums();
 }
 
-void LayerIndex::FindRanges(uint32_t layer_index, std::span<uint32_t> ids, uint32_t* sizes) const {
-  FindFlatRanges(&offsets_[layer_index - first_layer_], layer_count_, ids, sizes);
+bool LayerIndex::FindRanges(uint32_t layer_index, std::span<uint32_t> ids, uint32_t* sizes) const {
+  return FindFlatRanges(offsets_, layer_index - first_layer_, layer_count_, ids, sizes);
 }
 
 }  // namespace neurocut::engine

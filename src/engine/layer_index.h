@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
-#include "engine/huge_page_array.h"
+#include "engine/checked_array.h"
 #include "model/settings.h"
 
 namespace neurocut::engine {
@@ -25,18 +25,20 @@ class LayerIndex {
   LayerIndex(const model::ModelSettings& settings, const CellStore& store, size_t max_bytes,
              ThreadPool& threads);
 
-  size_t size_bytes() const { return offsets_.size_bytes(); }
+  size_t size_bytes() const { return offsets_.GetMemoryBytes(); }
   std::array<std::string_view, 2> ListArrays() const {
     return {ViewBytes(has_skips_), ViewBytes(offsets_.span())};
   }
 
   // Whether the layer has a connection beyond the next layer, which must have neurons here.
   bool HasSkipConnections(uint32_t layer_index) const { return has_skips_[layer_index] != 0; }
+  const std::vector<uint8_t>& skip_flags() const { return has_skips_; }
 
   bool has_offsets() const { return offsets_.size() != 0; }
   // SourceIndex::FindRanges for the connections into one layer, which must have neurons here.
   // Requires has_offsets(), and `ids` of earlier layers.
-  void FindRanges(uint32_t layer_index, std::span<uint32_t> ids, uint32_t* sizes) const;
+  [[nodiscard]] bool FindRanges(uint32_t layer_index, std::span<uint32_t> ids,
+                                uint32_t* sizes) const;
 
  private:
   std::vector<uint8_t> has_skips_;  // By layer.
@@ -44,7 +46,7 @@ class LayerIndex {
   // connections into the nth of them start at the cell offsets_[id * layer_count_ + n].
   uint32_t first_layer_ = 0;
   uint32_t layer_count_ = 0;
-  HugePageArray<uint32_t> offsets_;
+  CheckedArray<uint32_t> offsets_;
 };
 
 }  // namespace neurocut::engine

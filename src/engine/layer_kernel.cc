@@ -28,8 +28,9 @@ constexpr size_t kTileVisitCount = 2000;
 class GroupEvaluator {
  public:
   GroupEvaluator(const Partition& partition, Version version, uint32_t layer_index, float threshold,
-                 bool is_training, std::span<const LocalIndex> bias_activated_neurons,
-                 const LayerInput& input, LayerScratch& scratch, LayerOutput& output)
+                 float max_bias, bool is_training,
+                 std::span<const LocalIndex> bias_activated_neurons, const LayerInput& input,
+                 LayerScratch& scratch, LayerOutput& output)
       : partition_(partition),
         reader_(partition.OpenLines(version)),
         store_(partition.store()),
@@ -42,20 +43,19 @@ class GroupEvaluator {
         target_begin_(store_.layer_offsets[layer_index]),
         target_end_(store_.layer_offsets[layer_index + 1]),
         threshold_(threshold),
-        sum_bound_(model::ToFixed(threshold) -
-                   model::ToFixed(partition.bias_bounds().GetMaxBias(layer_index))),
+        sum_bound_(model::ToFixed(threshold) - model::ToFixed(max_bias)),
         is_training_(is_training),
         old_line_work_(static_cast<int64_t>(reader_.searched_step_count()) * kOldValueWork) {}
 
   int64_t ComputeRows(int64_t time_budget) {
-    while (group_end_ < input_.rows.size() && spent_time_ < time_budget) {
+    while (group_end_ < input_.rows.size() && spent_time_ < time_budget && !store_.is_corrupt()) {
       SelectGroup();
       if (layer_index_ == 0) {
         AppendOwnedInputs();
       } else {
         FindRanges();
-        SumTiles(time_budget);
-        ActivateCandidates();
+        if (store_.is_corrupt() || !SumTiles(time_budget)) break;
+        if (!ActivateCandidates()) break;
         FinishRows();
         ResolveTargets();
       }
@@ -84,35 +84,33 @@ class GroupEvaluator {
   }
 
   // Prefetches kFields of the neuron of each of `items`, and calls read(get_cell). That must call
-  // get_cell(neuron, field) for exactly those cells, in order.
+  // get_cell(neuron, field) for exactly those cells, in order. Returns false instead if a line is
+  // corrupt.
   template <NeuronField... kFields, typename Item>
-  void ReadNeuronCells(std::span<Item> items, LocalIndex std::remove_const_t<Item>::* neuron,
+  bool ReadNeuronCells(std::span<Item> items, LocalIndex std::remove_const_t<Item>::* neuron,
                        auto read) {
     const auto get_index = [first_cell = store_.GetNeuronCell(0)](LocalIndex index,
                                                                   NeuronField field) {
       return first_cell + size_t{index} * kNeuronFieldCount + field;
     };
-    if (reader_.is_direct()) {
-      const Cell* const cells = store_.cells.data();
-      for (const Item& item : items) (PrefetchLine(cells + get_index(item.*neuron, kFields)), ...);
-      return read(
-          [=](LocalIndex index, NeuronField field) { return cells[get_index(index, field)]; });
-    }
     scratch_.buffer.resize(sizeof...(kFields) * items.size());
     for (LineIndex* line = scratch_.buffer.data(); const Item& item : items) {
       ((*line++ = get_index(item.*neuron, kFields) / kCellsPerLine), ...);
     }
-    reader_.FindLines(scratch_.buffer, scratch_.neuron_lines);
-    PrefetchLines(scratch_.neuron_lines.addresses);
+    if (!reader_.FindLines(scratch_.buffer, scratch_.neuron_lines)) return false;
     spent_time_ += std::ssize(scratch_.buffer) * old_line_work_;
     read([=, line = scratch_.neuron_lines.addresses.data()](LocalIndex index,
                                                             NeuronField field) mutable {
       return (**line++)[get_index(index, field) % kCellsPerLine];
     });
+    return true;
   }
 
   // Appends the group's inputs that this partition owns to output_.
   [[gnu::noinline]] void AppendOwnedInputs() {
+    LineVerifier verifier;
+    if (target_end_ != 0) store_.cells.AddLineTo(verifier, store_.GetNeuronCell(target_end_ - 1));
+    if (!store_.RecordCheck(verifier.VerifyLines())) return;
     const model::NeuronId first_id = store_.first_input;
     const uint32_t id_count =
         target_end_ == 0 ? 0
@@ -131,11 +129,13 @@ class GroupEvaluator {
         for (const auto [id, value] : sources) {
           const uint32_t offset = SelectValue(IsNonZero(value), id - first_id, id_count);
           const auto [is_member, rank] = store_.inputs.Find(std::min(offset, id_count - 1));
+          if (offset < id_count) store_.inputs.AddLineTo(verifier, offset);
           neurons.AppendIf(SelectValue(is_member, offset, id_count) < id_count, id, rank, value);
         }
       }
       output_.neurons.offsets.push_back(neurons.size());
     }
+    if (!store_.RecordCheck(verifier.VerifyLines())) return;
     const std::span neurons = std::span(output_.neurons.items).subspan(first_neuron);
     ReadNeuronCells<kOutputWeightField>(neurons, &ActiveNeuron::index, [&](auto get_cell) {
       for (ActiveNeuron& neuron : neurons) {
@@ -191,11 +191,7 @@ class GroupEvaluator {
     }
     LineList& lines = scratch_.lines;
     ListLines(ranges, GetPosition(begin), GetPosition(row), lines, scratch_.buffer);
-    reader_.FindLines(lines.indices, scratch_.fetched_lines);
-    // A TLB miss stalls the instructions after it, so the lines that may have one are prefetched in
-    // a loop of their own. The loop that reads the tile prefetches the later ones.
-    PrefetchLines(std::span(scratch_.fetched_lines.addresses)
-                      .first(std::clamp(Tile::kPrefetchDistance, lines.outer_count, lines.size())));
+    if (!reader_.FindLines(lines.indices, scratch_.fetched_lines)) return row;
     tile = {.row_begin = begin,
             .row_end = row,
             .target_begin = target_begin_,
@@ -219,7 +215,8 @@ class GroupEvaluator {
 
   // Finds the group's candidates, and in training the connections to them. Shortens the group if it
   // takes twice `time_budget`; doing so earlier would often waste the lookups of its sources.
-  void SumTiles(int64_t time_budget) {
+  // Returns false if the store is corrupt.
+  bool SumTiles(int64_t time_budget) {
     scratch_.candidates.clear();
     scratch_.linear_positions.clear();
     output_.neurons.offsets.resize(first_output_row_ + 1 + group_end_);
@@ -227,12 +224,14 @@ class GroupEvaluator {
     do {
       Tile tile{};
       row = OpenTile(row, tile);
+      if (store_.is_corrupt()) return false;
       const int64_t old_count = std::ssize(scratch_.candidates);
       scratch_.summer.SumTile(tile, bias_activated_neurons_, scratch_.candidates);
       spent_time_ += (std::ssize(scratch_.candidates) - old_count) * kCandidateWork;
       if (is_training_) TraceTile(tile);
     } while (row < group_end_ && spent_time_ / 2 < time_budget);
     group_end_ = row;
+    return !store_.is_corrupt();
   }
 
   void TraceTile(const Tile& tile) {
@@ -240,7 +239,7 @@ class GroupEvaluator {
     if (!tile.is_dense())
       return scratch_.summer.TraceSparseTile(tile, first_source, output_.connections);
     // Nearly every visit may go to a candidate, although few of those are in the linear range.
-    ActivateCandidates();
+    if (!ActivateCandidates()) return;
     ResolveTargets();
     scratch_.summer.TraceDenseTile(tile, first_source, scratch_.linear_positions,
                                    output_.connections);
@@ -248,11 +247,11 @@ class GroupEvaluator {
   }
 
   // Handles the candidates since the previous call. Appends the active ones to output_, and sets
-  // the end offsets of their rows.
-  [[gnu::noinline]] void ActivateCandidates() {
+  // the end offsets of their rows. Returns false if a line is corrupt.
+  [[gnu::noinline]] bool ActivateCandidates() {
     const auto candidates =
         std::span<const Candidate>(scratch_.candidates).subspan(scratch_.linear_positions.size());
-    ReadNeuronCells<kBiasField, kOutputWeightField>(
+    return ReadNeuronCells<kBiasField, kOutputWeightField>(
         candidates, &Candidate::neuron, [&](auto get_cell) {
           // These copies cannot be aliased by the loop's stores.
           const float cap = partition_.settings().activation_cap;
@@ -333,16 +332,17 @@ LayerKernel::LayerKernel(const Partition& partition, Version version, uint32_t l
       version_(version),
       layer_index_(layer_index),
       threshold_(threshold),
+      max_bias_(partition.bias_bounds().GetMaxBias(layer_index)),
       is_training_(is_training) {
   if (layer_index == 0) return;
   bias_activated_neurons_ = partition.bias_bounds().FindBiasActivatedNeurons(
-      partition.OpenVersion(version), layer_index, threshold);
+      partition.OpenLines(version), layer_index, threshold);
 }
 
 int64_t LayerKernel::ComputeRows(const LayerInput& input, int64_t time_budget,
                                  LayerScratch& scratch, LayerOutput& output) const {
   NEUROCUT_CHECK(time_budget > 0 && !input.rows.empty());
-  return GroupEvaluator(*partition_, version_, layer_index_, threshold_, is_training_,
+  return GroupEvaluator(*partition_, version_, layer_index_, threshold_, max_bias_, is_training_,
                         bias_activated_neurons_, input, scratch, output)
       .ComputeRows(time_budget);
 }

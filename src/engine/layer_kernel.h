@@ -73,6 +73,9 @@ class LayerKernel {
   //
   // Adds each row's connections into this layer to its visit_count. If the sum exceeds
   // max_visits_per_row, it stops the row instead of visiting them.
+  //
+  // It verifies what it reads of the partition. If that is corrupt afterward, `output` is
+  // unspecified.
   int64_t ComputeRows(const LayerInput& input, int64_t time_budget, LayerScratch& scratch,
                       LayerOutput& output) const;
 
@@ -81,6 +84,7 @@ class LayerKernel {
   Version version_;
   uint32_t layer_index_;
   float threshold_;
+  float max_bias_;
   bool is_training_;
   std::vector<LocalIndex> bias_activated_neurons_;
 };

@@ -109,7 +109,6 @@ void ListLines(const CellRanges& ranges, size_t begin, size_t end, LineList& lin
                        lines.source_positions.data()};
   buffer.resize(end - begin + kMaxLaneCount);
   buffer.resize(AppendOuterLines(ranges, begin, end, writer, buffer.data()));
-  lines.outer_count = writer.size;
   const ParameterIndex* const begins = ranges.begins.data();
   const uint32_t* const sizes = ranges.sizes.data();
   const bool are_ranges_short =

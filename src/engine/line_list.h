@@ -25,8 +25,6 @@ struct LineList {
   ScratchArray<LineIndex> indices;
   ScratchArray<uint8_t> cell_masks;  // Bit i is set if cell i of the line belongs to the source.
   ScratchArray<uint32_t> source_positions;  // In the CellRanges.
-  // The first and last lines of the ranges come before the others. This is their number.
-  size_t outer_count = 0;
 };
 
 // Replaces `lines` with those of the ranges at the positions [begin, end), padded with lines whose

@@ -49,8 +49,9 @@ HWY_INLINE void ComputeRanks(const LineIndex* indices, const RankBitmap::Word* w
   hn::StoreU(hn::And(is_saved, hn::Add(ranks, hn::PopulationCount(bits))), tag, positions);
 }
 
-// Replaces addresses[i] with the copy of line indices[i], if there is one.
-void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
+// Replaces addresses[i] with the copy of line indices[i], if there is one. Returns false on a
+// parity error.
+bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                 const CellLine** addresses) {
   constexpr size_t kLaneCount = hn::MaxLanes(IndexTag());
   const hn::ScalableTag<uint64_t> tag;
@@ -59,6 +60,7 @@ void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
   const auto base = hn::Set(tag, reinterpret_cast<uint64_t>(old_lines.copies()) - sizeof(CellLine));
   HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch];
   HWY_ALIGN uint32_t positions[kIndicesPerBatch];
+  uint32_t parity_errors = 0;
   for (size_t first = 0; first < indices.size(); first += kIndicesPerBatch) {
     const size_t count = std::min(kIndicesPerBatch, indices.size() - first);
 #pragma GCC unroll 4
@@ -69,6 +71,8 @@ void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
 #pragma GCC unroll 4
     for (size_t line = 0; line < count; ++line) {
       words[line] = all_words[indices[first + line] / RankBitmap::kIdsPerWord];
+      parity_errors |= RankBitmap::ComputeParity(words[line]);
+      words[line].rank &= ~RankBitmap::kParityBit;
     }
     const size_t vector_end = count - count % kLaneCount;
     for (size_t line = 0; line < vector_end; line += kLaneCount) {
@@ -76,7 +80,8 @@ void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
     }
     for (size_t line = first + vector_end; line < first + count; ++line) {
       const auto [is_member, rank] = old_lines.is_saved().Find(indices[line]);
-      addresses[line] = SelectValue(is_member, old_lines.copies() + rank, addresses[line]);
+      addresses[line] = SelectValue(
+          is_member, old_lines.copies() + (rank & ~RankBitmap::kParityBit), addresses[line]);
     }
 #pragma GCC unroll 2
     for (size_t line = 0; line < vector_end; line += hn::Lanes(tag)) {
@@ -88,6 +93,7 @@ void FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                  tag, output);
     }
   }
+  return parity_errors == 0;
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -99,21 +105,43 @@ namespace neurocut::engine {
 HWY_EXPORT(ComputeAddresses);
 HWY_EXPORT(FindCopies);
 
-void CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
+bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
   lines.addresses.clear();
   lines.addresses.resize(indices.size());
   HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines(), lines.addresses.data());
   for (size_t step = old_lines_.size(); step-- > 0;) {
     // Until it lists a line, a step may have the bits of the step whose memory it reuses.
     if (old_lines_[step].line_count() == 0) continue;
-    HWY_DYNAMIC_DISPATCH(FindCopies)(old_lines_[step], indices, lines.addresses.data());
+    if (!store().RecordCheck(
+            HWY_DYNAMIC_DISPATCH(FindCopies)(old_lines_[step], indices, lines.addresses.data()))) {
+      return false;
+    }
   }
-  if (searched_step_count() > 0) ReconstructLines(indices, lines);
+  return store().RecordCheck(VerifyLines(indices, lines) &&
+                             (searched_step_count() == 0 || ReconstructLines(indices, lines)));
 }
 
-void CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
+bool CellLineReader::VerifyLines(std::span<const LineIndex> indices,
+                                 const FetchedLines& lines) const {
+  LineVerifier verifier;
+  const LineChecksum* const stored_checksums = store().cells.checksums();
+  for (size_t position = 0; position < indices.size(); ++position) {
+    const CellLine* const line = lines.addresses[position];
+    const LineChecksum* checksum = stored_checksums + indices[position];
+    for (const OldLines& step : old_lines_) {
+      const size_t rank =
+          (reinterpret_cast<uintptr_t>(line) - reinterpret_cast<uintptr_t>(step.copies())) /
+          sizeof(CellLine);
+      const size_t count = step.line_count();
+      checksum = SelectValue(rank < count, step.checksums() + std::min(rank, count), checksum);
+    }
+    verifier.AddLine(line, checksum);
+  }
+  return verifier.VerifyLines();
+}
+
+bool CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
                                       FetchedLines& lines) const {
-  PrefetchLines(lines.addresses);
   ScratchArray<ParameterIndex> first_cells;
   first_cells.resize(indices.size());
   std::ranges::transform(indices, first_cells.begin(),
@@ -123,12 +151,9 @@ void CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
   for (size_t position = 0; position < indices.size(); ++position) {
     CellLine& copy = lines.copies[position];
     copy = *std::exchange(lines.addresses[position], &copy);
-    const size_t end =
-        std::min(size_t{first_cells[position]} + kCellsPerLine, store().cells.size());
-    values_.VisitOldValues(first_cells[position], end, [&](Change change) {
-      copy[change.index % kCellsPerLine].value = change.value;
-    });
+    if (!values_.RestoreLine(indices[position], copy)) return false;
   }
+  return true;
 }
 
 }  // namespace neurocut::engine

@@ -14,11 +14,6 @@ struct FetchedLines {
   ScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
 };
 
-inline void PrefetchLines(std::span<const CellLine* const> lines) {
-#pragma GCC unroll 4
-  for (const CellLine* line : lines) PrefetchLine(line);
-}
-
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
 class CellLineReader {
  public:
@@ -28,16 +23,17 @@ class CellLineReader {
       : values_(values), old_lines_(old_lines) {}
 
   const CellStore& store() const { return values_.store(); }
-  // Whether the cells of store() have the values of this version.
-  bool is_direct() const { return old_lines_.empty() && searched_step_count() == 0; }
+  std::span<const OldLines> old_lines() const { return old_lines_; }
   // The number of steps that FindLines searches for each line.
   size_t searched_step_count() const { return values_.later_step_count(); }
 
-  // Replaces `lines` with one address for each of `indices`. It does not prefetch them.
-  void FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  // Replaces `lines` with one address for each of `indices`. It verifies the lines. If it
+  // returns false, store().is_corrupt() is true and the addresses must not be used.
+  [[nodiscard]] bool FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
  private:
-  void ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  bool VerifyLines(std::span<const LineIndex> indices, const FetchedLines& lines) const;
+  bool ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
   ParameterReader values_;
   std::span<const OldLines> old_lines_;

@@ -7,12 +7,14 @@
 namespace neurocut::engine {
 
 uint64_t OldLines::GetMemoryBytes() const {
-  return is_saved_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
+  return is_saved_.size_bytes() + checksums_.size_bytes() +
+         lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
 }
 
 void OldLines::TouchMemory(size_t line_count) {
   lines_.Grow(line_count);
   std::fill_n(lines_.data(), line_count, CellLine{});
+  checksums_.Grow(line_count);
 }
 
 void OldLines::Clear() {
@@ -46,6 +48,7 @@ void OldLines::AppendLines(std::span<const CellDifference> records, const CellSt
     append_line(cell + kSquareSumField);
   }
   if (lines_.size() < indices.size()) lines_.Grow(indices.size() - lines_.size());
+  checksums_.Grow(lines_.size() - checksums_.size());
 }
 
 void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
@@ -53,17 +56,23 @@ void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
   const CellLine* const originals = store.lines();
   const LineIndex* const indices = indices_.data();
   CellLine* const copies = lines_.data();
+  const LineChecksum* const checksums = store.cells.checksums();
+  LineVerifier verifier;
   for (size_t next = begin; next < end + kPrefetchDistance; ++next) {
     if (next < end) {
       PrefetchLine(originals + indices[next]);
+      PrefetchLine(checksums + indices[next]);
       is_saved_.Prefetch(indices[next]);
     }
     if (next < begin + kPrefetchDistance) continue;
     const size_t position = next - kPrefetchDistance;
     const LineIndex index = indices[position];
     copies[position] = originals[index];
-    is_saved_.Insert(index, position);
+    checksums_[position] = checksums[index];
+    verifier.AddLine(originals + index, checksums + index);
+    is_saved_.InsertWithParity(index, position);
   }
+  store.RecordCheck(verifier.VerifyLines());
 }
 
 }  // namespace neurocut::engine

@@ -34,17 +34,20 @@ class OldLines {
   // Lists the lines that `records` cover, without copying them. Indices must ascend over all
   // calls since Clear.
   void AppendLines(std::span<const CellDifference> records, const CellStore& store);
-  // Copies the listed lines at the positions [begin, end), before they change. Calls may run
-  // concurrently unless they share an aligned group of RankBitmap::kIdsPerWord lines.
+  // Copies the listed lines at the positions [begin, end), before they change, and verifies them.
+  // Calls may run concurrently unless they share an aligned group of RankBitmap::kIdsPerWord lines.
   void CopyLines(size_t begin, size_t end, const CellStore& store);
 
-  // The rank of a line in is_saved() is its position in copies().
+  // The rank of a line in is_saved(), without RankBitmap::kParityBit, is its position in copies()
+  // and checksums().
   const RankBitmap& is_saved() const { return is_saved_; }
   const CellLine* copies() const { return lines_.data(); }
+  const LineChecksum* checksums() const { return checksums_.data(); }
 
  private:
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.
   HugePageArray<CellLine> lines_;
+  HugePageArray<LineChecksum> checksums_;
   ScratchArray<LineIndex> indices_;
   size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.
 };

@@ -179,7 +179,7 @@ Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeSnapshotChunk(bytes));
   RETURN_IF_ERROR(store_.ValidateChanges(changes));
   DiscardPreparedVersion();
-  for (const Change& change : changes) store_.cells[change.index].value = change.value;
+  for (const Change& change : changes) store_.SetValue(change.index, change.value);
   dirty_cells_.MarkCells(changes);
   bias_bounds_.RecordChanges(changes, store_);
   is_restoring_ = true;

@@ -38,6 +38,8 @@ class Partition {
   uint32_t partition_count() const { return partition_count_; }
   Version newest_version() const { return newest_version_; }
   uint64_t connection_count() const { return store_.connection_count; }
+  // See CellStore::is_corrupt. The owner must then discard the partition.
+  bool is_corrupt() const { return store_.is_corrupt(); }
   bool IsReadable(Version version) const;
   uint64_t GetMemoryBytes() const;
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "engine/huge_page_array.h"
+#include "engine/checked_array.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::engine {
@@ -16,6 +16,7 @@ namespace neurocut::engine {
 class RankBitmap {
  public:
   static constexpr uint32_t kIdsPerWord = 32;
+  static constexpr uint32_t kParityBit = 1U << 31;  // Of Word::rank; see InsertWithParity.
 
   struct Word {
     uint32_t bits;
@@ -31,7 +32,7 @@ class RankBitmap {
 
   const Word* words() const { return words_.data(); }
   size_t word_count() const { return words_.size(); }
-  size_t size_bytes() const { return words_.size_bytes(); }
+  size_t size_bytes() const { return words_.GetMemoryBytes(); }
   std::string_view bytes() const { return ViewBytes(words_.span()); }
 
   // `id` must exceed every member.
@@ -44,9 +45,26 @@ class RankBitmap {
     word.bits |= GetMask(id);
   }
 
+  // Insert for a set that changes between reads. It uses kParityBit to keep the word's parity,
+  // which is therefore odd only after a memory error. `rank` must be below that bit, and readers
+  // must mask it.
+  void InsertWithParity(model::NeuronId id, uint32_t rank) {
+    Word& word = words_[id / kIdsPerWord];
+    const uint32_t parity = ComputeParity(word);
+    Insert(id, rank);
+    word.rank ^= (parity ^ ComputeParity(word)) * kParityBit;
+  }
+  static uint32_t ComputeParity(Word word) { return std::popcount(word.bits ^ word.rank) & 1; }
+
+  // For a set that no longer changes; see CheckedArray.
+  void ComputeChecksums() { words_.ComputeChecksums(); }
+  void AddLineTo(LineVerifier& verifier, model::NeuronId id) const {
+    words_.AddLineTo(verifier, id / kIdsPerWord);
+  }
+
   // Empties the set, all of whose members must be in `members`.
   void Clear(std::span<const model::NeuronId> members) {
-    for (const model::NeuronId id : members) words_[id / kIdsPerWord].bits = 0;
+    for (const model::NeuronId id : members) words_[id / kIdsPerWord] = {};
     member_count_ = 0;
   }
 
@@ -70,7 +88,7 @@ class RankBitmap {
  private:
   static uint32_t GetMask(model::NeuronId id) { return uint32_t{1} << (id % kIdsPerWord); }
 
-  HugePageArray<Word> words_;
+  CheckedArray<Word> words_;
   uint32_t member_count_ = 0;
 };
 

@@ -46,22 +46,27 @@ class BlockLookup {
  public:
   static constexpr size_t kMaxKeyCount = 1024;
 
-  HWY_INLINE void FindRanges(const OffsetBlock* blocks, const uint32_t* wide_offsets,
-                             std::span<uint32_t> keys, uint32_t* sizes) {
+  HWY_INLINE bool FindRanges(const CheckedArray<OffsetBlock>& blocks,
+                             const CheckedArray<uint32_t>& wide_offsets, std::span<uint32_t> keys,
+                             uint32_t* sizes) {
+    LineVerifier verifier;
+    for (const uint32_t key : keys) blocks.AddLineTo(verifier, key / OffsetBlock::kKeyCount);
+    if (!verifier.VerifyLines()) return false;
     std::memcpy(begins_, keys.data(), keys.size_bytes());
     hn::StoreU(hn::Zero(KeyTag()), KeyTag(), begins_ + keys.size());
-    CopyFields(reinterpret_cast<const char*>(blocks), keys.size());
+    CopyFields(reinterpret_cast<const char*>(blocks.data()), keys.size());
     const std::span wide_positions(wide_positions_, DecodeFields(keys.size()));
-#pragma GCC unroll 4
-    for (const uint32_t position : wide_positions)
-      PrefetchOffsetPair(wide_offsets + begins_[position]);
     for (const uint32_t position : wide_positions) {
-      const uint32_t* const offset = wide_offsets + begins_[position];
+      wide_offsets.AddPairTo(verifier, begins_[position]);
+    }
+    for (const uint32_t position : wide_positions) {
+      const uint32_t* const offset = &wide_offsets[begins_[position]];
       sizes_[position] = offset[1] - offset[0];
       begins_[position] = offset[0];
     }
     std::memcpy(keys.data(), begins_, keys.size_bytes());
     std::memcpy(sizes, sizes_, keys.size_bytes());
+    return verifier.VerifyLines();
   }
 
  private:
@@ -79,8 +84,6 @@ class BlockLookup {
                 begins_ + first);
     }
     const size_t padded_count = count + -count % kLaneCount;
-#pragma GCC unroll 8
-    for (size_t index = 0; index < padded_count; ++index) PrefetchLine(blocks + begins_[index]);
 #pragma GCC unroll 8
     for (size_t index = 0; index < padded_count; ++index) {
       const size_t offset = begins_[index];
@@ -121,13 +124,17 @@ class BlockLookup {
   uint32_t wide_positions_[kCapacity];
 };
 
-void FindBlockRanges(const OffsetBlock* blocks, const uint32_t* wide_offsets,
-                     std::span<uint32_t> keys, uint32_t* sizes) {
+bool FindBlockRanges(const CheckedArray<OffsetBlock>& blocks,
+                     const CheckedArray<uint32_t>& wide_offsets, std::span<uint32_t> keys,
+                     uint32_t* sizes) {
   BlockLookup lookup;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   for (size_t first = 0; first < keys.size(); first += BlockLookup::kMaxKeyCount) {
     const size_t count = std::min(BlockLookup::kMaxKeyCount, keys.size() - first);
-    lookup.FindRanges(blocks, wide_offsets, keys.subspan(first, count), sizes + first);
+    if (!lookup.FindRanges(blocks, wide_offsets, keys.subspan(first, count), sizes + first)) {
+      return false;
+    }
   }
+  return true;
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -156,6 +163,7 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets,
       rank += sources.Find(id).is_member ? 1 : 0;
     }
     wide_offsets_[id_count] = offsets.back();
+    wide_offsets_.ComputeChecksums();
     return;
   }
   const bool is_keyed_by_id = id_count <= std::min(source_count_ * kMaxIdsPerSource, kMaxKeyCount);
@@ -177,30 +185,37 @@ SourceIndex::SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets,
     }
   }
   if (!is_keyed_by_id) ranks_ = std::move(sources);
+  ranks_.ComputeChecksums();
+  blocks_.ComputeChecksums();
+  wide_offsets_.ComputeChecksums();
 }
 
-void SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const {
-  if (is_flat()) return FindFlatRanges(wide_offsets_.data(), 1, ids, sizes);
+bool SourceIndex::FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const {
+  if (is_flat()) return FindFlatRanges(wide_offsets_, /*first_index=*/0, /*stride=*/1, ids, sizes);
   if (is_keyed_by_rank()) {
-    for (const model::NeuronId id : ids) ranks_.Prefetch(id);
+    LineVerifier verifier;
+    for (const model::NeuronId id : ids) ranks_.AddLineTo(verifier, id);
+    if (!verifier.VerifyLines()) return false;
     for (const uint32_t empty_key = source_count_; uint32_t& id : ids) {
       const auto [is_member, rank] = ranks_.Find(id);
       id = SelectValue(is_member, rank, empty_key);
     }
   }
-  HWY_DYNAMIC_DISPATCH(FindBlockRanges)(blocks_.data(), wide_offsets_.data(), ids, sizes);
+  return HWY_DYNAMIC_DISPATCH(FindBlockRanges)(blocks_, wide_offsets_, ids, sizes);
 }
 
-void FindFlatRanges(const uint32_t* offsets, size_t stride, std::span<uint32_t> keys,
-                    uint32_t* sizes) {
-#pragma GCC unroll 4
-  for (const uint32_t key : keys) PrefetchOffsetPair(offsets + key * stride);
+bool FindFlatRanges(const CheckedArray<uint32_t>& offsets, size_t first_index, size_t stride,
+                    std::span<uint32_t> keys, uint32_t* sizes) {
+  LineVerifier verifier;
+  for (const uint32_t key : keys) offsets.AddPairTo(verifier, first_index + key * stride);
+  const uint32_t* const first_offset = &offsets[first_index];
 #pragma GCC unroll 4
   for (uint32_t& key : keys) {
-    const uint32_t begin = offsets[key * stride];
-    *sizes++ = offsets[key * stride + 1] - begin;
+    const uint32_t begin = first_offset[key * stride];
+    *sizes++ = first_offset[key * stride + 1] - begin;
     key = begin;
   }
+  return verifier.VerifyLines();
 }
 
 }  // namespace neurocut::engine

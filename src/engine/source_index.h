@@ -7,22 +7,16 @@
 #include <cstdint>
 #include <span>
 
-#include "engine/huge_page_array.h"
+#include "engine/checked_array.h"
 #include "engine/rank_bitmap.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::engine {
 
-// One range in 16 has its end offset in the next cache line.
-[[gnu::always_inline]] inline void PrefetchOffsetPair(const uint32_t* offsets) {
-  PrefetchLine(offsets);
-  PrefetchLine(offsets + 1);
-}
-
-// Replaces each of `keys` with offsets[key * stride], and sets the same element of `sizes` to the
-// difference from that to the next offset.
-void FindFlatRanges(const uint32_t* offsets, size_t stride, std::span<uint32_t> keys,
-                    uint32_t* sizes);
+// Replaces each of `keys` with offsets[first_index + key * stride], and sets the same element of
+// `sizes` to the difference from that to the next offset. Returns false on a checksum mismatch.
+[[nodiscard]] bool FindFlatRanges(const CheckedArray<uint32_t>& offsets, size_t first_index,
+                                  size_t stride, std::span<uint32_t> keys, uint32_t* sizes);
 
 // Half a cache line of a SourceIndex. The cells of its key k start at base + offsets[k], modulo
 // 2^32. A block with too many cells for that is wide: offsets[k] is k + 1, and the sum is a
@@ -49,7 +43,7 @@ class SourceIndex {
   SourceIndex(RankBitmap sources, std::span<const uint32_t> offsets, size_t max_flat_bytes);
 
   size_t size_bytes() const {
-    return ranks_.size_bytes() + blocks_.size_bytes() + wide_offsets_.size_bytes();
+    return ranks_.size_bytes() + blocks_.GetMemoryBytes() + wide_offsets_.GetMemoryBytes();
   }
   std::array<std::string_view, 3> ListArrays() const {
     return {ranks_.bytes(), ViewBytes(blocks_.span()), ViewBytes(wide_offsets_.span())};
@@ -63,8 +57,8 @@ class SourceIndex {
   }
 
   // Replaces each of `ids` with its first cell, and sets the same element of `sizes` to its number
-  // of cells.
-  void FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const;
+  // of cells. Returns false, with unspecified results, on a checksum mismatch.
+  [[nodiscard]] bool FindRanges(std::span<uint32_t> ids, uint32_t* sizes) const;
 
   // Calls visit(id, begin, end) for each source in the word, in ascending order.
   template <typename Visitor>
@@ -101,9 +95,9 @@ class SourceIndex {
 
   size_t word_count_ = 0;
   uint32_t source_count_ = 0;
-  RankBitmap ranks_{0};                // Empty if the key is the id.
-  HugePageArray<OffsetBlock> blocks_;  // They include an empty range after the last key.
-  HugePageArray<uint32_t> wide_offsets_;
+  RankBitmap ranks_{0};               // Empty if the key is the id.
+  CheckedArray<OffsetBlock> blocks_;  // They include an empty range after the last key.
+  CheckedArray<uint32_t> wide_offsets_;
 };
 
 }  // namespace neurocut::engine

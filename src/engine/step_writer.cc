@@ -92,15 +92,31 @@ void StepWriter::StoreChunks(size_t min_change_count, ThreadPool& threads) {
   const std::span chunks = std::span(chunks_).first(stored_chunk_count_).subspan(begin);
   const ThreadPool::BackgroundPause pause(threads);
   has_started_storing_ = true;
+  // The chunks of consecutive slices can share a line, whose checksum only one thread may update.
+  const auto count_shared_changes = [](const Chunk& chunk) {
+    return std::ranges::find_if(chunk.new_values,
+                                [&](Change change) {
+                                  return change.index / kCellsPerLine !=
+                                         chunk.previous_index / kCellsPerLine;
+                                }) -
+           chunk.new_values.begin();
+  };
   threads.RunTasks(chunks.size(), [&, cells = store_.cells.data()](size_t index, size_t) {
-    const std::span<const Change> changes = chunks[index].new_values;
+    const std::span changes =
+        std::span(chunks[index].new_values).subspan(count_shared_changes(chunks[index]));
     if (chunks.size() > 1) {
-      for (const Change& change : changes) PrefetchLine(cells + change.index);
+      for (const Change& change : changes) {
+        PrefetchLine(cells + change.index);
+        PrefetchLine(store_.cells.checksums() + change.index / kCellsPerLine);
+      }
     }
 #pragma GCC unroll 4
-    for (const Change& change : changes) cells[change.index].value = change.value;
+    for (const Change& change : changes) store_.SetValue(change.index, change.value);
   });
   for (Chunk& chunk : chunks) {
+    for (const Change& change : std::span(chunk.new_values).first(count_shared_changes(chunk))) {
+      store_.SetValue(change.index, change.value);
+    }
     if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
     if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
     chunk.new_values = {};

@@ -100,6 +100,10 @@ StatusOr<bool> Replica::ComputePreparationSlice() {
   StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads_);
   if (is_complete.ok()) change_count_ += partition_->GetLastChangeCount() - previous_change_count;
   if (is_complete.ok() && !*is_complete) return false;
+  if (partition_->is_corrupt()) {
+    DiscardPreparedState();
+    return MakeError(StatusCode::kAborted, "the memory of this replica is corrupt");
+  }
   const std::span hashes = partition_->overwritten_hashes();
   const auto mismatch =
       std::ranges::mismatch(hashes, prepared_->range_changes.overwritten_hashes());

@@ -89,7 +89,8 @@ class Replica {
   void Prepare(ReplicaState state, std::vector<std::string> deltas);
   // Writes a part of the prepared changes, so that promoting them takes no time, and returns true
   // once all are written. Discards the prepared state and fails if the changes are malformed, or
-  // with kAborted if they were computed from other values than this replica holds.
+  // with kAborted if they were computed from other values than this replica holds, or if its memory
+  // is corrupt.
   StatusOr<bool> ComputePreparationSlice();
   // The range of cells in which such values were last found.
   uint32_t mismatched_range() const { return mismatched_range_; }

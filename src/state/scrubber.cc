@@ -90,6 +90,11 @@ TimePoint Scrubber::Advance() {
   if (!replica_.is_open() || !checkpoints_.is_scanned()) return kDistantFuture;
   InitializeProgress();
   const TimePoint now = environment_.GetTime();
+  if (replica_.partition().is_corrupt()) {
+    HandleCorruption(MakeError(StatusCode::kDataLoss,
+                               "a pass or a step read memory that does not match its checksum"));
+    return kDistantFuture;
+  }
   if (!requested_check_ && now < progress_->next_slice_time) return progress_->next_slice_time;
   const Status status =
       requested_check_ ? ComputeRangeSlice(requested_check_) : ComputePacedSlice();

@@ -35,6 +35,7 @@ CellStore MakeRandomStore(const model::ModelSettings& settings, size_t max_index
       offsets.push_back(store.cells.size());
     }
   }
+  store.cells.ComputeChecksums();
   store.connection_count = store.cells.size();
   store.sources = SourceIndex(std::move(sources), offsets, max_index_bytes);
   ThreadPool threads(1);
@@ -51,7 +52,7 @@ void CheckRanges(const model::ModelSettings& settings, const CellStore& store, u
   for (size_t position = 0; position < sources.size(); ++position) {
     uint32_t begin = sources[position].neuron;
     uint32_t size = 0;
-    store.sources.FindRanges({&begin, 1}, &size);
+    ASSERT_TRUE(store.sources.FindRanges({&begin, 1}, &size));
     std::vector<ParameterIndex> expected;
     for (ParameterIndex index = begin; index < begin + size; ++index) {
       if (store.FindLayer(store.GetCell(index).key) == layer) expected.push_back(index);

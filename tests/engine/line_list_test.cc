@@ -40,7 +40,7 @@ void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size)
        {std::pair{0U, range_count / 3}, {range_count / 3, range_count}}) {
     ListLines(ranges, begin, end, lines, buffer);
     ASSERT_EQ(lines.size() % kLinesPerBlock, 0);
-    CellLineReader({store, {}}, {}).FindLines(lines.indices, fetched_lines);
+    ASSERT_TRUE(CellLineReader({store, {}}, {}).FindLines(lines.indices, fetched_lines));
     ASSERT_EQ(fetched_lines.addresses.size(), lines.size());
     for (size_t line = 0; line < lines.size(); ++line) {
       for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
@@ -56,6 +56,7 @@ TEST(LineListTest, CoversEachCellOfEachRangeOnceOnEveryInstructionSet) {
   const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
   CellStore store;
   store.cells.Grow(10'000);
+  store.cells.ComputeChecksums();
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (const uint32_t range_count : {0, 1, 16, 50}) {

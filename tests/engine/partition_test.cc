@@ -72,7 +72,7 @@ class PartitionTest : public testing::Test {
     std::vector<LineIndex> indices((values.size() + kCellsPerLine - 1) / kCellsPerLine);
     std::iota(indices.begin(), indices.end(), 0);
     FetchedLines lines;
-    partition_->OpenLines(version).FindLines(indices, lines);
+    EXPECT_TRUE(partition_->OpenLines(version).FindLines(indices, lines));
     for (size_t index = 0; index < values.size(); ++index) {
       values[index] = (*lines.addresses[index / kCellsPerLine])[index % kCellsPerLine].value;
     }

@@ -80,7 +80,9 @@ TEST(RangeDigestsTest, FindsAFlippedBitInEachIndexBlock) {
     EXPECT_TRUE(CheckIndices(store).ok());
     byte_count += block.size();
   }
-  EXPECT_GE(byte_count + store.cell_count() * sizeof(Cell), store.GetMemoryBytes());
+  byte_count += store.cell_count() * sizeof(Cell);
+  const size_t max_line_count = byte_count / kCacheLineBytes + store.ListIndexBlocks().size() + 1;
+  EXPECT_GE(byte_count + max_line_count * sizeof(LineChecksum), store.GetMemoryBytes());
 }
 
 TEST(RangeDigestsTest, SkipsLongRunsOfNeuronsWithoutConnections) {

@@ -28,7 +28,7 @@ void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0)
   std::vector<uint32_t> begins(sizes.size());
   std::iota(begins.begin(), begins.end(), 0);
   std::vector<uint32_t> found_sizes(sizes.size());
-  index.FindRanges(begins, found_sizes.data());
+  ASSERT_TRUE(index.FindRanges(begins, found_sizes.data()));
   ASSERT_EQ(found_sizes, sizes);
   for (const auto& [id, begin, end] : expected) ASSERT_EQ(begins[id], begin);
 

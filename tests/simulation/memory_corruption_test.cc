@@ -39,19 +39,21 @@ engine::CellStore& GetStore(SimulatedCluster& cluster, NodeId server) {
   return const_cast<engine::CellStore&>(replica.partition().store());
 }
 
-// Adds `change` to the value of `field` of every neuron.
+// Adds `change` to the value of `field` of every neuron. The line checksums still match, so that
+// only the digests expose it.
 void CorruptNeurons(engine::CellStore& store, engine::NeuronField field, float change) {
   for (engine::LocalIndex neuron = 0; neuron < store.layer_offsets.back(); ++neuron) {
-    store.cells[store.GetNeuronCell(neuron, field)].value += change;
+    const engine::ParameterIndex index = store.GetNeuronCell(neuron, field);
+    store.SetValue(index, store.cells[index].value + change);
   }
 }
 
 std::unique_ptr<model::Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
 
-// No pass reads this memory, so every score and digest must equal the reference's.
+// No pass uses these values, so every score and digest must equal the reference's.
 constexpr void (*kCorruptions[])(engine::CellStore&) = {
     // Training never changes an input's bias.
-    [](engine::CellStore& store) { store.cells[store.GetNeuronCell(0)].value = 1; },
+    [](engine::CellStore& store) { store.SetValue(store.GetNeuronCell(0), 1); },
     [](engine::CellStore& store) {
       store.cells[store.GetNeuronCell(0, engine::kSquareSumField)].key ^= 1 << 30;
     },
@@ -193,12 +195,12 @@ TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SoleReplicaTest, testing::Range<uint64_t>(0, 12));
 
 // The server's passes then activate no hidden neuron, so its steps overwrite none of the corrupt
-// cells.
+// cells. The line checksums still match, as after one in 65,536 errors of several bits.
 void CorruptUntilAWrongStepCommits(UncheckedRun& run, NodeId server) {
   engine::CellStore& store = GetStore(run.cluster, server);
   for (engine::LocalIndex neuron = store.layer_offsets[1]; neuron < store.layer_offsets.back();
        ++neuron) {
-    store.cells[store.GetNeuronCell(neuron)].value = -100;
+    store.SetValue(store.GetNeuronCell(neuron), -100);
   }
   for (int count = 0; count < 20 && run.HasReferenceDigest(); ++count) run.TrainBatches(1);
 }
@@ -391,6 +393,71 @@ TEST(KnownIssueTest, RollbackToASnapshotOfAWrongVersionRestoresItsWrongGradients
   ASSERT_TRUE(run.HasReferenceDigest());
   EXPECT_TRUE(RollBack(run, version).ok());
   EXPECT_EQ(run.cluster.decision().record().digest(), wrong_digest);
+}
+
+// Flips one mantissa bit of every value, so that any pass reads a corrupt cell.
+void FlipValueBits(engine::CellStore& store) {
+  for (engine::Cell& cell : std::span(store.cells.data(), store.cell_count())) {
+    cell.value = std::bit_cast<float>(std::bit_cast<uint32_t>(cell.value) ^ 1U << 22);
+  }
+}
+
+// The parameter is the replica count.
+class BitFlipTest : public testing::TestWithParam<uint32_t> {};
+
+// The HistoryChecker compares every score and every committed digest with the reference's.
+TEST_P(BitFlipTest, NoScoreOrStepIsWrong) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      FlipValueBits(GetStore(run.cluster, server));
+      run.scheduler.RunFor(1100ms);
+      EXPECT_EQ(log.CountLines(kDetectionMessage), server.value() + 1);
+      run.ExpectHealth();
+      run.ExpectProgress();
+    }
+    EXPECT_NE(log.CountLines("does not match its checksum"), 0);
+    EXPECT_EQ(log.CountLines(kDivergenceMessage), 0);
+    EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+  };
+  RunScenario({.partition_count = 1, .replica_count = GetParam()}, scenario, 2, MakeSmallModel);
+}
+
+TEST_P(BitFlipTest, NoWrongGradientStaysIfTheProcessEndsBeforeItsScan) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = GetParam()});
+  for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+    run.scheduler.RunFor(15s);
+    run.TrainBatches(10);
+    engine::CellStore& store = GetStore(run.cluster, server);
+    for (auto neuron = store.layer_offsets[1]; neuron < store.layer_offsets.back(); ++neuron) {
+      store.cells[store.GetNeuronCell(neuron)].value = -100;
+    }
+    run.TrainBatches(3);
+    EXPECT_TRUE(run.HasReferenceDigest());
+    run.cluster.Kill(server, Crash::kProcess, 100ms);
+  }
+  run.TrainBatches(1);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, BitFlipTest, testing::Values(1, 3));
+
+TEST(MemoryCorruptionTest, AnotherReplicaAnswersTheScoresThatReadAFlippedBit) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(3s);
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      FlipValueBits(GetStore(run.cluster, server));
+      run.scheduler.RunFor(1100ms);
+      run.ExpectHealth();
+    }
+    EXPECT_NE(log.CountLines("does not match its checksum"), 0);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.clients.set_producing(true);
+  };
+  RunScenario({.partition_count = 1}, scenario, 2, MakeSmallModel);
 }
 
 // The parameter says whether the corrupt cells are among those that the snapshot's file holds.

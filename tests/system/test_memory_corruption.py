@@ -14,10 +14,6 @@ OUTPUT_WEIGHT_OFFSET = 12
 NEURON_COUNT = 5_000
 
 
-class WrongScoreError(Exception):
-    """A score differs from that of the intact model."""
-
-
 def find_neuron_cells(pid, memory):
     """Returns the address of neuron 0 in a server that holds the whole network."""
     pattern = b"".join(3 * (re.escape(struct.pack("<I", i)) + b"....") for i in range(1, 500))
@@ -79,7 +75,6 @@ def test_model_equals_that_of_an_intact_cluster(start_cluster, replicas, keeps_t
     assert has_expected_model()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongScoreError, reason="passes read memory unchecked")
 def test_no_score_comes_from_corrupt_memory(start_cluster):
     cluster = start_cluster(servers=1)
     gateway = cluster.get_gateway()
@@ -89,5 +84,4 @@ def test_no_score_comes_from_corrupt_memory(start_cluster):
         gateway.wait_until_healthy()
         corrupt_output_weights(cluster, "server-0")
         response = gateway.send_request("/v1/score", {"transactions": PROBE_ROWS})
-        if response.status_code == 200 and response.body["logits"] != expected:
-            raise WrongScoreError
+        assert response.status_code != 200 or response.body["logits"] == expected

@@ -1,0 +1,170 @@
+// A bit flips in the memory that passes and steps read.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/bytes.h"
+#include "engine/cell_ranges.h"
+#include "tests/engine/engine_cluster.h"
+#include "tests/support/random_network.h"
+
+namespace neurocut::engine {
+namespace {
+
+// Flips one bit of each byte in turn, for the duration of one call of `check`.
+void FlipBitInEachByte(std::string_view bytes, absl::FunctionRef<void()> check) {
+  Random random(bytes.size());
+  for (const char& byte : bytes) {
+    const auto mask = static_cast<char>(1 << random.DrawBelow(8));
+    const_cast<char&>(byte) ^= mask;
+    check();
+    const_cast<char&>(byte) ^= mask;
+    ASSERT_FALSE(testing::Test::HasFailure()) << "byte " << &byte - bytes.data();
+  }
+}
+
+std::multimap<std::string, std::string_view> ListArrays(const Partition& partition,
+                                                        Version version) {
+  const CellStore& store = partition.store();
+  std::multimap<std::string, std::string_view> arrays = {
+      {"cells", ViewBytes(store.cells.span())},
+      {"inputs", store.inputs.bytes()},
+      {"layer_offsets", ViewBytes(store.layer_offsets)},
+      {"destinations", ViewBytes(store.destinations.span())}};
+  for (const auto bytes : store.sources.ListArrays()) arrays.emplace("sources", bytes);
+  for (const auto bytes : store.layers.ListArrays()) arrays.emplace("layers", bytes);
+  for (const auto bytes : partition.bias_bounds().ListArrays()) arrays.emplace("bounds", bytes);
+  for (const OldLines& lines : partition.OpenLines(version).old_lines()) {
+    arrays.emplace("is_saved", lines.is_saved().bytes());
+    arrays.emplace("copies", ViewBytes(std::span(lines.copies(), lines.line_count())));
+  }
+  if (version < partition.newest_version()) {
+    arrays.emplace("old_values", ViewBytes(partition.GetOverwrittenValues(version)));
+  }
+  return arrays;
+}
+
+StatusOr<std::string> ComputeReply(EngineCluster& cluster, const Partition& partition,
+                                   Version version, const std::string& request) {
+  ASSIGN_OR_RETURN(auto evaluator,
+                   dataflow::StageEvaluator::Create(cluster.graph(), partition, version, request));
+  for (bool is_complete = false; !is_complete;) {
+    ASSIGN_OR_RETURN(is_complete, evaluator.ComputeSlice(cluster.workspace()));
+  }
+  return evaluator.TakeReply();
+}
+
+TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReply) {
+  std::map<std::string, int> failure_counts;
+  for (uint64_t seed = 0; seed < 9; ++seed) {
+    const auto network = MakeRandomNetwork(seed, {.min_layer_count = 3, .max_layer_size = 14});
+    EngineCluster cluster(*network, {.partition_count = std::array{1U, 2U, 16U}[seed % 3]});
+    Random random(seed);
+    const model::LabelledRows rows = MakeRandomRows(network->settings(), 6, random);
+    cluster.ApplyStep({&rows, 1});
+    const Version version = cluster.version();
+    LocalPass pass = cluster.StartScoring(rows.rows, version, cluster.parameters());
+    pass.Finish(cluster.workspace());
+    // 0, 3 or 6 later steps. The last number exceeds OldLines::kMaxStepCount.
+    for (uint64_t step = 0; step < seed / 3 * 3; ++step) cluster.ApplyStep({&rows, 1});
+    for (const LocalExchange& exchange : pass.exchanges()) {
+      const Partition& partition = cluster.GetPartition(0, exchange.partition.value());
+      for (const auto& [name, bytes] : ListArrays(partition, version)) {
+        SCOPED_TRACE(testing::Message() << "seed " << seed << ", " << name);
+        ASSERT_NO_FATAL_FAILURE(
+            FlipBitInEachByte(bytes, [&, &failure_count = failure_counts[name]] {
+              const auto reply = ComputeReply(cluster, partition, version, exchange.request);
+              EXPECT_EQ(reply.value_or(exchange.reply), exchange.reply);
+              EXPECT_NE(reply.ok(), std::exchange(partition.store().has_failed_check, false));
+              failure_count += reply.ok() ? 0 : 1;
+            }));
+      }
+    }
+  }
+  EXPECT_EQ(failure_counts.size(), 10);
+  for (const auto& [name, count] : failure_counts) EXPECT_GT(count, 0) << name;
+}
+
+TEST(MemoryErrorsTest, EachBitOfALineChangesItsChecksumByTheComputedDifference) {
+  Random random(1);
+  std::array<uint64_t, kCellsPerLine> line{};
+  for (uint64_t& word : line) word = random.DrawBelow(UINT64_MAX);
+  for (size_t bit_index = 0; bit_index < 8 * sizeof(line); ++bit_index) {
+    const uint64_t mask = uint64_t{1} << bit_index % 64;
+    const LineChecksum previous_checksum = ComputeLineChecksum(line.data());
+    line[bit_index / 64] ^= mask;
+    const LineChecksum change = ComputeChecksumChange(bit_index / 64, mask);
+    EXPECT_NE(change, 0);
+    EXPECT_EQ(ComputeLineChecksum(line.data()), previous_checksum ^ change);
+  }
+}
+
+TEST(MemoryErrorsTest, CompactSourceIndexFailsOrGivesTheIntactRanges) {
+  // The index is keyed by id, and then by rank. Its later blocks are wide.
+  for (const uint32_t ids_per_source : {1U, 10U}) {
+    constexpr uint32_t kSourceCount = 100;
+    RankBitmap sources(uint64_t{kSourceCount} * ids_per_source);
+    std::vector<uint32_t> ids;
+    std::vector<uint32_t> expected_sizes;
+    std::vector<uint32_t> offsets = {0};
+    for (uint32_t rank = 0; rank < kSourceCount; ++rank) {
+      sources.Append(ids.emplace_back(rank * ids_per_source));
+      offsets.push_back(offsets.back() + expected_sizes.emplace_back(1 + rank / 5));
+    }
+    const SourceIndex index(std::move(sources), offsets, /*max_flat_bytes=*/0);
+    offsets.pop_back();
+    for (const std::string_view bytes : index.ListArrays()) {
+      FlipBitInEachByte(bytes, [&] {
+        std::vector begins = ids;
+        std::vector<uint32_t> sizes(kSourceCount);
+        if (!index.FindRanges(begins, sizes.data())) return;
+        EXPECT_EQ(begins, offsets);
+        EXPECT_EQ(sizes, expected_sizes);
+      });
+    }
+  }
+}
+
+TEST(MemoryErrorsTest, SearchForALayerBoundaryFailsOrGivesTheIntactRanges) {
+  int failure_count = 0;
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    const auto network = MakeRandomNetwork(seed, {.min_layer_count = 4});
+    EngineCluster cluster(*network, {});
+    auto& store = const_cast<CellStore&>(cluster.GetPartition(0, 0).store());
+    store.layers = LayerIndex(network->settings(), store, /*max_bytes=*/0, cluster.threads());
+    std::vector<Activation> sources;
+    sources.reserve(network->settings().layers[2].begin);
+    for (model::NeuronId id = 0; id < network->settings().layers[2].begin; ++id) {
+      sources.push_back({id, 1});
+    }
+    const auto find_size_sums = [&] {
+      CellRanges ranges;
+      ScratchArray<uint32_t> buffer;
+      FindCellRanges(network->settings(), store, /*layer_index=*/2, sources, ranges, buffer);
+      return std::vector(ranges.size_sums.begin(), ranges.size_sums.end());
+    };
+    const std::vector expected = find_size_sums();
+    FlipBitInEachByte(ViewBytes(store.cells.span()), [&] {
+      store.has_failed_check = false;
+      if (find_size_sums() == expected) return;
+      EXPECT_TRUE(store.is_corrupt());
+      ++failure_count;
+    });
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
+TEST(MemoryErrorsTest, StepDetectsACorruptCellAndLeavesItDetectable) {
+  const auto network = MakeRandomNetwork(1, {.min_layer_count = 3});
+  EngineCluster cluster(*network, {});
+  Partition& partition = cluster.GetPartition(0, 0);
+  const std::vector<std::string> deltas = EncodeDeltas(partition, std::array{Change{0, 0.5F}});
+  const_cast<CellStore&>(partition.store()).cells[0].value *= -1;
+  ASSERT_TRUE(partition.ApplyDeltas(Version(cluster.version().value() + 1), deltas).ok());
+  EXPECT_TRUE(partition.is_corrupt());
+  FetchedLines lines;
+  EXPECT_FALSE(partition.OpenLines(partition.newest_version()).FindLines(std::array{0U}, lines));
+}
+
+}  // namespace
+}  // namespace neurocut::engine
