@@ -88,6 +88,7 @@ void AppendModelReply(const model::ModelSettings& settings, std::string_view mod
   if (settings.features) {
     features = {{"categorical", settings.features->categorical},
                 {"numeric", settings.features->numeric}};
+    if (!settings.features->verbatim.empty()) features["verbatim"] = settings.features->verbatim;
   }
   AppendJson(
       {{"features", std::move(features)},

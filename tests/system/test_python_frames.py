@@ -1,5 +1,6 @@
 """The Python client reads a frame as `neurocut score` reads the file of its `to_csv`."""
 
+import csv
 from datetime import date, datetime
 
 import numpy as np
@@ -55,3 +56,27 @@ def test_dates_and_times_equal_their_text(client):
         frame = pd.DataFrame({"time": pd.to_datetime(texts)})
         for variant in frame, frame.set_index("time"), frame.astype("category"):
             assert client.score_rows(variant).logits == score_times(texts)
+
+
+def test_verbatim_fields_have_the_text_of_to_csv(start_cluster, tmp_path):
+    model = tmp_path / "verbatim.toml"
+    fields = '["version", "is_new", "ratio"]'
+    model.write_text(
+        f"[features]\ncategorical = {fields}\nverbatim = {fields}\n[network]\nneurons = 2000\n"
+    )
+    frame = pd.DataFrame(
+        {
+            "version": [2.0, 1.5, None, 1e20],
+            "is_new": [True, False, True, False],
+            "ratio": np.array([0.1, 3, np.nan, 4], dtype="float32"),
+        }
+    )
+    text_rows = list(csv.DictReader(frame.to_csv(index=False).splitlines()))
+    labels = [1, 0, 1, 0]
+    with Client(start_cluster(model=model, servers=1).list_urls()) as client:
+        Producer(client, "ledger").send_batch(frame, labels)
+        assert client.train_batch("ledger", 0, text_rows, labels).is_duplicate
+        expected = client.score_rows(text_rows).logits
+        for variant in frame, frame.set_index("is_new"), frame.astype({"version": "category"}):
+            assert client.score_rows(variant).logits == expected
+            assert next(client.score_in_batches(variant)).logits == expected

@@ -130,7 +130,7 @@ class Client:
         """Scores any number of rows in order. A later batch may use a later version."""
         if batch_rows < 1:
             raise ValueError(f"batch_rows must be positive, but is {batch_rows}")
-        remaining_rows = iterate_rows(rows, self.has_similar_field)
+        remaining_rows = iterate_rows(rows, self.has_similar_field, self.is_verbatim_field)
         while batch := list(itertools.islice(remaining_rows, batch_rows)):
             yield self.score_rows(batch)
 
@@ -204,6 +204,10 @@ class Client:
         fields = features["categorical"] + features["numeric"] if features else []
         return any(field.strip().casefold() == name.strip().casefold() for field in fields)
 
+    def is_verbatim_field(self, name: str) -> bool:
+        """Returns whether the model lists `name` under `features.verbatim`."""
+        return name in (self._get_cached_model()["features"] or {}).get("verbatim", ())
+
     def _is_canonical_category(self, name: str) -> bool:
         model = self._get_cached_model()
         return bool(model.get("canonical_categories")) and name in model["features"]["categorical"]
@@ -214,7 +218,8 @@ class Client:
         return self._cached_model
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
-        return encode_rows(iterate_rows(rows, self.has_similar_field), self._is_canonical_category)
+        row_iterator = iterate_rows(rows, self.has_similar_field, self.is_verbatim_field)
+        return encode_rows(row_iterator, self._is_canonical_category)
 
     def _send_request(
         self,

@@ -47,7 +47,9 @@ class Producer:
         While an earlier call's outcome is unknown, any other batch raises ValueError. The errors
         of `Client.train_batch` for an applied sequence mean that this object is out of date.
         """
-        row_list = list(iterate_rows(rows, self._client.has_similar_field))
+        row_list = list(
+            iterate_rows(rows, self._client.has_similar_field, self._client.is_verbatim_field)
+        )
         label_list = [convert_value("labels", label) for label in labels]
         content = encode_json([encode_rows(row_list), label_list])
         previous_content = self._unconfirmed_content

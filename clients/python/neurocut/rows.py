@@ -55,7 +55,9 @@ def list_column_values(column: Any) -> list[Any]:
     return [scalar_type(value) if isinstance(value, float) else value for value in values]
 
 
-def convert_frame(frame: DataFrame, has_field: Callable[[str], bool]) -> list[Row]:
+def convert_frame(
+    frame: DataFrame, has_field: Callable[[str], bool], is_verbatim: Callable[[str], bool]
+) -> list[Row]:
     columns = {name: list_column_values(column) for name, column in frame.items()}
     if len(columns) != len(frame.columns):
         raise ValueError(f"the frame has repeated column names: {list(frame.columns)}")
@@ -66,17 +68,24 @@ def convert_frame(frame: DataFrame, has_field: Callable[[str], bool]) -> list[Ro
         if index_names.count(name) > 1:
             raise ValueError(f"the frame has repeated index names: {index_names}")
         columns[name] = list_column_values(frame.index.get_level_values(name))
+    for name in filter(is_verbatim, columns):
+        # to_csv writes True and 2.0, where JSON would have true and 2.
+        columns[name] = [
+            None if convert_value(name, value) is None else str(value) for value in columns[name]
+        ]
     return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
 
 
 def iterate_rows(
-    rows: Rows, has_field: Callable[[str], bool] = lambda _name: False
+    rows: Rows,
+    has_field: Callable[[str], bool] = lambda _name: False,
+    is_verbatim: Callable[[str], bool] = lambda _name: False,
 ) -> Iterator[Row]:
     """A level of a frame's index counts as a column if `has_field` holds for its name."""
     if isinstance(rows, Mapping | SparseRow):
         return iter([rows])
     if isinstance(rows, DataFrame):
-        return iter(convert_frame(rows, has_field))
+        return iter(convert_frame(rows, has_field, is_verbatim))
     return iter(rows)
 
 
