@@ -74,6 +74,17 @@ bool PeerTracker::IsPublished(Version version) const {
          }) >= environment_.topology().majority();
 }
 
+wire::Heartbeat::LogSpace PeerTracker::GetMajorityLogSpace() const {
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<wire::Heartbeat::LogSpace> levels;
+  for (const NodeId controller : topology.ListControllers()) {
+    if (IsAlive(controller)) levels.push_back(GetHeartbeat(controller).log_space());
+  }
+  if (levels.size() < topology.majority()) return wire::Heartbeat::SUFFICIENT;
+  std::ranges::sort(levels);
+  return levels[topology.majority() - 1];
+}
+
 void PeerTracker::CopyTimestamps(wire::Record& record) const {
   record.clear_timestamps();
   for (uint32_t index = 0; index < environment_.topology().controller_count; ++index) {

@@ -33,6 +33,9 @@ class PeerTracker {
   std::optional<Version> GetDurableVersion(NodeId controller) const;
   // Whether a majority of controllers has the log up to `version` on disk.
   bool IsPublished(Version version) const;
+  // The best level that a majority of controllers has, counting only the running ones. Without such
+  // a majority it is SUFFICIENT, since nothing commits anyway.
+  wire::Heartbeat::LogSpace GetMajorityLogSpace() const;
   void CopyTimestamps(wire::Record& record) const;
 
  private:

@@ -18,6 +18,7 @@ ControllerNode::ControllerNode(
       log_(environment_, log,
            std::move(initial_applied_batch_table)
                .value_or(replication::AppliedBatchTable(settings.initial_version))),
+      log_space_(environment_, log),
       peers_(environment_),
       reports_(environment_),
       connectivity_(environment_, peers_, reports_),
@@ -308,6 +309,7 @@ void ControllerNode::SendHeartbeatIfDue() {
   *heartbeat.mutable_hint() = election_.locator().MakeHint();
   heartbeat.set_is_coordinator(is_coordinator);
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
+  heartbeat.set_log_space(log_space_.space());
   election_.FillHeartbeat(heartbeat);
   *heartbeat.mutable_failures() = environment_.MakeReport();
   if (!history_.is_confirmed()) heartbeat.set_has_lost_coordinator(false);
@@ -339,6 +341,7 @@ TimePoint ControllerNode::Advance() {
   AcceptLossIfRequested();
   UpdateRole();
   log_.Advance();
+  log_space_.Advance();
   const TimePoint connectivity_time = AdvanceConnectivity();
   SendHeartbeatIfDue();
   // A coordinator whose log is behind another node awaits its own write, has been replaced, or has

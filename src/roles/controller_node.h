@@ -9,6 +9,7 @@
 #include "replication/history_guard.h"
 #include "replication/log_repairer.h"
 #include "replication/log_replica.h"
+#include "replication/log_space_monitor.h"
 #include "replication/peer_tracker.h"
 #include "replication/row_reader.h"
 #include "runtime/consensus_register.h"
@@ -66,6 +67,7 @@ class ControllerNode final : public runtime::Node {
   const ControllerOptions options_;
   runtime::TimestampClock clock_;
   replication::LogReplica log_;
+  replication::LogSpaceMonitor log_space_;
   replication::PeerTracker peers_;
   replication::ReportTable reports_;
   replication::ConnectivityMonitor connectivity_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -32,6 +33,8 @@ class Directory {
   // gives kDataLoss.
   virtual StatusOr<std::string> ReadFile(const std::string& name, uint64_t offset,
                                          uint64_t size) = 0;
+  // How much more this process may write to the directory's file system.
+  virtual StatusOr<uint64_t> GetFreeBytes() { return std::numeric_limits<uint64_t>::max(); }
   // Asks that later reads of the file come from the device, if the directory has a cache.
   virtual void EvictFile(const std::string& /*name*/) {}
 

@@ -9,7 +9,6 @@
 namespace neurocut::storage {
 namespace {
 
-constexpr std::string_view kLogPrefix = "log-";
 constexpr std::string_view kPagePrefix = "ledger-page-";
 constexpr const char* kAppliedBatchTableName = "ledger";
 constexpr const char* kTemporaryAppliedBatchTableName = "ledger.tmp";

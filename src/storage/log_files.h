@@ -26,6 +26,9 @@ inline constexpr uint32_t kAppliedBatchTableFormatVersion = 4;
 // A reader of format 3 would cut long metadata and ignore the newer fields.
 inline constexpr uint32_t kLogFormatVersion = 4;
 
+// Of the names of the log's files, without the retained ones.
+inline constexpr std::string_view kLogPrefix = "log-";
+
 struct LogLocation {
   uint64_t file_number = 0;
   uint64_t offset = 0;

@@ -66,6 +66,11 @@ StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
 }  // namespace
 
 Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
+  if (const auto& record = versions_.snapshot().record; record && record->is_log_full()) {
+    return absl::ResourceExhaustedError(
+        "the training log has nearly filled the controllers' disks; it is trimmed once checkpoints "
+        "complete, which needs running servers in two failure domains");
+  }
   const auto found = usages_.find(producer_id);
   const Usage usage = found == usages_.end() ? Usage() : found->second;
   // A producer may hold only as much as it leaves for the others.

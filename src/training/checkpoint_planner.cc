@@ -20,6 +20,7 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
       writers_(environment.topology().partition_count),
       contact_times_(environment.topology().server_count(), environment.GetTime()),
       incarnations_(environment.topology().server_count()),
+      cleared_versions_(environment.topology().server_count()),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
     remote_replica_search_starts_.push_back(
@@ -105,6 +106,7 @@ bool CheckpointPlanner::PrecedesSuspectSteps(const wire::Checkpoint& checkpoint)
        server = server.GetNext()) {
     const wire::ServerStatus* status = membership_.FindStatus(server);
     if (status != nullptr && status->suspicion_id() != 0) return false;
+    if (cleared_versions_[server.value()] >= checkpoint.state().version()) continue;
     if (!membership_.view().Contains(server) &&
         environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
       continue;
@@ -149,6 +151,10 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
   for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
     const bool is_in_view = membership_.view().Contains(server);
     const wire::ServerStatus* status = membership_.FindStatus(server);
+    if (status != nullptr && status->suspicion_id() == 0) {
+      uint64_t& cleared_version = cleared_versions_[server.value()];
+      cleared_version = std::max(cleared_version, status->scrubbed_state_version());
+    }
     std::optional<uint64_t>& incarnation = incarnations_[server.value()];
     if (status != nullptr && (is_in_view || !incarnation)) {
       incarnation = status->timestamp().incarnation();

@@ -36,6 +36,7 @@ class CheckpointPlanner {
   // Whether `server` is to keep a copy of each checkpoint.
   bool IsWriter(NodeId server) const;
   void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+  bool has_uncommitted_checkpoint() const { return is_target_complete_ && !is_target_committed_; }
   // Enters a checkpoint that has become complete, which lets controllers and servers trim.
   void FillRecord(wire::Record& record);
   // Tells a server which checkpoints to keep.
@@ -71,6 +72,9 @@ class CheckpointPlanner {
   std::vector<TimePoint> contact_times_;
   // By server, the process that was last in the view, or else the first that has reported.
   std::vector<std::optional<uint64_t>> incarnations_;
+  // By server, the highest scrubbed_state_version that any of its processes has reported. It stays
+  // true while the server is absent, and while a new process awaits its first scan.
+  std::vector<uint64_t> cleared_versions_;
   // For each partition, the server after which the search for remote replicas starts.
   std::vector<NodeId> remote_replica_search_starts_;
   // The next previous_checkpoint. It stays the same for as long as the scrubs take. Until this

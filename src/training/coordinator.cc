@@ -334,6 +334,11 @@ TimePoint Coordinator::AdvanceStep() {
   if (step_.empty()) {
     if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
     if (const std::optional<TimePoint> deadline = AdvanceAdminAction()) return *deadline;
+    // The remaining space is for the records that permit a trim.
+    if (head_->is_log_full() && peers_.GetMajorityLogSpace() == wire::Heartbeat::EXHAUSTED &&
+        !checkpoints_.has_uncommitted_checkpoint()) {
+      return kDistantFuture;
+    }
     const bool has_work = queue_.has_waiting_batches() || queue_.has_unassigned_answers();
     // An idle cluster commits empty steps, which prove that its version is still the newest.
     const TimePoint start_time = has_work

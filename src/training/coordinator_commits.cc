@@ -140,6 +140,7 @@ void Coordinator::Commit(wire::Record record) {
   record.set_view((has_new_state ? membership_.GetNextView() : membership_.view()).bytes());
   record.clear_format_1_roster();
   record.set_step_row_limit(sizer_.capacity());
+  record.set_is_log_full(peers_.GetMajorityLogSpace() != wire::Heartbeat::SUFFICIENT);
   record.set_elapsed_ms(initial_elapsed_ms_ + (environment_.GetTime() - start_time_) / 1ms);
   peers_.CopyTimestamps(record);
   queue_.AssignAnswers(Version(record.version()));

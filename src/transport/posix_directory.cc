@@ -145,6 +145,14 @@ class PosixDirectory final : public runtime::Directory {
     return bytes;
   }
 
+  StatusOr<uint64_t> GetFreeBytes() override {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(path_, error);
+    if (error) return MakeFileError("measure the free space of", path_, error.value());
+    // A file system without a size, such as ramfs, reports zeros.
+    return space.capacity == 0 ? Directory::GetFreeBytes() : space.available;
+  }
+
   // The read that follows reports any error.
   void EvictFile(const std::string& name) override {
     if (const StatusOr<OpenFile> file = Open(name, O_RDONLY); file.ok()) {

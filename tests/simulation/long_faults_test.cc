@@ -61,6 +61,43 @@ TEST(LongFaultsTest, DiskThatAbandonedCheckpointsFilledRecoversUnaided) {
   });
 }
 
+// Gives the controllers small disks, and stops one of two domains until their logs are full.
+void FillLogs(Simulation& run) {
+  for (const NodeId controller : run.cluster.topology().ListControllers()) {
+    GetDisk(run, controller.value()).set_capacity(800'000);
+  }
+  run.cluster.Kill(NodeId(1), Crash::kProcess, 1h);
+  EXPECT_TRUE(run.scheduler.RunUntil([&] { return GetHead(run).is_log_full(); }, 120s));
+}
+
+TEST(LongFaultsTest, FullLogStopsBatchesButNotScores) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    FillLogs(run);
+    run.scheduler.RunFor(1s);
+    const uint64_t row_count = GetHead(run).applied_rows();
+    run.scheduler.RunFor(15s);
+    EXPECT_EQ(GetHead(run).applied_rows(), row_count);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.cluster.Start(NodeId(1));
+    ExpectLogTrimming(run);
+  });
+}
+
+TEST(LongFaultsTest, LogStopsGrowingWhileTheOtherDomainIsDown) {
+  for (const bool loses_all_power : {false, true}) {
+    RunScenario({.partition_count = 1, .replica_count = 2}, [=](Simulation& run) {
+      FillLogs(run);
+      const uint32_t controller = run.cluster.topology().GetController(0).value();
+      const uint64_t peak_bytes = MeasurePeakBytes(run, controller, 90s);
+      EXPECT_EQ(MeasurePeakBytes(run, controller, 20s), peak_bytes);
+      EXPECT_GT(*GetDisk(run, controller).GetFreeBytes(), peak_bytes / 50);
+      if (loses_all_power) run.LoseAllPower(100ms);
+      run.cluster.Start(NodeId(1));
+      ExpectLogTrimming(run);
+    });
+  }
+}
+
 TEST(LongFaultsTest, LogIsTrimmedWhileOnlyRemoteReplicasHoldAPartition) {
   RunScenario({.partition_count = 3, .replica_count = 1}, [](Simulation& run) {
     GetDisk(run, 0).set_full(true);
@@ -95,6 +132,20 @@ TEST(LongFaultsTest, LogIsTrimmedAlthoughCoordinatorsChangeDuringEveryScrub) {
     }
     EXPECT_GT(GetFallbackVersion(run), version);
     run.cluster.set_interceptor(nullptr);
+  });
+}
+
+// At any time one of the two is down, and was in the view a few seconds ago.
+TEST(LongFaultsTest, LogIsTrimmedWhileTwoServersRestartInTurn) {
+  RunScenario({}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    const uint64_t version = GetHead(run).version();
+    run.cluster.Kill(topology.GetServer(PartitionId(1), 0), Crash::kProcess, 3s);
+    for (uint32_t index = 0; index < 6; ++index) {
+      run.cluster.Kill(topology.GetServer(PartitionId(index % 2), 0), Crash::kProcess, 8s);
+      run.scheduler.RunFor(5s);
+    }
+    EXPECT_GT(GetFallbackVersion(run), (version + GetHead(run).version()) / 3);
   });
 }
 

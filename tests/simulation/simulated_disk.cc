@@ -139,6 +139,11 @@ void SimulatedDisk::FlipBit(const std::string& name, uint64_t offset) {
   names_.at(name)->content.at(offset) ^= 1;
 }
 
+StatusOr<uint64_t> SimulatedDisk::GetFreeBytes() {
+  if (!capacity_) return Directory::GetFreeBytes();
+  return *capacity_ - std::min(*capacity_, CountBytes());
+}
+
 uint64_t SimulatedDisk::CountBytes() const {
   uint64_t byte_count = 0;
   for (const auto& [name, inode] : names_) byte_count += inode->content.size();

@@ -25,6 +25,7 @@ class SimulatedDisk final : public runtime::Directory {
   StatusOr<uint64_t> GetFileSize(const std::string& name) override;
   StatusOr<std::string> ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   StatusOr<std::unique_ptr<runtime::WritableFile>> CreateFile(const std::string& name) override;
+  StatusOr<uint64_t> GetFreeBytes() override;
   Status SyncFile(const std::string& name) override;
   Status RenameFile(const std::string& old_name, const std::string& new_name) override;
   Status RemoveFile(const std::string& name) override;
