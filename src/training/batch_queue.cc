@@ -17,6 +17,9 @@ constexpr Duration kMaxBurstDuration = 2s;
 constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
 constexpr int64_t kMaxWaitingThrottledBatches = 4;
+// A batch with a segment of its own takes about 30 bytes of the record, which must fit the
+// register.
+constexpr size_t kMaxBatchesPerStep = 32'768;
 
 // Applies LoggedBatch::max_step_rows to one step.
 class StepRowLimits {
@@ -66,6 +69,13 @@ class FirstBatchIsolation {
   absl::flat_hash_map<std::string, bool> has_first_batch_;  // By producer.
 };
 
+std::vector<std::string> ListConditionProducerIds(const wire::Batch& batch) {
+  if (!batch.only_if_first()) return {};
+  std::vector<std::string> producer_ids = {batch.producer_id()};
+  for (const wire::Anchor& anchor : batch.anchors()) producer_ids.push_back(anchor.producer_id());
+  return producer_ids;
+}
+
 }  // namespace
 
 wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
@@ -75,6 +85,17 @@ wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
   outcome.set_kind(kind);
   outcome.set_repeat_count(waiter.repeat_count);
   return outcome;
+}
+
+void BatchQueue::AddRefusal(Answers& answers, const Waiter& waiter, const wire::Batch& batch,
+                            wire::Outcome::Kind kind, std::string_view reason) {
+  if (waiter.content_hash == batch.content_hash() &&
+      waiter.condition_producer_ids == ListConditionProducerIds(batch)) {
+    AddOutcome(answers, waiter, kind).mutable_message()->assign(reason);
+  } else {
+    AddOutcome(answers, waiter, wire::Outcome::OVERLOADED)
+        .set_message("another batch with this producer_id and sequence was in progress");
+  }
 }
 
 void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size,
@@ -88,8 +109,12 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
   };
   for (wire::Submission& submission : *submissions.mutable_submissions()) {
     wire::Batch& batch = *submission.mutable_batch();
-    const Waiter waiter{gateway, submission.request_id(), batch.content_hash(),
-                        submission.encoded_content_hash(), submission.returns_logits()};
+    const Waiter waiter{gateway,
+                        submission.request_id(),
+                        batch.content_hash(),
+                        submission.encoded_content_hash(),
+                        submission.returns_logits(),
+                        ListConditionProducerIds(batch)};
     BatchKey key(batch.producer_id(), batch.sequence());
     const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
     if (const auto found = waiters_.find(key); found != waiters_.end()) {
@@ -176,11 +201,10 @@ bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
     });
     if (!has_used_anchor && !applied_batch_table_.HasProducer(batch.producer_id())) return false;
     for (const Waiter& waiter : waiters) {
-      AddOutcome(unassigned_answers_, waiter, wire::Outcome::CONFLICT)
-          .set_message(
-              has_used_anchor
-                  ? "only_if_first is set, but the producer_id of an anchor is in use"
-                  : "only_if_first is set, but this producer_id has another applied batch");
+      AddRefusal(unassigned_answers_, waiter, batch, wire::Outcome::CONFLICT,
+                 has_used_anchor
+                     ? "only_if_first is set, but the producer_id of an anchor is in use"
+                     : "only_if_first is set, but this producer_id has another applied batch");
       ++unassigned_answer_count_;
     }
     return true;
@@ -216,7 +240,8 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   const Version min_last_version(applied_batch_table_.version().value() + 1 +
                                  environment_.tuning().segment_lifetime_versions / 4);
   uint64_t size = 0;
-  const size_t max_batch_count = suspect_count_ == 0 ? waiting_.size() : (suspect_count_ + 1) / 2;
+  const size_t max_batch_count =
+      suspect_count_ == 0 ? kMaxBatchesPerStep : (suspect_count_ + 1) / 2;
   StepRowLimits row_limits;
   FirstBatchIsolation first_batches;
   for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < max_batch_count;) {
@@ -315,14 +340,7 @@ void BatchQueue::AnswerBatch(const LoggedBatch& logged_batch) {
 void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
                         std::string_view reason) {
   const auto entry = waiters_.extract(BatchKey(batch.producer_id(), batch.sequence()));
-  for (const Waiter& waiter : entry.mapped()) {
-    if (waiter.content_hash == batch.content_hash()) {
-      AddOutcome(answers, waiter, kind).mutable_message()->assign(reason);
-    } else {
-      AddOutcome(answers, waiter, wire::Outcome::OVERLOADED)
-          .set_message("another batch with this producer_id and sequence was in progress");
-    }
-  }
+  for (const Waiter& waiter : entry.mapped()) AddRefusal(answers, waiter, batch, kind, reason);
 }
 
 void BatchQueue::AssignAnswers(Version version) {

@@ -78,6 +78,8 @@ class BatchQueue {
     uint64_t content_hash = 0;
     uint64_t encoded_content_hash = 0;
     bool returns_logits = false;
+    // The producers that must have no applied batch. Empty without only_if_first.
+    std::vector<std::string> condition_producer_ids;
     uint32_t repeat_count = 0;
   };
   // All batches of the producer are refused, because each bisection costs several attempts.
@@ -94,6 +96,9 @@ class BatchQueue {
 
   static wire::Outcome& AddOutcome(Answers& answers, const Waiter& waiter,
                                    wire::Outcome::Kind kind);
+  // A waiter with another content or condition than `batch` gets OVERLOADED instead of `kind`.
+  static void AddRefusal(Answers& answers, const Waiter& waiter, const wire::Batch& batch,
+                         wire::Outcome::Kind kind, std::string_view reason);
   Status CheckCapacity(const std::string& producer_id, uint64_t size,
                        uint64_t max_waiting_size) const;
   // Answers the batch if the applied batch table settles it, and returns whether it did.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "consensus/register_client.h"
 #include "tests/simulation/fake_environment.h"
 
 namespace neurocut::training {
@@ -45,6 +46,27 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
   EXPECT_EQ(FillQueue(), kMaxWaitingRows);
   EXPECT_EQ(queue_.TakeBatches(kMaxWaitingRows).size(), 10);
   EXPECT_EQ(FillQueue(), 20'000);
+}
+
+TEST_F(BatchQueueTest, RecordOfAStepWithASegmentForEachBatchFitsTheRegister) {
+  wire::Submissions submissions;
+  for (uint64_t sequence = 0; sequence < 70'000; ++sequence) {
+    wire::Batch& batch = AddBatch(submissions);
+    batch.set_producer_id("producer");
+    batch.set_sequence(sequence);
+    batch.set_row_count(1);
+  }
+  queue_.Submit(NodeId(), submissions, model::kMaxRowsPerStep);
+  wire::Record record;
+  for (size_t count = queue_.TakeBatches(model::kMaxRowsPerStep).size(); count != 0; --count) {
+    wire::SegmentReference& reference = *record.add_segments();
+    runtime::SetSegmentKey(reference, {UINT64_MAX, uint64_t{1} << 40});
+    reference.mutable_batch_ranges()->Resize(2, 1000);
+    reference.add_rejected_batches(1000);
+  }
+  EXPECT_GT(record.segments_size(), 0);
+  // The rest is for the thresholds and rates of the deepest model.
+  EXPECT_LT(record.ByteSizeLong(), consensus::RegisterClient::kMaxValueBytes * 3 / 4);
 }
 
 TEST_F(BatchQueueTest, SecondProducerEntersAFullQueueNearItsFront) {

@@ -101,5 +101,30 @@ TEST_F(ResentBatchTest, OnlyIfFirstBatchSharesNoStepWithItsProducersOthers) {
   }
 }
 
+TEST_F(ResentBatchTest, FailedConditionRefusesOnlyTheRequestsThatHaveIt) {
+  SubmitBatch(MakeHeader("ledger", 0));
+  wire::Batch batch = MakeHeader("ledger", 1);
+  for (const bool is_conditional : {true, false, true}) {
+    batch.set_only_if_first(is_conditional);
+    SubmitBatch(batch);
+  }
+  EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
+  EXPECT_EQ(RunStep(), (std::vector{Outcome::CONFLICT, Outcome::OVERLOADED, Outcome::CONFLICT}));
+  SubmitBatch(MakeHeader("ledger", 1));
+  EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
+}
+
+TEST_F(ResentBatchTest, UsedAnchorRefusesOnlyTheRequestsThatHaveIt) {
+  SubmitBatch(MakeHeader("used", 0));
+  for (const char* anchor_id : {"used", "unused"}) {
+    wire::Batch batch = MakeHeader("ledger", 0);
+    batch.set_only_if_first(true);
+    batch.add_anchors()->set_producer_id(anchor_id);
+    SubmitBatch(batch);
+  }
+  EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
+  EXPECT_EQ(RunStep(), (std::vector{Outcome::CONFLICT, Outcome::OVERLOADED}));
+}
+
 }  // namespace
 }  // namespace neurocut::training
