@@ -151,7 +151,8 @@ Request AdminClient::DrawRequest() {
       versions.push_back(snapshot.record().state().version());
     }
     request.set_version(scheduler.DrawElement(versions));
-    request.set_allows_downtime(request.kind() == Request::ROLLBACK && random.DrawBool(0.7));
+    request.set_allows_downtime(request.kind() == Request::ROLLBACK && random.DrawBool(0.7) &&
+                                allows_downtime_);
   } else if (request.kind() == Request::SET_RATES) {
     wire::RateChange& change = *request.mutable_rates();
     const auto draw_rate = [&] { return scheduler.DrawElement(std::array{0.0F, 0.01F, 0.3F}); };
@@ -170,7 +171,7 @@ void AdminClient::StartRandomRequests(Duration max_gap, TimePoint end_time) {
   if (time >= end_time) return;
   run_.scheduler.ScheduleAt(time, [=, this] {
     // Later requests could displace an unanswered one from the retained actions.
-    if (request_count_ < training::kMaxRetainedActionCount * 3 / 4) {
+    if (request_count_ - finished_request_count_ < training::kMaxRetainedActionCount * 3 / 4) {
       Start(DrawRequest());
       if (run_.scheduler.random().DrawBool(0.3)) {
         delayed_requests_.push_back({DrawRequest(), run_.history.seen_version()});
@@ -193,6 +194,7 @@ void AdminClient::FinishRequests() {
     resume.set_producer_id(id);
     Commit(resume);
   }
+  finished_request_count_ = request_count_;
 }
 
 void AdminClient::OnDecision(const wire::Decision& decision, bool /*is_late*/) {

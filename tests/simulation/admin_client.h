@@ -41,6 +41,8 @@ class AdminClient final : public Observer {
 
   // Starts random requests, also concurrent, invalid and abandoned ones, until `end_time`.
   void StartRandomRequests(Duration max_gap, TimePoint end_time);
+  // No later random rollback allows downtime.
+  void ForbidDowntime() { allows_downtime_ = false; }
   // Waits for every answer, and ends all pauses.
   void FinishRequests();
 
@@ -67,7 +69,9 @@ class AdminClient final : public Observer {
   void SendDelayedRequests(Version head_version);
 
   Simulation& run_;
+  bool allows_downtime_ = true;
   uint64_t request_count_ = 0;
+  uint64_t finished_request_count_ = 0;  // As of the last FinishRequests.
   size_t open_request_count_ = 0;
   std::map<uint64_t, wire::AdminState> states_ = {{0, {}}};  // By the version of their record.
   std::map<std::string, wire::AdminAction> actions_;         // By request id.

@@ -82,7 +82,8 @@ void LivenessChecker::SendBatch(Simulation& simulation, const std::shared_ptr<Pr
                                 const StatusOr<runtime::TrainReply>& reply) {
     simulation.history.CheckTrainReply(batch, floor, reply);
     if (simulation.scheduler.now() > probe->time + kBatchTimeout) return;
-    probe->is_trained[gateway_index] = reply.ok() || absl::IsOutOfRange(reply.status());
+    probe->is_trained[gateway_index] = reply.ok() || absl::IsOutOfRange(reply.status()) ||
+                                       reply.status().code() == kTrainingPaused;
     if (absl::IsDeadlineExceeded(reply.status()))
       SendBatch(simulation, probe, gateway_index, batch);
   };

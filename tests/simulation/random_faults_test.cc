@@ -40,8 +40,8 @@ TEST(RandomFaultsTest, FixedSeedsWithAdminActionsKeepThePromises) {
        first_seed <= kMaxSeedCount && branches.size() < kAdminBranches.size();
        first_seed += results.size()) {
     threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
-      results[index] =
-          RunSeed(first_seed + index, {.has_partial_faults = false, .has_admin_actions = true});
+      results[index] = RunSeed(first_seed + index,
+                               {.has_partial_faults = index % 2 == 0, .has_admin_actions = true});
     });
     for (size_t index = 0; index < results.size(); ++index) {
       EXPECT_EQ(results[index].failure, "")

@@ -241,7 +241,12 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
     const TimePoint fault_end_time(fault_duration + FaultInjector::kMaxFaultDuration);
     scheduler.RunFor(std::max<Duration>(0s, fault_end_time - scheduler.now()));
     simulation.ExpectHealth();
+    if (options.has_admin_actions) {
+      admin.ForbidDowntime();
+      admin.StartRandomRequests(scheduler.DrawDuration(2s, 16s), scheduler.now() + 50s);
+    }
     partial_fault_outage = ExpectServiceUnderPartialFaults(simulation);
+    if (options.has_admin_actions) admin.FinishRequests();
     simulation.ExpectProgress();
   }
   return {scheduler.failure(),

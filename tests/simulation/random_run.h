@@ -18,7 +18,8 @@ struct RunOptions {
   // Replaces the topology that the seed would draw, as (partition_count, replica_count).
   std::optional<std::pair<uint32_t, uint32_t>> shape;
   bool has_partial_faults = true;
-  // Adds random admin actions during the faults, and a rollback to the oldest snapshot after them.
+  // Adds random admin actions during the random and the partial faults, and a rollback to the
+  // oldest snapshot between those.
   bool has_admin_actions = false;
   // Called before the first event.
   std::function<void(Simulation&)> plant_bug;
