@@ -1,13 +1,18 @@
-# Open: pauses in turn during a long batch leave a group without a standby
+# Pauses in turn during a long batch stopped scores, and got the batch refused
 
 Found by a model testing [the fix for alternating failures](bug-alternating-failures-starve-training.md), which caused the first half.
 
-**How it shows.** During one long batch, each of three replicas is paused for 2 s, one at a time. In the third pause no score is answered for 1.0 to 1.2 s; before that fix it was 0.14 s.
-After seven such pauses the valid batch gets 503, as it did before that fix. It is safe to resend.
+**How it showed.** During one long batch, each of three replicas was paused for 2 s, one at a time. In the third pause no score was answered for 1.0 to 1.2 s.
+After seven such pauses the valid batch got 503.
 
-**Cause.** A removed server returns only when the step commits, and only servers in the view score. And `FailureClassifier` counts a failure of the whole group once each member of the
-present view has failed at some time.
+**Cause.** A removed server returned only when the step committed, and only servers in the view scored. And `FailureClassifier` counted a pause of a group's last server like a crash.
 
-**Why it is open.** The earlier bug stopped all training for minutes, so its fix stays. Servers that hold the state would have to score without joining the attempt. That was not tried.
+**Fix.** The empty steps of an attempt also name the returned servers, so gateways score on them, and they join when the step is prepared. While there is one, empty steps
+go on during a stall, and the attempt waits 3 s for its group's last server. If a failed process reports again, the batch has neither crashed nor hung it.
+Repeated failures then only move the batch to the end of the queue.
 
-**Tests.** The two cases of `ThreeReplicaLongBatchTest` assert the violations.
+**Tests.** The three cases of `ThreeReplicaLongBatchTest`, which replace two that asserted the violations, and `FailureClassifierTest`.
+
+**Cost.** If the last server has really failed, the next attempt starts after 3 s instead of 1.2 s. A batch that blocks its servers for seconds, but not for ever, is deferred and never refused.
+
+**Not fixed.** Restarts of every replica, six or more during one batch, still look like a batch that crashes its servers.

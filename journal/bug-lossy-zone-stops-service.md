@@ -1,10 +1,16 @@
-# Open: a zone that loses messages stops commits, and gets valid batches refused
+# Partly fixed: a zone that loses messages stopped commits, and got valid batches refused
 
 docs/failures.md admitted the stops. A model reviewing the journal showed them in simulation, and found the refused batches.
 
-- **How it shows.** One of three replicas of each of four partitions loses a fifth of its messages to and from the other nodes. Scores were still refused after the first 5 s in 16 of 16 seeds.
-  In 7 of them a producer was refused too, as if the servers could not compute its batch. These counts predate d4fcd80, after which the tests still show both.
-- **Cause.** Not diagnosed. The refusals name a timeout of the attempt.
+- **How it showed.** One of three replicas of each of four partitions loses a fifth of its messages to and from the other nodes. Scores were still refused after the first 5 s in 16 of 16 seeds.
+  In 7 of them a producer was refused too. These counts predate d4fcd80.
+- **Cause**, from reading the code. A lossy server answers repeated pings, so its reports of missing messages removed healthy servers. The view only shrinks until a step commits,
+  so it could end with the lossy servers. Stalls while every server answers count against the batch.
+- **Fix.** Servers number their statuses. A gap from a server in the view restarts the count of stalls. After three gaps a server is faulty, like one with repeated memory errors,
+  until 40 status intervals pass without one. Any connected server that holds the state replaces a faulty one.
+- **Test.** `LossyZoneTest.RefusesNoScoreAndNoBatch` replaces two tests that asserted the violations.
+- **Cost.** A few bytes in each status. A server that is cut off three times in close succession returns 4 s later.
+- **Open.** If most servers have gaps, the coordinator is in the lossy zone, and it marks none as faulty. No batch is refused, but scores are:
+  `KnownIssueTest.CoordinatorInALossyZoneGetsScoresRefused`. Each controller could count the gaps, and compare them in its connectivity. That was not tried.
+  Losses only between servers leave no gap.
 - **Limits of the evidence.** The messages vanish, while TCP would delay them. Random link stalls of 0.2 to 1.4 s gave commit gaps of at most 640 ms and no refusal, in 10 runs. It was not run on real processes.
-- **Why it is open.** No fix was tried.
-- **Tests.** `KnownIssueTest.LossyZoneGetsScoresRefused` and `LossyZoneGetsAValidBatchRefused` in `tests/simulation/known_issues_test.cc` assert the violations.

@@ -7,8 +7,8 @@ Found by the simulation's random faults, after an unrelated change had shifted t
 **Cause.** The losses left one server of a group in the view, so each of its stalls counted as a failure of the whole group. The count went on although an attempt in between
 had failed for a broken link.
 
-**Fix.** Such an attempt restarts the count of stalls. Losses in which no attempt is attributed to a link [can still get a batch refused](bug-lossy-zone-stops-service.md).
+**Fix.** Such an attempt restarts the count of stalls. Losses in which no attempt is attributed to a link [needed another fix](bug-lossy-zone-stops-service.md).
 
-**Test.** `RoutingTest.RandomFaultsKeepThePromises` in `tests/simulation/routing_test.cc` failed without the fix, with seed 2. That depends on the timing of the protocol.
+**Test.** `FailureClassifierTest.BrokenLinkRestartsTheCountOfStalls`.
 
 **Cost.** While links keep breaking, a batch that hangs or crashes its servers is refused later.

@@ -317,6 +317,7 @@ void ServerNode::SendStatus() {
   report.set_corruption_count(scrubber_.corruption_count());
   status.set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);
+  report.set_status_count(++status_count_);
   report.set_busy_fraction(load_.busy_fraction);
   report.set_visit_count(stages_.workspace().visit_count());
   report.set_sent_bytes(environment_.GetSentByteCount());

@@ -91,6 +91,7 @@ class ServerNode final : public runtime::Node {
 
   std::optional<wire::DesiredState> desired_state_;
   wire::RecordId seen_record_;  // The newest head of any desired state.
+  uint64_t status_count_ = 0;
   TimePoint last_status_time_ = kDistantPast;
   TimePoint next_status_time_ = kDistantPast;
   TimePoint next_cleanup_time_ = kDistantPast;

@@ -85,7 +85,10 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   const wire::Timestamp timestamp = status.timestamp();
   if (attempt_) attempt_->HandleProgress(server, status.attempt_progress());
-  membership_.HandleStatus(server, std::move(status));
+  const bool has_lost_report = membership_.HandleStatus(server, std::move(status));
+  if (has_lost_report && membership_.view().Contains(server))
+    failure_classifier_.ObserveNetworkFault();
+  failure_classifier_.ObserveStatus(server, timestamp);
   environment_.Send(
       server, desired_states_.BuildDesiredState(server, timestamp, head_ ? &*head_ : nullptr));
 }
@@ -202,7 +205,7 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
       timeout_scale_ = std::min(2 * timeout_scale_, kMaxTimeoutScale);
   }
   if (!has_new_batches) return;
-  if (failure.cause == AttemptFailure::Cause::kMissingRows) {
+  if (failure.cause == AttemptFailure::Cause::kMissingRows || diagnosis.defers_batches) {
     for (LoggedBatch& batch : step_) batch.last_version = Version();  // Gateways write them again.
   }
   const size_t batch_count = step_.size();
@@ -366,7 +369,8 @@ TimePoint Coordinator::AdvanceStep() {
   return kDistantFuture;
 }
 
-// Commits an empty step during a long attempt, but only while that makes progress.
+// Commits an empty step during a long attempt, but only while that makes progress, or while
+// it leaves out returned servers. Those would otherwise replace a paused one.
 TimePoint Coordinator::KeepVersionFresh() {
   const TimePoint fresh_time = std::max(last_commit_time_, attempt_->start_time());
   const TimePoint due_time =
@@ -375,7 +379,10 @@ TimePoint Coordinator::KeepVersionFresh() {
           : std::max(last_commit_time_ + kMaxDivisibleStepGap,
                      attempt_->start_time() + environment_.tuning().target_step_duration);
   if (environment_.GetTime() < due_time) return due_time;
-  if (attempt_->progress_time() <= fresh_time || !MayCommit()) return kDistantFuture;
+  const bool is_stalled =
+      attempt_->progress_time() <= fresh_time && !membership_.HasReturnedServers();
+  if (is_stalled || !MayCommit()) return kDistantFuture;
+  membership_.ChooseReturnedServers();
   const Version next_version(head_->version() + 1);
   if (std::ranges::min_element(step_, {}, &LoggedBatch::last_version)->last_version <=
       next_version) {

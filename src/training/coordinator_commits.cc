@@ -137,7 +137,8 @@ void Coordinator::Commit(wire::Record record) {
   record.set_arithmetic_version(model::kArithmeticVersion);
   // A joiner holds no state until the attempt's result.
   const bool has_new_state = record.state() != membership_.state();
-  record.set_view((has_new_state ? membership_.GetNextView() : membership_.view()).bytes());
+  record.set_view(
+      (has_new_state ? membership_.GetNextView() : membership_.GetScoringView()).bytes());
   record.clear_format_1_roster();
   record.set_step_row_limit(sizer_.capacity());
   record.set_is_log_full(peers_.GetMajorityLogSpace() != wire::Heartbeat::SUFFICIENT);

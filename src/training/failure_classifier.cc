@@ -1,7 +1,6 @@
 #include "training/failure_classifier.h"
 
 #include <algorithm>
-#include <set>
 
 namespace neurocut::training {
 namespace {
@@ -13,7 +12,20 @@ constexpr uint32_t kMinRepetitionCount = 3;
 
 }  // namespace
 
-bool FailureClassifier::CountStall(const AttemptFailure& failure, const runtime::ServerSet& view) {
+void FailureClassifier::ObserveStatus(NodeId server, const wire::Timestamp& timestamp) {
+  status_timestamps_[server] = timestamp;
+  if (!stalls_) return;
+  const auto found = stalls_->failure_timestamps.find(server);
+  // An earlier report may have been sent before the failure.
+  stalls_->has_resumed_server |=
+      found != stalls_->failure_timestamps.end() &&
+      found->second.incarnation() == timestamp.incarnation() &&
+      Duration(timestamp.time_ns() - found->second.time_ns()) >
+          environment_.tuning().GetStatusTimeout(environment_.topology());
+}
+
+FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure& failure,
+                                                           const runtime::ServerSet& view) {
   const runtime::Topology& topology = environment_.topology();
   const TimePoint now = environment_.GetTime();
   if (!stalls_) stalls_ = Stalls{.start_time = now};
@@ -26,29 +38,34 @@ bool FailureClassifier::CountStall(const AttemptFailure& failure, const runtime:
   if (failure.suspects.empty() && std::ranges::none_of(view.ListServers(), is_silent)) {
     repetition_count = ++stalls.unattributed_count;
   }
-  std::set<PartitionId> partitions;
+  std::map<PartitionId, NodeId> suspects;
   for (const NodeId server : failure.suspects) {
     stalls.failed_servers.Insert(server);
-    partitions.insert(topology.GetPartition(server));
+    suspects[topology.GetPartition(server)] = server;
   }
   const auto has_failed = [&](NodeId server) { return stalls.failed_servers.Contains(server); };
-  for (const PartitionId partition : partitions) {
+  for (const auto& [partition, suspect] : suspects) {
     const std::vector<NodeId> members = view.ListGroupMembers(topology, partition);
     if (!std::ranges::all_of(members, has_failed)) continue;
     for (const NodeId member : members) stalls.failed_servers.Erase(member);
+    stalls.failure_timestamps[suspect] = status_timestamps_[suspect];
     repetition_count = std::max(repetition_count, ++stalls.group_failure_counts[partition]);
   }
-  return repetition_count >= kMinRepetitionCount && stalls.count >= kMinStallCount &&
-         now - stalls.start_time >= environment_.tuning().stability_window;
+  if (repetition_count < kMinRepetitionCount || stalls.count < kMinStallCount ||
+      now - stalls.start_time < environment_.tuning().stability_window) {
+    return {.are_suspects_faulty = true};
+  }
+  if (failure.suspects.empty() || !stalls.has_resumed_server) {
+    return {.are_suspects_faulty = true, .are_batches_faulty = true};
+  }
+  stalls_.reset();
+  return {.are_suspects_faulty = true, .defers_batches = true};
 }
 
 FailureClassifier::Diagnosis FailureClassifier::ClassifyFailure(const AttemptFailure& failure,
                                                                 const runtime::ServerSet& view) {
-  if (failure.cause == AttemptFailure::Cause::kStall) {
-    return {.are_suspects_faulty = true, .are_batches_faulty = CountStall(failure, view)};
-  }
-  // A network that breaks links also explains the stalls so far, and no batch can cause that.
-  if (failure.cause == AttemptFailure::Cause::kBrokenLink) stalls_.reset();
+  if (failure.cause == AttemptFailure::Cause::kStall) return CountStall(failure, view);
+  if (failure.cause == AttemptFailure::Cause::kBrokenLink) ObserveNetworkFault();
   if (failure.cause != AttemptFailure::Cause::kComputation) return {.are_suspects_faulty = true};
   if (failure.suspects.empty()) return {.are_batches_faulty = true};
   const runtime::Topology& topology = environment_.topology();

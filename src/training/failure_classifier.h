@@ -14,12 +14,14 @@ namespace neurocut::training {
 //
 // A batch that hangs or crashes its servers causes no error message. So a stall counts against the
 // batches, but only if no other server could do better: every server answers, or every replica of a
-// partition has failed. Failures that leave one replica of each partition never count.
+// partition has failed. Failures that leave one replica of each partition never count. Nor do
+// stalls on a network that loses messages, or pauses, after which the same process reports again.
 class FailureClassifier {
  public:
   struct Diagnosis {
     bool are_suspects_faulty = false;
     bool are_batches_faulty = false;
+    bool defers_batches = false;  // They keep failing for other causes, so other batches go first.
   };
 
   // `environment` must outlive this object.
@@ -28,6 +30,9 @@ class FailureClassifier {
 
   // `view` may still contain the suspects.
   Diagnosis ClassifyFailure(const AttemptFailure& failure, const runtime::ServerSet& view);
+  void ObserveStatus(NodeId server, const wire::Timestamp& timestamp);
+  // A network that breaks links or loses messages explains the stalls so far.
+  void ObserveNetworkFault() { stalls_.reset(); }
   void ObservePreparedStep() {
     stalls_.reset();
     has_seen_error_ = false;
@@ -43,15 +48,18 @@ class FailureClassifier {
     uint32_t unattributed_count = 0;    // Without a suspect, while every server answered.
     runtime::ServerSet failed_servers;  // Since their group last failed as a whole.
     std::map<PartitionId, uint32_t> group_failure_counts;
+    // For each server that was the last of its group to fail, its last report before that.
+    std::map<NodeId, wire::Timestamp> failure_timestamps;
+    bool has_resumed_server = false;  // One of those processes has neither ended nor hung.
   };
 
-  // Returns whether the stalls now show that the batches are faulty.
-  bool CountStall(const AttemptFailure& failure, const runtime::ServerSet& view);
+  Diagnosis CountStall(const AttemptFailure& failure, const runtime::ServerSet& view);
 
   const dataflow::FailureDetector& environment_;
   // Since the last prepared step. Replayed steps do not count.
   std::optional<Stalls> stalls_;
   bool has_seen_error_ = false;
+  std::map<NodeId, wire::Timestamp> status_timestamps_;
 };
 
 }  // namespace neurocut::training

@@ -7,6 +7,16 @@
 namespace neurocut::training {
 namespace {
 
+// A server is lossy after this many gaps in its reports, until as many reports as the window has
+// arrive without one. A cut of any length is a single gap.
+constexpr uint32_t kMinLossCount = 3;
+constexpr int kLossWindowReportCount = 40;
+
+runtime::ServerSet MergeServers(runtime::ServerSet servers, const runtime::ServerSet& others) {
+  for (const NodeId server : others.ListServers()) servers.Insert(server);
+  return servers;
+}
+
 size_t CountRequiredDomains(const runtime::Topology& topology) {
   const std::vector<uint32_t>& domains = topology.failure_domains;
   return std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
@@ -130,27 +140,87 @@ std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& st
   return partitions;
 }
 
-void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
+bool Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
   Server& entry = servers_[server.value()];
+  bool has_lost_report = false;
   if (status.timestamp().incarnation() != entry.status.timestamp().incarnation()) {
     entry.first_report_version = Version(state_.version());
   } else if (status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
-    return;
+    return false;
+  } else {
+    has_lost_report = status.report().status_count() > entry.status.report().status_count() + 1;
   }
   entry.status = std::move(status);
   entry.status_time = environment_.GetTime();
+  if (has_lost_report) {
+    if (entry.status_time > entry.loss_time + 2 * GetLossWindow()) entry.loss_count = 0;
+    ++entry.loss_count;
+    entry.loss_time = entry.status_time;
+  }
   // A report of an older missing state may have been sent before the server joined.
   if (view_.Contains(server) && entry.status.has_missing_state() &&
       Version(entry.status.missing_state().version()) >= entry.join_version &&
       entry.status.missing_state().version() <= state_.version()) {
     Exclude({server}, "it does not hold the committed state");
   }
+  return has_lost_report;
+}
+
+Duration Membership::GetLossWindow() const {
+  return kLossWindowReportCount * environment_.tuning().GetStatusInterval(environment_.topology());
+}
+
+void Membership::UpdateLossyServers() {
+  const TimePoint window_start_time = environment_.GetTime() - GetLossWindow();
+  lossy_servers_ = {};
+  size_t affected_count = 0;
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    const Server& entry = servers_[server.value()];
+    if (entry.loss_time < window_start_time) continue;
+    ++affected_count;
+    if (entry.loss_count >= kMinLossCount) lossy_servers_.Insert(server);
+  }
+  // The fault is then near this controller, and the other servers are no better for the gateways.
+  if (2 * affected_count > servers_.size()) lossy_servers_ = {};
+}
+
+bool Membership::HasFault(NodeId server) const {
+  return HasFaultyMemory(servers_[server.value()].status) || lossy_servers_.Contains(server);
+}
+
+bool Membership::IsNeededByGateway(NodeId server) const {
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<NodeId> peers = topology.ListGroupMembers(topology.GetPartition(server));
+  std::erase_if(peers, [this](NodeId peer) { return HasFault(peer) || !IsConnected(peer); });
+  if (peers.empty()) return false;
+  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
+    const NodeId gateway = topology.GetGateway(index);
+    if (connectivity_.reports().IsReporting(gateway) && links().AreConnected(gateway, server) &&
+        links().CountConnected(gateway, peers) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Membership::IsFaulty(NodeId server) const {
+  return HasFault(server) && !IsNeededByGateway(server);
+}
+
+bool Membership::IsConnected(NodeId server) const {
+  return FindStatus(server) != nullptr && !connectivity_.disconnected_servers().Contains(server);
+}
+
+bool Membership::HoldsState(NodeId server) const {
+  const wire::ServerStatus& status = servers_[server.value()].status;
+  return status.has_state() && status.state() == state_;
 }
 
 void Membership::Reset(const wire::StateId& state, const runtime::ServerSet& view) {
   state_ = state;
   view_ = {};
   joiners_ = {};
+  returned_servers_ = {};
   std::ranges::fill(member_counts_, 0);
   uncovered_partition_count_ = member_counts_.size();
   StartAdmissionDelays();
@@ -179,6 +249,7 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
     }
     view_.Erase(server);
     joiners_.Erase(server);
+    returned_servers_.Erase(server);
     Server& entry = servers_[server.value()];
     // A server that fails again soon after its return waits twice as long as the last time.
     const bool is_flapping =
@@ -200,39 +271,58 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
                                runtime::DescribeNodes(environment_.topology(), excluded), reason));
 }
 
+bool Membership::IsPauseAwaited(NodeId server) const {
+  const runtime::Topology& topology = environment_.topology();
+  const PartitionId partition = topology.GetPartition(server);
+  const runtime::Tuning& tuning = environment_.tuning();
+  const Duration silence = environment_.GetTime() - servers_[server.value()].status_time;
+  return view_.Contains(server) && member_counts_[partition.value()] == 1 &&
+         !returned_servers_.ListGroupMembers(topology, partition).empty() &&
+         silence > tuning.GetStatusInterval(topology) + tuning.link_timeout &&
+         silence < tuning.max_pause_duration;
+}
+
 void Membership::ExcludeUnreachableServers() {
   std::vector<NodeId> servers = view_.ListServers();
-  std::erase_if(servers,
-                [this](NodeId server) { return connectivity_.reports().IsReporting(server); });
+  std::erase_if(servers, [this](NodeId server) {
+    return connectivity_.reports().IsReporting(server) || IsPauseAwaited(server);
+  });
   Exclude(servers, "it has stopped reporting");
-  Exclude(connectivity_.disconnected_servers().ListServers(),
-          "it has a broken link to the coordinator or to another server");
+  servers = connectivity_.disconnected_servers().ListServers();
+  std::erase_if(servers, [this](NodeId server) { return IsPauseAwaited(server); });
+  Exclude(servers, "it has a broken link to the coordinator or to another server");
+  UpdateLossyServers();
   ExcludeFaultyServers();
 }
 
 void Membership::ExcludeFaultyServers() {
   const runtime::Topology& topology = environment_.topology();
-  const auto is_faulty = [this](NodeId server) {
-    return HasFaultyMemory(servers_[server.value()].status);
+  // A lossy server's reports of stalls may have removed the rest of its group.
+  const auto is_replacement = [this](NodeId peer) {
+    return !IsFaulty(peer) && (IsInSync(peer) || (IsConnected(peer) && HoldsState(peer)));
   };
-  std::vector<NodeId> servers = view_.ListServers();
-  std::erase_if(servers, [&](NodeId server) {
-    return !is_faulty(server) ||
-           std::ranges::none_of(topology.ListGroupMembers(topology.GetPartition(server)),
-                                [&](NodeId peer) { return IsInSync(peer) && !is_faulty(peer); });
-  });
-  Exclude(servers, "it has had repeated memory errors");
+  for (const NodeId server : view_.ListServers()) {
+    if (IsFaulty(server) &&
+        std::ranges::any_of(topology.ListGroupMembers(topology.GetPartition(server)),
+                            is_replacement)) {
+      Exclude({server}, lossy_servers_.Contains(server) ? "the network keeps losing its messages"
+                                                        : "it has had repeated memory errors");
+    }
+  }
 }
 
 bool Membership::IsAdmissible(NodeId server) const {
-  if (view_.Contains(server) || FindStatus(server) == nullptr ||
-      connectivity_.disconnected_servers().Contains(server)) {
-    return false;
-  }
+  if (view_.Contains(server) || !IsConnected(server)) return false;
   const Server& entry = servers_[server.value()];
-  return (!entry.is_excluded_since_commit && !HasFaultyMemory(entry.status) &&
-          environment_.GetTime() >= entry.exclusion_time + entry.admission_delay) ||
+  return (!entry.is_excluded_since_commit && IsDueToReturn(server)) ||
+         returned_servers_.Contains(server) ||
          member_counts_[environment_.topology().GetPartition(server).value()] == 0;
+}
+
+bool Membership::IsDueToReturn(NodeId server) const {
+  const Server& entry = servers_[server.value()];
+  return !IsFaulty(server) &&
+         environment_.GetTime() >= entry.exclusion_time + entry.admission_delay;
 }
 
 void Membership::StartAdmissionDelays() {
@@ -245,10 +335,11 @@ void Membership::StartAdmissionDelays() {
 
 void Membership::AdmitServers() {
   joiners_ = {};
+  returned_servers_ = {};
   std::vector<NodeId> admitted;
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    const wire::ServerStatus& status = servers_[server.value()].status;
-    if (IsAdmissible(server) && status.has_state() && status.state() == state_) {
+  for (const bool is_faulty : {false, true}) {
+    for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+      if (!IsAdmissible(server) || !HoldsState(server) || IsFaulty(server) != is_faulty) continue;
       Insert(server);
       admitted.push_back(server);
     }
@@ -261,6 +352,20 @@ void Membership::AdmitServers() {
   ExcludeFaultyServers();
 }
 
+void Membership::ChooseReturnedServers() {
+  returned_servers_ = {};
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    if (!view_.Contains(server) && IsConnected(server) && HoldsState(server) &&
+        IsDueToReturn(server)) {
+      returned_servers_.Insert(server);
+    }
+  }
+}
+
+runtime::ServerSet Membership::GetScoringView() const {
+  return MergeServers(view_, returned_servers_);
+}
+
 void Membership::ChooseJoiners() {
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
@@ -269,14 +374,11 @@ void Membership::ChooseJoiners() {
   }
 }
 
-runtime::ServerSet Membership::GetNextView() const {
-  runtime::ServerSet view = view_;
-  for (const NodeId server : joiners_.ListServers()) view.Insert(server);
-  return view;
-}
+runtime::ServerSet Membership::GetNextView() const { return MergeServers(view_, joiners_); }
 
 void Membership::FinishAttempt(const wire::StateId& result) {
   state_ = result;
+  returned_servers_ = {};
   const std::vector<NodeId> joiners = std::exchange(joiners_, {}).ListServers();
   if (joiners.empty()) return;
   for (const NodeId server : joiners) Insert(server);

@@ -61,7 +61,8 @@ class Membership {
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
 
-  void HandleStatus(NodeId server, wire::ServerStatus status);
+  // Returns whether the network has lost an earlier report.
+  bool HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.
   void Reset(const wire::StateId& state, const runtime::ServerSet& view);
   // Removes `servers` from the view and from the present attempt, and delays their return.
@@ -73,6 +74,13 @@ class Membership {
   // Called after each replayed step and each commit, except of an empty step during an attempt. If
   // excluded servers returned sooner, those of a lossy zone could fail one attempt after another.
   void StartAdmissionDelays();
+
+  // Called before each empty step during an attempt. Chooses the servers that hold the state, and
+  // that only the step keeps out of the view. They score, and no pass of the attempt uses them.
+  void ChooseReturnedServers();
+  bool HasReturnedServers() const { return !returned_servers_.ListServers().empty(); }
+  // The view and the returned servers.
+  runtime::ServerSet GetScoringView() const;
 
   // Chooses the joiners of the present attempt: servers that are about to hold its base state, and
   // enter the view if they prepare its result.
@@ -90,11 +98,26 @@ class Membership {
     bool is_excluded_since_commit = false;
     TimePoint exclusion_time = kDistantPast;
     Duration admission_delay{};
+    uint32_t loss_count = 0;  // Gaps in the sequence of its reports, in close succession.
+    TimePoint loss_time = kDistantPast;
   };
 
+  Duration GetLossWindow() const;
+  void UpdateLossyServers();
+  bool HasFault(NodeId server) const;
+  // Whether its group has servers without a fault, and a gateway reaches it but none of those.
+  bool IsNeededByGateway(NodeId server) const;
+  // Such a server is in the view only while its group has no other.
+  bool IsFaulty(NodeId server) const;
+  bool IsConnected(NodeId server) const;
+  bool HoldsState(NodeId server) const;
+  // Whether the attempt waits for this silent server, because its group has no other in the view,
+  // and a returned server scores meanwhile.
+  bool IsPauseAwaited(NodeId server) const;
   bool IsAdmissible(NodeId server) const;
+  bool IsDueToReturn(NodeId server) const;
   void Insert(NodeId server);
-  // Excludes each server with faulty memory whose group has another server in sync.
+  // Excludes each faulty server whose group has a replacement.
   void ExcludeFaultyServers();
 
   runtime::Environment& environment_;
@@ -106,6 +129,8 @@ class Membership {
   std::vector<uint32_t> member_counts_;  // In the view, for each partition.
   uint32_t uncovered_partition_count_;
   runtime::ServerSet joiners_;
+  runtime::ServerSet returned_servers_;  // Disjoint from view_.
+  runtime::ServerSet lossy_servers_;
   uint64_t view_change_count_ = 0;
 };
 

@@ -166,7 +166,7 @@ bool StallDetector::AddSilence(NodeId server, bool is_late, Silences& silences) 
   } else {
     silences.past_sum += std::exchange(silences.current, {});
   }
-  return silences.past_sum != Duration() &&
+  return silences.past_sum != Duration() && detector_.GetTime() >= computation_end_time_ &&
          silences.past_sum + silences.current >= plan_.timeout_scale * link_timeout &&
          HasResponsiveStandby(server);
 }

@@ -140,5 +140,69 @@ TEST(FailingServerTest, ServersThatStopInSuccessionRefuseNoBatch) {
   }
 }
 
+// One replica of each partition loses a fifth of its messages to and from the other nodes.
+ClientCounters RunWithLossyZone(Simulation& run, bool includes_coordinator) {
+  const runtime::Topology& topology = run.cluster.topology();
+  std::set<NodeId> zone;
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    zone.insert(topology.GetServer(PartitionId(index), 1));
+  }
+  if (includes_coordinator) zone.insert(run.cluster.GetCoordinator());
+  run.cluster.set_interceptor([&run, zone](NodeId sender, NodeId receiver, wire::Envelope&) {
+    return zone.contains(sender) == zone.contains(receiver) ||
+           !run.scheduler.random().DrawBool(0.2);
+  });
+  run.scheduler.RunFor(5s);  // A partial fault may interrupt service for this long.
+  run.clients.TakeCounters();
+  run.scheduler.RunFor(15s);
+  run.cluster.set_interceptor(nullptr);
+  return run.clients.TakeCounters();
+}
+
+TEST(LossyZoneTest, RefusesNoScoreAndNoBatch) {
+  const auto run_scenario = [](Simulation& run) {
+    const ClientCounters counters = RunWithLossyZone(run, /*includes_coordinator=*/false);
+    EXPECT_EQ(counters.refused_score_count, 0);
+    EXPECT_EQ(counters.failed_batch_count, 0);
+    EXPECT_GT(counters.acknowledged_batch_count, 100);
+  };
+  RunScenario({.partition_count = 4}, run_scenario, 4);
+}
+
+TEST(LossyZoneTest, FaultyStandbyServesAGatewayThatReachesNoOtherServer) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    const NodeId standby(1);
+    const auto is_in_view = [&] {
+      return runtime::ServerSet(run.cluster.decision().record().view()).Contains(standby);
+    };
+    run.cluster.set_interceptor([=](NodeId sender, NodeId, wire::Envelope& message) {
+      return sender != standby || message.server_status().report().status_count() % 5 != 1;
+    });
+    run.scheduler.RunFor(4s);
+    EXPECT_FALSE(is_in_view());
+    const NodeId gateway = run.cluster.topology().GetGateway(0);
+    run.cluster.network().AddCut({gateway}, {NodeId(0)}, CutKind::kDrop, 9s);
+    run.cluster.network().AddCut({NodeId(0)}, {gateway}, CutKind::kDrop, 9s);
+    run.scheduler.RunFor(5s);
+    run.clients.TakeCounters();
+    run.scheduler.RunFor(4s);
+    EXPECT_TRUE(is_in_view());
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.cluster.set_interceptor(nullptr);
+  });
+}
+
+// An open bug, so this asserts the violation: journal/bug-lossy-zone-stops-service.md.
+TEST(KnownIssueTest, CoordinatorInALossyZoneGetsScoresRefused) {
+  uint64_t refused_score_count = 0;
+  const auto run_scenario = [&](Simulation& run) {
+    const ClientCounters counters = RunWithLossyZone(run, /*includes_coordinator=*/true);
+    refused_score_count += counters.refused_score_count;
+    EXPECT_EQ(counters.failed_batch_count, 0);
+  };
+  RunScenario({.partition_count = 4}, run_scenario, 12);
+  EXPECT_GT(refused_score_count, 0);
+}
+
 }  // namespace
 }  // namespace neurocut::simulation

@@ -9,27 +9,6 @@ bool IsInView(Simulation& run, NodeId server) {
   return runtime::ServerSet(GetHead(run).view()).Contains(server);
 }
 
-// journal/bug-log-grows-while-domain-is-down.md
-TEST(KnownIssueTest, LogGrowsWhileOneOfTwoDomainsIsDown) {
-  const auto run_scenario = [](Simulation& run) {
-    const SimulatedDisk& disk =
-        run.cluster.GetMachine(run.cluster.topology().GetController(0)).disk;
-    run.cluster.Kill(NodeId(1), Crash::kProcess, 140s);
-    run.scheduler.RunFor(10s);
-    const uint64_t fallback_version = GetHead(run).previous_checkpoint().version();
-    for (int index = 0; index < 4; ++index) {
-      const uint64_t byte_count = disk.CountBytes();
-      run.clients.TakeCounters();
-      run.scheduler.RunFor(30s);
-      EXPECT_GT(run.clients.counters().acknowledged_batch_count, 100);
-      EXPECT_GT(disk.CountBytes(), byte_count);
-    }
-    // A controller deletes only the log before the fallback.
-    EXPECT_EQ(GetHead(run).previous_checkpoint().version(), fallback_version);
-  };
-  RunScenario({.partition_count = 1, .replica_count = 2}, run_scenario, 1);
-}
-
 // Sends a new batch through the gateway, and returns whether it is acknowledged in time.
 bool TrainThroughGateway(Simulation& run, NodeId gateway, uint64_t sequence) {
   model::RowBatch rows;
@@ -90,38 +69,6 @@ void ExpectViolationForSomeSeed(const ClusterOptions& options,
     RunSeed(seed, options, [&](Simulation& run) { is_violated = shows_violation(run); });
   }
   EXPECT_TRUE(is_violated) << "none of " << kSeedCount << " seeds shows the violation";
-}
-
-// One replica of each partition loses a fifth of its messages to and from the other zones.
-ClientCounters RunWithLossyZone(Simulation& run) {
-  const runtime::Topology& topology = run.cluster.topology();
-  std::set<NodeId> zone;
-  for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    zone.insert(topology.GetServer(PartitionId(index), 1));
-  }
-  run.history.AllowFailingBatches();
-  run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope&) {
-    return zone.contains(sender) == zone.contains(receiver) ||
-           !run.scheduler.random().DrawBool(0.2);
-  });
-  run.scheduler.RunFor(5s);  // A partial fault may interrupt service for this long.
-  run.clients.TakeCounters();
-  run.scheduler.RunFor(15s);
-  run.cluster.set_interceptor(nullptr);
-  return run.clients.TakeCounters();
-}
-
-// journal/bug-lossy-zone-stops-service.md
-TEST(KnownIssueTest, LossyZoneGetsScoresRefused) {
-  ExpectViolationForSomeSeed({.partition_count = 4}, [](Simulation& run) {
-    return RunWithLossyZone(run).refused_score_count != 0;
-  });
-}
-
-TEST(KnownIssueTest, LossyZoneGetsAValidBatchRefused) {
-  ExpectViolationForSomeSeed({.partition_count = 4}, [](Simulation& run) {
-    return RunWithLossyZone(run).failed_batch_count != 0;
-  });
 }
 
 // With AddHeavyTrainingLoad, steps take about 400 ms.

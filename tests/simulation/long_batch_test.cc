@@ -139,31 +139,36 @@ TEST_P(LongBatchTest, ServersThatFailInTurnStayOutUntilTheStepCommits) {
 
 class ThreeReplicaLongBatchTest : public LongBatchTest {
  protected:
-  // Pauses one server at a time, each for 2 s, while a long batch runs.
-  void PauseServersInTurn(uint32_t pause_count) {
+  // Pauses one server at a time, while a long batch runs.
+  void PauseServersInTurn(uint32_t pause_count, Duration pause_duration) {
     StartCluster(MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24), {});
-    run_->history.AllowFailingBatches();
     SetSliceDuration(45ms);
     SendUntilAnswered(MakeBatch(model::kMaxRowsPerRequest));
     run_->scheduler.RunFor(2s);
     for (uint32_t index = 0; index < pause_count; ++index) {
-      run_->cluster.Pause(NodeId(index % 3), 2s);
-      run_->scheduler.RunFor(4s);
+      run_->cluster.Pause(NodeId(index % 3), pause_duration);
+      run_->scheduler.RunFor(pause_duration + 2s);
     }
   }
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, ThreeReplicaLongBatchTest, testing::Values(3));
 
-// Open bugs, so both tests assert the violation:
-// journal/bug-last-view-member-pause-stops-scores.md.
-TEST_P(ThreeReplicaLongBatchTest, KnownIssuePausesInTurnLeaveNoStandby) {
-  PauseServersInTurn(2);
-  EXPECT_EQ(runtime::ServerSet(run_->cluster.decision().record().view()).ListServers().size(), 1);
+TEST_P(ThreeReplicaLongBatchTest, PausedServersScoreAgainBeforeTheStepCommits) {
+  PauseServersInTurn(2, 2s);
+  EXPECT_EQ(GetAppliedRowCount(), 0);
+  EXPECT_EQ(runtime::ServerSet(run_->cluster.decision().record().view()).ListServers().size(), 3);
 }
 
-TEST_P(ThreeReplicaLongBatchTest, KnownIssuePausesInTurnGetAValidBatchRefused) {
-  PauseServersInTurn(15);
-  EXPECT_GT(run_->clients.TakeCounters().failed_batch_count, 0);
+TEST_P(ThreeReplicaLongBatchTest, PausesInTurnStopNeitherScoresNorTheBatch) {
+  PauseServersInTurn(15, 2s);
+  EXPECT_EQ(GetAppliedRowCount(), model::kMaxRowsPerRequest);
+  EXPECT_EQ(SendBatches({}).failed_batch_count, 0);
+}
+
+TEST_P(ThreeReplicaLongBatchTest, LongPausesInTurnRefuseNoBatch) {
+  PauseServersInTurn(24, 4s);
+  EXPECT_TRUE(run_->scheduler.RunUntil([&] { return GetAppliedRowCount() != 0; }, 60s));
+  EXPECT_EQ(SendBatches({}).failed_batch_count, 0);
 }
 
 // A row visits 100 connections, and activates 100 neurons.
