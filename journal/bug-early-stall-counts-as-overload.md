@@ -2,7 +2,7 @@
 
 [overload.md](overload.md#limits) admitted it, and a model reviewing the journal showed it in simulation.
 
-- **How it shows.** At 60% of the capacity, all servers stall for 100 ms, 50 ms after the load starts. About 1,000 scores are refused as overloaded. The same stall after 150 ms or 1.5 s refuses none.
+- **How it shows.** At 60% of the capacity, all servers stall for 100 ms, 5 ms after the load starts. In 4 of 8 seeds, 176 to 935 scores are refused as overloaded. The same stall after 10 to 80 ms does that in about 1 of 100 runs, and after 150 ms or 1.5 s it refused none.
 - **Cause.** The gateway knows no capacity yet, so it cannot tell a stall from an overload.
 - **Why it is open.** A sudden overload of an idle cluster must be refused within 0.1 s, and looks the same. No fix was tried.
 - **Test.** `KnownIssueTest.StallAtTheStartOfAPassingLoadGetsScoresRefused` in `tests/scoring/known_issues_test.cc` asserts the violation.

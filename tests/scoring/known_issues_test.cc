@@ -14,8 +14,8 @@ size_t CountRefusals(const Client& client) {
 }
 
 // Stalls every server for 100 ms, `delay` after the start of a load that they can carry.
-size_t CountRefusalsAfterStall(Duration delay) {
-  LoadedCluster run;
+size_t CountRefusalsAfterStall(Duration delay, uint64_t seed) {
+  LoadedCluster run({}, seed);
   const Client& client = run.AddClient({.rows_per_second = 0.6 * kCapacity});
   run.scheduler().RunFor(delay);
   for (const NodeId server : run.cluster().topology().ListGroupMembers(PartitionId(0))) {
@@ -28,7 +28,10 @@ size_t CountRefusalsAfterStall(Duration delay) {
 // journal/bug-early-stall-counts-as-overload.md
 TEST(KnownIssueTest, StallAtTheStartOfAPassingLoadGetsScoresRefused) {
   size_t refusal_count = 0;
-  for (const Duration delay : {20ms, 50ms, 80ms}) refusal_count += CountRefusalsAfterStall(delay);
+  // About every second seed shows it.
+  for (uint64_t seed = 1; seed <= 16 && refusal_count <= 100; ++seed) {
+    refusal_count = CountRefusalsAfterStall(5ms, seed);
+  }
   EXPECT_GT(refusal_count, 100);
 }
 

@@ -25,7 +25,10 @@ TEST(LastingFaultTest, OneWayCutToTheCoordinatorCausesNoRepeatedTakeover) {
 // A replay needs every partition's checkpoint, also of a group that has missed no step. This test
 // expects that known issue, and fails once scores are served.
 TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
-  RunScenario({.replica_count = 6}, [](Simulation& run) {
+  // In about one of six seeds, a new writer stores the checkpoint just before the recovery starts.
+  bool has_outage = false;
+  const auto run_scenario = [&](Simulation& run) {
+    if (has_outage) return;
     const runtime::Topology& topology = run.cluster.topology();
     run.scheduler.RunFor(8s);
     runtime::ServerSet holders;
@@ -47,8 +50,10 @@ TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
     run.scheduler.RunFor(10s);
     run.clients.TakeCounters();
     run.scheduler.RunFor(15s);
-    EXPECT_EQ(run.clients.TakeCounters().served_score_count, 0);
-  });
+    has_outage = run.clients.TakeCounters().served_score_count == 0;
+  };
+  RunScenario({.replica_count = 6}, run_scenario, 4);
+  EXPECT_TRUE(has_outage);
 }
 
 }  // namespace

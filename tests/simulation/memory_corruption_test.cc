@@ -385,14 +385,19 @@ Status RollBack(UncheckedRun& run, uint64_t version) {
 }
 
 TEST(KnownIssueTest, RollbackToASnapshotOfAWrongVersionRestoresItsWrongGradients) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
-  CommitWrongStep(run);
-  const uint64_t wrong_digest = run.cluster.decision().record().digest();
-  const uint64_t version = CreateSnapshot(run);
-  run.scheduler.RunFor(15s);
-  ASSERT_TRUE(run.HasReferenceDigest());
-  EXPECT_TRUE(RollBack(run, version).ok());
-  EXPECT_EQ(run.cluster.decision().record().digest(), wrong_digest);
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    UncheckedRun run(seed, MakeSmallModel(1), {.partition_count = 1});
+    CommitWrongStep(run);
+    const uint64_t wrong_digest = run.cluster.decision().record().digest();
+    const uint64_t version = CreateSnapshot(run);
+    if (run.HasReferenceDigest()) continue;  // The correction has preceded the snapshot.
+    run.scheduler.RunFor(15s);
+    ASSERT_TRUE(run.HasReferenceDigest());
+    EXPECT_TRUE(RollBack(run, version).ok());
+    EXPECT_EQ(run.cluster.decision().record().digest(), wrong_digest);
+    return;
+  }
+  ADD_FAILURE() << "no seed has a snapshot of a wrong version";
 }
 
 // Flips one mantissa bit of every value, so that any pass reads a corrupt cell.
