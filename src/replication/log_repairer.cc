@@ -81,12 +81,12 @@ void LogRepairer::HandleReply(const wire::LogReply& reply) {
   next_check_time_ = environment_.GetTime() + (is_source_useful_ ? 0ms : kCheckInterval);
 }
 
-TimePoint LogRepairer::Advance() {
+TimePoint LogRepairer::Advance(std::span<const runtime::SegmentKey> open_segments) {
   const TimePoint now = environment_.GetTime();
   if (now < next_check_time_) return next_check_time_;
   next_check_time_ = now + kCheckInterval;
   wire::Envelope message;
-  *message.mutable_log_request() = log_.ListMissing();
+  *message.mutable_log_request() = log_.ListMissing(open_segments);
   const bool is_incomplete = message.log_request().ByteSizeLong() != 0;
   // A hole that has only just appeared is usually a message that is still on its way.
   if (!std::exchange(was_incomplete_, is_incomplete) || !is_incomplete) return next_check_time_;

@@ -18,7 +18,7 @@ class LogRepairer {
 
   void HandleRequest(NodeId peer, const wire::LogRequest& request);
   void HandleReply(const wire::LogReply& reply);
-  TimePoint Advance();
+  TimePoint Advance(std::span<const runtime::SegmentKey> open_segments);
 
  private:
   // Adds the segments of `keys` to `message`.

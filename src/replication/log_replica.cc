@@ -92,6 +92,11 @@ const wire::Segment* LogReplica::FindSegmentHeader(runtime::SegmentKey key) cons
   return found == segments_.end() ? nullptr : &found->second.header;
 }
 
+bool LogReplica::IsSegmentDurable(runtime::SegmentKey key) const {
+  const auto found = segments_.find(key);
+  return found != segments_.end() && found->second.location.has_value();
+}
+
 Version LogReplica::GetOldestNeededVersion() const {
   return records_.empty() ? initial_version_ : Version(head()->previous_checkpoint().version());
 }
@@ -267,8 +272,7 @@ void LogReplica::AdvanceDurableVersion() {
     durable_version_ = oldest;
   }
   const auto is_durable = [this](const wire::SegmentReference& reference) {
-    const auto found = segments_.find(runtime::GetSegmentKey(reference));
-    return found != segments_.end() && found->second.location.has_value();
+    return IsSegmentDurable(runtime::GetSegmentKey(reference));
   };
   for (auto next = records_.upper_bound(*durable_version_);
        next != records_.end() && next->first == durable_version_->GetNext() &&
@@ -437,8 +441,14 @@ void LogReplica::ReadBlocks(const wire::LogRead& read,
       });
 }
 
-wire::LogRequest LogReplica::ListMissing() const {
+wire::LogRequest LogReplica::ListMissing(std::span<const runtime::SegmentKey> open_segments) const {
   wire::LogRequest request;
+  const auto add_if_missing = [&](runtime::SegmentKey key) {
+    const auto found = segments_.find(key);
+    if (found == segments_.end() || !(found->second.location || found->second.is_queued)) {
+      runtime::SetSegmentKey(*request.add_segments(), key);
+    }
+  };
   if (incomplete_snapshot_) {
     const std::set<uint64_t>& hashes = incomplete_snapshot_->missing_page_hashes();
     request.mutable_page_hashes()->Assign(hashes.begin(), hashes.end());
@@ -462,11 +472,13 @@ wire::LogRequest LogReplica::ListMissing() const {
     }
     if (version == needed) continue;
     for (const wire::SegmentReference& reference : record->segments()) {
-      const auto found = segments_.find(runtime::GetSegmentKey(reference));
-      if (found == segments_.end() || !(found->second.location || found->second.is_queued)) {
-        runtime::SetSegmentKey(*request.add_segments(), runtime::GetSegmentKey(reference));
-      }
+      add_if_missing(runtime::GetSegmentKey(reference));
     }
+  }
+  // Committed segments come first, and may include the open ones of an older heartbeat.
+  if (!request.segments().empty()) return request;
+  for (const runtime::SegmentKey& key : open_segments) {
+    if (request.segments_size() < kMaxRequestedSegments) add_if_missing(key);
   }
   return request;
 }

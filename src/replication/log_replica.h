@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -36,6 +37,7 @@ class LogReplica {
   const wire::Record* head() const;
   const wire::Record* FindRecord(Version version) const;
   const wire::Segment* FindSegmentHeader(runtime::SegmentKey key) const;
+  bool IsSegmentDurable(runtime::SegmentKey key) const;
   std::optional<uint64_t> FindHash(Version version) const;
   const AppliedBatchTable& applied_batch_table() const { return applied_batch_table_; }
   // The disk alone suffices to recover the applied batch table and to replay up to this version.
@@ -62,8 +64,8 @@ class LogReplica {
   // For an archive. A failure is reported in the reply.
   void ReadBlocks(const wire::LogRead& read,
                   std::move_only_function<void(wire::LogReadReply)> on_done);
-  // The first few things that are needed and missing.
-  wire::LogRequest ListMissing() const;
+  // The first few things that are needed and missing. `open_segments` are needed too.
+  wire::LogRequest ListMissing(std::span<const runtime::SegmentKey> open_segments = {}) const;
 
   void Advance();
 

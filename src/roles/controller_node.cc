@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
+#include "replication/open_segments.h"
 #include "runtime/process_probe.h"
 
 namespace neurocut::roles {
@@ -284,8 +285,15 @@ void ControllerNode::UpdateRole() {
   environment_.Multicast(nodes, message);
 }
 
+std::vector<runtime::SegmentKey> ControllerNode::ListOpenSegments() const {
+  if (coordinator_) return coordinator_->ListOpenSegments();
+  const NodeId coordinator = election_.locator().coordinator();
+  if (!peers_.IsAlive(coordinator)) return {};
+  return replication::ListOpenSegments(peers_.GetHeartbeat(coordinator));
+}
+
 // A heartbeat also publishes a new record and acknowledges a synced one, so news is sent at once.
-void ControllerNode::SendHeartbeatIfDue() {
+void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> open_segments) {
   wire::Heartbeat& heartbeat = *heartbeat_.mutable_heartbeat();
   const wire::Record* head = log_.head();
   // Elections need a majority's pre-votes, and commits and acknowledgements its durable versions.
@@ -296,7 +304,12 @@ void ControllerNode::SendHeartbeatIfDue() {
   // keep the others from trying.
   const bool is_coordinator =
       election_.is_coordinator() && peers_.IsMajorityAlive() && !election_.IsCommitOverdue();
+  const uint64_t stored_hash = replication::HashSegmentsIfStored(log_, open_segments);
+  const bool has_new_segments = coordinator_ && !open_segments.empty() &&
+                                !std::ranges::equal(open_segments, heartbeat.open_segments(), {},
+                                                    {}, runtime::GetSegmentKey<wire::SegmentId>);
   const bool has_news =
+      has_new_segments || (stored_hash != 0 && stored_hash != heartbeat.stored_segments_hash()) ||
       heartbeat.is_coordinator() != is_coordinator ||
       (coordinator_ && head != nullptr &&
        (!heartbeat.has_head() || heartbeat.head().version() != head->version())) ||
@@ -319,6 +332,12 @@ void ControllerNode::SendHeartbeatIfDue() {
   }
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
+  heartbeat.set_stored_segments_hash(stored_hash);
+  if (coordinator_) {
+    for (const runtime::SegmentKey& key : open_segments) {
+      runtime::SetSegmentKey(*heartbeat.add_open_segments(), key);
+    }
+  }
   peers_.ObserveHeartbeat(environment_.self(), heartbeat);
   std::vector<NodeId> others = environment_.topology().ListControllers();
   std::erase(others, environment_.self());
@@ -343,13 +362,14 @@ TimePoint ControllerNode::Advance() {
   log_.Advance();
   log_space_.Advance();
   const TimePoint connectivity_time = AdvanceConnectivity();
-  SendHeartbeatIfDue();
+  const std::vector<runtime::SegmentKey> open_segments = ListOpenSegments();
+  SendHeartbeatIfDue(open_segments);
   // A coordinator whose log is behind another node awaits its own write, has been replaced, or has
   // lost commits.
   const TimePoint coordinator_time =
       coordinator_ && !history_.has_pending_claims() ? coordinator_->Advance() : kDistantFuture;
   log_.Advance();
-  return std::min({coordinator_time, election_.Advance(), repairer_.Advance(),
+  return std::min({coordinator_time, election_.Advance(), repairer_.Advance(open_segments),
                    environment_.Advance(), connectivity_time, next_heartbeat_time_});
 }
 

@@ -60,7 +60,8 @@ class ControllerNode final : public runtime::Node {
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();
   TimePoint AdvanceConnectivity();
-  void SendHeartbeatIfDue();
+  std::vector<runtime::SegmentKey> ListOpenSegments() const;
+  void SendHeartbeatIfDue(std::span<const runtime::SegmentKey> open_segments);
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
   const model::ModelSettings& settings_;

@@ -44,7 +44,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       desired_states_(environment.topology(), epoch_, membership_, roles_, checkpoints_, recovery_,
                       admin_),
       reporter_(environment, membership_, checkpoints_, recovery_, peers, connectivity.reports(),
-                log.applied_batch_table()),
+                log),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       last_uncovered_time_(start_time_) {
   if (log.head() == nullptr) {
@@ -286,6 +286,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
   for (const NodeId router : plan.routers)
     plan.router_positions.push_back(roles_.GetPosition(router));
   attempt_.emplace(environment_, settings_, std::move(plan));
+  confirmation_deadline_.reset();
 }
 
 void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
@@ -363,8 +364,8 @@ TimePoint Coordinator::AdvanceStep() {
   } else if (attempt_->phase() == Phase::kPassesComplete) {
     StartPreparing(nullptr);
     return now;
-  } else if (attempt_->phase() == Phase::kPrepared && MayCommit()) {
-    CommitStep();
+  } else if (attempt_->phase() == Phase::kPrepared) {
+    return CommitStepIfStored();
   }
   return kDistantFuture;
 }

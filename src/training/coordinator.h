@@ -27,7 +27,7 @@ namespace neurocut::training {
 //
 // Version n is committed only when
 //   1. every participant of one attempt has prepared it,
-//   2. a majority of controllers has synced its segments, which gateways wait for, and
+//   2. a majority of controllers confirms that it has synced its segments, and
 //   3. a majority has synced the log up to version n - 1,
 // and its batches are answered only when a majority has synced the log up to version n.
 class Coordinator {
@@ -42,6 +42,7 @@ class Coordinator {
 
   Epoch epoch() const { return epoch_; }
   const Membership& membership() const { return membership_; }
+  std::vector<runtime::SegmentKey> ListOpenSegments() const { return ListSegments(step_); }
 
   void HandleMessage(NodeId sender, wire::Envelope& message);
   void HandleLinkFailure(NodeId peer);
@@ -74,6 +75,7 @@ class Coordinator {
   TimePoint AdvanceReplacement();
   // Returns nothing if no admin action is ready.
   std::optional<TimePoint> AdvanceAdminAction();
+  TimePoint CommitStepIfStored();
   void CommitStep();
   wire::Record MakeNextRecord();
   // The next record, with the state that the attempt has prepared.
@@ -115,6 +117,8 @@ class Coordinator {
   uint64_t handled_view_change_count_ = 0;
 
   TimePoint last_exclusion_time_ = kDistantPast;
+  // Until then, the prepared attempt waits for a majority to confirm its segments.
+  std::optional<TimePoint> confirmation_deadline_;
   TimePoint step_start_time_ = kDistantPast;
   TimePoint last_commit_time_ = kDistantPast;
   TimePoint next_supervision_time_ = kDistantPast;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "replication/lineage.h"
+#include "replication/open_segments.h"
 #include "training/coordinator.h"
 
 namespace neurocut::training {
@@ -103,6 +104,26 @@ wire::Record Coordinator::MakeAttemptRecord() {
   record.mutable_state()->set_version(record.version());
   *record.mutable_state()->mutable_attempt() = attempt_->plan().id;
   return record;
+}
+
+TimePoint Coordinator::CommitStepIfStored() {
+  const bool is_stored =
+      replication::HasMajorityStored(environment_.topology(), peers_, ListOpenSegments());
+  if (is_stored || !MayCommit() || !peers_.HasLogMajority()) {
+    confirmation_deadline_.reset();
+    if (is_stored && MayCommit()) CommitStep();
+    return kDistantFuture;
+  }
+  const TimePoint now = environment_.GetTime();
+  if (!confirmation_deadline_) {
+    confirmation_deadline_ = now + environment_.tuning().GetReplyTimeout();
+  }
+  if (now < *confirmation_deadline_) return *confirmation_deadline_;
+  environment_.Log(runtime::Severity::kWarning,
+                   "repeating a step: no majority of the controllers has its batches on disk");
+  for (LoggedBatch& batch : step_) batch.last_version = Version();  // Gateways write them again.
+  WithdrawStep();
+  return now;
 }
 
 void Coordinator::CommitStep() {

@@ -1,5 +1,7 @@
 #include "training/reporter.h"
 
+#include <algorithm>
+
 namespace neurocut::training {
 namespace {
 
@@ -59,7 +61,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
     report.set_checkpoint_version(head->checkpoint().version());
   }
   AddStepFigures(report);
-  producers_.FillReport(applied_batch_table_, environment_.GetTime(), report);
+  producers_.FillReport(log_.applied_batch_table(), environment_.GetTime(), report);
   *report.mutable_traffic() = reports_.SumTraffic();
   const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(
       head == nullptr ? wire::StateId() : head->checkpoint().state());
@@ -76,11 +78,22 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
     const std::optional<Version> durable_version = peers_.GetDurableVersion(node);
     entry.set_version(durable_version.value_or(Version()).value());
     if (!durable_version || entry.version() + kMaxHealthyVersionLag < report.version() ||
-        !peers_.IsCaughtUp(node)) {
+        !peers_.IsCaughtUp(node) || !HasLogFromBeforeItsStart(node, *durable_version)) {
       entry.set_health(wire::NodeReport::LAGGING);
     }
   }
   return report;
+}
+
+// The majority that synced those versions may have included the controller's previous disk. A
+// record's timestamps name the processes that the coordinator knew when it built the record.
+bool Reporter::HasLogFromBeforeItsStart(NodeId controller, Version durable_version) const {
+  if (log_.head() == nullptr || durable_version >= Version(log_.head()->version())) return true;
+  const wire::Record* record = log_.FindRecord(durable_version);
+  return record != nullptr &&
+         std::ranges::count(record->timestamps(),
+                            peers_.GetHeartbeat(controller).timestamp().incarnation(),
+                            &wire::Timestamp::incarnation) != 0;
 }
 
 void Reporter::AddServer(NodeId server, const wire::Record* head,

@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 
+#include "replication/log_replica.h"
 #include "replication/peer_tracker.h"
 #include "training/attempt_driver.h"
 #include "training/checkpoint_planner.h"
@@ -20,14 +21,14 @@ class Reporter {
   Reporter(runtime::Environment& environment, const Membership& membership,
            const CheckpointPlanner& checkpoints, const Recovery& recovery,
            const replication::PeerTracker& peers, const replication::ReportTable& reports,
-           const replication::AppliedBatchTable& applied_batch_table)
+           const replication::LogReplica& log)
       : environment_(environment),
         membership_(membership),
         checkpoints_(checkpoints),
         recovery_(recovery),
         peers_(peers),
         reports_(reports),
-        applied_batch_table_(applied_batch_table),
+        log_(log),
         start_time_(environment.GetTime()) {}
 
   void ObserveStep(StepSummary summary, Duration duration);
@@ -46,6 +47,7 @@ class Reporter {
   };
 
   const char* GetPhase(const wire::Record* head) const;
+  bool HasLogFromBeforeItsStart(NodeId controller, Version durable_version) const;
   void AddStepFigures(wire::ClusterReport& report) const;
   void AddServer(NodeId server, const wire::Record* head,
                  std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;
@@ -56,7 +58,7 @@ class Reporter {
   const Recovery& recovery_;
   const replication::PeerTracker& peers_;
   const replication::ReportTable& reports_;
-  const replication::AppliedBatchTable& applied_batch_table_;
+  const replication::LogReplica& log_;
   const TimePoint start_time_;
   // The boundaries of the phases since the last commit, in their order.
   TimePoint commit_end_time_ = start_time_;

@@ -32,6 +32,16 @@ void AddSegmentReferences(std::span<const LoggedBatch> batches, wire::Record& re
 
 }  // namespace
 
+std::vector<runtime::SegmentKey> ListSegments(std::span<const LoggedBatch> batches) {
+  std::vector<runtime::SegmentKey> keys;
+  for (const LoggedBatch& batch : batches) {
+    if (keys.empty() || keys.back() != batch.segment) keys.push_back(batch.segment);
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
+}
+
 uint64_t SumSizes(std::span<const LoggedBatch> batches) {
   uint64_t size = 0;
   for (const LoggedBatch& batch : batches) size += batch.size;

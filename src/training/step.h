@@ -46,6 +46,8 @@ struct AttemptResult {
 };
 
 uint64_t SumSizes(std::span<const LoggedBatch> batches);
+// Ascending, and without repeats.
+std::vector<runtime::SegmentKey> ListSegments(std::span<const LoggedBatch> batches);
 
 // The record of the initial network, which is also its own checkpoint.
 wire::Record MakeFirstRecord(const model::ModelSettings& settings,

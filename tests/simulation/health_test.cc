@@ -93,6 +93,98 @@ TEST_P(DiskReplacementTest, KeepsTheModelAndEverySnapshot) {
 
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, DiskReplacementTest, testing::Values(1U, 2U, 3U));
 
+// One batch, whose segment the gateway has written to the two followers only.
+class OpenSegmentTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kRowCount = 1800;
+
+  void SetUp() override {
+    run_.clients.AddScorer(500ms);
+    run_.ExpectProgress();
+    PollUntilHealthy(run_);
+    followers_ = run_.cluster.topology().ListControllers();
+    const NodeId coordinator = run_.cluster.GetCoordinator();
+    std::erase(followers_, coordinator);
+    run_.cluster.set_interceptor([=, this](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (message.has_prepare()) {
+        run_.cluster.GetMachine(NodeId(0)).slice_duration = 20ms;
+        is_preparing_ = true;
+      }
+      if (message.has_log_reply() && !copies_segments_) {
+        message.mutable_log_reply()->clear_segments();
+      }
+      return !message.has_segment() || receiver != coordinator;
+    });
+  }
+
+  void TearDown() override { EXPECT_EQ(run_.scheduler.failure(), ""); }
+
+  void SendBatch() {
+    const uint32_t input_count = run_.model->settings().input_count();
+    model::RowBatch rows;
+    for (uint32_t index = 0; index < kRowCount; ++index) {
+      model::Input input{index % input_count, 1};
+      NEUROCUT_CHECK(rows.AppendRow({&input, 1}, input_count).ok());
+    }
+    run_.clients.SendBatch({"long", 0, rows.Encode(), std::string(kRowCount, '\1')},
+                           [this](bool is_final) {
+                             if (!is_final) return SendBatch();
+                             is_answered_ = true;
+                           });
+  }
+
+  void ReplaceFollowersDuringTheStep() {
+    SendBatch();
+    ASSERT_TRUE(run_.scheduler.RunUntil([&] { return is_preparing_; }, 60s));
+    for (const NodeId follower : followers_) {
+      PollUntilHealthy(run_);
+      ASSERT_EQ(GetHead(run_).applied_rows(), 0);
+      StartWithEmptyDisk(run_, follower);
+    }
+  }
+
+  void ExpectBatchAfterAPowerFailure() {
+    copies_segments_ = true;
+    ASSERT_TRUE(run_.scheduler.RunUntil([&] { return is_answered_; }, 60s));
+    run_.cluster.set_interceptor({});
+    run_.LoseAllPower(100ms);
+    run_.ExpectProgress();
+    EXPECT_EQ(GetHead(run_).applied_rows(), kRowCount);
+  }
+
+  Simulation run_{
+      1, MakeDenseModel(/*layer_count=*/2, /*layer_size=*/900),
+      ClusterOptions{
+          .partition_count = 1, .replica_count = 1, .gateway_count = 1, .checkpoint_interval = 1h}};
+  std::vector<NodeId> followers_;
+  bool copies_segments_ = true;
+  bool is_preparing_ = false;
+  bool is_answered_ = false;
+};
+
+TEST_F(OpenSegmentTest, OutlastsTheReplacementOfEveryDiskThatHadIt) {
+  ReplaceFollowersDuringTheStep();
+  ExpectBatchAfterAPowerFailure();
+}
+
+TEST_F(OpenSegmentTest, IsWrittenAgainIfNoCopyRemains) {
+  copies_segments_ = false;
+  ReplaceFollowersDuringTheStep();
+  ExpectBatchAfterAPowerFailure();
+}
+
+TEST_F(OpenSegmentTest, NewDiskIsNotHealthyWithoutTheLastCommittedSegment) {
+  SendBatch();
+  ASSERT_TRUE(run_.scheduler.RunUntil([&] { return is_answered_; }, 60s));
+  PollUntilHealthy(run_);
+  copies_segments_ = false;
+  StartWithEmptyDisk(run_, followers_.front());
+  for (const TimePoint end_time = run_.scheduler.now() + 3s; run_.scheduler.now() < end_time;) {
+    ASSERT_FALSE(IsEveryNodeHealthy(FetchReport(run_)));
+  }
+  ExpectBatchAfterAPowerFailure();
+}
+
 TEST(HealthTest, MissingSnapshotCopyOutlastsAnElectionAndAStalledDisk) {
   RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
     AdminClient admin(run);
