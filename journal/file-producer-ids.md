@@ -129,14 +129,16 @@ In one of two runs of 6.5 million rows the coordinator changed once, while other
 - **Rows without ids.** Take a file that ends in five rows, and a next one that starts with five equal rows. They may be the same events or
   later ones, and the bytes are the same. Any rule errs in one of the two cases. Refusing every equal row would refuse nearly every file: with 10^8 combinations
   of fields, 10,000 new rows share about 100 with a million earlier ones. So without ids only a number of equal rows that chance does not explain is evidence.
+  `test_a_short_overlap_without_ids_is_learned_once` shows it.
 - **Old rows.** Telling every earlier row from a new one takes memory in proportion to the rows. A controller's memory has a bound, so keys expire.
+  `KnownIssueExtractIsLearnedTwiceAfterItsRowKeysExpire` shows it; [the proof](bug-expired-row-keys.md) has the figures.
 - **Runs of the releases.** They stored one hash of each whole run, and batch hashes for 5 minutes. A window without the run's first row cannot
-  compute any stored value, so the cluster answers it exactly as it answers new rows.
+  compute any stored value, so the cluster answers it exactly as it answers new rows. Refusing it would refuse every new file on such a cluster, for ever.
+  `test_a_window_over_a_stored_file_is_not_learned_again` shows it.
 
-### Open
+### Concurrent runs
 
-Two concurrent runs with a short overlap both pass the search. Each searches again at its end, and the later one to apply a row reports it. Preventing it needs the
-coordinator to look up each key before each step, on the thread that commits; that was not tried. `KnownIssueConcurrentRunsLearnASharedRowTwice` shows it.
+Two runs can both pass the search before either has sent a shared row. The coordinator therefore [checks the keys of rows with ids](bug-concurrent-runs-share-rows.md) before each step.
 
 ## Retries
 

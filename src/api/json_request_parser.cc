@@ -158,6 +158,8 @@ class OnDemandParser final : public JsonRequestParser {
     std::vector<wire::Anchor> anchors;
     std::string_view row_keys;
     std::string_view row_tag;
+    uint64_t unique_key_count = 0;
+    uint64_t unique_after_version = 0;
     builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
@@ -172,6 +174,8 @@ class OnDemandParser final : public JsonRequestParser {
       }
       if (key == "row_keys") return ReadScalarText(value, row_keys);
       if (key == "row_tag") return ReadScalarText(value, row_tag);
+      if (key == "unique_key_count") return ReadInteger(value, key, unique_key_count);
+      if (key == "unique_after_version") return ReadInteger(value, key, unique_after_version);
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
       if (key == "max_step_rows")
@@ -184,9 +188,14 @@ class OnDemandParser final : public JsonRequestParser {
     request.producer_metadata = std::move(producer_metadata);
     request.anchors = std::move(anchors);
     RETURN_IF_ERROR(ValidateAnchors(request));
-    if (!row_keys.empty() || !row_tag.empty()) {
-      ASSIGN_OR_RETURN(request.row_keys, ParseRowKeys(row_keys, row_tag, request.labels.size()));
+    if (row_keys.empty() && row_tag.empty() && unique_key_count == 0) return request;
+    ASSIGN_OR_RETURN(request.row_keys, ParseRowKeys(row_keys, row_tag, request.labels.size()));
+    if (std::cmp_greater(unique_key_count, request.row_keys->keys_size())) {
+      return MakeError(StatusCode::kInvalidArgument, "unique_key_count exceeds the {} row_keys",
+                       request.row_keys->keys_size());
     }
+    request.row_keys->set_unique_key_count(unique_key_count);
+    request.row_keys->set_unique_after_version(unique_after_version);
     return request;
   }
 

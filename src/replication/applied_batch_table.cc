@@ -159,14 +159,17 @@ wire::ProducerState AppliedBatchTable::GetProducer(const std::string& producer_i
   return state;
 }
 
-std::vector<uint64_t> AppliedBatchTable::FindRowTags(std::span<const uint64_t> keys) const {
+std::vector<uint64_t> AppliedBatchTable::FindRowTags(std::span<const uint64_t> keys,
+                                                     RowKeyFilter filter) const {
   if (keys.empty()) return {};
   std::vector<uint64_t> tags(keys.size());
-  for (const auto& page : pages_) page->FindRowTags(keys, rollback_history_, tags);
+  for (const auto& page : pages_) page->FindRowTags(keys, filter, rollback_history_, tags);
   absl::flat_hash_map<uint64_t, uint64_t> unpaged_tags;  // By key.
   for (const uint64_t key : keys) unpaged_tags[key] = 0;
   for (const wire::RowKeys& group : unpaged_row_keys_) {
-    if (rollback_history_.IsUndone(group.version())) continue;
+    if (!filter.Accepts(group.version(), group.tag()) ||
+        rollback_history_.IsUndone(group.version()))
+      continue;
     for (const uint64_t key : group.keys()) {
       const auto found = unpaged_tags.find(key);
       if (found != unpaged_tags.end() && found->second == 0) found->second = group.tag();

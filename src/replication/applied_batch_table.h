@@ -86,8 +86,9 @@ class AppliedBatchTable {
   // batch. Absent if neither has it.
   std::optional<AppliedContent> FindAppliedContent(const wire::Batch& batch) const;
   wire::ProducerState GetProducer(const std::string& producer_id) const;
-  // For each key, the tag of the oldest batch with it that no rollback has undone, or 0.
-  std::vector<uint64_t> FindRowTags(std::span<const uint64_t> keys) const;
+  // For each key, the tag of the oldest batch with it that `filter` accepts and no rollback has
+  // undone, or 0.
+  std::vector<uint64_t> FindRowTags(std::span<const uint64_t> keys, RowKeyFilter filter = {}) const;
   BatchEffect PredictEffect(const wire::Batch& batch) const;
 
   // `record` is the next version, and `segments` are those that it names, in order.

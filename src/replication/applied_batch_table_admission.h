@@ -23,16 +23,16 @@ inline constexpr size_t kReservedNewProducerCount = size_t{2} * kProducersPerPag
 inline constexpr size_t kReservedRangesPerProducer = 64;
 
 // Selects the batches of one step so that the applied batch table stays within its limits,
-// whichever of them the step applies.
+// whichever of them the step applies, and so that their unique row keys stay unique.
 class AppliedBatchTableAdmission {
  public:
   // `applied_batch_table` must outlive this object, and must not change meanwhile.
   explicit AppliedBatchTableAdmission(const AppliedBatchTable& applied_batch_table)
       : applied_batch_table_(applied_batch_table) {}
 
-  // `batch` must not be applied. Fails with kOutOfRange if it alone would exceed a limit. Returns
-  // false if it could do so together with those admitted before; it must then wait for a later
-  // step.
+  // `batch` must not be applied. Fails with kOutOfRange if it alone would exceed a limit, and with
+  // kAlreadyExists if an applied batch has one of its unique row keys. Returns false if that could
+  // happen together with those admitted before; it must then wait for a later step.
   StatusOr<bool> AdmitBatch(const wire::Batch& batch);
 
  private:
@@ -45,12 +45,15 @@ class AppliedBatchTableAdmission {
 
   // Each anchor is a new producer with one range.
   static Growth AddAnchors(const wire::Batch& batch, Growth growth);
+  StatusOr<bool> CheckUniqueRowKeys(const wire::RowKeys& row_keys) const;
   Status CheckLimits(const wire::Batch& batch, AppliedBatchTable::BatchEffect effect,
                      Growth growth) const;
 
   const AppliedBatchTable& applied_batch_table_;
   Growth growth_;
   absl::flat_hash_map<std::string, size_t> max_range_counts_;  // By producer id.
+  // The tag of the admitted batches with each row key, or 0 if they have several.
+  absl::flat_hash_map<uint64_t, uint64_t> row_tags_;
 };
 
 }  // namespace neurocut::replication

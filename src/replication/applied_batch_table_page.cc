@@ -55,8 +55,11 @@ AppliedBatchTablePage::AppliedBatchTablePage(std::string bytes)
     : bytes_(std::move(bytes)), hash_(HashBytes(bytes_)) {
   for (const Entry entry : ViewEntries(bytes_)) filter_[entry.id_hash.low % kFilterBits] = true;
   const std::optional<RowKeyPageView> view = RowKeyPageView::Parse(bytes_);
-  has_row_keys_ = view.has_value();
-  for (size_t index = 0; view && index < view->key_count(); ++index) {
+  if (!view) return;
+  has_row_keys_ = true;
+  last_version_ = view->GetLastVersion();
+  common_tag_ = view->FindCommonTag();
+  for (size_t index = 0; index < view->key_count(); ++index) {
     filter_[view->GetKey(index) % kFilterBits] = true;
   }
 }
@@ -87,13 +90,15 @@ std::optional<wire::ProducerState> AppliedBatchTablePage::FindProducer(Hash128 i
   return state;
 }
 
-void AppliedBatchTablePage::FindRowTags(std::span<const uint64_t> keys,
+void AppliedBatchTablePage::FindRowTags(std::span<const uint64_t> keys, RowKeyFilter filter,
                                         const RollbackHistory& rollbacks,
                                         std::span<uint64_t> tags) const {
+  if (last_version_ < filter.min_version) return;
+  if (common_tag_ != 0 && common_tag_ == filter.excluded_tag) return;
   const auto view = has_row_keys_ ? RowKeyPageView::Parse(bytes_) : std::nullopt;
   for (size_t index = 0; view && index < keys.size(); ++index) {
     if (tags[index] != 0 || !filter_[keys[index] % kFilterBits]) continue;
-    tags[index] = view->FindTag(keys[index], rollbacks);
+    tags[index] = view->FindTag(keys[index], filter, rollbacks);
   }
 }
 

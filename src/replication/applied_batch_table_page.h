@@ -38,8 +38,8 @@ class AppliedBatchTablePage {
   std::optional<wire::ProducerState> FindProducer(Hash128 id_hash) const;
   bool has_row_keys() const { return has_row_keys_; }
   // Sets each of `tags` that is 0 to RowKeyPageView::FindTag of the key with its index.
-  void FindRowTags(std::span<const uint64_t> keys, const RollbackHistory& rollbacks,
-                   std::span<uint64_t> tags) const;
+  void FindRowTags(std::span<const uint64_t> keys, RowKeyFilter filter,
+                   const RollbackHistory& rollbacks, std::span<uint64_t> tags) const;
 
  private:
   static constexpr size_t kFilterBits = size_t{32} * kProducersPerPage;
@@ -49,6 +49,9 @@ class AppliedBatchTablePage {
   std::string bytes_;
   uint64_t hash_;
   bool has_row_keys_ = false;
+  // Of the batches with row keys. They let the check of each step's unique keys skip most pages.
+  uint64_t last_version_ = 0;
+  uint64_t common_tag_ = 0;
   // A Bloom filter with one hash function. A lookup visits every page, and searches 3% of those
   // with producers, or 12% of those with row keys.
   std::bitset<kFilterBits> filter_;

@@ -64,13 +64,28 @@ std::optional<RowKeyPageView> RowKeyPageView::Parse(std::string_view bytes) {
 
 uint64_t RowKeyPageView::GetKey(size_t index) const { return ReadElement<uint64_t>(keys_, index); }
 
-uint64_t RowKeyPageView::FindTag(uint64_t key, const RollbackHistory& rollbacks) const {
+uint64_t RowKeyPageView::GetLastVersion() const {
+  return groups_.empty() ? 0
+                         : ReadElement<Group>(groups_, groups_.size() / sizeof(Group) - 1).version;
+}
+
+uint64_t RowKeyPageView::FindCommonTag() const {
+  const uint64_t tag = ReadElement<Group>(groups_, 0).tag;
+  for (size_t index = 1; index < groups_.size() / sizeof(Group); ++index) {
+    if (ReadElement<Group>(groups_, index).tag != tag) return 0;
+  }
+  return tag;
+}
+
+uint64_t RowKeyPageView::FindTag(uint64_t key, RowKeyFilter filter,
+                                 const RollbackHistory& rollbacks) const {
   const auto indices = std::views::iota(uint32_t{0}, static_cast<uint32_t>(key_count()));
   for (auto index = std::ranges::partition_point(
            indices, [&](uint32_t candidate) { return GetKey(candidate) < key; });
        index != indices.end() && GetKey(*index) == key; ++index) {
     const auto group = ReadElement<Group>(groups_, ReadElement<GroupIndex>(group_indices_, *index));
-    if (!rollbacks.IsUndone(group.version)) return group.tag;
+    if (filter.Accepts(group.version, group.tag) && !rollbacks.IsUndone(group.version))
+      return group.tag;
   }
   return 0;
 }

@@ -18,6 +18,16 @@ inline constexpr size_t kMaxRowKeyPageCount = 256;
 
 using RowKeyGroups = google::protobuf::RepeatedPtrField<wire::RowKeys>;
 
+// Selects the batches that a search for keys considers. By default, those are all.
+struct RowKeyFilter {
+  bool Accepts(uint64_t version, uint64_t tag) const {
+    return version >= min_version && tag != excluded_tag;
+  }
+
+  uint64_t min_version = 0;
+  uint64_t excluded_tag = 0;
+};
+
 // `groups` are ordered by version, and there are at most kRowKeysPerPage.
 std::string EncodeRowKeyPage(const RowKeyGroups& groups);
 
@@ -29,8 +39,12 @@ class RowKeyPageView {
 
   size_t key_count() const { return keys_.size() / sizeof(uint64_t); }
   uint64_t GetKey(size_t index) const;
-  // Returns the tag of the oldest batch with `key` that no rollback has undone, or 0.
-  uint64_t FindTag(uint64_t key, const RollbackHistory& rollbacks) const;
+  uint64_t GetLastVersion() const;
+  // Returns 0 if the batches have different tags.
+  uint64_t FindCommonTag() const;
+  // Returns the tag of the oldest batch with `key` that `filter` accepts and no rollback has
+  // undone, or 0.
+  uint64_t FindTag(uint64_t key, RowKeyFilter filter, const RollbackHistory& rollbacks) const;
 
  private:
   std::string_view groups_;

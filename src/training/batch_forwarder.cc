@@ -58,6 +58,7 @@ Status MakeConflict(const wire::Outcome& outcome, uint64_t sequence) {
 
 StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
   if (kind == wire::Outcome::LIMIT_EXCEEDED) return StatusCode::kOutOfRange;
+  if (kind == wire::Outcome::ROW_KEY_CONFLICT) return StatusCode::kAlreadyExists;
   if (kind == wire::Outcome::PAUSED) return kTrainingPaused;
   return kind == wire::Outcome::OVERLOADED ? StatusCode::kResourceExhausted
                                            : StatusCode::kUnavailable;
@@ -270,6 +271,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
     case wire::Outcome::CONFLICT:
       return Answer(found, MakeConflict(outcome, request.batch.sequence()));
     case wire::Outcome::LIMIT_EXCEEDED:
+    case wire::Outcome::ROW_KEY_CONFLICT:
     case wire::Outcome::OVERLOADED:
     case wire::Outcome::FAILED:
     case wire::Outcome::PAUSED:

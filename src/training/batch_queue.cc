@@ -271,7 +271,9 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
                !throttled_producers.insert(batch.producer_id()).second) {
       postponed.push_back(std::move(entry));
     } else if (const StatusOr<bool> is_admitted = admission.AdmitBatch(batch); !is_admitted.ok()) {
-      Reject(unassigned_answers_, batch, wire::Outcome::LIMIT_EXCEEDED,
+      Reject(unassigned_answers_, batch,
+             absl::IsAlreadyExists(is_admitted.status()) ? wire::Outcome::ROW_KEY_CONFLICT
+                                                         : wire::Outcome::LIMIT_EXCEEDED,
              GetMessage(is_admitted.status()));
     } else if (!*is_admitted) {
       postponed.push_back(std::move(entry));

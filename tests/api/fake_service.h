@@ -149,6 +149,10 @@ class FakeService final : public runtime::GatewayService {
         !idempotency_records.contains(request.sequence)) {
       return on_reply(absl::AlreadyExistsError("not the first batch"));
     }
+    const wire::RowKeys row_keys = request.row_keys.value_or(wire::RowKeys());
+    if (!idempotency_records.contains(request.sequence) && HasKeyConflict(row_keys)) {
+      return on_reply(absl::AlreadyExistsError("a unique row key is in use"));
+    }
     const std::string content = request.rows + request.labels;
     const auto [entry, is_new] = idempotency_records_[request.producer_id].emplace(
         request.sequence, IdempotencyRecord{content, version_.GetNext()});
@@ -162,7 +166,6 @@ class FakeService final : public runtime::GatewayService {
       metadata_.emplace(request.producer_id, request.producer_metadata);
       version_ = version_.GetNext();
       applied_batches_.push_back({request.producer_id, version_, request.rows});
-      const wire::RowKeys row_keys = request.row_keys.value_or(wire::RowKeys());
       for (const uint64_t key : row_keys.keys()) {
         row_keys_.emplace(key, std::pair(applied_batches_.size() - 1, row_keys.tag()));
       }
@@ -234,6 +237,19 @@ class FakeService final : public runtime::GatewayService {
     std::string content;
     std::optional<Version> version;  // Absent once the idempotency record has expired.
   };
+
+  bool HasKeyConflict(const wire::RowKeys& row_keys) const {
+    for (uint32_t index = 0; index < row_keys.unique_key_count(); ++index) {
+      for (auto [entry, end] = row_keys_.equal_range(row_keys.keys(static_cast<int>(index)));
+           entry != end; ++entry) {
+        const auto [batch_index, tag] = entry->second;
+        const AppliedBatch& batch = applied_batches_[batch_index];
+        const bool is_later = batch.version.value() > row_keys.unique_after_version();
+        if (is_later && !batch.is_undone && tag != row_keys.tag()) return true;
+      }
+    }
+    return false;
+  }
 
   Status TakeOutcome() {
     if (outcomes_.empty()) return OkStatus();

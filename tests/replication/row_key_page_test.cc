@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "replication/applied_batch_table_admission.h"
 #include "tests/replication/applied_steps.h"
 
 namespace neurocut::replication {
@@ -41,6 +42,49 @@ TEST(RowKeyPageTest, QueryReturnsTheOldestBatchThatIsNotUndone) {
     EXPECT_TRUE(reloaded.MakeSnapshot().SerializeAsString() ==
                 table.MakeSnapshot().SerializeAsString());
   }
+}
+
+// The second key is not unique.
+wire::Batch MakeUniqueBatch(uint64_t tag, uint64_t index, uint64_t after_version) {
+  wire::Batch batch = MakeHeader(std::to_string(tag), index);
+  wire::RowKeys& row_keys = *batch.mutable_row_keys();
+  row_keys.set_tag(tag);
+  row_keys.add_keys(MixBits(index));
+  row_keys.add_keys(MixBits(5));
+  row_keys.set_unique_key_count(1);
+  row_keys.set_unique_after_version(after_version);
+  return batch;
+}
+
+TEST(RowKeyPageTest, UniqueKeyConflictsWithLaterBatchesOfOtherTags) {
+  for (const uint64_t key_count : {uint64_t{10}, kRowKeysPerPage / 2, kRowKeysPerPage}) {
+    AppliedBatchTable table{Version()};
+    for (uint64_t tag = 1; tag <= 2; ++tag) CommitKeys(table, tag, /*first_index=*/tag, key_count);
+    const auto has_conflict = [&table](uint64_t tag, uint64_t index, uint64_t after_version) {
+      const wire::Batch batch = MakeUniqueBatch(tag, index, after_version);
+      return absl::IsAlreadyExists(AppliedBatchTableAdmission(table).AdmitBatch(batch).status());
+    };
+    EXPECT_TRUE(has_conflict(/*tag=*/3, /*index=*/1, /*after_version=*/0));
+    EXPECT_FALSE(has_conflict(/*tag=*/3, /*index=*/1, /*after_version=*/1));
+    EXPECT_FALSE(has_conflict(/*tag=*/1, /*index=*/1, /*after_version=*/0));
+    EXPECT_FALSE(has_conflict(/*tag=*/3, /*index=*/0, /*after_version=*/0));
+    // The oldest batch with this key has the same tag.
+    EXPECT_TRUE(has_conflict(/*tag=*/1, /*index=*/2, /*after_version=*/0));
+    CommitRollback(table, /*restored_version=*/1);
+    EXPECT_FALSE(has_conflict(/*tag=*/1, /*index=*/2, /*after_version=*/0));
+  }
+}
+
+TEST(RowKeyPageTest, BatchesOfOtherTagsWithOneUniqueKeyShareNoStep) {
+  const AppliedBatchTable table{Version()};
+  AppliedBatchTableAdmission admission(table);
+  const auto admit_batch = [&admission](uint64_t tag, uint64_t index) {
+    return admission.AdmitBatch(MakeUniqueBatch(tag, index, /*after_version=*/0)).value();
+  };
+  EXPECT_TRUE(admit_batch(/*tag=*/1, /*index=*/1));
+  EXPECT_TRUE(admit_batch(/*tag=*/1, /*index=*/5));
+  EXPECT_FALSE(admit_batch(/*tag=*/2, /*index=*/1));
+  EXPECT_TRUE(admit_batch(/*tag=*/2, /*index=*/2));
 }
 
 TEST(RowKeyPageTest, TruncatedPageHasNoKeys) {

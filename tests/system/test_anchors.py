@@ -75,6 +75,20 @@ def test_row_keys_outlast_a_crash_and_an_export(start_cluster, tmp_path):
         assert reply["row_tags"] == format_keys([0, 1, 2, 3, 0])
 
 
+def test_one_of_the_batches_that_share_a_unique_row_key_is_applied(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+
+    def send_batch(tag):
+        members = {"row_keys": format_keys([tag, 0]), "row_tag": format_keys([tag])}
+        batch = make_batch(0, producer_id=f"p{tag}") | members | {"unique_key_count": 2}
+        return gateway.send_until_decided("/v1/train", batch).status_code
+
+    with ThreadPoolExecutor(8) as threads:
+        status_codes = list(threads.map(send_batch, range(1, 9)))
+    assert sorted(status_codes) == [200] + 7 * [409]
+    assert [send_batch(tag) for tag in range(1, 9)] == status_codes
+
+
 def test_invalid_row_keys_are_refused(start_cluster):
     gateway = start_cluster(servers=1).get_gateway()
     key = format_keys([1])
@@ -83,6 +97,8 @@ def test_invalid_row_keys_are_refused(start_cluster):
         ("train", make_batch(0) | {"row_tag": key}, 400),
         ("train", make_batch(0) | {"row_keys": key, "row_tag": format_keys([0])}, 400),
         ("train", make_batch(0) | {"row_keys": 201 * key, "row_tag": key}, 413),
+        ("train", make_batch(0) | {"unique_key_count": 1}, 400),
+        ("train", make_batch(0) | {"row_keys": key, "row_tag": key, "unique_key_count": 2}, 400),
         ("row-keys", {}, 400),
         ("row-keys", {"row_keys": key[1:]}, 400),
         ("row-keys", {"row_keys": 16 * "g"}, 400),

@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 from harness.processes import TIMEOUT_SECONDS, build_command
@@ -283,6 +284,25 @@ def test_one_of_concurrent_overlapping_windows_is_applied(trainer, tmp_path):
         results = list(threads.map(lambda path: trainer.train_file(path, check=False), paths))
     assert sorted(result.returncode for result in results) == [0, 1, 1, 1, 1]
     assert trainer.count_applied_rows() == 1000
+
+
+def test_concurrent_runs_learn_a_shared_row_once(trainer, tmp_path):
+    """The paused cluster holds the first batches until both runs have searched for repeats."""
+    files = [ROWS[:750], ROWS[750:1000] + ROWS[400:401] + ROWS[1000:]]
+    trainer.cluster.run_client("training", "pause")
+    with ExitStack() as stack:
+        processes = []
+        for index, rows in enumerate(files):
+            trainer.path = write_table(tmp_path / f"{index}.csv", rows)
+            processes.append(stack.enter_context(trainer.start_run()))
+            wait_until_retrying(processes[-1])
+        trainer.cluster.run_client("training", "resume")
+        errors = [process.communicate(timeout=TIMEOUT_SECONDS)[1] for process in processes]
+    assert sorted(process.returncode for process in processes) == [0, 1], errors
+    rows = files[[process.returncode for process in processes].index(1)]
+    error = trainer.get_refusal_of_rows(rows)
+    trainer.train_rows(select_advised_rows(rows, error), producer_id="rest")
+    assert trainer.count_applied_rows() == len(ROWS)
 
 
 def test_a_partly_written_last_line_is_refused(trainer):

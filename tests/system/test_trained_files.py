@@ -10,6 +10,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.tables import (
     NewRowsRefusedError,
+    NewRowsSkippedError,
     RowsLearnedTwiceError,
     check_row_count,
     invert_labels,
@@ -144,6 +145,13 @@ def test_a_new_file_with_the_first_row_of_a_stored_file_is_applied(tables, train
         assert "If the files are unrelated, give a new --producer-id" in capsys.readouterr().out
         assert train_rows(rows, producer_id="new") == (0, 300)
         raise NewRowsRefusedError
+
+
+@pytest.mark.xfail(strict=True, raises=NewRowsSkippedError, reason="no release stored the ids")
+def test_new_events_with_the_fields_of_a_stored_file_are_not_skipped(tables, train_rows, capsys):
+    if train_rows([row | {"id": f"new-{row['id']}"} for row in tables["plain"]]) == (0, 0):
+        assert "did not record other columns" in capsys.readouterr().out
+        raise NewRowsSkippedError
 
 
 def test_the_advice_for_an_edited_file_does_not_call_the_first_run_new(tables, train_rows, capsys):

@@ -102,8 +102,12 @@ Status PartSender::SendBatches(const FilePart& part, const SendOrder& order, uin
     }
     // Takes all acknowledgements that arrived together, so that their successors share a step too.
     while (!batches.empty()) {
-      RETURN_IF_ERROR(AwaitLaterBatch(part, order, batches.front()));
+      const Status status = AwaitLaterBatch(part, order, batches.front());
       batches.pop_front();
+      if (absl::IsAlreadyExists(status) && searched_version_) {
+        return StopAfterConflict(part, batches, status);
+      }
+      RETURN_IF_ERROR(status);
       options_.on_progress(summary_);
       if (!client_.HasResponse()) break;
     }
@@ -133,7 +137,8 @@ StatusOr<PartSender::Batch> PartSender::EnqueueBatch(const FilePart& part, const
   body += R"(,"labels":[)";
   for (const bool label : batch.labels) body += label ? "1," : "0,";
   body.back() = ']';
-  body += "," + row_keys_.FormatBatchMembers(part, row_indices, !extra_members.empty());
+  body += "," + row_keys_.FormatBatchMembers(part, row_indices, !extra_members.empty(),
+                                             searched_version_);
   client_.EnqueuePost("/v1/train", std::move(body) + "}");
   return batch;
 }
@@ -179,6 +184,19 @@ Status PartSender::AwaitLaterBatch(const FilePart& part, const SendOrder& order,
   }
   if (!is_applied.value_or(false)) summary_.skipped_row_count += batch.labels.size();
   return OkStatus();
+}
+
+Status PartSender::StopAfterConflict(const FilePart& part, const std::deque<Batch>& batches,
+                                     const Status& conflict) {
+  // The next run lists the rows that are not applied, so no batch may be left in flight.
+  for (const Batch& batch : batches) {
+    const Status status = AwaitBatch(part, batch).status();
+    if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+  }
+  return MakeError(StatusCode::kAlreadyExists,
+                   "{}. So a concurrent run of another file has sent some of those rows. Once it "
+                   "has ended, run this command again for advice",
+                   GetMessage(conflict));
 }
 
 Status PartSender::CheckRefusedBatches() {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,6 +20,10 @@ class PartSender {
  public:
   PartSender(BlockingClient& client, RowSpool& spool, const FileRowKeys& row_keys,
              const TrainFileOptions& options, std::string_view request_key, TrainSummary& summary);
+
+  // The caller then searches for the rows of other files. A batch fails if one of them arrives
+  // after `version`, because that search may miss it.
+  void set_searched_version(uint64_t version) { searched_version_ = version; }
 
   // For a new part.
   uint32_t ChooseBatchRows(const FilePart& part) const;
@@ -51,6 +56,9 @@ class PartSender {
   // Returns false for a duplicate.
   StatusOr<bool> AwaitBatch(const FilePart& part, const Batch& batch);
   Status AwaitLaterBatch(const FilePart& part, const SendOrder& order, const Batch& batch);
+  // `batches` are those that were enqueued after the one that failed with `conflict`.
+  Status StopAfterConflict(const FilePart& part, const std::deque<Batch>& batches,
+                           const Status& conflict);
 
   BlockingClient& client_;
   RowSpool& spool_;
@@ -60,6 +68,7 @@ class PartSender {
   TrainSummary& summary_;
   TransactionWriter writer_;
   TableRow row_;
+  std::optional<uint64_t> searched_version_;
   Status first_refusal_;
   std::vector<RowInterval> refused_rows_;
 };

@@ -162,19 +162,25 @@ StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer
 
 std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
                                             std::span<const uint64_t> row_indices,
-                                            bool is_first_batch) const {
+                                            bool is_first_batch,
+                                            std::optional<uint64_t> searched_version) const {
   std::vector<uint64_t> keys;
-  if (is_first_batch) keys.push_back(ComputePartKey(part.producer_id));
+  absl::flat_hash_set<uint64_t> distinct_keys = {kNoWindow};
+  const auto add_key = [&](uint64_t key) {
+    if (distinct_keys.insert(key).second) keys.push_back(key);
+  };
+  for (const uint64_t index : row_indices) add_key(spool_.row_keys()[index].columns);
+  const size_t unique_key_count = searched_version && spool_.has_row_ids() ? keys.size() : 0;
   for (const uint64_t index : row_indices) {
-    const RowSpool::RowKeys row = spool_.row_keys()[index];
-    keys.insert(keys.end(), {row.fields, row.columns, anchors_.window_hashes()[index]});
+    add_key(spool_.row_keys()[index].fields);
+    add_key(anchors_.window_hashes()[index]);
   }
-  std::erase(keys, kNoWindow);
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  if (is_first_batch) add_key(ComputePartKey(part.producer_id));
   const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
-  return fmt::format(R"("row_keys":"{}","row_tag":"{}")", api::FormatHexIntegers(keys),
-                     api::FormatHexIntegers(std::array{tag}));
+  return fmt::format(
+      R"("row_keys":"{}","row_tag":"{}","unique_key_count":{},"unique_after_version":{})",
+      api::FormatHexIntegers(keys), api::FormatHexIntegers(std::array{tag}), unique_key_count,
+      searched_version.value_or(0));
 }
 
 StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<RowInterval> rows,

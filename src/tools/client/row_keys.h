@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -35,9 +36,11 @@ class FileRowKeys {
   FileRowKeys(const RowSpool& spool, const FileAnchors& anchors)
       : spool_(spool), anchors_(anchors) {}
 
-  // Returns the JSON members of the batch of `part` that has the rows with `row_indices`.
+  // Returns the JSON members of the batch of `part` that has the rows with `row_indices`. If the
+  // file has ids, the batch fails if another part has sent one of them after `searched_version`.
   std::string FormatBatchMembers(const FilePart& part, std::span<const uint64_t> row_indices,
-                                 bool is_first_batch) const;
+                                 bool is_first_batch,
+                                 std::optional<uint64_t> searched_version) const;
 
   // Compares `rows` with those of all parts except `own_producer_ids`.
   StatusOr<RowMatches> MatchRows(BlockingClient& client, std::vector<RowInterval> rows,

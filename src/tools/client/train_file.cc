@@ -42,9 +42,16 @@ class Trainer {
       RETURN_IF_ERROR(CheckLastLine(spool_));
     }
     ASSIGN_OR_RETURN(known_, std::move(known));
+    if (!known_.name) {
+      const std::string& id =
+          known_.parts.empty() ? known_.unused_producer_id : known_.parts[0].producer_id;
+      ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(client_, id));
+      sender_.set_searched_version(producer.version);
+    }
     RETURN_IF_ERROR(CheckRelearnedRows());
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     if (!options_.assumes_no_rollback) RETURN_IF_ERROR(CheckRollbacksAreRecorded(spool_, known_));
+    RETURN_IF_ERROR(ReportUncomparedColumns());
     const std::vector<RowInterval> unsent_rows = ListUnsentRows();
     if (!known_.name && !unsent_rows.empty() && unsent_rows[0].begin < known_.GetEndRowIndex()) {
       RETURN_IF_ERROR(CheckInterruptedParts(unsent_rows));
@@ -107,7 +114,7 @@ class Trainer {
     return CheckResumedRows(spool_, unsent_rows, matches);
   }
 
-  // Concurrent runs exclude each other only if their overlap has an anchor.
+  // Concurrent runs exclude each other only if their overlap has an anchor, or its rows have ids.
   Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
     ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows));
     if (matches.repeated_rows.empty()) return OkStatus();
@@ -197,6 +204,20 @@ class Trainer {
     Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
     has_overlap_ = absl::IsAlreadyExists(status);
     return status;
+  }
+
+  // A part of this release has the hash of the other columns of all rows before it too.
+  Status ReportUncomparedColumns() {
+    if (known_.parts.empty() || PartMetadata::Parse(known_.parts.back().producer.metadata)) {
+      return OkStatus();
+    }
+    ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool_.ReadPrefix(known_.GetEndRowIndex()));
+    if (prefix.other_columns.value_count == 0) return OkStatus();
+    options_.on_note(fmt::format(
+        "Rows 1 to {} have the fields and labels of a file of an earlier release, which did not "
+        "record other columns such as ids; if they are new events, give a new --producer-id",
+        known_.GetEndRowIndex()));
+    return OkStatus();
   }
 
   void ReportNewPart(const FilePart& part) const {

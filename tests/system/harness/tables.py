@@ -35,6 +35,10 @@ class NewRowsRefusedError(Exception):
     """`train` refused a file that has only new rows."""
 
 
+class NewRowsSkippedError(Exception):
+    """`train` exited with 0, and applied none of the new rows."""
+
+
 def check_row_count(applied_row_count, max_row_count):
     if applied_row_count > max_row_count:
         raise RowsLearnedTwiceError(f"{applied_row_count} rows applied, over {max_row_count}")

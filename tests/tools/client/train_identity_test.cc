@@ -361,23 +361,43 @@ TEST_F(TrainIdentityTest, ExtractAndReorderedWindowWithoutIdsAreRefused) {
               api::IsError(kAlreadyExists, "train lines 2 to 701 as a separate file."));
 }
 
-// An expected failure: 399 rows would be right.
-TEST_F(TrainIdentityTest, KnownIssueConcurrentRunsLearnASharedRowTwice) {
-  const auto format_events = [](int first_id) {
+TEST_F(TrainIdentityTest, ConcurrentRunsLearnASharedRowOnce) {
+  const auto format_events = [](int first_id, int row_count) {
     std::string text = "id,customer,y\n";
-    for (int id = first_id; id < first_id + 200; ++id) {
+    for (int id = first_id; id < first_id + row_count; ++id) {
       text += fmt::format("{0},c{0},{1}\n", id, id % 2);
     }
     return text;
   };
+  int other_first_id = 199;
+  const auto start_other_run = [&](const TrainSummary&) {
+    if (other_first_id == 0) return;
+    EXPECT_TRUE(TrainText(format_events(std::exchange(other_first_id, 0), 200)).ok());
+  };
+  EXPECT_THAT(TrainText(format_events(0, 200), {.on_progress = start_other_run}).status(),
+              api::IsError(kAlreadyExists, "run this command again for advice"));
+  EXPECT_THAT(TrainText(format_events(0, 200)).status(),
+              api::IsError(kAlreadyExists, "train lines 102 to 200 as a separate file"));
+  ASSERT_TRUE(TrainText(format_events(100, 99), {.producer_id = "rest"}).ok());
+  EXPECT_EQ(CountAppliedRows(), 399);
+
+  // The shared row is in the first batch.
+  other_first_id = 1000;
+  EXPECT_THAT(TrainText(format_events(1199, 200), {.on_progress = start_other_run}).status(),
+              api::IsError(kAlreadyExists, "train lines 3 to 201 as a separate file"));
+  EXPECT_EQ(CountAppliedRows(), 599);
+}
+
+// An expected failure: 1,000 rows would be right.
+TEST_F(TrainIdentityTest, KnownIssueConcurrentRunsWithoutIdsLearnAnExtractTwice) {
   bool has_other_run = false;
   const auto start_other_run = [&](const TrainSummary&) {
     if (std::exchange(has_other_run, true)) return;
-    EXPECT_TRUE(TrainText(format_events(199)).ok());
+    EXPECT_TRUE(TrainText(FormatRows(10, 500)).ok());
   };
-  EXPECT_THAT(TrainText(format_events(0), {.on_progress = start_other_run}).status(),
-              api::IsError(kAlreadyExists, "also sent line 201, so the model has those twice"));
-  EXPECT_EQ(CountAppliedRows(), 400);
+  EXPECT_THAT(TrainText(FormatRows(1000), {.on_progress = start_other_run}).status(),
+              api::IsError(kAlreadyExists, "sent lines 502 to 511, so the model has those twice"));
+  EXPECT_EQ(CountAppliedRows(), 1010);
 }
 
 TEST_F(TrainIdentityTest, InterruptedRunIsNotCompletedWithRowsOfAnotherFile) {
