@@ -78,8 +78,26 @@ void ExportSource::SaveOverwrittenValues(const engine::Partition& partition,
       old_values.push_back({index, old_value});
     }
   }
+  SaveValues(old_values);
+}
+
+bool ExportSource::SaveTrainedValues(const engine::Partition& partition,
+                                     engine::CellScanner& scanner) {
+  if (leases_.empty()) return true;
+  const auto get_word = [&](size_t word_index) {
+    return partition.dirty_cells().GetWord(engine::SnapshotScope::kSinceLoad, word_index);
+  };
+  std::vector<engine::Change> old_values;
+  for (const engine::CellAddress cell : scanner.ScanSlice(get_word)) {
+    old_values.push_back({cell.index, partition.store().cells[cell.index].value});
+  }
+  SaveValues(old_values);
+  return scanner.is_complete();
+}
+
+void ExportSource::SaveValues(std::span<const engine::Change> old_values) {
   for (auto& [export_id, lease] : leases_) {
-    for (std::span remaining(old_values); !remaining.empty();) {
+    for (std::span remaining = old_values; !remaining.empty();) {
       remaining = remaining.subspan(lease.undo_table.MergeSlice(remaining));
     }
   }

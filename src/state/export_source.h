@@ -5,6 +5,7 @@
 #include <map>
 #include <string_view>
 
+#include "engine/cell_scanner.h"
 #include "engine/undo_table.h"
 #include "state/replica.h"
 
@@ -33,6 +34,9 @@ class ExportSource {
   void SuspendLeases();
   void SaveOverwrittenValues(const engine::Partition& partition, std::string_view chunk);
   void ResumeLeases();
+  // Lets suspended leases outlast a load of the initial network. Saves a slice of the values that
+  // may differ from it, and returns true once none remains. `scanner` is of `partition`.
+  bool SaveTrainedValues(const engine::Partition& partition, engine::CellScanner& scanner);
 
  private:
   struct Lease {
@@ -47,6 +51,7 @@ class ExportSource {
   bool MergeSlice(bool is_idle);
   // Returns false if the lease has every step.
   bool MergeLeaseSlice(Lease& lease);
+  void SaveValues(std::span<const engine::Change> old_values);
   bool ServeRead(bool is_idle);
   void EnforceMemoryLimit();
 

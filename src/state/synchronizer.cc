@@ -45,6 +45,13 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
 
 TimePoint Synchronizer::Advance() {
   if (is_job_running_) return kDistantFuture;
+  if (export_scanner_) {
+    if (!exports_.SaveTrainedValues(*unfinished_partition_, *export_scanner_)) {
+      return environment_.GetTime();
+    }
+    StartLoading();
+    return kDistantFuture;
+  }
   if (!replica_.is_open() && !unfinished_partition_) {
     LoadInitialNetwork();
     return kDistantFuture;
@@ -101,8 +108,13 @@ NodeId Synchronizer::ChooseSource(
 }
 
 void Synchronizer::LoadInitialNetwork() {
-  release_replica_();
   exports_.DiscardLeases();
+  StartLoading();
+}
+
+void Synchronizer::StartLoading() {
+  release_replica_();
+  export_scanner_.reset();
   if (replica_.is_open()) unfinished_partition_ = replica_.Close();
   transfer_.reset();
   is_following_ = false;
@@ -132,6 +144,7 @@ void Synchronizer::LoadInitialNetwork() {
                                                      engine::SumDigests(loaded->range_digests),
                                                      {},
                                                      std::move(loaded->range_digests)});
+        exports_.ResumeLeases();
         is_job_running_ = false;
         needs_snapshot_ = false;
         retry_time_ = kDistantPast;
@@ -219,7 +232,13 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   const bool may_hold_undone_steps =
       desired_state_ && newest_written_version_ > network_.settings().initial_version &&
       newest_written_version_ < std::min(version, Version(desired_state_->last_rollback_version()));
-  if (newest_written_version_ > version || may_hold_undone_steps) return LoadInitialNetwork();
+  // A restore ends the exports, because its replay may show that their versions are wrong.
+  if (newest_written_version_ > version) return LoadInitialNetwork();
+  if (may_hold_undone_steps) {
+    transfer_.reset();
+    export_scanner_.emplace(unfinished_partition_->store());
+    return;
+  }
   newest_written_version_ = version;
   exports_.SaveOverwrittenValues(*unfinished_partition_, reply.chunk());
   if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());

@@ -46,6 +46,8 @@ class Synchronizer {
     wire::Envelope request;
   };
 
+  // LoadInitialNetwork, without discarding the leases of exports.
+  void StartLoading();
   // Returns false if it must be called again at once, to continue the check of the replica.
   bool ChooseRequest();
   void RequestDelta();
@@ -76,6 +78,8 @@ class Synchronizer {
   // No parameter in unfinished_partition_ is newer. A snapshot of this version or a later one
   // overwrites everything that differs from the initial network.
   Version newest_written_version_;
+  // Set while exports save the values of unfinished_partition_, before a load replaces it.
+  std::optional<engine::CellScanner> export_scanner_;
   std::optional<Transfer> transfer_;
   bool has_rejected_copy_ = false;  // Since the last correct one.
   bool needs_snapshot_ = false;

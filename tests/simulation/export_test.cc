@@ -134,8 +134,7 @@ TEST(ExportTest, ContinuesAfterEveryReplicaHasCaughtUpFromASnapshot) {
   });
 }
 
-// An open bug, so this asserts the violation: journal/bug-export-lease-lost-by-missed-rollback.md.
-TEST(KnownIssueTest, ServerThatMissesARollbackDropsTheExportedVersion) {
+TEST(ExportTest, ContinuesOnAReplicaThatMissedARollback) {
   for (const bool rolls_back : {false, true}) {
     RunScenario({.replica_count = 2}, [rolls_back](Simulation& run) {
       const std::vector<NodeId>& servers = run.cluster.topology().ListGroupMembers(PartitionId(0));
@@ -149,8 +148,7 @@ TEST(KnownIssueTest, ServerThatMissesARollbackDropsTheExportedVersion) {
       run.ExpectHealth();
       ExpectExportedVersion(run, start);
       run.cluster.Kill(servers[1], Crash::kProcess, 3s);
-      EXPECT_EQ(ReadExportDigest(run, start).status().code(),
-                rolls_back ? StatusCode::kNotFound : StatusCode::kOk);
+      ExpectExportedVersion(run, start);
     });
   }
 }
