@@ -1,9 +1,11 @@
-# Open: a server whose digest takes too long never rejoins
+# A server whose digest took too long never rejoined
 
-[scale.md](scale.md) saw it on real machines, and raised the allowance. A model reviewing the journal showed in simulation that the limit remains.
+[scale.md](scale.md) saw it on real machines, and raised the allowance. A model reviewing the journal showed in simulation that the limit remained.
 
-- **How it shows.** A restarted server that is silent for 6 s after each snapshot copied 10 snapshots in a minute, and stayed out of the view. Service continues without it.
-- **Cause.** `StateSource` keeps the copied version for 3 s plus 100 ns a connection. The reader cannot renew that lease while it computes the digest, so its request for the next delta comes too late.
-- **Limits of the evidence.** The simulation computes a digest in no time, so the test pauses the server instead. No real server has been seen to exceed the present allowance.
-- **Why it is open.** The reader would have to compute the digest in slices, and renew the lease between them. No code was tried.
-- **Test.** `KnownIssueTest.ServerWithASlowDigestNeverRejoins` in `tests/simulation/known_issues_test.cc` asserts the violation.
+- **How it showed.** A restarted server whose digest took 6 s copied 10 snapshots in a minute, and stayed out of the view.
+- **Cause.** `StateSource` kept the copied version for 3 s plus 100 ns a connection. The reader sent nothing while it computed the digest, so its request for the next delta came too late.
+- **Fix.** The digest runs as a job, so the reader's event loop is free. It now asks for the empty end of the snapshot twice a second, which renews the lease. The allowance stays, for a reader whose digest takes all its cores.
+  The source's memory limit still ends the lease of a reader whose job hangs.
+- **Test.** `RecoveryTest.ServerWithASlowDigestRejoinsAfterOneSnapshot` delays the job by 6 s, and fails without the fix. It replaces a test that paused the whole process
+  for 6 s after every snapshot, which a digest does not do. A process that is paused that long loses its lease, as intended.
+- **Cost.** Two small messages a second during the digest. No real server has been seen to exceed the allowance.

@@ -3,7 +3,7 @@
 namespace neurocut::state {
 namespace {
 
-// After a snapshot the reader is silent while it computes its digest.
+// After a snapshot the reader computes its digest, which may delay its renewals of the lease.
 constexpr Duration kDigestTimePerConnection = 100ns;
 // Sending a larger one would block the node, so the reader copies a snapshot instead.
 constexpr size_t kMaxRollbackDeltaBytes = 32 << 20;

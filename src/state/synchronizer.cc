@@ -44,7 +44,7 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
 }
 
 TimePoint Synchronizer::Advance() {
-  if (is_job_running_) return kDistantFuture;
+  if (is_job_running_) return RenewLease();
   if (export_scanner_) {
     if (!exports_.SaveTrainedValues(*unfinished_partition_, *export_scanner_)) {
       return environment_.GetTime();
@@ -246,11 +246,11 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
     RejectCopy(*transfer_, reply.state(), status);
     return LoadInitialNetwork();
   }
-  if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
   wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
   *request.mutable_state() = reply.state();
   request.set_cursor(reply.next_cursor());
   request.set_first_file_version(reply.first_file_version());
+  if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
   SendTransferRequest();
 }
 
@@ -268,8 +268,21 @@ void Synchronizer::RejectCopy(Transfer transfer, const wire::StateId& state, con
   environment_.Send(transfer.source, transfer.request);
 }
 
+// The source must keep the copied state and the later deltas, however long the digest takes.
+TimePoint Synchronizer::RenewLease() {
+  if (!completed_transfer_ || completed_transfer_->request.snapshot_request().reads_checkpoint()) {
+    return kDistantFuture;
+  }
+  if (const TimePoint now = environment_.GetTime(); now >= renewal_time_) {
+    environment_.Send(completed_transfer_->source, completed_transfer_->request);
+    renewal_time_ = now + environment_.tuning().ping_timeout;
+  }
+  return renewal_time_;
+}
+
 void Synchronizer::VerifySnapshot(ReplicaState state) {
-  Transfer transfer = *std::exchange(transfer_, std::nullopt);
+  completed_transfer_ = std::exchange(transfer_, std::nullopt);
+  renewal_time_ = environment_.GetTime() + environment_.tuning().ping_timeout;
   is_job_running_ = true;
   unfinished_partition_->FinishRestore(state.version());
   runtime::RunJobWithResult(
@@ -280,7 +293,8 @@ void Synchronizer::VerifySnapshot(ReplicaState state) {
             engine::ComputeRangeDigests(partition->store(), threads);
         return LoadedPartition{std::move(partition), std::move(digests)};
       },
-      [this, transfer = std::move(transfer), state = std::move(state)](LoadedPartition restored) {
+      [this, state = std::move(state)](LoadedPartition restored) {
+        const Transfer transfer = *std::exchange(completed_transfer_, std::nullopt);
         is_job_running_ = false;
         retry_time_ = kDistantPast;
         if (const model::Digest digest = engine::SumDigests(restored.range_digests);

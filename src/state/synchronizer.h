@@ -57,6 +57,8 @@ class Synchronizer {
   void SendTransferRequest();
   void FailTransfer();
   void VerifySnapshot(ReplicaState state);
+  // Returns when to call it again.
+  TimePoint RenewLease();
   // `error` says what is wrong with the copy of `state` that `transfer` has delivered.
   void RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error);
   NodeId ChooseSource(const google::protobuf::RepeatedField<uint32_t>& candidates) const;
@@ -81,6 +83,9 @@ class Synchronizer {
   // Set while exports save the values of unfinished_partition_, before a load replaces it.
   std::optional<engine::CellScanner> export_scanner_;
   std::optional<Transfer> transfer_;
+  // Set while a job computes the digest of its copy. Its request is for the end of the snapshot.
+  std::optional<Transfer> completed_transfer_;
+  TimePoint renewal_time_;
   bool has_rejected_copy_ = false;  // Since the last correct one.
   bool needs_snapshot_ = false;
   bool is_following_ = false;

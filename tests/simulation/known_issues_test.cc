@@ -5,10 +5,6 @@
 namespace neurocut::simulation {
 namespace {
 
-bool IsInView(Simulation& run, NodeId server) {
-  return runtime::ServerSet(GetHead(run).view()).Contains(server);
-}
-
 // Sends a new batch through the gateway, and returns whether it is acknowledged in time.
 bool TrainThroughGateway(Simulation& run, NodeId gateway, uint64_t sequence) {
   model::RowBatch rows;
@@ -123,28 +119,6 @@ TEST(KnownIssueTest, PowerLossOnHalfOfTheServersGetsScoresRefused) {
   };
   ExpectViolationForSomeSeed(MakeLongStepOptions(runtime::TrainerMode::kAutomatic),
                              shows_violation);
-}
-
-// journal/bug-slow-digest-prevents-rejoin.md
-TEST(KnownIssueTest, ServerWithASlowDigestNeverRejoins) {
-  const auto run_scenario = [](Simulation& run) {
-    const NodeId server(2);
-    int copy_count = 0;
-    // The simulation computes a digest in no time, so a pause stands for it.
-    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
-      if (receiver == server && message.snapshot_reply().is_last()) {
-        ++copy_count;
-        run.cluster.Pause(server, 2 * run.cluster.tuning().max_pause_duration);
-      }
-      return true;
-    });
-    run.cluster.Kill(server, Crash::kPower, 5s);
-    run.scheduler.RunFor(5s);
-    EXPECT_FALSE(run.scheduler.RunUntil([&] { return IsInView(run, server); }, 60s));
-    EXPECT_GE(copy_count, 4);
-    run.cluster.set_interceptor(nullptr);
-  };
-  RunScenario({.partition_count = 1}, run_scenario, 1);
 }
 
 }  // namespace

@@ -145,6 +145,29 @@ TEST(RecoveryTest, ServerThatRestartsAfterItsPassDeclinesToPrepare) {
   EXPECT_GT(declined_count, 0);
 }
 
+TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
+  const auto run_scenario = [](Simulation& run) {
+    const NodeId server(2);
+    std::set<uint64_t> transfer_ids;
+    // The digest is the next compute job.
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (receiver == server && message.snapshot_reply().is_last() &&
+          transfer_ids.insert(message.snapshot_reply().transfer_id()).second) {
+        run.cluster.GetMachine(server).compute_resume_time =
+            run.scheduler.now() + 2 * run.cluster.tuning().max_pause_duration;
+      }
+      return true;
+    });
+    run.cluster.Kill(server, Crash::kPower, 5s);
+    run.scheduler.RunFor(5s);
+    EXPECT_TRUE(run.scheduler.RunUntil(
+        [&] { return runtime::ServerSet(run.cluster.decision().record().view()).Contains(server); }, 60s));
+    EXPECT_EQ(transfer_ids.size(), 1);
+    run.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.partition_count = 1}, run_scenario, 1);
+}
+
 TEST(RecoveryTest, DiskErrorClearsOnAnIdleCluster) {
   RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
     run.clients.set_producing(false);
