@@ -30,5 +30,17 @@ A replay on fewer replicas than computed the step can exceed the budget. `init` 
 **A regression.** A model testing this fix paused two of three replicas. The third then held all gradients, and a batch that the whole group accepts got the final 413.
 While a partition lacks a replica, the answer is now 429 (`IncompleteGroupRejectsNoBatchForItsMemory`).
 
-**Still open.** The same tester sent accepted batches of 3,000 rows in succession, and the server reached 1,192 to 1,670 MB. The budget omits the old values of committed steps, which stay for 3 s
-and during a checkpoint. Bounding them needs backpressure from the servers' history to the coordinator, which was not tried. `KnownIssueConsecutiveStepsExceedTheMemoryBudget` expects it.
+**Consecutive steps.** The same tester sent accepted batches of 3,000 rows in succession, and the server reached 1,192 to 1,670 MB. The budget omitted the old values of committed steps,
+which stay for 3 s and during a checkpoint. They now count. A server drops an attempt that fits only without them, and the coordinator starts no step, new or replayed, until half of them have expired.
+Freeing them sooner was rejected, because scores still read those versions. Old values that only a joining server needs have their own limit, so that a slow joiner cannot stop training.
+Line copies of dropped steps, of which up to 512 MiB stayed for reuse, are freed above 12 MiB each.
+
+`ConsecutiveStepsTest` covers plain steps, a slow checkpoint and a replay. Those cases fail without the fix. One run each on a busy machine, with 200 fields, 1 million neurons and 445 MB when idle:
+
+| Batches | Peak before, MB | Peak after, MB | Seconds before | Seconds after |
+|---|---|---|---|---|
+| 16 of 3,000 rows | 1,502 | 1,123 | 31 | 81 |
+| 40 of 1,000 rows | 1,172 | 1,094 | 28 | 37 |
+
+The budget allows about 1,040 MB there; the rest was not traced. Training can now produce only one budget of old values in 3 s, or during one checkpoint.
+So under such a load, one hung checkpoint disk delays training for up to its timeout of 20 s. Servers that compute no pass, and all in a replay, can exceed the budget by the steps that start before their next report.

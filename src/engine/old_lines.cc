@@ -6,9 +6,8 @@
 
 namespace neurocut::engine {
 
-uint64_t OldLines::GetMemoryBytes() const {
-  return is_saved_.size_bytes() + checksums_.size_bytes() +
-         lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
+uint64_t OldLines::GetCopyBytes() const {
+  return checksums_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
 }
 
 void OldLines::TouchMemory(size_t line_count) {

@@ -23,7 +23,9 @@ class OldLines {
   explicit OldLines(size_t cell_count) : is_saved_(cell_count / kCellsPerLine + 1) {}
 
   size_t line_count() const { return indices_.size(); }
-  uint64_t GetMemoryBytes() const;
+  uint64_t GetMemoryBytes() const { return is_saved_.size_bytes() + GetCopyBytes(); }
+  // It includes the capacity that earlier steps have left.
+  uint64_t GetCopyBytes() const;
 
   // Faults in the pages for `line_count` copies. Call it before any other method.
   void TouchMemory(size_t line_count);

@@ -7,6 +7,14 @@
 #include "model/slices.h"
 
 namespace neurocut::engine {
+namespace {
+
+// Limits for the line copies that are kept for a later step. Only a rollback exceeds the first.
+constexpr uint64_t kMaxReusedCopyBytes = 140 << 20;
+// Those of a dropped step are in no budget, so this is little more than the reserved size.
+constexpr uint64_t kMaxIdleCopyBytes = 12 << 20;
+
+}  // namespace
 
 StatusOr<std::unique_ptr<Partition>> Partition::Load(const model::Network& network,
                                                      PartitionId partition,
@@ -74,7 +82,7 @@ void Partition::PrepareDeltas(Version version, std::vector<std::string> deltas) 
   } else {
     std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
   }
-  ShrinkLines(old_lines_.back());
+  ShrinkLines(old_lines_.back(), kMaxReusedCopyBytes);
   old_lines_.back().Clear();
   overwritten_hashes_.assign(store_.range_count(), 0);
   step_writer_.emplace(settings_, *steps_.back(), store_, old_lines_.back(), dirty_cells_,
@@ -96,10 +104,18 @@ StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {
   return is_complete;
 }
 
-void Partition::ShrinkLines(OldLines& lines) const {
-  // Only a rollback changes this many.
-  constexpr size_t kMaxReusedLineCount = (128 << 20) / sizeof(CellLine);
-  if (lines.line_count() > kMaxReusedLineCount) lines = OldLines(store_.cells.size());
+void Partition::ShrinkLines(OldLines& lines, uint64_t max_bytes) const {
+  if (lines.GetCopyBytes() > max_bytes) lines = OldLines(store_.cells.size());
+}
+
+uint64_t Partition::GetLineCopyBytes(size_t step_count) const {
+  const std::span lines =
+      std::span(old_lines_).first(old_lines_.size() - (HasPreparedVersion() ? 1 : 0));
+  uint64_t byte_count = 0;
+  for (const OldLines& step : lines.last(std::min(step_count, lines.size()))) {
+    byte_count += step.GetCopyBytes();
+  }
+  return byte_count;
 }
 
 void Partition::RenamePreparedVersion(Version version) {
@@ -122,7 +138,7 @@ void Partition::DiscardPreparedVersion() {
   steps_.back()->RestoreCells(store_);
   step_writer_.reset();
   steps_.pop_back();
-  ShrinkLines(old_lines_.back());
+  ShrinkLines(old_lines_.back(), kMaxReusedCopyBytes);
   discarded_lines_ = std::move(old_lines_.back());
   old_lines_.pop_back();
 }
@@ -138,7 +154,7 @@ void Partition::DropVersionsBefore(Version version) {
   if (version > cut_version_) FinishCut();
   steps_.erase(steps_.begin(), steps_.end() - std::ssize(GetStepsAfter(version)));
   for (size_t index = 0; index + steps_.size() < old_lines_.size(); ++index) {
-    ShrinkLines(old_lines_[index]);
+    ShrinkLines(old_lines_[index], kMaxIdleCopyBytes);
   }
   if (!steps_.empty() || has_reserved_preparation_memory_) return;
   old_lines_.clear();

@@ -85,6 +85,10 @@ class Partition {
   size_t GetLastChangeCount() const {
     return steps_.empty() ? 0 : steps_.back()->old_values().size();
   }
+  // The memory of that step's deltas and old values. Requires a retained step.
+  uint64_t GetLastStepBytes() const { return steps_.back()->GetMemoryBytes(); }
+  // The memory of the line copies of the last `step_count` steps up to newest_version().
+  uint64_t GetLineCopyBytes(size_t step_count) const;
   // Makes the versions before `version`, which must be readable, unreadable and frees their memory.
   void DropVersionsBefore(Version version);
 
@@ -129,8 +133,8 @@ class Partition {
     return !steps_.empty() && steps_.back()->version() > newest_version_;
   }
   void FinishCut();
-  // Frees `lines`, which no step uses, if they are too many to keep for a later step.
-  void ShrinkLines(OldLines& lines) const;
+  // Frees `lines`, which no step uses, if their copies take more than `max_bytes`.
+  void ShrinkLines(OldLines& lines, uint64_t max_bytes) const;
 
   const model::ModelSettings& settings_;
   PartitionId id_;

@@ -218,7 +218,7 @@ TimePoint ServerNode::Advance() {
   }
   const TimePoint detector_time = environment_.Advance();
   const TimePoint scrub_time = scrubber_.Advance();
-  if (attempts_.EnforceMemoryBudget()) RequestStatus();
+  if (attempts_.EnforceMemoryBudget(checkpoint_writer_.GetHeldVersion())) RequestStatus();
   if (now >= next_status_time_) SendStatus();
   state_source_.Advance();
   const TimePoint synchronizer_time = synchronizer_.Advance();

@@ -134,7 +134,8 @@ struct Tuning {
   uint64_t max_batch_visit_count = 1'000'000'000;
   // So is one whose passes do more work, which counts active neurons too; see dataflow::PassResult.
   uint64_t max_batch_work = 2'000'000'000;
-  // On each server, a step may use this much memory plus a quarter of the partition's.
+  // On each server, a step and the old values of recent ones may together use this much memory plus
+  // a quarter of the partition's.
   uint64_t base_step_memory_bytes = 500'000'000;
   // A step may use a segment for this many versions after it was written. The coordinator renews
   // those of a step that takes longer.

@@ -19,6 +19,11 @@ constexpr uint32_t kMinLimitPercent = 50;
 
 }  // namespace
 
+std::optional<Version> CheckpointWriter::GetHeldVersion() const {
+  if (!is_writing()) return std::nullopt;
+  return (stream_ ? stream_->request : *request_).state->version();
+}
+
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
   const CheckpointRetention retention(desired_state);
   std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });

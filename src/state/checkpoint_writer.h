@@ -21,6 +21,8 @@ class CheckpointWriter {
       : environment_(environment), replica_(replica), store_(store) {}
 
   bool is_writing() const { return stream_.has_value() || request_.has_value(); }
+  // The oldest state that it keeps readable.
+  std::optional<Version> GetHeldVersion() const;
   // The retained checkpoints that the present replica has stored on a remote replica.
   const std::set<Version>& sent_versions() const { return sent_versions_; }
 

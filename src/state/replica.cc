@@ -34,6 +34,16 @@ uint64_t Replica::GetSpareMemoryBytes() const {
                   environment_.tuning().min_spare_memory_bytes);
 }
 
+uint64_t Replica::GetHistoryBytes(std::optional<Version> held_version) const {
+  const auto first_step =
+      std::partition_point(history_.begin() + 1, history_.end(), [&](const HistoryEntry& entry) {
+        return entry.creation_time < trim_horizon_ &&
+               (!held_version || entry.state->version() <= *held_version);
+      });
+  return history_.back().cumulative_bytes - first_step[-1].cumulative_bytes +
+         partition_->GetLineCopyBytes(history_.end() - first_step);
+}
+
 bool Replica::HoldsRolledBackState() const {
   return std::ranges::any_of(history_ | std::views::drop(1), [](const HistoryEntry& entry) {
     return entry.state->rollback_id.has_value();
@@ -142,13 +152,14 @@ Status Replica::PromotePreparedState() {
   }
   RETURN_IF_ERROR(partition_->PromotePreparedVersion());
   history_.push_back({std::make_shared<ReplicaState>(*std::exchange(prepared_, std::nullopt)),
-                      environment_.GetTime()});
+                      environment_.GetTime(),
+                      history_.back().cumulative_bytes + partition_->GetLastStepBytes()});
   return OkStatus();
 }
 
 void Replica::TrimHistory() {
-  const TimePoint horizon = environment_.GetTime() - environment_.tuning().max_pause_duration;
-  while (history_.size() > 1 && history_[1].creation_time < horizon &&
+  trim_horizon_ = environment_.GetTime() - environment_.tuning().max_pause_duration;
+  while (history_.size() > 1 && history_[1].creation_time < trim_horizon_ &&
          history_.front().state.use_count() == 1) {
     history_.pop_front();
     const ThreadPool::BackgroundPause pause(threads_);

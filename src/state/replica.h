@@ -68,6 +68,9 @@ class Replica {
   bool HoldsRolledBackState() const;
   // The limit for the old values of all exports, and again for those of a rollback.
   uint64_t GetSpareMemoryBytes() const;
+  // The memory of the committed steps that TrimHistory keeps for their age, or that follow
+  // `held_version`. It omits those that only other handles keep.
+  uint64_t GetHistoryBytes(std::optional<Version> held_version) const;
 
   void Open(std::unique_ptr<engine::Partition> partition, ReplicaState state);
   // No user of the partition or of a handle may remain.
@@ -107,6 +110,7 @@ class Replica {
   struct HistoryEntry {
     StateHandle state;
     TimePoint creation_time;
+    uint64_t cumulative_bytes = 0;  // Of the steps from the opened state to this one.
   };
 
   // Does any remaining slices first, and fails like them.
@@ -115,8 +119,9 @@ class Replica {
   runtime::Environment& environment_;
   ThreadPool& threads_;
   std::unique_ptr<engine::Partition> partition_;
-  std::deque<HistoryEntry> history_;      // Oldest first. Not empty while the replica is open.
-  std::optional<ReplicaState> prepared_;  // Always based on the newest state.
+  std::deque<HistoryEntry> history_;       // Oldest first. Not empty while the replica is open.
+  std::optional<ReplicaState> prepared_;   // Always based on the newest state.
+  TimePoint trim_horizon_ = kDistantPast;  // Of the last TrimHistory.
   model::Digest initial_digest_ = 0;
   uint32_t mismatched_range_ = 0;
   uint64_t change_count_ = 0;

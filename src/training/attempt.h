@@ -35,6 +35,7 @@ struct AttemptFailure {
     kMissingRows,       // No controller has one of the segments.
     kRejectedBatch,     // Other passes had already added gradients of that batch.
     kOverMemoryBudget,  // On the only suspect. The reason is the refusal for a single batch.
+    kFullHistory,       // The only suspect must first free the old values of earlier steps.
   };
 
   Cause cause = Cause::kStall;

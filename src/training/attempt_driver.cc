@@ -74,6 +74,12 @@ void AttemptDriver::HandleProgress(NodeId server, const wire::AttemptProgress& p
                      progress.exceeded_memory_budget() / 1'000'000,
                      environment_.topology().GetName(server))});
   }
+  if (progress.lacks_memory()) {
+    return Fail({.cause = AttemptFailure::Cause::kFullHistory,
+                 .suspects = {server},
+                 .reason = fmt::format("earlier steps fill the memory budget of {}",
+                                       environment_.topology().GetName(server))});
+  }
   uint64_t& slice_count = slice_counts_[server];
   if (progress.slice_count() <= slice_count) return;
   slice_count = progress.slice_count();

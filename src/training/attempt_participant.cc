@@ -17,6 +17,7 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
     Abandon();
     newest_id_ = id;
     exceeded_memory_budget_.reset();
+    lacks_memory_ = false;
     attempt_ = Attempt();
   }
   return id == newest_id_ && attempt_ ? &*attempt_ : nullptr;
@@ -75,21 +76,39 @@ std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
       !AcquireBase(request.state())) {
     return nullptr;
   }
-  if (!request.is_replay()) {
-    attempt->memory_budget = environment_.tuning().base_step_memory_bytes +
-                             replica_.partition().store().GetMemoryBytes() / 4;
-  }
+  if (!request.is_replay()) attempt->memory_budget = GetMemoryBudget();
   return attempt->gradients;
 }
 
-bool AttemptParticipant::EnforceMemoryBudget() {
-  if (!attempt_) return false;
+uint64_t AttemptParticipant::GetMemoryBudget() const {
+  return environment_.tuning().base_step_memory_bytes +
+         replica_.partition().store().GetMemoryBytes() / 4;
+}
+
+bool AttemptParticipant::DropAttemptOverBudget(uint64_t history_bytes) {
+  // Later the history may include this attempt's own step.
+  if (!attempt_ || attempt_->phase > Phase::kUpdatingShard) return false;
+  if (attempt_->delta_peak_bytes == 0) attempt_->history_bytes = history_bytes;
   const uint64_t peak_bytes = attempt_->gradients ? attempt_->gradients->sums->peak_bytes().load()
                                                   : attempt_->delta_peak_bytes;
-  if (peak_bytes <= attempt_->memory_budget) return false;
-  exceeded_memory_budget_ = attempt_->memory_budget;
+  if (peak_bytes + attempt_->history_bytes <= attempt_->memory_budget) return false;
+  lacks_memory_ = peak_bytes <= attempt_->memory_budget;
+  if (!lacks_memory_) exceeded_memory_budget_ = attempt_->memory_budget;
   Abandon();
   return true;
+}
+
+bool AttemptParticipant::EnforceMemoryBudget(std::optional<Version> checkpoint_version) {
+  if (!replica_.is_open()) return std::exchange(max_history_bytes_, std::nullopt).has_value();
+  const uint64_t history_bytes = replica_.GetHistoryBytes(checkpoint_version);
+  const bool has_dropped = DropAttemptOverBudget(history_bytes);
+  const bool was_full = max_history_bytes_.has_value();
+  // Waiting for half of it to expire bounds the number of attempts that a step needs.
+  if (!was_full && ((has_dropped && lacks_memory_) || history_bytes > GetMemoryBudget())) {
+    max_history_bytes_ = std::min(history_bytes / 2, GetMemoryBudget());
+  }
+  if (max_history_bytes_ && history_bytes <= *max_history_bytes_) max_history_bytes_.reset();
+  return has_dropped || max_history_bytes_.has_value() != was_full;
 }
 
 wire::AttemptProgress AttemptParticipant::MakeProgressReport(uint64_t pass_slice_count) const {
@@ -97,6 +116,8 @@ wire::AttemptProgress AttemptParticipant::MakeProgressReport(uint64_t pass_slice
   *progress.mutable_attempt() = newest_id_;
   progress.set_slice_count(slice_count_ + pass_slice_count);
   if (exceeded_memory_budget_) progress.set_exceeded_memory_budget(*exceeded_memory_budget_);
+  progress.set_lacks_memory(lacks_memory_);
+  progress.set_is_history_full(max_history_bytes_.has_value());
   return progress;
 }
 
@@ -240,7 +261,8 @@ void AttemptParticipant::UpdateShard() {
   // The shards are about equal in size.
   attempt_->delta_peak_bytes = engine::ParsedLists::Parse({&delta.changes(), 1})->record_count *
                                attempt_->owners().size() * kPeakBytesPerChange;
-  if (attempt_->delta_peak_bytes > attempt_->memory_budget) return;  // See EnforceMemoryBudget.
+  // EnforceMemoryBudget then drops the attempt.
+  if (attempt_->delta_peak_bytes + attempt_->history_bytes > attempt_->memory_budget) return;
   delta.set_digest_change(attempt_->updater->digest_change());
   *delta.mutable_range_changes() = state::MakeRangeChanges(attempt_->updater->SumDigestChanges(),
                                                            attempt_->updater->overwritten_hashes());

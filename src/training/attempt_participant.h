@@ -35,7 +35,7 @@ class AttemptParticipant {
   bool OwesReport(const wire::AttemptId& attempt) const;
   // Whether this server has dropped `attempt` for its memory. The coordinator then ends it.
   bool IsOverMemoryBudget(const wire::AttemptId& attempt) const {
-    return attempt == newest_id_ && exceeded_memory_budget_;
+    return attempt == newest_id_ && (exceeded_memory_budget_ || lacks_memory_);
   }
   // `pass_slice_count` is that of the stage requests.
   wire::AttemptProgress MakeProgressReport(uint64_t pass_slice_count) const;
@@ -47,8 +47,10 @@ class AttemptParticipant {
   void HandleDelta(NodeId sender, wire::ShardDelta& delta);
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
 
-  // Drops an attempt that exceeds the memory budget of a step, and returns whether it did.
-  bool EnforceMemoryBudget();
+  // The attempt shares its memory budget with the old values of recent steps, and of those after
+  // `checkpoint_version`, which is being written. Drops an attempt that exceeds the budget, and
+  // returns whether the coordinator must get a report.
+  bool EnforceMemoryBudget(std::optional<Version> checkpoint_version);
   // Returns false if there was nothing to do.
   bool ComputeSlice();
   // Watches the members whose messages are missing. Returns when to call it again.
@@ -77,6 +79,7 @@ class AttemptParticipant {
 
     Phase phase = Phase::kRunningPasses;
     uint64_t memory_budget = UINT64_MAX;  // In bytes.
+    uint64_t history_bytes = 0;           // Constant once delta_peak_bytes is set.
     uint64_t delta_peak_bytes = 0;        // An owner's estimate for the deltas of all shards.
     state::StateHandle base;
     std::shared_ptr<dataflow::AttemptGradients> gradients;  // Until they are sent.
@@ -103,6 +106,8 @@ class AttemptParticipant {
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.
   Attempt* EnterAttempt(const wire::AttemptId& id);
+  uint64_t GetMemoryBudget() const;
+  bool DropAttemptOverBudget(uint64_t history_bytes);
   bool AcquireBase(const wire::StateId& base);
   bool HasPromotedResult() const;
   bool IsMember(std::span<const NodeId> servers) const;
@@ -126,7 +131,10 @@ class AttemptParticipant {
   uint64_t slice_count_ = 0;
   wire::AttemptId newest_id_;
   std::optional<uint64_t> exceeded_memory_budget_;  // By the attempt newest_id_.
-  std::optional<Attempt> attempt_;                  // Belongs to newest_id_.
+  bool lacks_memory_ = false;  // The same for wire::AttemptProgress.lacks_memory.
+  // If set, the history is full until it has shrunk to this size.
+  std::optional<uint64_t> max_history_bytes_;
+  std::optional<Attempt> attempt_;  // Belongs to newest_id_.
 };
 
 }  // namespace neurocut::training

@@ -85,6 +85,8 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   const wire::Timestamp timestamp = status.timestamp();
   if (attempt_) attempt_->HandleProgress(server, status.attempt_progress());
+  full_history_servers_.erase(server);
+  if (status.attempt_progress().is_history_full()) full_history_servers_.insert(server);
   const bool has_lost_report = membership_.HandleStatus(server, std::move(status));
   if (has_lost_report && membership_.view().Contains(server))
     failure_classifier_.ObserveNetworkFault();
@@ -185,6 +187,10 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   attempt_.reset();
   if (failure.cause == AttemptFailure::Cause::kOverMemoryBudget) {
     return HandleOverMemoryBudget(failure);
+  }
+  if (failure.cause == AttemptFailure::Cause::kFullHistory) {
+    environment_.Log(runtime::Severity::kInfo, "delaying a step: " + failure.reason);
+    return WithdrawStep();
   }
   // The next attempt at the same step leaves that batch out.
   if (failure.cause == AttemptFailure::Cause::kRejectedBatch) {
@@ -305,11 +311,16 @@ bool Coordinator::IsStepLarge() const {
          !std::ranges::all_of(step_, &std::string::empty, &LoggedBatch::rejection);
 }
 
+bool Coordinator::IsHistoryFull() const {
+  return std::ranges::any_of(full_history_servers_,
+                             [this](NodeId server) { return membership_.view().Contains(server); });
+}
+
 TimePoint Coordinator::AdvanceReplay() {
   if (recovery_.is_rolling_back()) return AdvanceAdminAction().value();
   if (recovery_.NeedsCorrection(*head_)) return AdvanceReplacement();
   Recovery::ReplayStep* step = recovery_.GetNextStep();
-  if (step == nullptr) return kDistantFuture;
+  if (step == nullptr || (!attempt_ && IsHistoryFull())) return kDistantFuture;
   if (!attempt_) {
     StartAttempt(recovery_.position(), step->batches);
     return environment_.GetTime();
@@ -343,13 +354,14 @@ TimePoint Coordinator::AdvanceStep() {
         !checkpoints_.has_uncommitted_checkpoint()) {
       return kDistantFuture;
     }
-    const bool has_work = queue_.has_waiting_batches() || queue_.has_unassigned_answers();
+    const bool has_batches = queue_.has_waiting_batches() && !IsHistoryFull();
+    const bool has_work = has_batches || queue_.has_unassigned_answers();
     // An idle cluster commits empty steps, which prove that its version is still the newest.
     const TimePoint start_time = has_work
                                      ? step_start_time_ + sizer_.GetStepInterval()
                                      : last_commit_time_ + environment_.tuning().GetPollInterval();
     if (now < start_time) return start_time;
-    step_ = queue_.TakeBatches(sizer_.GetNextStepSize());
+    if (!IsHistoryFull()) step_ = queue_.TakeBatches(sizer_.GetNextStepSize());
     if (step_.empty() && !MayCommit()) return kDistantFuture;
     step_start_time_ = now;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "dataflow/replica_weights.h"
@@ -65,6 +66,8 @@ class Coordinator {
   // The result is `replayed_state` if there is one, and otherwise the state of the next version.
   void StartPreparing(const wire::StateId* replayed_state);
   bool IsStepLarge() const;
+  // Whether a server of the view must free old values before another step starts.
+  bool IsHistoryFull() const;
   TimePoint AdvanceReplay();
   TimePoint AdvanceStep();
   TimePoint KeepVersionFresh();
@@ -111,6 +114,7 @@ class Coordinator {
   const uint64_t initial_elapsed_ms_;
   std::vector<LoggedBatch> step_;         // The batches of the next step that is not empty.
   std::optional<AttemptDriver> attempt_;  // For step_, a replayed step or a replacement.
+  std::set<NodeId> full_history_servers_;
   uint32_t timeout_scale_ = 1;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t attempt_count_ = 0;

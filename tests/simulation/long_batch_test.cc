@@ -1,6 +1,7 @@
 // One batch that needs much time or memory is applied or rejected, and scores stay fresh meanwhile.
 #include <set>
 
+#include "tests/simulation/admin_client.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
@@ -202,25 +203,65 @@ TEST_P(LongBatchTest, IncompleteGroupRejectsNoBatchForItsMemory) {
   EXPECT_TRUE(run_->scheduler.RunUntil([&] { return answer_count_ == 1; }, 20s));
 }
 
-// The budget omits the old values of committed steps, which stay for max_pause_duration. This test
-// expects that known issue, and fails once they stay within the budget.
-TEST_P(LongBatchTest, KnownIssueConsecutiveStepsExceedTheMemoryBudget) {
-  constexpr uint64_t kBaseBytes = 2'000'000;
-  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
-               {.base_step_memory_bytes = kBaseBytes});
-  std::vector<uint64_t> byte_counts;
-  run_->cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
-    if (sender == NodeId(0) && message.has_server_status()) {
-      byte_counts.push_back(message.server_status().report().parameter_bytes());
+// The old values of committed steps share the memory budget.
+class ConsecutiveStepsTest : public LongBatchTest {
+ protected:
+  static constexpr uint64_t kBaseBytes = 2'000'000;
+
+  void SetUp() override {
+    StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
+                 {.base_step_memory_bytes = kBaseBytes});
+    run_->cluster.set_interceptor([this](NodeId, NodeId, wire::Envelope& message) {
+      peak_bytes_ = std::max(peak_bytes_, message.server_status().report().parameter_bytes());
+      is_writing_checkpoint_ |= message.server_status().is_writing_checkpoint();
+      return true;
+    });
+    run_->scheduler.RunFor(1s);
+    idle_bytes_ = peak_bytes_;
+  }
+
+  void SendConsecutiveBatches(uint32_t batch_count, uint32_t row_count) {
+    const uint64_t expected_row_count = GetAppliedRowCount() + batch_count * row_count;
+    for (uint32_t index = 0; index < batch_count; ++index) {
+      SendBatches({MakeBatch(row_count, row_count * index)});
     }
-    return true;
-  });
-  run_->scheduler.RunFor(1s);
-  for (uint32_t index = 0; index < 100; ++index) SendBatches({MakeBatch(20, 20 * index)});
-  run_->scheduler.RunFor(200ms);
-  run_->cluster.set_interceptor(nullptr);
-  EXPECT_EQ(GetAppliedRowCount(), 2000);
-  EXPECT_GT(std::ranges::max(byte_counts), byte_counts.front() * 5 / 4 + kBaseBytes);
+    run_->scheduler.RunFor(200ms);
+    EXPECT_EQ(GetAppliedRowCount(), expected_row_count);
+  }
+
+  uint64_t idle_bytes_ = 0;
+  uint64_t peak_bytes_ = 0;
+  bool is_writing_checkpoint_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, ConsecutiveStepsTest, testing::Values(1, 3));
+
+TEST_P(ConsecutiveStepsTest, StayWithinTheMemoryBudget) {
+  SendConsecutiveBatches(/*batch_count=*/100, /*row_count=*/20);
+  EXPECT_LE(peak_bytes_, idle_bytes_ * 5 / 4 + kBaseBytes);
+}
+
+TEST_P(ConsecutiveStepsTest, StayWithinTheMemoryBudgetDuringASlowCheckpoint) {
+  SendConsecutiveBatches(/*batch_count=*/1, /*row_count=*/20);
+  run_->cluster.GetMachine(NodeId(0)).write_resume_time = run_->scheduler.now() + 15s;
+  AdminClient admin(*run_);
+  admin.Start(MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT));
+  ASSERT_TRUE(run_->scheduler.RunUntil([&] { return is_writing_checkpoint_; }, 2s));
+  SendConsecutiveBatches(/*batch_count=*/40, /*row_count=*/20);
+  EXPECT_TRUE(run_->scheduler.RunUntil([&] { return admin.is_idle(); }, 30s));
+  EXPECT_LE(peak_bytes_, idle_bytes_ * 5 / 4 + kBaseBytes);
+}
+
+TEST_P(ConsecutiveStepsTest, BatchThatFitsAloneIsNotRejected) {
+  SendConsecutiveBatches(/*batch_count=*/10, /*row_count=*/20);
+  SendConsecutiveBatches(/*batch_count=*/3, /*row_count=*/60);
+}
+
+// No replayed step is dropped, so those that start before the server's next report come on top.
+TEST_P(ConsecutiveStepsTest, ReplayWaitsForOldValuesToExpire) {
+  SendConsecutiveBatches(/*batch_count=*/60, /*row_count=*/20);
+  run_->LoseAllPower(100ms);
+  run_->ExpectProgress();
+  EXPECT_LE(peak_bytes_, idle_bytes_ * 5 / 4 + 2 * kBaseBytes);
 }
 
 TEST_P(LongBatchTest, StepOverTheMemoryBudgetIsSplit) {

@@ -161,7 +161,8 @@ TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
     run.cluster.Kill(server, Crash::kPower, 5s);
     run.scheduler.RunFor(5s);
     EXPECT_TRUE(run.scheduler.RunUntil(
-        [&] { return runtime::ServerSet(run.cluster.decision().record().view()).Contains(server); }, 60s));
+        [&] { return runtime::ServerSet(run.cluster.decision().record().view()).Contains(server); },
+        60s));
     EXPECT_EQ(transfer_ids.size(), 1);
     run.cluster.set_interceptor(nullptr);
   };
