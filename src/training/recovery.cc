@@ -60,23 +60,34 @@ bool Recovery::MaySupplyState(NodeId server) const {
                environment_.tuning().max_pause_duration;
   }
   if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
-      (is_active() && status->state().version() > membership_.state().version())) {
+      IsAheadOfReplay(server)) {
     return false;
   }
   if (!reports.IsReportingSteadily(server)) return true;
   // A server that gets no desired state never reports a missing state.
   return (status->state() == membership_.state() ||
           reports.links().AreConnected(environment_.self(), server)) &&
-         HasConnectedMember(environment_.topology().GetPartition(server), {&server, 1});
+         !std::ranges::all_of(
+             ListConnectedMembers(environment_.topology().GetPartition(server), {&server, 1}),
+             [this](NodeId member) { return IsAheadOfReplay(member); });
 }
 
-bool Recovery::HasConnectedMember(PartitionId partition, std::span<const NodeId> sources) const {
-  return std::ranges::any_of(
-      environment_.topology().ListGroupMembers(partition), [&](NodeId member) {
-        return connectivity_.reports().IsReporting(member) &&
-               !connectivity_.disconnected_servers().Contains(member) &&
-               connectivity_.reports().links().CountConnected(member, sources) != 0;
-      });
+bool Recovery::IsAheadOfReplay(NodeId server) const {
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  return is_active() && status != nullptr && status->has_state() &&
+         status->state() != membership_.state() &&
+         status->state().version() >= membership_.state().version();
+}
+
+std::vector<NodeId> Recovery::ListConnectedMembers(PartitionId partition,
+                                                   std::span<const NodeId> sources) const {
+  std::vector<NodeId> members = environment_.topology().ListGroupMembers(partition);
+  std::erase_if(members, [&](NodeId member) {
+    return !connectivity_.reports().IsReporting(member) ||
+           connectivity_.disconnected_servers().Contains(member) ||
+           connectivity_.reports().links().CountConnected(member, sources) == 0;
+  });
+  return members;
 }
 
 bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
@@ -101,7 +112,7 @@ bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
   if (runtime::IsInitialState(checkpoint.state())) return true;
   const auto replicas = connectivity_.reports().ListCheckpointReplicas(checkpoint.state());
   for (const PartitionId partition : partitions) {
-    if (HasConnectedMember(partition, replicas[partition.value()])) continue;
+    if (!ListConnectedMembers(partition, replicas[partition.value()]).empty()) continue;
     detail_ = fmt::format("no running server has a checkpoint of partition {} at version {}",
                           partition.value(), checkpoint.version());
     return false;

@@ -81,8 +81,11 @@ class Recovery {
   bool IsStateLost(const std::vector<PartitionId>& partitions);
   // Whether waiting may bring `server` into the view, or make it a source of the state.
   bool MaySupplyState(NodeId server) const;
-  // Whether a server of `partition` that may join the view is connected to one of `sources`.
-  bool HasConnectedMember(PartitionId partition, std::span<const NodeId> sources) const;
+  // Such a server cannot copy position(), because only a restore replaces a state that is no older.
+  bool IsAheadOfReplay(NodeId server) const;
+  // The servers of `partition` that may join the view, and are connected to one of `sources`.
+  std::vector<NodeId> ListConnectedMembers(PartitionId partition,
+                                           std::span<const NodeId> sources) const;
   bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
   bool StartRestore(const wire::Record& head);
   void FinishRestoreIfReady(const wire::Record& head);

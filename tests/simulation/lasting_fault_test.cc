@@ -22,6 +22,31 @@ TEST(LastingFaultTest, OneWayCutToTheCoordinatorCausesNoRepeatedTakeover) {
   });
 }
 
+// Server 0 misses the restore, and keeps a later state than the replay's. Server 2, the other one
+// of its group, then loses its links to the other group. Server 0 reaches it, but copies no older
+// state outside a restore.
+TEST(LastingFaultTest, ReplayRestartsIfTheOnlyConnectedMemberIsAheadOfIt) {
+  RunScenario({.replica_count = 2, .checkpoint_interval = 1h}, [](Simulation& run) {
+    const std::vector other_group = {NodeId(1), NodeId(3)};
+    bool is_cut = false;
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (message.training_request().is_replay() && !std::exchange(is_cut, true)) {
+        run.cluster.network().AddCut({NodeId(2)}, other_group, CutKind::kDrop, 20s);
+        run.cluster.network().AddCut(other_group, {NodeId(2)}, CutKind::kDrop, 20s);
+      }
+      return is_cut || receiver != NodeId(0) || !message.desired_state().is_restoring();
+    });
+    for (const NodeId server : other_group) run.cluster.Kill(server, Crash::kProcess, 100ms);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return is_cut; }, 10s));
+    run.cluster.set_interceptor(nullptr);
+    run.scheduler.RunFor(5s);
+    run.clients.TakeCounters();
+    run.scheduler.RunFor(3s);
+    EXPECT_GT(run.clients.counters().served_score_count, 0);
+    EXPECT_GT(run.clients.counters().acknowledged_batch_count, 0);
+  });
+}
+
 // A replay needs every partition's checkpoint, also of a group that has missed no step. This test
 // expects that known issue, and fails once scores are served.
 TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
