@@ -15,4 +15,4 @@ Repeated failures then only move the batch to the end of the queue.
 
 **Cost.** If the last server has really failed, the next attempt starts after 3 s instead of 1.2 s. A batch that blocks its servers for seconds, but not for ever, is deferred and never refused.
 
-**Not fixed.** Restarts of every replica, six or more during one batch, still look like a batch that crashes its servers.
+**Not fixed.** Restarts of every replica [still look like a batch that crashes its servers](bug-group-restarts-count-against-a-batch.md).

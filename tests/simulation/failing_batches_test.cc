@@ -140,6 +140,56 @@ TEST(FailingServerTest, ServersThatStopInSuccessionRefuseNoBatch) {
   }
 }
 
+// Pauses one node, or cuts some nodes from the others.
+void InjectPauseOrCut(Simulation& run, Duration duration) {
+  Random& random = run.scheduler.random();
+  const std::vector<NodeId> nodes = run.cluster.ListNodes();
+  if (random.DrawBool(0.2)) return run.cluster.Pause(run.scheduler.DrawElement(nodes), duration);
+  std::vector<NodeId> senders;
+  std::vector<NodeId> receivers;
+  for (const NodeId node : nodes) (random.DrawBool(0.5) ? senders : receivers).push_back(node);
+  const CutKind kind =
+      run.scheduler.DrawElement(std::array{CutKind::kDelay, CutKind::kDrop, CutKind::kReset});
+  run.cluster.network().AddCut(senders, receivers, kind, duration);
+  if (random.DrawBool(0.3)) run.cluster.network().AddCut(receivers, senders, kind, duration);
+}
+
+// No takeover restarts the count of stalls, since there is one controller. The HistoryChecker fails
+// a run in which a batch is refused.
+TEST(FailingServerTest, OverlappingPausesAndCutsRefuseNoBatch) {
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    Simulation run(seed, MakeDenseModel(/*layer_count=*/3, /*layer_size=*/6),
+                   {.replica_count = 1 + static_cast<uint32_t>(seed % 3),
+                    .controller_count = 1,
+                    .gateway_count = 1});
+    run.clients.AddScorer(500ms);
+    run.clients.AddProducer({.interval = 300ms});
+    run.ExpectProgress();
+    for (int count = 0; count < 150; ++count) {
+      InjectPauseOrCut(run, run.scheduler.DrawDuration(100ms, 4s));
+      run.scheduler.RunFor(run.scheduler.DrawDuration(50ms, 800ms));
+    }
+    run.ExpectProgress();
+    EXPECT_EQ(run.scheduler.failure(), "") << "seed " << seed;
+  }
+}
+
+// An open bug, so this asserts the violation: journal/bug-group-restarts-count-against-a-batch.md.
+TEST(KnownIssueTest, RepeatedRestartsOfAGroupGetAValidBatchRefused) {
+  RunScenario({.partition_count = 1, .replica_count = 1}, [](Simulation& run) {
+    run.history.AllowFailingBatches();
+    // Each restart interrupts an attempt, whatever its batches are.
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (!message.has_training_request() || message.training_request().is_replay()) return true;
+      run.scheduler.Schedule(0s, [=, &run] { run.cluster.Kill(receiver, Crash::kProcess, 100ms); });
+      return false;
+    });
+    EXPECT_TRUE(run.scheduler.RunUntil(
+        [&] { return run.clients.counters().failed_batch_count != 0; }, 300s));
+    run.cluster.set_interceptor(nullptr);
+  });
+}
+
 // One replica of each partition loses a fifth of its messages to and from the other nodes.
 ClientCounters RunWithLossyZone(Simulation& run, bool includes_coordinator) {
   const runtime::Topology& topology = run.cluster.topology();
