@@ -18,7 +18,14 @@ corrected command with the same `--request-id` kept the interrupted rollback ali
 `seen_version` is optional over HTTP, because released programs lack it. Without it the gateway attests with its own version, once the
 client's socket has acknowledged the first byte of the response, and not for a second after a stall of its own. That leaves one gap: a proxy that
 holds such a request and then forwards it on a connection that it keeps open. Both example proxies close theirs with the client's.
-`test_action_that_a_proxy_held_is_dropped` is an expected failure. Requiring the key would close the gap, and refuse every released program.
+`test_action_that_a_proxy_held_is_dropped` is an expected failure.
+
+No gateway can close that gap and serve the programs of d6211c7. Take two runs: in one, such a program sends a request now through a proxy; in the other, it sent the request an hour ago and
+gave up, and the proxy forwards it now. The gateway gets the same bytes on the same kind of connection, because the request has no time and no version, and
+it must act in the first run. Answering a first request with 504 and acting on its resend does not help: the proxy may hold the resends too.
+
+Requiring the key was tried, and reverted. The expected failure then passed, but `neurocut training pause` of d6211c7 failed with 400. Every admin request that follows that
+release's docs lacks the key, so an operator's script could not have stopped bad training after the upgrade.
 
 A started action is renewed by any version that was the newest in the last 10 s. The rule for starting would abandon every rollback with downtime,
 during which nothing commits.

@@ -4,5 +4,8 @@
 
 - **How it shows.** Beside a backfill of 40,000 rows a second under 200 ids, 43 of a live producer's 54 batches were refused as overloaded. Under one id, none of 79 was.
 - **Cause.** `BatchQueue` gives each `producer_id` an equal share, and a client may use any number of ids.
-- **Why it is open.** Shares by client need an identity, such as a token for each, that submissions do not carry. No code was tried.
+- **Why no policy can fix it.** The live producer sends 400 rows a second, and each id of the backfill 200. Swap the labels: 200 live partitions of a queue, each with its
+  own id and connection as the [recipe](../docs/api.md#consuming-a-queue) prescribes, and one backfill at twice their rate. The cluster gets the same requests, and now the single id is the one to refuse.
+  Shares by connection, address or common prefix fail on the same pair, and all producers have one token. Only a priority that an operator assigns could tell the cases apart, which is a new feature.
+- **Effect.** A refused batch is not applied, and a client that resends it loses nothing.
 - **Test.** `KnownIssueTest.BackfillWithManyProducerIdsGetsLiveBatchesRefused` in `tests/scoring/known_issues_test.cc` asserts the violation.

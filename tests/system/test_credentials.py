@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import dataclasses
+import re
 import secrets
 import shutil
 import ssl
@@ -191,9 +192,9 @@ def test_cluster_moves_to_a_new_authority_after_a_replacement(create_machines):
     assert probe_etcd_ports(cluster, load_node_key(cluster, "controller-0")) == {True}
 
 
-def test_upgrade_step_excludes_a_host_that_format_2_replaced(
-    create_machines, manage_cluster, tmp_path
-):
+@pytest.fixture
+def format_2_replacement(create_machines, manage_cluster, tmp_path):
+    """A stopped cluster, and the machine that an earlier release replaced in it."""
     cluster = create_machines()
     old_host, new_host = cluster.get_host(2), cluster.get_host(9)
     assert old_host not in cluster.list_hosts("gateway")
@@ -210,7 +211,30 @@ def test_upgrade_step_excludes_a_host_that_format_2_replaced(
     del cluster.nodes
     cluster.copy_host_directory(new_host)
     cluster.copy_cluster_file()
+    return cluster, old_machines
 
+
+class ReplacedNodeAcceptedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ReplacedNodeAcceptedError, reason="format 2 has no counts")
+def test_host_that_format_2_replaced_is_refused(format_2_replacement):
+    cluster, old_machines = format_2_replacement
+    cluster.start_nodes(*(cluster.nodes.keys() - old_machines.nodes.keys()))
+    [name] = old_machines.list_names("controller")
+    old_machines.start_nodes(name)
+
+    def find_outcome():
+        text = old_machines.get_log_file(name).read_text()
+        return re.search(r"the peer refused this node|etcd: (catching up|voting)", text)
+
+    if wait_until(find_outcome, f"{name} is refused or has an etcd member")[0].startswith("etcd"):
+        raise ReplacedNodeAcceptedError
+
+
+def test_upgrade_step_excludes_a_host_that_format_2_replaced(format_2_replacement):
+    cluster, old_machines = format_2_replacement
     move_to_new_authority(cluster)
     old_machines.start_nodes(*old_machines.nodes)
     for name in old_machines.nodes:
