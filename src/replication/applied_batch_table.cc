@@ -24,6 +24,7 @@ StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
   applied_batch_table.admin_state_ = snapshot.admin_state();
   applied_batch_table.expired_admin_actions_ = snapshot.expired_admin_actions();
   applied_batch_table.rollback_history_ = RollbackHistory(snapshot.rollback_history());
+  applied_batch_table.lineage_ = snapshot.lineage();
   for (const std::string& bytes : snapshot.pages()) {
     ASSIGN_OR_RETURN(const auto page, AppliedBatchTablePage::FromBytes(bytes));
     known_pages.emplace(page->hash(), page);
@@ -77,6 +78,7 @@ std::function<wire::AppliedBatchTableSnapshot()> AppliedBatchTable::CaptureSnaps
   if (admin_state_.ByteSizeLong() != 0) *header.mutable_admin_state() = admin_state_;
   *header.mutable_expired_admin_actions() = expired_admin_actions_;
   *header.mutable_rollback_history() = rollback_history_.message();
+  *header.mutable_lineage() = lineage_;
   *header.mutable_row_keys() = unpaged_row_keys_;
   for (const auto& page : pages_) header.add_page_hashes(page->hash());
   std::vector<std::shared_ptr<const AppliedProducer>> producers;
@@ -201,6 +203,7 @@ AppliedBatchTable::BatchEffect AppliedBatchTable::PredictEffect(const wire::Batc
 void AppliedBatchTable::ApplyRecord(const wire::Record& record,
                                     std::span<const wire::Segment* const> segments) {
   version_ = Version(record.version());
+  ExtendFullLineage(record, lineage_);
   if (record.has_admin_state()) {
     AddExpiredActions(admin_state_, record.admin_state(), expired_admin_actions_);
     admin_state_ = record.admin_state();

@@ -18,6 +18,7 @@
 #include "replication/applied_producer.h"
 #include "replication/expired_actions.h"
 #include "replication/idempotency_records.h"
+#include "replication/lineage.h"
 #include "replication/rollback_history.h"
 #include "wire/log.pb.h"
 
@@ -37,8 +38,8 @@ namespace neurocut::replication {
 // The row keys of batches fill pages of their own, of which the newest kMaxRowKeyPageCount are
 // kept.
 //
-// It also keeps the rollbacks and the newest admin state, which must outlast their records in the
-// same way.
+// It also keeps the rollbacks, the full lineage and the newest admin state, which must outlast their
+// records in the same way.
 class AppliedBatchTable {
  public:
   using IdempotencyRecord = replication::IdempotencyRecord;
@@ -69,6 +70,7 @@ class AppliedBatchTable {
   const wire::AdminState& admin_state() const { return admin_state_; }
   const ExpiredActions& expired_admin_actions() const { return expired_admin_actions_; }
   const RollbackHistory& rollback_history() const { return rollback_history_; }
+  const Lineage& lineage() const { return lineage_; }
   size_t producer_count() const { return producer_count_; }
   size_t resident_producer_count() const { return residents_.size(); }
   size_t resident_range_count() const { return resident_range_count_; }
@@ -119,6 +121,7 @@ class AppliedBatchTable {
   wire::AdminState admin_state_;
   ExpiredActions expired_admin_actions_;
   RollbackHistory rollback_history_;
+  Lineage lineage_;
   IdempotencyRecords idempotency_records_;
 };
 

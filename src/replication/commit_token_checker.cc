@@ -56,11 +56,24 @@ std::optional<Status> CommitTokenChecker::CompareWithSnapshot(std::string_view t
   if (!snapshot_.record) return std::nullopt;
   const wire::Record& head = *snapshot_.record;
   const TimePoint committed_after = snapshot_.current.committed_after;
-  const wire::EpochStart* start = FindEpochStart(head, std::min(*version, head.version()));
-  if (start == nullptr && *version <= earlier_record_.version()) {
-    start = FindEpochStart(earlier_record_, *version);
+  const uint64_t known_version = std::min(*version, head.version());
+  const wire::EpochStart* start = FindEpochStart(head, known_version);
+  if (start == nullptr) {
+    if (!full_lineage_ || full_lineage_->version() < known_version) {
+      needs_full_lineage_ = true;
+      return std::nullopt;
+    }
+    start = FindEpochStart(*full_lineage_, known_version);
   }
-  const bool has_same_epoch = start == nullptr || start->id() == *epoch_id;
+  // A record from before lineages were kept has the epoch id 0.
+  if (start == nullptr && *epoch_id != 0 && full_lineage_->lineage_size() >= kMaxFullLineageSize) {
+    return AttachErrorName(MakeError(StatusCode::kInvalidArgument,
+                                     "the cluster may have lost commits: this client's version {} "
+                                     "precedes the last {} elections, and cannot be checked",
+                                     *version, kMaxFullLineageSize),
+                           kLostCommits);
+  }
+  const bool has_same_epoch = (start == nullptr ? 0 : start->id()) == *epoch_id;
   if (*version <= head.version()) {
     if (has_same_epoch) return OkStatus();
   } else if (committed_after <= arrival_time) {
@@ -75,6 +88,22 @@ std::optional<Status> CommitTokenChecker::CompareWithSnapshot(std::string_view t
                 "its history, which is at version {}; see \"Lost commits\" in docs/operations.md",
                 *version, head.version()),
       kLostCommits);
+}
+
+void CommitTokenChecker::HandleFullLineage(const StatusOr<runtime::ProducerReply>& reply) {
+  is_fetching_lineage_ = false;
+  environment_.RequestAdvance();
+  if (!reply.ok()) {
+    wait_deadline_ = kDistantPast;  // Commits would extend the wait without end.
+    return;
+  }
+  wire::Record record;
+  record.set_version(reply->version.value());
+  record.mutable_lineage()->Add(reply->lineage.begin(), reply->lineage.end());
+  // A controller that has just returned from another history may have answered.
+  if (HaveDiverged(record, *versions_.snapshot().record)) return;
+  const std::lock_guard lock(mutex_);
+  full_lineage_ = std::move(record);
 }
 
 TimePoint CommitTokenChecker::Advance() {
@@ -96,15 +125,19 @@ TimePoint CommitTokenChecker::Advance() {
   snapshot_ = snapshot;
   if (waiters_.empty()) return kDistantFuture;
   wait_deadline_ = std::min(wait_deadline_, now + runtime::kDefaultScoreTimeout);
+  needs_full_lineage_ = false;
   std::erase_if(waiters_, [&](Waiter& waiter) {
     std::optional<Status> result = CompareWithSnapshot(waiter.token, waiter.arrival_time);
     if (!result && !versions_.history_status().ok()) result = versions_.history_status();
     if (!result && now < wait_deadline_) return false;
     waiter.on_done(result.value_or(absl::FailedPreconditionError(
-        "this gateway knows no recent version, and none as new as the client has seen")));
+        "this gateway could not read the history up to the version that the client has seen")));
     return true;
   });
   if (waiters_.empty()) return kDistantFuture;
+  if (needs_full_lineage_ && !std::exchange(is_fetching_lineage_, true)) {
+    queries_.GetFullLineage(std::bind_front(&CommitTokenChecker::HandleFullLineage, this));
+  }
   if (!std::exchange(has_new_waiter_, false)) return wait_deadline_;
   versions_.StartRead();
   return now;

@@ -204,7 +204,12 @@ bool HistoryGuard::ContradictsLog(const wire::RecordId& id) const {
   if (const std::optional<uint64_t> hash = log_.FindHash(Version(id.version()))) {
     return *hash != id.hash();
   }
-  return IsOfAnotherEpoch(*log_.head(), id);
+  const AppliedBatchTable& table = log_.applied_batch_table();
+  const wire::EpochStart* start = FindEpochStart(*log_.head(), id.version());
+  if (start == nullptr && Version(id.version()) < table.version()) {
+    start = FindEpochStart(table.lineage(), id.version());
+  }
+  return start != nullptr && start->id() != id.epoch_id();
 }
 
 bool HistoryGuard::ContradictsLog(const wire::StateId& state) const {

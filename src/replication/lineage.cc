@@ -1,7 +1,6 @@
 #include "replication/lineage.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/bytes.h"
 
@@ -28,12 +27,26 @@ void AppendEpochStart(uint64_t epoch_id, wire::Record& record) {
   start.set_id(epoch_id);
 }
 
+void ExtendFullLineage(const wire::Record& record, Lineage& full_lineage) {
+  for (const wire::EpochStart& start : record.lineage()) {
+    if (!full_lineage.empty()) {
+      // A log that continues from an export starts its first epoch at the exported version.
+      const wire::EpochStart& last = *full_lineage.rbegin();
+      if (start.version() < last.version() || start.id() == last.id()) continue;
+    }
+    if (full_lineage.size() >= kMaxFullLineageSize) full_lineage.DeleteSubrange(0, 1);
+    *full_lineage.Add() = start;
+  }
+}
+
+const wire::EpochStart* FindEpochStart(const Lineage& lineage, uint64_t version) {
+  const auto next = std::ranges::upper_bound(lineage, version, {}, &wire::EpochStart::version);
+  return next == lineage.begin() ? nullptr : &*std::prev(next);
+}
+
 const wire::EpochStart* FindEpochStart(const wire::Record& record, uint64_t version) {
   NEUROCUT_CHECK(version <= record.version());
-  for (const wire::EpochStart& start : std::views::reverse(record.lineage())) {
-    if (start.version() <= version) return &start;
-  }
-  return nullptr;
+  return FindEpochStart(record.lineage(), version);
 }
 
 bool HaveDiverged(const wire::Record& left, const wire::Record& right) {

@@ -3,7 +3,8 @@
 //
 // One coordinator commits one sequence of records, so histories can diverge only where an epoch
 // starts. Each record lists the starts of the latest epochs, each with a random id, and so shows
-// whether it descends from a record that the log no longer has.
+// whether it descends from a record that the log no longer has. The applied batch table keeps the
+// full lineage, which reaches further back.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +16,9 @@
 namespace neurocut::replication {
 
 inline constexpr int kMaxLineageSize = 16;
+inline constexpr int kMaxFullLineageSize = 10'000;
+
+using Lineage = google::protobuf::RepeatedPtrField<wire::EpochStart>;  // Oldest first.
 
 // The hash that the next record carries.
 uint64_t HashRecord(const wire::Record& record);
@@ -23,6 +27,12 @@ wire::RecordId MakeRecordId(const wire::Record& record);
 
 // Marks `record`, whose version and epoch are set, as the first of its epoch.
 void AppendEpochStart(uint64_t epoch_id, wire::Record& record);
+
+// Appends the epochs of `record` that `full_lineage`, which is that of an earlier version, lacks.
+void ExtendFullLineage(const wire::Record& record, Lineage& full_lineage);
+
+// The last epoch that starts at or before `version`, or nullptr.
+const wire::EpochStart* FindEpochStart(const Lineage& lineage, uint64_t version);
 
 // The epoch that committed `version` in the history of `record`, or nullptr if its lineage does not
 // reach back that far. Requires version <= record.version().

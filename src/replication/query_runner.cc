@@ -43,6 +43,12 @@ void QueryRunner::FindRowTags(std::span<const uint64_t> keys,
   EnqueueProducerQuery(std::move(request), std::move(on_reply));
 }
 
+void QueryRunner::GetFullLineage(runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
+  wire::ProducerQuery request;
+  request.set_returns_lineage(true);
+  EnqueueProducerQuery(std::move(request), std::move(on_reply));
+}
+
 void QueryRunner::EnqueueProducerQuery(wire::ProducerQuery request,
                                        runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
   Query& query = queued_producer_queries_.emplace_back();
@@ -59,7 +65,8 @@ void QueryRunner::EnqueueProducerQuery(wire::ProducerQuery request,
                                     {ranges.begin(), ranges.end()},
                                     answer->producer().metadata(),
                                     answer->producer().rolled_back(),
-                                    {answer->row_tags().begin(), answer->row_tags().end()}});
+                                    {answer->row_tags().begin(), answer->row_tags().end()},
+{answer->lineage().begin(), answer->lineage().end()}});
   };
   StartQueuedQueries();
 }

@@ -23,6 +23,7 @@ class QueryRunner {
   void GetProducer(std::string producer_id, runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void FindRowTags(std::span<const uint64_t> keys,
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply);
+  void GetFullLineage(runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void HandleReply(wire::QueryReply& reply);
   TimePoint Advance();
 

@@ -193,6 +193,9 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
            {query.row_keys().data(), static_cast<size_t>(query.row_keys_size())})) {
     message.mutable_query_reply()->add_row_tags(tag);
   }
+  if (query.returns_lineage()) {
+    *message.mutable_query_reply()->mutable_lineage() = log_.applied_batch_table().lineage();
+  }
   environment_.Send(gateway, message);
 }
 

@@ -35,6 +35,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   // The public interfaces add to them, from any thread, and the node reports them.
   const std::shared_ptr<runtime::TrafficCounters>& traffic() const { return traffic_; }
   replication::VersionReader& versions() { return versions_; }
+  replication::QueryRunner& queries() { return queries_; }
 
   void Score(runtime::ScoreRequest request,
              runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {

@@ -22,7 +22,6 @@
 #include "roles/cluster_file_watcher.h"
 #include "roles/controller_node.h"
 #include "roles/data_directory.h"
-#include "roles/earlier_lineage.h"
 #include "roles/gateway_node.h"
 #include "roles/posting_gateway_service.h"
 #include "roles/replacement_files.h"
@@ -275,8 +274,7 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
                                                               context.config.credentials_path));
   }
   GatewayNode gateway(context.loop, context.network.settings(), std::move(seen_record));
-  WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id,
-                         ReadEarlierLineage(context.config_directory));
+  WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id);
   http_options.traffic = gateway.traffic();
   http_options.commit_tokens = &node.tokens();
   PostingGatewayService service(context.loop, gateway);

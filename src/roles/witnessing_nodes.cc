@@ -22,12 +22,11 @@ TimePoint WitnessingServer::Advance() {
 }
 
 WitnessingGateway::WitnessingGateway(transport::EventLoop& loop, runtime::Directory& directory,
-                                     GatewayNode& gateway, std::string cluster_id,
-                                     wire::Record earlier_record)
+                                     GatewayNode& gateway, std::string cluster_id)
     : loop_(loop),
       gateway_(gateway),
       file_(loop, directory, loop.tuning().GetPollInterval()),
-      tokens_(loop, gateway.versions(), std::move(cluster_id), std::move(earlier_record)) {}
+      tokens_(loop, gateway.versions(), gateway.queries(), std::move(cluster_id)) {}
 
 void WitnessingGateway::HandleMessage(NodeId sender, wire::Envelope& message) {
   const wire::RecordId& seen_id = gateway_.versions().seen_record_id();

@@ -32,9 +32,9 @@ class WitnessingServer final : public runtime::Node {
 // an accepted loss. Its owner then starts another.
 class WitnessingGateway final : public runtime::Node {
  public:
-  // The last two arguments are those of CommitTokenChecker.
+  // `cluster_id` is the public one.
   WitnessingGateway(transport::EventLoop& loop, runtime::Directory& directory, GatewayNode& gateway,
-                    std::string cluster_id, wire::Record earlier_record);
+                    std::string cluster_id);
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override { gateway_.HandleLinkFailure(peer); }

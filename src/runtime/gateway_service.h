@@ -108,6 +108,7 @@ struct ProducerReply {
   std::string metadata;  // The producer_metadata of the first applied batch.
   wire::ProducerState::RolledBack rolled_back = wire::ProducerState::NONE;
   std::vector<uint64_t> row_tags;  // From FindRowTags, which sets no other member but `version`.
+  std::vector<wire::EpochStart> lineage;  // Likewise, from QueryRunner::GetFullLineage.
 };
 
 template <typename Reply>

@@ -113,5 +113,38 @@ TEST_F(HistoryGuardTest, AcceptsARecordThatPrecedesTheLineage) {
   EXPECT_FALSE(HaveDiverged(old_record, record));
 }
 
+TEST_F(HistoryGuardTest, ChecksAnOlderRecordByTheFullLineage) {
+  const wire::Record old_record = MakeSuccessor(head_, 2);
+  wire::Record record = old_record;
+  AppliedBatchTable table{Version()};
+  for (int index = 0; index < kMaxLineageSize; ++index) {
+    record = MakeSuccessor(record, 3 + index);
+    table.ApplyRecord(record, {});
+  }
+  log_.InstallAppliedBatchTable(table.MakeSnapshot());
+  log_.AddRecord(record);
+  EXPECT_TRUE(guard_.CheckGateway(gateway_, MakeRecordId(old_record)));
+  EXPECT_FALSE(guard_.CheckGateway(gateway_, MakeRecordId(MakeSuccessor(head_, 99))));
+  EXPECT_TRUE(guard_.lost_commit());
+}
+
+TEST(LineageTest, FullLineageHasEachOfTheNewestEpochsOnce) {
+  Lineage lineage;
+  wire::Record record;
+  for (int epoch_id = 1; epoch_id <= kMaxFullLineageSize + 1; ++epoch_id) {
+    record = MakeSuccessor(record, epoch_id);
+    ExtendFullLineage(record, lineage);
+    ExtendFullLineage(record, lineage);
+  }
+  EXPECT_EQ(lineage.size(), kMaxFullLineageSize);
+  EXPECT_EQ(FindEpochStart(lineage, 1), nullptr);
+  EXPECT_EQ(FindEpochStart(lineage, 2)->id(), 2);
+
+  record.clear_lineage();  // As in the first record after an export of this version.
+  AppendEpochStart(7, record);
+  ExtendFullLineage(record, lineage);
+  EXPECT_EQ(FindEpochStart(lineage, record.version())->id(), 7);
+}
+
 }  // namespace
 }  // namespace neurocut::replication

@@ -8,7 +8,7 @@
 #include "replication/lineage.h"
 #include "replication/witness_file.h"
 #include "roles/data_directory.h"
-#include "roles/earlier_lineage.h"
+#include "storage/log_files.h"
 #include "transport/posix_directory.h"
 
 namespace neurocut::tools {
@@ -27,23 +27,27 @@ bool HasNodeData(const LocalCluster& cluster) {
   });
 }
 
-// The accepted loss of the logs, and then those in the evidence that the controllers will hear.
+// The accepted losses in the logs, and in the evidence that the controllers will hear. The first
+// one is empty, and stands for the id of the cluster file.
 std::vector<wire::AcceptedLoss> ReadAcceptedLosses(const LocalCluster& cluster) {
-  std::vector<wire::AcceptedLoss> losses = {
-      roles::ReadNewestRecord(cluster.paths.ListControllerDirectories(cluster.config))
-          .accepted_loss()};
+  std::vector<wire::AcceptedLoss> losses(1);
   for (const cluster::NodeConfig& node : cluster.config.nodes) {
     const bool is_controller = node.role == runtime::Role::kController;
     fs::path path = cluster.paths.GetNodeDirectory(node.name);
     if (is_controller) path /= roles::kLogDirectoryName;
-    if (!PathExists(path)) continue;  // Opening would create it.
+    // Opening would create it, and a node refuses a log without an identity file.
+    if (!PathExists(path)) continue;
     const auto directory = transport::OpenPosixDirectory(path);
     if (!directory.ok()) continue;  // Its node cannot start either.
-    if (is_controller) {
-      const auto lost_commit = replication::HistoryGuard::ReadLostCommit(**directory);
-      if (lost_commit) losses.push_back(lost_commit->record().accepted_loss());
-    } else if (const auto id = replication::WitnessFile::ReadRecordId(**directory); id.ok()) {
-      losses.push_back(id->accepted_loss());
+    if (!is_controller) {
+      const auto id = replication::WitnessFile::ReadRecordId(**directory);
+      if (id.ok()) losses.push_back(id->accepted_loss());
+      continue;
+    }
+    const auto log = storage::LogFiles(**directory).Open().value_or(storage::LogContents());
+    for (const wire::Record& record : log.records) losses.push_back(record.accepted_loss());
+    if (const auto lost_commit = replication::HistoryGuard::ReadLostCommit(**directory)) {
+      losses.push_back(lost_commit->record().accepted_loss());
     }
   }
   return losses;

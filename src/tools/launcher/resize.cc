@@ -8,7 +8,6 @@
 #include "cluster/model_copy.h"
 #include "model/load_network.h"
 #include "plan/sizing.h"
-#include "roles/earlier_lineage.h"
 #include "tools/launcher/model_mirror.h"
 #include "tools/launcher/recovery_checks.h"
 
@@ -154,8 +153,6 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
           RETURN_IF_ERROR(CopyCredentials(paths.GetConfigDirectory(), config, staging));
         }
         RETURN_IF_ERROR(cluster::WriteFileAtomically(staging / kFingerprintFileName, fingerprint));
-        RETURN_IF_ERROR(roles::WriteEarlierLineage(
-            paths.GetConfigDirectory(), paths.ListControllerDirectories(config), staging));
         return cluster::WriteClusterFile(staging / cluster::kClusterFileName, config);
       });
 }

@@ -16,10 +16,6 @@ ROWS_PER_BATCH = 50
 MAX_LINEAGE_SIZE = 16
 
 
-class UnreportedLossError(Exception):
-    """A client that has seen a lost commit was served."""
-
-
 class RunbookCluster(FaultCluster):
     """Controllers start with `controller_options` too."""
 
@@ -399,13 +395,14 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
     assert get_cluster_id(cluster) == new_id
 
 
-@pytest.mark.xfail(strict=True, raises=UnreportedLossError, reason="a record lists 16 epochs")
 def test_client_notices_the_loss_after_many_elections(start_cluster, tmp_path):
     cluster = start_cluster(servers=1)
-    cluster.stop()
-    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, tmp_path / "old"], check=True)
-    cluster.start()
-    with Client(cluster.list_urls()) as client:
+    with Client(cluster.list_urls()) as client, Client(cluster.list_urls()) as idle_client:
+        send_batch(idle_client, 1)
+        cluster.stop()
+        command = ["cp", "-a", "--sparse=always", cluster.directory, tmp_path / "old"]
+        subprocess.run(command, check=True)
+        cluster.start()
         seen_version = send_batch(client, 0).version
         cluster.stop()
         shutil.rmtree(cluster.directory)
@@ -418,10 +415,6 @@ def test_client_notices_the_loss_after_many_elections(start_cluster, tmp_path):
         for _ in range(MAX_LINEAGE_SIZE):
             cluster.stop()
             cluster.start()
-        try:
+        with pytest.raises(NeurocutError, match="lost_commits"):
             client.score_rows(PROBE_ROWS)
-        except NeurocutError as error:
-            if error.code == "lost_commits":
-                return
-            raise
-        raise UnreportedLossError
+        idle_client.score_rows(PROBE_ROWS)
