@@ -46,6 +46,7 @@ void AdminRelay::HandleReply(wire::QueryReply& reply) {
     return;
   }
   query.reply = std::move(*reply.mutable_admin());
+  if (query.reply->version() > versions_.seen_record_id().version()) versions_.StartRead();
 }
 
 std::optional<StatusOr<wire::AdminReply>> AdminRelay::FindOutcome(Query& query) const {
@@ -54,7 +55,10 @@ std::optional<StatusOr<wire::AdminReply>> AdminRelay::FindOutcome(Query& query) 
   if (query.call.cancellation.stop_requested()) {
     return absl::CancelledError("the connection has ended");
   }
-  if (query.reply) return ConvertReply(request, *std::move(query.reply));
+  // The response's commit token must cover the reply's version.
+  if (query.reply && query.reply->version() <= versions_.seen_record_id().version()) {
+    return ConvertReply(request, *std::move(query.reply));
+  }
   if (now >= query.arrival_time + environment_.tuning().request_timeout) {
     return MakePendingError(request, "no coordinator answered in time");
   }

@@ -1,5 +1,6 @@
 """An admin action takes effect once, and only while its sender waits for it."""
 
+import contextlib
 import ctypes
 import http.client
 import http.server
@@ -155,6 +156,20 @@ def test_command_stays_with_the_gateway_that_reports_progress(create_deployment)
             deployment.start_node("server-1")
             assert silent_url not in process.communicate()[1]
             assert process.returncode == 0
+
+
+def test_commit_token_covers_the_action(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    for index in range(20):
+        action = {"action": ["pause", "resume"][index % 2], "request_id": str(index)}
+        action["seen_version"] = gateway.get_status()["version"]
+        with contextlib.closing(http.client.HTTPConnection(urlsplit(gateway.url).netloc)) as client:
+            client.request("POST", ACTIONS_PATH, json.dumps(action))
+            response = client.getresponse()
+            if response.status == 200:
+                token_version = int(response.headers["Neurocut-Commit"].partition(":")[0])
+                assert token_version >= json.load(response)["version"]
+    assert list_request_ids(gateway)
 
 
 def test_request_ids_outlast_a_resize(start_cluster):
