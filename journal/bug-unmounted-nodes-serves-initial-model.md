@@ -8,3 +8,11 @@ Found by a model testing the operator's tools.
   The marker stands for "has not run", so the clusters of earlier releases are protected too.
 - **Cost.** A cluster that an earlier release created, but whose nodes never started, needs `--accept-lost-commits`. Nodes that `up` does not start have no such check.
 - **Test.** `test_empty_nodes_directory_is_refused`.
+
+A model testing that fix found three more cases.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A `lost+found`, or the files that an interrupted `up --accept-lost-commits` left, counted as data. | The former is ignored. Accepting an empty `nodes/` puts a marker there until the cluster is ready, and then only a record counts. | `test_files_without_commits_are_no_node_data` |
+| After a crash at the end of a resize by d6211c7, `up` reported a loss. | The old directories in `resize.partial` prove that the new nodes have not run. | `test_resize_that_an_earlier_release_committed_is_finished` |
+| The same, after that release had removed `resize.partial`. | None is possible: the files are those of a resized cluster that trained and then lost `nodes/`, which must be refused. One `up` of the earlier release before the upgrade avoids it. | |

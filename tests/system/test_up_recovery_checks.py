@@ -20,14 +20,18 @@ def read_gateway_logs(cluster):
     return [path.read_text() for path in sorted(cluster.directory.rglob("gateway-*.log"))]
 
 
-def test_empty_nodes_directory_is_refused_after_an_unfinished_first_start(tmp_path, monkeypatch):
-    (tmp_path / "model.toml").write_text(PAYMENT_MODEL)
-    options = {"data_dir": tmp_path / "data", "detach": True, "start_timeout": 3}
+def install_hanging_etcd(tmp_path, monkeypatch):
     (tmp_path / "etcd").write_text(
         f'#!/bin/sh\n[ "$1" = --version ] && exec {shutil.which("etcd")} "$1"\nexec sleep 60\n'
     )
     (tmp_path / "etcd").chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+
+
+def test_empty_nodes_directory_is_refused_after_an_unfinished_first_start(tmp_path, monkeypatch):
+    (tmp_path / "model.toml").write_text(PAYMENT_MODEL)
+    options = {"data_dir": tmp_path / "data", "detach": True, "start_timeout": 3}
+    install_hanging_etcd(tmp_path, monkeypatch)
     error = get_error_output("up", model=tmp_path / "model.toml", servers=1, port=0, **options)
     assert "was not ready" in error
     shutil.rmtree(tmp_path / "data/nodes")
@@ -54,6 +58,30 @@ def test_empty_nodes_directory_is_refused(start_cluster, tmp_path, server_count)
     assert f"--accept-lost-commits {status['cluster_id']}" in get_start_error(cluster)
     cluster.start(accept_lost_commits=status["cluster_id"])
     assert get_cluster_id(cluster) != status["cluster_id"]
+
+
+def test_files_without_commits_are_no_node_data(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(servers=1)
+    cluster_id = get_cluster_id(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "nodes")
+    (cluster.directory / "nodes/server-0/lost+found").mkdir(parents=True)
+    assert "holds no node's data" in get_start_error(cluster)
+    with monkeypatch.context() as patch:
+        install_hanging_etcd(tmp_path, patch)
+        error = get_start_error(cluster, accept_lost_commits=cluster_id, start_timeout=3)
+        assert "was not ready" in error
+    assert "holds no node's data" in get_start_error(cluster)
+    cluster.start(accept_lost_commits=cluster_id)
+    assert get_cluster_id(cluster) != cluster_id
+
+
+def test_resize_that_an_earlier_release_committed_is_finished(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster.stop()
+    (cluster.directory / "resize.partial/old-cluster").mkdir(parents=True)
+    (cluster.directory / "nodes").rename(cluster.directory / "resize.partial/old-nodes")
+    cluster.start()
 
 
 def test_acceptance_with_an_outdated_id_is_refused(start_cluster):

@@ -229,9 +229,7 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
                      DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
-    if (options.accepted_cluster_id != cluster.config.cluster_id) {
-      RETURN_IF_ERROR(CheckNodesHaveData(cluster));
-    }
+    RETURN_IF_ERROR(CheckNodesHaveData(cluster, options.accepted_cluster_id));
     RepairModel(paths.GetConfigDirectory() / cluster.config.model_path, paths.GetNodesDirectory());
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "base/replace_file.h"
+#include "cluster/files.h"
 #include "replication/history_guard.h"
 #include "replication/lineage.h"
 #include "replication/witness_file.h"
@@ -17,13 +18,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFirstStartMarkerName = "first-start";
+// In nodes/: it had no data when an acceptance began, which may not have finished.
+constexpr std::string_view kAcceptanceMarkerName = "accepting-lost-data";
 // An etcd member preallocates two log files of 64 MB.
 constexpr uint64_t kMemberMegabytes = 128;
 
 bool HasNodeData(const LocalCluster& cluster) {
   return std::ranges::any_of(cluster.config.nodes, [&](const cluster::NodeConfig& node) {
-    std::error_code error;
-    return !fs::is_empty(cluster.paths.GetNodeDirectory(node.name), error) && !error;
+    const fs::path directory = cluster.paths.GetNodeDirectory(node.name);
+    return PathExists(directory) && !cluster::IsEmptyDirectory(directory);
   });
 }
 
@@ -41,7 +44,8 @@ std::vector<wire::AcceptedLoss> ReadAcceptedLosses(const LocalCluster& cluster) 
     if (!directory.ok()) continue;  // Its node cannot start either.
     if (!is_controller) {
       const auto id = replication::WitnessFile::ReadRecordId(**directory);
-      if (id.ok()) losses.push_back(id->accepted_loss());
+      if (id.ok() && (id->has_hash() || id->has_accepted_loss()))
+        losses.push_back(id->accepted_loss());
       continue;
     }
     const auto log = storage::LogFiles(**directory).Open().value_or(storage::LogContents());
@@ -68,9 +72,22 @@ void RemoveFirstStartMarker(const LocalCluster& cluster) {
   SyncPath(paths.GetConfigDirectory()).IgnoreError();
 }
 
-Status CheckNodesHaveData(const LocalCluster& cluster) {
+void RemoveAcceptanceMarker(const LocalCluster& cluster) {
+  std::error_code ignored;
+  fs::remove(cluster.paths.GetNodesDirectory() / kAcceptanceMarkerName, ignored);
+}
+
+Status CheckNodesHaveData(const LocalCluster& cluster, const std::string& accepted_cluster_id) {
   if (PathExists(cluster.paths.GetConfigDirectory() / kFirstStartMarkerName)) return OkStatus();
-  if (HasNodeData(cluster)) return OkStatus();
+  const fs::path marker = cluster.paths.GetNodesDirectory() / kAcceptanceMarkerName;
+  // The nodes of an unfinished acceptance have files, but none of them names a record.
+  if (HasNodeData(cluster) && (!PathExists(marker) || ReadAcceptedLosses(cluster).size() > 1)) {
+    return OkStatus();
+  }
+  if (accepted_cluster_id == cluster.config.cluster_id) {
+    RETURN_IF_ERROR(transport::OpenPosixDirectory(marker.parent_path()).status());
+    return ReplaceFile(marker, "");
+  }
   return MakeError(StatusCode::kDataLoss,
                    "{} holds no node's data; mount or restore it, or give up its commits with "
                    "--accept-lost-commits {}",

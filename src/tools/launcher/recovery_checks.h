@@ -14,7 +14,11 @@ Status WriteFirstStartMarker(const std::filesystem::path& config_directory);
 void RemoveFirstStartMarker(const LocalCluster& cluster);
 
 // Fails if no node has data after the first start, which the nodes would take for a new cluster.
-Status CheckNodesHaveData(const LocalCluster& cluster);
+// If `accepted_cluster_id` accepts that, it writes a marker instead, so that it fails again after
+// an interrupted start.
+Status CheckNodesHaveData(const LocalCluster& cluster, const std::string& accepted_cluster_id);
+// Call it once the cluster is ready.
+void RemoveAcceptanceMarker(const LocalCluster& cluster);
 
 // Fails unless `accepted_cluster_id` is empty, or the latest cluster id on any node's disk. The
 // nodes must have stopped.

@@ -165,6 +165,9 @@ Status FinishResize(const LocalPaths& paths) {
     RETURN_IF_ERROR(RemoveOldNodes(paths));
     RETURN_IF_ERROR(MoveIfPresent(paths.GetConfigDirectory(), directory / "old-cluster"));
     RETURN_IF_ERROR(MoveIfPresent(paths.GetResizedConfigDirectory(), paths.GetConfigDirectory()));
+  } else if (PathExists(directory / "old-cluster") || PathExists(directory / "old-nodes")) {
+    // An earlier release committed this resize, and wrote no marker.
+    RETURN_IF_ERROR(WriteFirstStartMarker(paths.GetConfigDirectory()));
   }
   std::error_code error;
   fs::remove(LocalPaths{paths.root, /*is_resizing=*/true}.GetClusterFile(), error);

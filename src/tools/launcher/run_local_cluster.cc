@@ -144,6 +144,7 @@ Status FinishStart(const UpOptions& options, const LocalCluster& cluster, Superv
                    const FileDescriptor& ready_pipe) {
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
   RemoveFirstStartMarker(cluster);
+  RemoveAcceptanceMarker(cluster);
   return OkStatus();
 }
 
