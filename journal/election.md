@@ -46,7 +46,6 @@ effect: its fewest batches rose from 19 to 58, and its mean stayed the same.
 
 ## What remains
 
-- A gateway that cannot reach the coordinator trains nothing while most gateways can. Forwarding its batches through
-  another controller would end that.
+- A gateway that cannot reach the coordinator needs a [relay](bug-gateway-without-coordinator-trains-nothing.md) for its batches.
 - With two gateways, a coordinator that reaches only the faulty one ties with a controller that reaches only the healthy one.
 - Connectivity counts only what arrives. TCP stalls in both directions when one is cut, but the simulation's one-way cuts do not.

@@ -69,6 +69,11 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
                                          clock_.incarnation());
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
+    case wire::Envelope::kOutcomes:
+      return RelayOutcomes(message);
+    case wire::Envelope::kSubmissions:
+      if (is_in_history && RelaySubmissions(sender, message)) return;
+      [[fallthrough]];
     default:
       return coordinator_ && is_in_history ? coordinator_->HandleMessage(sender, message)
                                            : Redirect(sender, message);
@@ -246,6 +251,30 @@ void ControllerNode::HandleLogRead(NodeId gateway, wire::ExportRequest& request)
     *message.mutable_export_reply()->mutable_log() = std::move(reply);
     environment_.Send(gateway, message);
   });
+}
+
+// The coordinator answers this controller as it would a gateway.
+bool ControllerNode::RelaySubmissions(NodeId gateway, const wire::Envelope& message) {
+  const NodeId coordinator = election_.locator().coordinator();
+  if (environment_.topology().GetRole(gateway) != runtime::Role::kGateway ||
+      coordinator == environment_.self() || !peers_.IsAlive(coordinator) ||
+      reports_.links().AreConnected(gateway, coordinator)) {
+    return false;
+  }
+  relayed_gateways_.insert(gateway);
+  environment_.Send(coordinator, message);
+  return true;
+}
+
+// A gateway ignores the request ids of the others. It needs the commit for its commit token.
+void ControllerNode::RelayOutcomes(const wire::Envelope& message) {
+  const std::vector<NodeId> gateways(relayed_gateways_.begin(), relayed_gateways_.end());
+  if (const wire::Record* head = log_.head()) {
+    wire::Envelope notice;
+    *notice.mutable_commit_notice() = *head;
+    environment_.Multicast(gateways, notice);
+  }
+  environment_.Multicast(gateways, message);
 }
 
 void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {

@@ -57,6 +57,9 @@ class ControllerNode final : public runtime::Node {
   // Returns false if the read is in progress, or too many others are.
   bool BeginRead(uint64_t request_id);
   void HandleLogRead(NodeId gateway, wire::ExportRequest& request);
+  // Returns false unless `gateway` has no link to a coordinator that this controller hears.
+  bool RelaySubmissions(NodeId gateway, const wire::Envelope& message);
+  void RelayOutcomes(const wire::Envelope& message);
   void Redirect(NodeId sender, const wire::Envelope& message);
   void UpdateRole();
   TimePoint AdvanceConnectivity();
@@ -79,6 +82,7 @@ class ControllerNode final : public runtime::Node {
   std::optional<training::Coordinator> coordinator_;
   bool has_requested_acceptance_ = false;
 
+  std::set<NodeId> relayed_gateways_;
   std::set<uint64_t> log_read_ids_;  // Of the reads in progress.
   wire::Envelope heartbeat_;         // The last one sent.
   TimePoint next_heartbeat_time_ = kDistantPast;

@@ -58,7 +58,18 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 }
 
 void GatewayNode::ObserveHint(const wire::CoordinatorHint& hint) {
-  if (locator_.Observe(hint)) batches_.ResubmitAll();
+  if (!locator_.Observe(hint)) return;
+  UpdateRelay();
+  batches_.ResubmitAll();
+}
+
+// The reachable controllers take turns, because some may not reach the coordinator either.
+void GatewayNode::UpdateRelay() {
+  batches_.set_relay(std::nullopt);
+  if (!environment_.IsUnreachable(locator_.coordinator())) return;
+  std::vector<NodeId> relays = environment_.topology().ListControllers();
+  std::erase_if(relays, [this](NodeId relay) { return environment_.IsUnreachable(relay); });
+  if (!relays.empty()) batches_.set_relay(relays[relay_index_++ % relays.size()]);
 }
 
 void GatewayNode::HandleLinkFailure(NodeId peer) {
@@ -93,6 +104,7 @@ TimePoint GatewayNode::Advance() {
     partitions_.WatchView();
     next_detection_time_ = environment_.Advance();
     versions_.set_failures(environment_.MakeReport());
+    UpdateRelay();
     ReportTrafficIfDue();
   }
   if (auto record = versions_.GetPassVersion().record; record != routed_record_) {

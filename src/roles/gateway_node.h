@@ -71,6 +71,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
 
  private:
   void ObserveHint(const wire::CoordinatorHint& hint);
+  void UpdateRelay();
   void ReportTrafficIfDue();
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
@@ -88,6 +89,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   state::ExportRelay exports_;
   std::shared_ptr<const wire::Record> routed_record_;  // The router has its view.
   TimePoint next_detection_time_ = kDistantPast;
+  size_t relay_index_ = 0;
   const std::shared_ptr<runtime::TrafficCounters> traffic_;
   runtime::WindowedCounts<wire::TrafficCounts> reported_traffic_{environment_.GetTime()};
   TimePoint next_traffic_report_time_ = kDistantPast;

@@ -232,7 +232,7 @@ void BatchForwarder::SubmitBatches() {
   }
   if (!message.has_submissions()) return;
   *message.mutable_submissions()->mutable_seen_record() = versions_.seen_record_id();
-  environment_.Send(locator_.coordinator(), message);
+  environment_.Send(relay_.value_or(locator_.coordinator()), message);
 }
 
 TimePoint BatchForwarder::Advance() {

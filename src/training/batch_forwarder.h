@@ -33,6 +33,8 @@ class BatchForwarder {
   void HandleOutcomes(const wire::Outcomes& outcomes);
   // Submits every open batch again, because the coordinator or the link to it has changed.
   void ResubmitAll();
+  // Submissions go to `relay`, if it is set, instead of the coordinator.
+  void set_relay(std::optional<NodeId> relay) { relay_ = relay; }
   TimePoint Advance();
 
  private:
@@ -73,6 +75,7 @@ class BatchForwarder {
   runtime::Environment& environment_;
   const replication::CoordinatorLocator& locator_;
   const replication::VersionReader& versions_;
+  std::optional<NodeId> relay_;
   SegmentWriter segments_;
   uint64_t next_request_id_;
   RequestMap requests_;  // By id, and so by age.

@@ -122,6 +122,7 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       if (const auto same = std::ranges::find(waiters, waiter.request_id, &Waiter::request_id);
           same != waiters.end()) {
         ++same->repeat_count;
+        same->gateway = gateway;  // The request may now come through a relay, or no longer.
         continue;
       }
       // The oldest requests have timed out at their gateways.

@@ -147,6 +147,37 @@ TEST_P(ElectionTest, TrainingContinuesWhenTheCoordinatorZoneLosesHalfOfItsLinks)
   });
 }
 
+// Sends a new batch through the gateway, and returns whether it is acknowledged in time.
+bool TrainThroughGateway(Simulation& run, NodeId gateway, uint64_t sequence) {
+  model::RowBatch rows;
+  NEUROCUT_CHECK(rows.AppendRow({}, run.model->settings().input_count()).ok());
+  const runtime::TrainRequest batch{fmt::format("gateway-{}", gateway.value()), sequence,
+                                    rows.Encode(), std::string(1, '\0')};
+  const auto status = std::make_shared<std::optional<Status>>();
+  run.history.ObserveTrainRequest(batch);
+  run.cluster.CallGateway(gateway, [=](runtime::GatewayService& service) {
+    service.Train(batch,
+                  [=](const StatusOr<runtime::TrainReply>& reply) { *status = reply.status(); });
+  });
+  EXPECT_TRUE(run.scheduler.RunUntil([&] { return status->has_value(); }, 15s));
+  return status->has_value() && (*status)->ok();
+}
+
+TEST(RelayTest, GatewayThatReachesOnlyOtherControllersTrains) {
+  RunScenario({.gateway_count = 3}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    for (uint32_t index = 0; index < 3; ++index) {
+      CutLinks(run, topology.GetController(index), {topology.GetGateway(index)}, 50s);
+    }
+    run.scheduler.RunFor(10s);
+    for (uint64_t sequence = 0; sequence < 3; ++sequence) {
+      for (uint32_t index = 0; index < 3; ++index) {
+        EXPECT_TRUE(TrainThroughGateway(run, topology.GetGateway(index), sequence));
+      }
+    }
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(ControllerCounts, ElectionTest, testing::Values(3, 5));
 
 }  // namespace

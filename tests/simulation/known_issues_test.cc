@@ -5,44 +5,6 @@
 namespace neurocut::simulation {
 namespace {
 
-// Sends a new batch through the gateway, and returns whether it is acknowledged in time.
-bool TrainThroughGateway(Simulation& run, NodeId gateway, uint64_t sequence) {
-  model::RowBatch rows;
-  NEUROCUT_CHECK(rows.AppendRow({}, run.model->settings().input_count()).ok());
-  const runtime::TrainRequest batch{fmt::format("gateway-{}", gateway.value()), sequence,
-                                    rows.Encode(), std::string(1, '\0')};
-  const auto status = std::make_shared<std::optional<Status>>();
-  run.history.ObserveTrainRequest(batch);
-  run.cluster.CallGateway(gateway, [=](runtime::GatewayService& service) {
-    service.Train(batch,
-                  [=](const StatusOr<runtime::TrainReply>& reply) { *status = reply.status(); });
-  });
-  EXPECT_TRUE(run.scheduler.RunUntil([&] { return status->has_value(); }, 15s));
-  return status->has_value() && (*status)->ok();
-}
-
-// journal/bug-gateway-without-coordinator-trains-nothing.md
-TEST(KnownIssueTest, GatewayThatReachesOnlyOtherControllersTrainsNothing) {
-  RunScenario({.gateway_count = 3}, [](Simulation& run) {
-    const runtime::Topology& topology = run.cluster.topology();
-    std::map<NodeId, NodeId> cut_gateways;  // By controller.
-    for (uint32_t index = 0; index < 3; ++index) {
-      const NodeId controller = topology.GetController(index);
-      const NodeId gateway = topology.GetGateway(index);
-      cut_gateways[controller] = gateway;
-      run.cluster.network().AddCut({controller}, {gateway}, CutKind::kDrop, 50s);
-      run.cluster.network().AddCut({gateway}, {controller}, CutKind::kDrop, 50s);
-    }
-    run.scheduler.RunFor(10s);
-    for (uint64_t sequence = 0; sequence < 3; ++sequence) {
-      for (const auto& [controller, gateway] : cut_gateways) {
-        const bool reaches_coordinator = controller != run.cluster.GetCoordinator();
-        EXPECT_EQ(TrainThroughGateway(run, gateway, sequence), reaches_coordinator);
-      }
-    }
-  });
-}
-
 // Unlike RunScenario, this does not wait for the cluster to recover afterwards.
 void RunSeed(uint64_t seed, const ClusterOptions& options,
              absl::FunctionRef<void(Simulation&)> scenario) {
