@@ -8,6 +8,9 @@ A model testing the gateway found it. Servers and controllers had it too.
 
 **Fix.** After 3 s the process says so and exits without the job, with the status that it would have had. Its files already tolerate `SIGKILL`. The same applies to a node that stops with an error.
 
+A tester found that this also ended a gateway that had stopped only to start again after an accepted loss. That one now keeps waiting, and a signal ends it at once
+(`test_gateway_with_a_slow_disk_outlasts_an_acceptance`).
+
 **Test.** `test_node_whose_disk_hangs_exits_on_sigterm` in `tests/system/faults/test_controller_recovery.py`.
 
 **Cost.** None measured. If the kernel holds the thread in an uninterruptible wait, the process cannot be reaped before that ends, as after `SIGKILL`.

@@ -38,8 +38,8 @@ namespace neurocut::replication {
 // The row keys of batches fill pages of their own, of which the newest kMaxRowKeyPageCount are
 // kept.
 //
-// It also keeps the rollbacks, the full lineage and the newest admin state, which must outlast their
-// records in the same way.
+// It also keeps the rollbacks, the full lineage and the newest admin state, which must outlast
+// their records in the same way.
 class AppliedBatchTable {
  public:
   using IdempotencyRecord = replication::IdempotencyRecord;

@@ -121,7 +121,8 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
   }
   const wire::Record* head = log_.head();
   if (head == nullptr || !HaveDiverged(*head, heartbeat.head())) {
-    has_confirmed_peer_ |= heartbeat.has_durable_version();  // Only a confirmed one sends it.
+    // An unconfirmed controller withholds both.
+    has_confirmed_peer_ |= heartbeat.has_durable_version() || heartbeat.has_lost_coordinator();
     return true;
   }
   // A record from after the acceptance belongs to the history that was kept.
@@ -234,9 +235,7 @@ bool HistoryGuard::HaveAllNodesReported() const {
 
 bool HistoryGuard::IsAcceptanceMissing() const {
   if (accepted_cluster_id_.empty() || is_confirmed_ || has_confirmed_peer_) return false;
-  // No version has been served under the id of an acceptance that no record has yet.
-  const wire::Record* head = log_.head();
-  return accepted_loss_.epoch() <= (head == nullptr ? 0 : head->accepted_loss().epoch());
+  return !replaced_loss_epoch_ || accepted_loss_.epoch() == *replaced_loss_epoch_;
 }
 
 void HistoryGuard::Advance(bool has_recent_commit) {
@@ -248,6 +247,10 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     }
     has_checked_nodes_ = now >= *confirmation_deadline_ || HaveAllNodesReported();
   }
+  if (has_checked_nodes_ && !replaced_loss_epoch_ && !accepted_cluster_id_.empty() &&
+      accepted_cluster_id_ == GetPresentClusterId()) {
+    replaced_loss_epoch_ = accepted_loss_.epoch();
+  }
   if (lost_commit_ && IsResolved(GetClaim(*lost_commit_))) SetLostCommit(std::nullopt);
   if (lost_commit_) return;
   std::erase_if(pending_claims_, [this](const auto& entry) {
@@ -257,7 +260,7 @@ void HistoryGuard::Advance(bool has_recent_commit) {
   is_confirmed_ |= has_recent_commit;
   const bool was_refused = is_acceptance_refused_;
   is_acceptance_refused_ =
-      has_checked_nodes_ && IsAcceptanceMissing() && accepted_cluster_id_ != GetPresentClusterId();
+      has_checked_nodes_ && IsAcceptanceMissing() && !is_acceptance_requested();
   if (is_acceptance_refused_ && !was_refused) {
     environment_.Log(runtime::Severity::kWarning, DescribeStop());
   }

@@ -46,8 +46,9 @@ class HistoryGuard {
   // The id that an acceptance must name. It is that of the latest accepted loss that any node
   // knows, so that an old option has no effect when the controllers lose that acceptance too.
   std::string GetPresentClusterId() const;
-  // Whether every server and gateway has reported since this process started, or counts as down.
-  bool has_checked_nodes() const { return has_checked_nodes_; }
+  // Whether accepted_cluster_id has been the present id. The other nodes' reports come first,
+  // because they may show that it is out of date.
+  bool is_acceptance_requested() const { return replaced_loss_epoch_.has_value(); }
   // The latest that this controller knows. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
   // The highest epoch in any node's report. Lost commits may have used it.
@@ -113,6 +114,8 @@ class HistoryGuard {
   wire::AcceptedLoss accepted_loss_;
   wire::AcceptedLoss reported_loss_;  // The latest in any claim.
   Epoch reported_epoch_;
+  std::optional<uint64_t> replaced_loss_epoch_;  // Of accepted_loss_ at the request.
+  // Every server and gateway has reported since this process started, or counts as down.
   bool has_checked_nodes_ = false;
   bool is_confirmed_ = false;
   bool has_confirmed_peer_ = false;

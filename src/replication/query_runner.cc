@@ -66,7 +66,7 @@ void QueryRunner::EnqueueProducerQuery(wire::ProducerQuery request,
                                     answer->producer().metadata(),
                                     answer->producer().rolled_back(),
                                     {answer->row_tags().begin(), answer->row_tags().end()},
-{answer->lineage().begin(), answer->lineage().end()}});
+                                    {answer->lineage().begin(), answer->lineage().end()}});
   };
   StartQueuedQueries();
 }

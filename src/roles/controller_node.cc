@@ -107,14 +107,8 @@ void ControllerNode::ObserveAcceptedLoss() {
   if (log_.head() != nullptr) history_.ObserveAcceptedLoss(log_.head()->accepted_loss());
 }
 
-// The other nodes' reports come first, because they may show that the option is out of date.
 void ControllerNode::AcceptLossIfRequested() {
-  if (options_.accepted_cluster_id.empty() || has_requested_acceptance_ ||
-      !history_.has_checked_nodes() ||
-      options_.accepted_cluster_id != history_.GetPresentClusterId()) {
-    return;
-  }
-  has_requested_acceptance_ = true;
+  if (!history_.is_acceptance_requested() || std::exchange(has_requested_acceptance_, true)) return;
   election_.RequestLossAcceptance(history_.accepted_loss(), history_.reported_epoch());
 }
 

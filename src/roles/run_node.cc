@@ -46,6 +46,8 @@ struct NodeContext {
   fs::path config_directory;
   std::optional<transport::TlsFiles> tls;
   size_t thread_count = 1;
+  // A gateway sets it. It tells whether the loop has stopped only to start again.
+  std::function<bool()>& is_restarting;
 };
 
 // A controller and its etcd member share one event loop.
@@ -283,8 +285,9 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
   boost::asio::signal_set signals(context.loop.io_context(), SIGTERM, SIGINT);
   bool is_draining = false;
   DrainOnSignal(signals, *http_server, context.loop, is_draining);
+  context.is_restarting = [&] { return !is_draining && node.new_accepted_loss(); };
   RETURN_IF_ERROR(RunLoop(context, node));
-  if (!is_draining) restart_loss = node.new_accepted_loss();
+  if (context.is_restarting()) restart_loss = node.new_accepted_loss();
   return OkStatus();
 }
 
@@ -299,6 +302,13 @@ void ExitWithRunningJob(const Status& result) {
   fmt::print(stderr, "neurocut node: exiting although a disk or compute job is still running{}{}\n",
              result.ok() ? "" : ", after this error: ", GetMessage(result));
   std::_Exit(GetExitStatus(result));
+}
+
+// The stopped loop handles no signals, so they get their default action until it has restarted.
+void AwaitJobBeforeRestart() {
+  fmt::print(stderr, "neurocut node: the restart waits, because a disk job is still running\n");
+  std::signal(SIGTERM, SIG_DFL);
+  std::signal(SIGINT, SIG_DFL);
 }
 
 Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>& restart_loss) {
@@ -337,7 +347,10 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
         counts = new_counts;
         StoreCountsInBackground(*loop, options.data_directory, counts);
       }};
-  loop_options.on_shutdown_timeout = ExitWithRunningJob;
+  std::function<bool()> is_restarting = [] { return false; };
+  loop_options.on_shutdown_timeout = [&](const Status& result) {
+    result.ok() && is_restarting() ? AwaitJobBeforeRestart() : ExitWithRunningJob(result);
+  };
   loop_options.tuning = cluster::BuildTuning(config);
   loop_options.topology.assignment = *assignment;
   ASSIGN_OR_RETURN(loop, transport::EventLoop::Create(std::move(loop_options)));
@@ -350,8 +363,8 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
     thread_count =
         cluster::ChooseThreadCount(config, node, CountAvailableCores() / host_node_count);
   }
-  const NodeContext context{options, config,           node, *network,
-                            *loop,   config_directory, tls,  thread_count};
+  const NodeContext context{options,          config, node,         *network,     *loop,
+                            config_directory, tls,    thread_count, is_restarting};
   return RecordIfReplaced(RunRole(context, restart_loss), options.data_directory, counts);
 }
 

@@ -10,6 +10,7 @@ from harness.fault_cluster import FaultCluster
 from harness.processes import wait_until
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from neurocut import Client, ClusterChangedWarning, NeurocutError
+from test_controller_recovery import inject_into_calls
 
 LOSS_MESSAGE = "the controllers have lost commits"
 ROWS_PER_BATCH = 50
@@ -236,6 +237,33 @@ def test_controllers_with_an_unknown_accepted_id_serve_nothing(create_scenario):
     cluster.start_nodes(*copies)
     wait_for_new_id(cluster, old_id)
     cluster.wait_until_healthy()
+
+
+def test_acceptance_that_no_record_has_does_not_admit_an_outdated_id(create_scenario):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    old_id = get_cluster_id(cluster)
+    cluster.stop()
+    cluster.controller_options["accept_lost_commits"] = old_id
+    cluster.start_nodes(
+        *copies, *cluster.list_names("gateway")
+    )  # Without servers, nothing commits.
+    wait_for_new_id(cluster, old_id)
+    cluster.stop()
+    cluster.start_nodes(*cluster.nodes)
+    check_stop(cluster, f"--accept-lost-commits names {old_id}")
+
+
+def test_gateway_with_a_slow_disk_outlasts_an_acceptance(create_scenario):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    old_id = get_cluster_id(cluster)
+    with inject_into_calls(cluster, ["gateway-0"], "fsync,fdatasync:delay_enter=1000s"):
+        train_batches(cluster, 3)
+        cluster.kill_nodes(*copies)
+        cluster.controller_options["accept_lost_commits"] = old_id
+        cluster.start_nodes(*copies)
+        cluster.wait_for_log_line("job is still running", "gateway-0")
+    assert cluster.processes["gateway-0"].poll() is None
+    wait_for_new_id(cluster, old_id)
 
 
 def lose_and_accept_commits(create_scenario):
