@@ -34,3 +34,20 @@ All other scoring loads had 0.00% misses. No cause of any difference was measure
 Scores a second follow the offered rate, so they do not measure capacity. The three training-only loads offer more rows than
 the cluster commits; they failed gate 2 in every run of both commits and have no acknowledgement p99. No other gate failed.
 Loads lasted 2 to 8 seconds, no node was paused, and histories were not verified.
+
+## With memory checksums and confirmed segments
+
+d6211c7 and 5b44561 ran alternately in the same way, with `DURATION=45 VERIFY=no bench/main-job 1`, which pauses a server and the coordinator.
+All six runs passed both gates, and none refused a score or a batch.
+
+| Figure | d6211c7 | 5b44561 |
+|---|---|---|
+| Score p50, ms | 7.3–7.8 | 12.0–14.1 |
+| Score p99, ms | 21.0–24.1 | 35.8–43.0 |
+| Worst window's misses, of at most 1% | 0–0.03% | 0.29–0.62% |
+| Training rows a second | 39,980–40,493 | 39,527–40,013 |
+| Acknowledgement p50 / p99, ms | 164–172 / 459–705 | 238–336 / 967–1,278 |
+| Longest version gap, ms | 272–495 | 526–613 |
+| CPU seconds, with the start | 1,099–1,310 | 1,271–1,303 |
+
+So 1x now has little margin on this machine. The [checksums](bug-bit-flip-wrong-scores.md) are the likely cause, but the fixes were not measured one by one.
