@@ -8,10 +8,12 @@
 
 #include "base/random.h"
 #include "runtime/gateway_service.h"
-#include "tests/scoring/seeds.h"
+#include "tests/simulation/seeds.h"
 
 namespace neurocut::scoring {
 namespace {
+
+using simulation::ListSeeds;
 
 // A queue with a fixed capacity, followed by a delay. It starts one pass each millisecond, for
 // each gateway. The passes of gateway i take a further i / 2 ms.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "tests/simulation/seeds.h"
 #include "tests/simulation/simulated_cluster.h"
 
 namespace neurocut::scoring {
@@ -46,7 +47,8 @@ class LoadedCluster {
  public:
   static constexpr double kCapacity = 10'000;
 
-  explicit LoadedCluster(const runtime::Tuning& tuning = {}, uint64_t seed = 1);
+  explicit LoadedCluster(const runtime::Tuning& tuning = {},
+                         uint64_t seed = simulation::GetFirstSeed());
 
   simulation::Scheduler& scheduler() { return scheduler_; }
   simulation::SimulatedCluster& cluster() { return cluster_; }

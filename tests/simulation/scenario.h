@@ -3,8 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
+#include "tests/simulation/seeds.h"
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
@@ -30,21 +29,15 @@ inline void PrintTo(const ClusterOptions& options, std::ostream* stream) {
           << (options.layer_partition_counts.empty() ? "" : " by layer");
 }
 
-// Runs `scenario` on a healthy cluster under load, once for each of a few seeds, and then expects
-// progress. SCENARIO_SEED_COUNT sets the number of seeds, and SCENARIO_TRACE_SEED traces one.
+// Runs `scenario` on a healthy cluster under load, once for each of ListSeeds, and then expects
+// progress.
 inline void RunScenario(
     const ClusterOptions& options, absl::FunctionRef<void(Simulation&)> scenario,
     uint64_t default_seed_count = 2,
     absl::FunctionRef<std::unique_ptr<model::Network>(uint64_t)> make_model = MakeScenarioModel) {
-  // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
-  const char* seed_count = std::getenv("SCENARIO_SEED_COUNT");
-  const char* trace_seed = std::getenv("SCENARIO_TRACE_SEED");
-  // NOLINTEND(concurrency-mt-unsafe)
-  uint64_t last_seed = seed_count != nullptr ? std::stoull(seed_count) : default_seed_count;
-  if (trace_seed != nullptr) last_seed = std::stoull(trace_seed);
-  for (uint64_t seed = trace_seed != nullptr ? last_seed : 1; seed <= last_seed; ++seed) {
-    Simulation simulation(seed, make_model(seed), options,
-                          trace_seed != nullptr ? stdout : nullptr);
+  for (const uint64_t seed : ListSeeds(default_seed_count)) {
+    SCOPED_TRACE(fmt::format("SCENARIO_TRACE_SEED={}", seed));
+    Simulation simulation(seed, make_model(seed), options, GetTraceSeed() != 0 ? stdout : nullptr);
     const int scale = 1 + static_cast<int>(options.partition_count) / 8;
     simulation.clients.AddScorer(scale * 20ms);
     for (int index = 0; index < 2; ++index) {
@@ -57,7 +50,7 @@ inline void RunScenario(
     simulation.scheduler.Trace("phase: the scenario starts");
     scenario(simulation);
     simulation.ExpectProgress();
-    EXPECT_EQ(simulation.scheduler.failure(), "") << "SCENARIO_TRACE_SEED=" << seed;
+    EXPECT_EQ(simulation.scheduler.failure(), "");
   }
 }
 
