@@ -1,10 +1,9 @@
-# Open: scores are refused after half of the servers lose power under heavy training
+# Scores were refused after half of the servers lost power under heavy training
 
 [many-machines.md](many-machines.md) saw it on 400 servers. A model reviewing the journal showed the same effect in simulation.
 
-- **How it shows.** Of four groups of six, two keep five servers and two keep one. In the next 5 s, 3 of 40 seeds had 50 to 197 refused scores, and 9 more had up to 6.
-  Without the fault, 2 of 40 had up to 4. These counts predate d4fcd80, after which the test still shows the refusals.
-- **Cause.** Not diagnosed. In the traced seeds, no scoring pass completed within the timeout, probably because one server had all scores and all training of its partition.
-  On 400 servers the scores were refused as stale, so that cause may differ.
-- **Why it is open.** No fix was tried.
-- **Test.** `KnownIssueTest.PowerLossOnHalfOfTheServersGetsScoresRefused` in `tests/simulation/known_issues_test.cc` asserts the violation.
+- **How it showed.** Of four groups of six, two keep five servers and two keep one. In the next 5 s, 2 of 64 seeds had 113 and 197 refused scores.
+- **Cause and fix.** Those bursts went away with [the limit that followed a past latency](bug-stall-beyond-timeout-refuses-scores.md).
+- **Test.** `HalfPowerLossTest.RefusesNoBurstOfScores` in `tests/simulation/known_issues_test.cc`. Of the same 64 seeds, none now has over 7 refusals.
+- **Still open.** 16 of them have 1 to 7, as [saturated servers](bug-commit-gap-on-other-seeds.md) cause without a fault. On 400 servers, commits stopped for 2.1 s and
+  the scores were refused as stale. That has another cause, which the simulation does not show.

@@ -99,10 +99,8 @@ double AdmissionController::GetMinQueueSize() const {
 
 bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
   if (size_ < kMinQueueSize) return false;
-  double limit = IsProbing(ticket.admission_time) ? GetMinQueueSize() : GetLimit(ticket.timeout);
-  if (const double timeout = ToSeconds(ticket.timeout); is_serving_ && latency_ > timeout) {
-    limit = std::min(limit, drain_rate_ * timeout);
-  }
+  const double limit =
+      IsProbing(ticket.admission_time) ? GetMinQueueSize() : GetLimit(ticket.timeout);
   // Connections have equal shares of the limit. One that is over its share gets as little as half
   // of the limit, so that a queue which it alone causes leaves the others on time.
   if (size_ < limit / 2) return false;
@@ -132,7 +130,7 @@ double AdmissionController::GetTimelySize(bool is_dominant) const {
 // Only answers update the estimates, so those of an idle gateway still describe its last load.
 void AdmissionController::EndOverloadIfIdle(TimePoint now) {
   if (request_count_ != 0 || now < release_time_ + kMinIdleDuration) return;
-  is_overloaded_ = uses_probes_ = is_serving_ = false;
+  is_overloaded_ = uses_probes_ = false;
   late_duration_ = Duration();
 }
 
@@ -245,7 +243,6 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
   }
   is_overloaded_ =
       (is_overloaded_ || starts_overload) && unused_capacity_ < kMinSpareShare * recent_capacity;
-  is_serving_ = interval_.served_size != 0;
   interval_ = {.start_time = now};
   return starts_overload;
 }

@@ -138,7 +138,6 @@ class AdmissionController {
   double unused_capacity_ = 0;  // A size: the recent capacity less the recently offered work.
   Duration saturation_memory_{};
   Duration late_duration_{};  // Of the consecutive late intervals.
-  bool is_serving_ = false;   // In the last interval.
   bool is_overloaded_ = false;
   bool uses_probes_ = false;
   double max_base_latency_ = INFINITY;  // A stall may hit one probe, so a rise needs two.

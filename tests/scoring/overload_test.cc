@@ -103,6 +103,18 @@ TEST(PassingLoadTest, PausedNodesCauseNoRefusal) {
   EXPECT_EQ(client.CountAnswers(StatusCode::kOk), client.exchanges.size());
 }
 
+TEST(PassingLoadTest, StallThatOutlastsTheTimeoutCausesNoRefusal) {
+  LoadedCluster run;
+  const Client& client = run.AddClient({.rows_per_second = 0.3 * LoadedCluster::kCapacity});
+  run.scheduler().RunFor(1s);
+  for (const NodeId server : run.cluster().topology().ListGroupMembers(PartitionId(0))) {
+    run.cluster().Pause(server, runtime::kDefaultScoreTimeout + 50ms);
+  }
+  run.FinishLoad(2500ms);
+  EXPECT_GT(client.CountAnswers(StatusCode::kUnavailable), 0);
+  EXPECT_EQ(client.CountAnswers(StatusCode::kResourceExhausted), 0);
+}
+
 TEST(PassingLoadTest, IdlenessEndsAnOverload) {
   for (const uint32_t row_count : {50, 200}) {
     for (const Duration idle_duration : {500ms, 30'000ms}) {

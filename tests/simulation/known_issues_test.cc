@@ -18,17 +18,6 @@ void RunSeed(uint64_t seed, const ClusterOptions& options,
   EXPECT_EQ(run.scheduler.failure(), "") << "seed " << seed;
 }
 
-// Tries one seed after another, so that unrelated changes of the protocol do not hide the bug.
-void ExpectViolationForSomeSeed(const ClusterOptions& options,
-                                absl::FunctionRef<bool(Simulation&)> shows_violation) {
-  constexpr uint64_t kSeedCount = 64;
-  bool is_violated = false;
-  for (uint64_t seed = 1; seed <= kSeedCount && !is_violated; ++seed) {
-    RunSeed(seed, options, [&](Simulation& run) { is_violated = shows_violation(run); });
-  }
-  EXPECT_TRUE(is_violated) << "none of " << kSeedCount << " seeds shows the violation";
-}
-
 // With AddHeavyTrainingLoad, steps take about 400 ms.
 ClusterOptions MakeLongStepOptions(runtime::TrainerMode trainer_mode) {
   return {.partition_count = 4,
@@ -59,9 +48,9 @@ TEST(OverflowModeTest, CommitsEverySecondUnderHeavyTraining) {
   }
 }
 
-// journal/bug-half-power-loss-refuses-scores.md
-TEST(KnownIssueTest, PowerLossOnHalfOfTheServersGetsScoresRefused) {
-  const auto shows_violation = [](Simulation& run) {
+// Fixed, so inverted: journal/bug-half-power-loss-refuses-scores.md
+TEST(HalfPowerLossTest, RefusesNoBurstOfScores) {
+  const auto run_scenario = [](Simulation& run) {
     AddHeavyTrainingLoad(run);
     run.scheduler.RunFor(run.scheduler.DrawDuration(4s, 5s));
     run.clients.TakeCounters();
@@ -77,10 +66,12 @@ TEST(KnownIssueTest, PowerLossOnHalfOfTheServersGetsScoresRefused) {
     }
     run.scheduler.RunFor(5s);
     // Without the fault, this load gets a few scores refused in some seeds.
-    return run.clients.counters().refused_score_count > 20;
+    EXPECT_LE(run.clients.counters().refused_score_count, 20);
   };
-  ExpectViolationForSomeSeed(MakeLongStepOptions(runtime::TrainerMode::kAutomatic),
-                             shows_violation);
+  for (const uint64_t seed : ListSeeds(8)) {
+    SCOPED_TRACE(seed);
+    RunSeed(seed, MakeLongStepOptions(runtime::TrainerMode::kAutomatic), run_scenario);
+  }
 }
 
 }  // namespace
