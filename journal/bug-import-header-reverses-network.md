@@ -35,3 +35,6 @@ that `--transpose` overrode (`import-comment-label-reverses-network`, `import-tr
 Now one rule covers whatever is not a header: a comment is refused if any word for the second column precedes a word for the first.
 `ImporterTest.CommentThatContradictsTheColumnOrderIsRefused` has the cases. The cost is a refusal of more prose: `# weights: float32, target: fraud, source: prod`
 moved from the accepted examples to that test.
+
+The same model then reversed a network with `# post-training pre-quantization weights`, and overrode a header with a later comment. Now a comment that changes the order may have no
+word but those of column names, and two comments with different orders are refused. `ProseWithTheWordsOfAHeaderDoesNotSetTheOrder` shows both.

@@ -133,7 +133,11 @@ class TableParser {
     if (!is_at_first_row_) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
     ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
-    if (header) header_ = *header;
+    if (!header) return OkStatus();
+    if (std::exchange(has_comment_header_, true) && header->cell_indices != header_.cell_indices) {
+      return MakeError(kInvalid, "two comments name the columns in different orders; delete one");
+    }
+    header_ = *header;
     return OkStatus();
   }
 
@@ -202,6 +206,7 @@ class TableParser {
   absl::FunctionRef<Status(const NumberRow&)> visit_row_;
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
+  bool has_comment_header_ = false;
   bool is_at_first_line_ = true;
   bool is_at_first_row_ = true;
   uint64_t row_count_ = 0;

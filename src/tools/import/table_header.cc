@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -125,15 +126,29 @@ std::string_view RemoveLabel(std::string_view line) {
   return is_column_name ? line : line.substr(index + 1);
 }
 
-// Prose such as "post-training, pre-release, v3" names both ids too. So a comment changes the
-// order only if its remaining cell names the value.
-bool IsCompleteHeader(const TableHeader& header, std::string_view line) {
+// Prose such as "post-training, pre-release, weights" has the first words of a header too. So a
+// comment changes the order only if it names the value, and has no word but those of column names.
+bool IsCompleteHeader(const TableHeader& header, std::string_view line,
+                      std::span<const std::string_view> columns) {
   const size_t value_index = header.cell_count - 1;
   if (std::ranges::count(std::span(header.is_named).first(value_index), false) > 0) return false;
-  if (header.is_named[value_index] || header.cell_indices == TableHeader().cell_indices)
-    return true;
-  const std::string value_name = ListNames(line)[header.cell_indices[value_index]];
-  return value_name == "w" || value_name.starts_with("val") || value_name == "count";
+  if (header.cell_indices == TableHeader().cell_indices) return true;
+  constexpr auto kValueWords = std::to_array<std::string_view>({"w", "val", "value", "count"});
+  constexpr auto kIdWords = std::to_array<std::string_view>({"id", "idx", "index", "node"});
+  const auto has_word = [](const auto& words, std::string_view word) {
+    return std::ranges::any_of(words, [word](std::string_view known_word) {
+      return word == known_word || word == fmt::format("{}s", known_word);
+    });
+  };
+  if (!header.is_named[value_index] &&
+      !has_word(kValueWords, ListNames(line)[header.cell_indices[value_index]])) {
+    return false;
+  }
+  std::string words = SeparateWords(line);
+  std::ranges::replace_if(words, std::not_fn(absl::ascii_isalpha), ' ');
+  return std::ranges::all_of(ListNames(words), [&](const std::string& word) {
+    return has_word(columns, word) || has_word(kValueWords, word) || has_word(kIdWords, word);
+  });
 }
 
 }  // namespace
@@ -172,7 +187,7 @@ StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
   const bool has_key_value_pairs = text.contains(": ") || text.contains('=');
   const auto header = ParseTableHeader(text, columns);
   if (is_list && !has_key_value_pairs && header.ok() && header->cell_count == columns.size() &&
-      IsCompleteHeader(*header, text)) {
+      IsCompleteHeader(*header, text, columns)) {
     return *header;
   }
   if (columns.size() != 3) return std::nullopt;

@@ -157,6 +157,15 @@ TEST_F(ImporterTest, CommentThatContradictsTheColumnOrderIsRefused) {
   }
 }
 
+TEST_F(ImporterTest, ProseWithTheWordsOfAHeaderDoesNotSetTheOrder) {
+  for (const std::string comment :
+       {"# post-training pre-quantization weights", "# post-training, pre-release, validated"}) {
+    EXPECT_THAT(ImportFiles({comment + "\n1,9,0.5\n"}), HasSubstr("may mean target")) << comment;
+  }
+  EXPECT_THAT(ImportFiles({"# target, source, weight\n# from fc1, to fc2, float32\n9,1,0.5\n"}),
+              HasSubstr("two comments name the columns"));
+}
+
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;
