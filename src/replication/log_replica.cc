@@ -332,18 +332,25 @@ void LogReplica::StoreAppliedBatchTableAndTrim() {
   std::erase_if(segments_, [oldest](const auto& entry) {
     return Version(entry.second.header.last_version()) < oldest;
   });
+  WriteRetainedFiles([oldest](storage::LogFiles& files) { return files.RemoveBefore(oldest); },
+                     [this](const Status& status) {
+                       if (!status.ok())
+                         environment_.Halt(AddContext(status, "cannot trim the training log"));
+                     });
+}
+
+void LogReplica::WriteRetainedFiles(std::move_only_function<Status(storage::LogFiles&)> write,
+                                    std::move_only_function<void(Status)> on_done) {
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
-      [this, oldest, state = applied_batch_table_.admin_state()] {
+      [this, write = std::move(write), state = applied_batch_table_.admin_state()]() mutable {
         if (state.has_retention_megabytes()) {
           RETURN_IF_ERROR(
               files_.SetRetentionLimit(state.retention_megabytes() * storage::kBytesPerMegabyte));
         }
-        return files_.RemoveBefore(oldest);
+        return write(files_);
       },
-      [this](const Status& status) {
-        if (!status.ok()) environment_.Halt(AddContext(status, "cannot trim the training log"));
-      });
+      std::move(on_done));
 }
 
 // Trimming needs writes, so a disk that its own log has filled would stay full. Once a majority has

@@ -64,6 +64,9 @@ class LogReplica {
   // For an archive. A failure is reported in the reply.
   void ReadBlocks(const wire::LogRead& read,
                   std::move_only_function<void(wire::LogReadReply)> on_done);
+  // Calls `write` in a disk job, after the present retention limit has been stored.
+  void WriteRetainedFiles(std::move_only_function<Status(storage::LogFiles&)> write,
+                          std::move_only_function<void(Status)> on_done);
   // The first few things that are needed and missing. `open_segments` are needed too.
   wire::LogRequest ListMissing(std::span<const runtime::SegmentKey> open_segments = {}) const;
 

@@ -5,6 +5,7 @@
 #include "replication/lineage.h"
 #include "replication/open_segments.h"
 #include "runtime/process_probe.h"
+#include "training/segment_writer.h"
 
 namespace neurocut::roles {
 
@@ -24,6 +25,9 @@ ControllerNode::ControllerNode(
       reports_(environment_),
       connectivity_(environment_, peers_, reports_),
       repairer_(environment_, log_, peers_),
+      retained_log_repairer_(
+          environment_, log_, peers_,
+          training::kMaxSegmentLifetimeScale * environment_.tuning().segment_lifetime_versions),
       row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
       history_(environment_, consensus, log_, log, options_.cluster_id,
@@ -64,6 +68,8 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
         return HandleLogRead(sender, *message.mutable_export_request());
       }
       return HandleExportStart(sender, message.export_request());
+    case wire::Envelope::kExportReply:
+      return retained_log_repairer_.HandleReply(sender, message.export_reply());
     case wire::Envelope::kProcessProbe:
       return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
                                          clock_.incarnation());
@@ -348,6 +354,7 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   *heartbeat.mutable_hint() = election_.locator().MakeHint();
   heartbeat.set_is_coordinator(is_coordinator);
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
+  heartbeat.set_lacks_retained_log(retained_log_repairer_.is_incomplete());
   heartbeat.set_log_space(log_space_.space());
   election_.FillHeartbeat(heartbeat);
   *heartbeat.mutable_failures() = environment_.MakeReport();
@@ -396,7 +403,8 @@ TimePoint ControllerNode::Advance() {
       coordinator_ && !history_.has_pending_claims() ? coordinator_->Advance() : kDistantFuture;
   log_.Advance();
   return std::min({coordinator_time, election_.Advance(), repairer_.Advance(open_segments),
-                   environment_.Advance(), connectivity_time, next_heartbeat_time_});
+                   retained_log_repairer_.Advance(election_.is_caught_up()), environment_.Advance(),
+                   connectivity_time, next_heartbeat_time_});
 }
 
 }  // namespace neurocut::roles

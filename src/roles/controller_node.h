@@ -11,6 +11,7 @@
 #include "replication/log_replica.h"
 #include "replication/log_space_monitor.h"
 #include "replication/peer_tracker.h"
+#include "replication/retained_log_repairer.h"
 #include "replication/row_reader.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
@@ -76,6 +77,7 @@ class ControllerNode final : public runtime::Node {
   replication::ReportTable reports_;
   replication::ConnectivityMonitor connectivity_;
   replication::LogRepairer repairer_;
+  replication::RetainedLogRepairer retained_log_repairer_;
   replication::RowReader row_reader_;
   replication::Election election_;
   replication::HistoryGuard history_;

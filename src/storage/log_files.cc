@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kPagePrefix = "ledger-page-";
 constexpr const char* kAppliedBatchTableName = "ledger";
 constexpr const char* kTemporaryAppliedBatchTableName = "ledger.tmp";
+constexpr std::string_view kCopyPrefix = "copy-";
 constexpr uint64_t kMaxFileSize = 64 << 20;
 
 std::string GetLogName(uint64_t file_number) {
@@ -40,6 +41,8 @@ StatusOr<LogContents> LogFiles::Open() {
                absl::SimpleAtoi(name.substr(kLogPrefix.size()), &file_number)) {
       RETURN_IF_ERROR(ScanFile(file_number, contents));
       file_number_ = std::max(file_number_, file_number);
+    } else if (name.starts_with(kCopyPrefix)) {
+      RETURN_IF_ERROR(directory_.RemoveFile(name));
     }
   }
   RETURN_IF_ERROR(TolerateDamage(retained_.Open(names), contents));
@@ -179,6 +182,36 @@ Status LogFiles::RemoveBefore(Version version) {
     }
     RETURN_IF_ERROR(retained_.RetainFile(file->first, file->second));
     file = files_.erase(file);
+  }
+  return OkStatus();
+}
+
+Status LogFiles::StageCopies(std::span<const LogBlock> blocks) {
+  if (blocks.empty()) return OkStatus();
+  LogFileSummary& file = copies_.emplace_back(fmt::format("{}{}.tmp", kCopyPrefix, copies_.size()));
+  ASSIGN_OR_RETURN(BlockWriter writer,
+                   BlockWriter::Create(directory_, file.name, kLogFormatVersion));
+  for (const LogBlock& block : blocks) {
+    RETURN_IF_ERROR(writer.Append(block.type, block.payload).status());
+    file.AddVersion(block.version.value());
+  }
+  file.size = writer.size();
+  return writer.Sync();
+}
+
+Status LogFiles::RetainCopies() {
+  if (copies_.empty()) return OkStatus();
+  writer_.reset();  // The open file must have the highest number.
+  for (const LogFileSummary& file : copies_) {
+    RETURN_IF_ERROR(retained_.RetainFile(++file_number_, file));
+  }
+  copies_.clear();
+  return directory_.Sync();
+}
+
+Status LogFiles::DiscardCopies() {
+  for (const LogFileSummary& file : std::exchange(copies_, {})) {
+    RETURN_IF_ERROR(directory_.RemoveFile(file.name));
   }
   return OkStatus();
 }

@@ -75,6 +75,12 @@ class LogFiles {
   Status RemoveBefore(Version version);
   // Stores the limit on the retained files, and removes the oldest ones beyond it.
   Status SetRetentionLimit(uint64_t byte_count) { return retained_.SetLimit(byte_count); }
+  // Writes blocks of a peer's retained log to a temporary file. After an error, the log's other
+  // writing methods may still be called.
+  Status StageCopies(std::span<const LogBlock> blocks);
+  // Turns those files into retained ones with consecutive numbers, which keeps their order.
+  Status RetainCopies();
+  Status DiscardCopies();
   // Returns the files for ReadBlocks.
   StatusOr<LogFileSummaries> PrepareRead(const wire::LogRead& read);
 
@@ -100,6 +106,7 @@ class LogFiles {
   std::set<std::string> intact_page_names_;
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
+  std::vector<LogFileSummary> copies_;
 };
 
 }  // namespace neurocut::storage

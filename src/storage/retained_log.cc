@@ -61,8 +61,7 @@ Status RetainedLog::Open(std::span<const std::string> file_names) {
       continue;
     }
     ASSIGN_OR_RETURN(file.size, directory_.GetFileSize(name));
-    byte_count_ += GetChargedBytes(file);
-    files_[file_number] = std::move(file);
+    AddFile(file_number, std::move(file));
   }
   max_byte_count_ = byte_count_;
   if (std::ranges::find(file_names, kLimitFileName) == file_names.end()) return OkStatus();
@@ -91,16 +90,24 @@ Status RetainedLog::RetainFile(uint64_t file_number, LogFileSummary file) {
       file.name,
       fmt::format("retained-{:012}-{}-{}", file_number, file.oldest_version, file.newest_version));
   RETURN_IF_ERROR(directory_.RenameFile(log_name, file.name));
-  byte_count_ += GetChargedBytes(file);
-  files_[file_number] = std::move(file);
+  AddFile(file_number, std::move(file));
   return RemoveExcessFiles();
+}
+
+void RetainedLog::AddFile(uint64_t file_number, LogFileSummary file) {
+  if (files_.contains(file_number)) return;
+  byte_count_ += GetChargedBytes(file);
+  files_by_age_.emplace(file.newest_version, file_number);
+  files_[file_number] = std::move(file);
 }
 
 Status RetainedLog::RemoveExcessFiles() {
   while (byte_count_ > max_byte_count_ && !files_.empty()) {
-    RETURN_IF_ERROR(directory_.RemoveFile(files_.begin()->second.name));
-    byte_count_ -= GetChargedBytes(files_.begin()->second);
-    files_.erase(files_.begin());
+    const auto file = files_.find(files_by_age_.begin()->second);
+    RETURN_IF_ERROR(directory_.RemoveFile(file->second.name));
+    byte_count_ -= GetChargedBytes(file->second);
+    files_.erase(file);
+    files_by_age_.erase(files_by_age_.begin());
   }
   return OkStatus();
 }

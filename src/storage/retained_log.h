@@ -5,8 +5,10 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
+#include <utility>
 
 #include "base/status.h"
 #include "runtime/directory.h"
@@ -45,10 +47,13 @@ class RetainedLog {
   Status RetainFile(uint64_t file_number, LogFileSummary file);
 
  private:
+  void AddFile(uint64_t file_number, LogFileSummary file);
   Status RemoveExcessFiles();
 
   runtime::Directory& directory_;
   LogFileSummaries files_;
+  // The newest version and the number of each. A copy from a peer is older than its number says.
+  std::set<std::pair<uint64_t, uint64_t>> files_by_age_;
   uint64_t byte_count_ = 0;
   std::atomic<uint64_t> max_byte_count_ = 0;
 };

@@ -78,7 +78,8 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
     const std::optional<Version> durable_version = peers_.GetDurableVersion(node);
     entry.set_version(durable_version.value_or(Version()).value());
     if (!durable_version || entry.version() + kMaxHealthyVersionLag < report.version() ||
-        !peers_.IsCaughtUp(node) || !HasLogFromBeforeItsStart(node, *durable_version)) {
+        !peers_.IsCaughtUp(node) || peers_.GetHeartbeat(node).lacks_retained_log() ||
+        !HasLogFromBeforeItsStart(node, *durable_version)) {
       entry.set_health(wire::NodeReport::LAGGING);
     }
   }

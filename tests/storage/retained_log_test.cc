@@ -70,6 +70,29 @@ TEST_F(RetainedLogTest, TheLimitSurvivesARestartAndCanBeLowered) {
   EXPECT_THAT(ReadVersions(restarted, 0), ElementsAre(6));
 }
 
+TEST_F(RetainedLogTest, CopiesCountOnceRetainedAndExpireByTheirVersions) {
+  ASSERT_TRUE(files_.Open().ok());
+  ReadVersions(files_, 10);
+  ASSERT_TRUE(AppendAndTrim(files_, 5, 6).ok());
+  const auto stage_record = [](LogFiles& files, uint64_t version) {
+    wire::Record record;
+    record.set_version(version);
+    const LogBlock block{BlockType::kRecord, Version(version), record.SerializeAsString()};
+    ASSERT_EQ(files.StageCopies({&block, 1}), OkStatus());
+  };
+  stage_record(files_, 1);
+  EXPECT_THAT(ReadVersions(files_, 10), ElementsAre(5, 6));
+
+  LogFiles restarted(disk_);
+  ASSERT_TRUE(restarted.Open().ok());
+  EXPECT_THAT(disk_.ListFiles().value(), SizeIs(3));
+  for (const uint64_t version : {3, 4}) stage_record(restarted, version);
+  ASSERT_EQ(restarted.RetainCopies(), OkStatus());
+  ASSERT_TRUE(AppendAndTrim(restarted, 7, 7).ok());
+  EXPECT_THAT(ReadVersions(restarted, 10), ElementsAre(5, 6, 3, 4, 7));
+  EXPECT_THAT(ReadVersions(restarted, 3), ElementsAre(5, 6, 4, 7));
+}
+
 TEST_F(RetainedLogTest, ReadsContinueOverManyFiles) {
   WriteLog(1000, 3 * kMaxFilesPerLogRead);
   EXPECT_THAT(ReadVersions(files_, 1000), SizeIs(3 * kMaxFilesPerLogRead));

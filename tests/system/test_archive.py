@@ -54,9 +54,9 @@ class AuditedCluster:
         self.replies.append(self.cluster.get_gateway().score_rows(PROBE_ROWS))
         return self.replies[-1]["version"]
 
-    def train_until_log_is_trimmed(self):
-        """Returns once no controller has any of its present log files."""
-        paths = list(self.cluster.directory.glob("nodes/controller-*/*/log-*"))
+    def train_until_log_is_trimmed(self, name_pattern="controller-*"):
+        """Returns once no such controller has any of its present log files."""
+        paths = list(self.cluster.directory.glob(f"nodes/{name_pattern}/*/log-*"))
         assert paths
         wait_until(
             lambda: self.train_batch() and not any(path.exists() for path in paths),

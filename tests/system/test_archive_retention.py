@@ -19,6 +19,15 @@ def read_stored_limits(cluster):
     return {int.from_bytes(path.read_bytes()[-8:], "little") // 10**6 for path in paths}
 
 
+def restart_controller(cluster, name):
+    """Returns once the controller's next process is healthy."""
+    log_file = cluster.directory / f"logs/{name}.log"
+    offset = log_file.stat().st_size
+    cluster.kill_node(name)
+    wait_until(lambda: b"etcd: voting" in log_file.read_bytes()[offset:], f"{name} votes")
+    cluster.get_gateway().wait_until_healthy()
+
+
 def test_a_lower_limit_deletes_only_what_the_run_has_copied(start_cluster, tmp_path):
     audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
     audited.update_archive()
@@ -79,3 +88,20 @@ def test_a_controller_with_a_new_disk_retains_its_log(start_cluster, tmp_path):
     cluster.get_gateway().wait_until_healthy()
     audited.train_until_log_is_trimmed()
     assert list_retained_files(cluster, "controller-0")
+
+
+def test_replacing_every_disk_in_turn_keeps_the_retained_log(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, checkpoint_interval_ms=200)
+    audited = AuditedCluster(cluster, tmp_path)
+    audited.update_archive()
+    with cluster.pause_node("controller-1"):
+        audited.train_and_score()
+        audited.train_until_log_is_trimmed("controller-[02]")
+        # Its next process has an old disk, which lacks those steps.
+        restart_controller(cluster, "controller-1")
+    for name in "controller-0", "controller-2", "controller-1":
+        with cluster.pause_node(name):
+            (cluster.directory / "nodes" / name).rename(tmp_path / name)
+            restart_controller(cluster, name)
+    audited.update_archive()
+    audited.assert_reproduces(audited.replies[0])

@@ -1,0 +1,204 @@
+#include "replication/retained_log_repairer.h"
+
+#include <algorithm>
+
+namespace neurocut::replication {
+namespace {
+
+constexpr Duration kWriteRetryInterval = 60s;
+
+}  // namespace
+
+RetainedLogRepairer::RetainedLogRepairer(runtime::Environment& environment, LogReplica& log,
+                                         const PeerTracker& peers, uint64_t max_segment_lifetime)
+    : environment_(environment),
+      log_(log),
+      peers_(peers),
+      max_segment_lifetime_(max_segment_lifetime) {}
+
+bool RetainedLogRepairer::HasRetentionLimit() const {
+  return log_.applied_batch_table().admin_state().retention_megabytes() > 0;
+}
+
+bool RetainedLogRepairer::IsReadable(NodeId controller) const {
+  return controller == environment_.self() || peers_.IsAlive(controller);
+}
+
+bool RetainedLogRepairer::is_incomplete() const {
+  return HasRetentionLimit() &&
+         (!has_started_ ||
+          std::ranges::any_of(unread_sources_, [this](NodeId node) { return IsReadable(node); }));
+}
+
+TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
+  if (!has_started_) {
+    // Later steps reach this disk through LogRepairer.
+    const std::optional<Version> version = log_.durable_version();
+    if (!has_current_head || !version ||
+        version->value() < log_.head()->previous_checkpoint().version()) {
+      return kDistantFuture;
+    }
+    has_started_ = true;
+    if (!HasRetentionLimit()) return kDistantFuture;
+    missing_versions_ = {{version->value(), 0}};
+    unread_sources_ = environment_.topology().ListControllers();
+    std::iter_swap(unread_sources_.begin(),
+                   std::ranges::find(unread_sources_, environment_.self()));
+  }
+  if (has_running_job_) return kDistantFuture;
+  if (environment_.GetTime() < next_request_time_) return next_request_time_;
+  if (source_ && (!IsReadable(source_->node) || !HasRetentionLimit())) {
+    FinishSource(/*is_at_end=*/false);
+    return kDistantFuture;
+  }
+  if (!source_) {
+    const auto node =
+        std::ranges::find_if(unread_sources_, [this](NodeId other) { return IsReadable(other); });
+    if (node == unread_sources_.end() || !HasRetentionLimit()) return kDistantFuture;
+    source_ = Source{.node = *node};
+  }
+  RequestBlocks();
+  return next_request_time_;
+}
+
+void RetainedLogRepairer::RequestBlocks() {
+  wire::Envelope message;
+  wire::ExportRequest& request = *message.mutable_export_request();
+  wire::LogRead& read = *request.mutable_log_read();
+  *read.mutable_cursor() = source_->cursor;
+  // The missing versions only become fewer, so no block before the cursor is needed later.
+  for (const auto& [last, first] : missing_versions_) {
+    wire::SequenceRange& range = *read.add_versions();
+    range.set_first(first);
+    range.set_last(last + max_segment_lifetime_);
+  }
+  next_request_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
+  if (source_->node == environment_.self()) {
+    has_running_job_ = true;
+    return log_.ReadBlocks(read, [this](const wire::LogReadReply& reply) {
+      has_running_job_ = false;
+      HandleBlocks(reply);
+    });
+  }
+  // A repeated request keeps its id, so that a slow reply still counts.
+  if (request_id_ == 0) request_id_ = environment_.DrawRandomBits() | 1;
+  request.set_action(wire::ExportRequest::READ_LOG);
+  request.set_request_id(request_id_);
+  environment_.Send(source_->node, message);
+}
+
+void RetainedLogRepairer::HandleReply(NodeId peer, const wire::ExportReply& reply) {
+  if (!source_ || peer != source_->node || request_id_ == 0 || reply.request_id() != request_id_) {
+    return;
+  }
+  request_id_ = 0;
+  HandleBlocks(reply.log());
+}
+
+void RetainedLogRepairer::HandleBlocks(const wire::LogReadReply& reply) {
+  // A trim may have renamed a file during the read, which is repeated after the timeout.
+  if (!reply.error().empty()) {
+    if (std::exchange(last_read_error_, reply.error()) == reply.error()) return;
+    return environment_.Log(
+        runtime::Severity::kWarning,
+        fmt::format("cannot read the retained log of {}: {}",
+                    environment_.topology().GetName(source_->node), reply.error()));
+  }
+  next_request_time_ = kDistantPast;
+  source_->cursor = reply.cursor();
+  std::vector<storage::LogBlock> blocks = TakeMissingBlocks(reply);
+  if (source_->node == environment_.self()) blocks.clear();
+  has_running_job_ = true;
+  log_.WriteRetainedFiles(
+      [blocks = std::move(blocks)](storage::LogFiles& files) { return files.StageCopies(blocks); },
+      [this, is_at_end = reply.is_at_end()](const Status& status) {
+        has_running_job_ = false;
+        if (!status.ok()) return HandleWriteError(status);
+        if (is_at_end) FinishSource(is_at_end);
+      });
+}
+
+std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
+    const wire::LogReadReply& reply) {
+  auto& [node, cursor, segments, steps] = *source_;
+  for (wire::Segment segment; const std::string& bytes : reply.segments()) {
+    if (!segment.ParseFromString(bytes)) continue;
+    segments[runtime::GetSegmentKey(segment)] = {segment.last_version(), bytes};
+  }
+  uint64_t last_record_version = 0;
+  for (wire::Record record; const std::string& bytes : reply.records()) {
+    if (!record.ParseFromString(bytes)) continue;
+    last_record_version = record.version();
+    if (!IsMissing(record.version())) continue;
+    IncompleteStep& step = steps[record.version()] = {.record_bytes = bytes};
+    for (const wire::SegmentReference& reference : record.segments()) {
+      step.segment_keys.insert(runtime::GetSegmentKey(reference));
+    }
+  }
+  std::vector<storage::LogBlock> blocks;
+  std::set<runtime::SegmentKey> needed_keys;
+  const auto has_segment = [this](runtime::SegmentKey key) {
+    return source_->segments.contains(key);
+  };
+  for (auto& [version, step] : std::exchange(steps, {})) {
+    if (!std::ranges::all_of(step.segment_keys, has_segment)) {
+      needed_keys.insert(step.segment_keys.begin(), step.segment_keys.end());
+      steps[version] = std::move(step);
+      continue;
+    }
+    RemoveMissingVersion(version);
+    blocks.push_back({storage::BlockType::kRecord, Version(version), std::move(step.record_bytes)});
+    for (const runtime::SegmentKey& key : step.segment_keys) {
+      RecentSegment& segment = segments[key];
+      if (segment.bytes.empty()) continue;
+      blocks.push_back({storage::BlockType::kSegment, Version(segment.last_version),
+                        std::exchange(segment.bytes, {})});
+    }
+  }
+  // As in an archive's reader, a record that was fetched from a peer may be a lifetime late.
+  const uint64_t lifetime = environment_.tuning().segment_lifetime_versions;
+  std::erase_if(segments, [&](const auto& entry) {
+    return entry.second.last_version + lifetime < last_record_version &&
+           !needed_keys.contains(entry.first);
+  });
+  return blocks;
+}
+
+bool RetainedLogRepairer::IsMissing(uint64_t version) const {
+  const auto range = missing_versions_.lower_bound(version);
+  return range != missing_versions_.end() && range->second <= version;
+}
+
+void RetainedLogRepairer::RemoveMissingVersion(uint64_t version) {
+  const auto range = missing_versions_.lower_bound(version);
+  const auto [last, first] = *range;
+  missing_versions_.erase(range);
+  if (first < version) missing_versions_[version - 1] = first;
+  if (version < last) missing_versions_[last] = version + 1;
+}
+
+void RetainedLogRepairer::FinishSource(bool is_at_end) {
+  const NodeId node = source_->node;
+  source_.reset();
+  request_id_ = 0;
+  has_running_job_ = true;
+  log_.WriteRetainedFiles([](storage::LogFiles& files) { return files.RetainCopies(); },
+                          [this, node, is_at_end](const Status& status) {
+                            has_running_job_ = false;
+                            if (!status.ok()) return HandleWriteError(status);
+                            if (is_at_end) std::erase(unread_sources_, node);
+                          });
+}
+
+// Recovery needs none of these files, so the controller keeps running, and starts again later.
+void RetainedLogRepairer::HandleWriteError(const Status& error) {
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("cannot copy the retained log of a peer: {}", GetMessage(error)));
+  source_.reset();
+  has_started_ = false;
+  next_request_time_ = environment_.GetTime() + kWriteRetryInterval;
+  log_.WriteRetainedFiles([](storage::LogFiles& files) { return files.DiscardCopies(); },
+                          [](const Status& /*status*/) {});
+}
+
+}  // namespace neurocut::replication

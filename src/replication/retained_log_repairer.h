@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "replication/log_replica.h"
+#include "replication/peer_tracker.h"
+
+namespace neurocut::replication {
+
+// LogRepairer fetches only what recovery needs. If an archive has set a retention limit, this
+// copies the older steps that a peer has and this disk lacks, so that replacing the controllers'
+// disks in turn loses none. Each process reads its own files and then each peer's, once.
+class RetainedLogRepairer {
+ public:
+  // The reference arguments must outlive this object. A segment's last_version exceeds the
+  // versions that refer to it by at most `max_segment_lifetime`.
+  RetainedLogRepairer(runtime::Environment& environment, LogReplica& log, const PeerTracker& peers,
+                      uint64_t max_segment_lifetime);
+
+  // Whether a running peer may have such steps.
+  bool is_incomplete() const;
+  void HandleReply(NodeId peer, const wire::ExportReply& reply);
+  // `has_current_head` tells whether this process has read the head from the consensus register.
+  TimePoint Advance(bool has_current_head);
+
+ private:
+  struct RecentSegment {
+    uint64_t last_version = 0;
+    std::string bytes;  // Empty once a step has taken them.
+  };
+  struct IncompleteStep {
+    std::string record_bytes;
+    std::set<runtime::SegmentKey> segment_keys;
+  };
+  // The reading of one controller's files.
+  struct Source {
+    NodeId node;
+    wire::LogCursor cursor;
+    std::map<runtime::SegmentKey, RecentSegment> segments;
+    std::map<uint64_t, IncompleteStep> steps;  // By version.
+  };
+
+  bool HasRetentionLimit() const;
+  bool IsReadable(NodeId controller) const;
+  void RequestBlocks();
+  void HandleBlocks(const wire::LogReadReply& reply);
+  // Returns the blocks of the missing steps that `reply` completes. Each record precedes its
+  // segments, because a reader drops the segments that are much older than its last record.
+  std::vector<storage::LogBlock> TakeMissingBlocks(const wire::LogReadReply& reply);
+  void RemoveMissingVersion(uint64_t version);
+  bool IsMissing(uint64_t version) const;
+  void FinishSource(bool is_at_end);
+  void HandleWriteError(const Status& error);
+
+  runtime::Environment& environment_;
+  LogReplica& log_;
+  const PeerTracker& peers_;
+  const uint64_t max_segment_lifetime_;
+  bool has_started_ = false;
+  std::vector<NodeId> unread_sources_;             // This controller is the first.
+  std::map<uint64_t, uint64_t> missing_versions_;  // The first of each range, by its last.
+  std::optional<Source> source_;
+  uint64_t request_id_ = 0;  // Of the read that awaits a peer's reply, or 0.
+  std::string last_read_error_;
+  bool has_running_job_ = false;
+  TimePoint next_request_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::replication
