@@ -11,7 +11,6 @@
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
 #include "api/row_key_json.h"
-#include "base/error_name.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::api {
@@ -102,7 +101,7 @@ void AppendModelReply(const model::ModelSettings& settings, std::string_view mod
 
 // An overloaded gateway sends more errors than scores, so this builds no JSON value.
 void AppendErrorReply(const Status& error, std::string& output) {
-  const std::string name = GetErrorName(error, FindHttpError(&HttpError::code, error.code()).name);
+  const std::string name = GetPublicErrorName(error);
   // A client that does not know of pauses must still retry the batch.
   const bool is_paused = error.code() == kTrainingPaused;
   output.append(R"({"error":{"code":")").append(is_paused ? "unavailable" : name);

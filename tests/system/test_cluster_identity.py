@@ -54,7 +54,9 @@ def test_grpc_refuses_a_commit_token_of_another_history(start_cluster, method):
 
     assert "commit_token" in send_token(token)
     version, epoch_id, cluster_id = token.split(":")
-    assert "has lost commits" in send_token(f"{version}:{int(epoch_id, 16) ^ 1:x}:{cluster_id}")
+    output = send_token(f"{version}:{int(epoch_id, 16) ^ 1:x}:{cluster_id}")
+    assert "has lost commits" in output
+    assert method == "ModelInfer" or "lost_commits: " in output
 
 
 def test_timeout_of_a_score_limits_its_token_check(start_cluster):

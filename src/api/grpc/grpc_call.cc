@@ -148,8 +148,8 @@ void GrpcCall::AppendResponse(const PendingRequest& request, TimePoint now) {
         parameters["commit_token"].set_string_param(options.commit_tokens->GetToken());
       }
     } else {
-      response.set_error_message(fmt::format(
-          "{}: {}", FindHttpError(&HttpError::code, status.code()).name, GetMessage(status)));
+      response.set_error_message(
+          fmt::format("{}: {}", GetPublicErrorName(status), GetMessage(status)));
       response.mutable_infer_response()->set_id(request.format.request_id);
     }
     AppendMessage(method_.is_streaming ? response.SerializeAsString()

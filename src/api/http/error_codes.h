@@ -5,6 +5,7 @@
 #include <array>
 #include <string_view>
 
+#include "base/error_name.h"
 #include "base/status.h"
 
 namespace neurocut::api {
@@ -39,6 +40,11 @@ template <typename Value>
 const HttpError& FindHttpError(Value HttpError::* member, const Value& value) {
   const auto found = std::ranges::find(kHttpErrors, value, member);
   return found == kHttpErrors.end() ? kHttpErrors.back() : *found;
+}
+
+// The `code` that clients see.
+inline std::string GetPublicErrorName(const Status& error) {
+  return GetErrorName(error, FindHttpError(&HttpError::code, error.code()).name);
 }
 
 }  // namespace neurocut::api

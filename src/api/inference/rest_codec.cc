@@ -232,9 +232,7 @@ void AppendRestReadiness(std::string_view model_name, std::string& output) {
 }
 
 void AppendRestError(const Status& error, std::string& output) {
-  AppendJson(
-      {{"error", GetMessage(error)}, {"code", FindHttpError(&HttpError::code, error.code()).name}},
-      output);
+  AppendJson({{"error", GetMessage(error)}, {"code", GetPublicErrorName(error)}}, output);
 }
 
 }  // namespace neurocut::api
