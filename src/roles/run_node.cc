@@ -8,6 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 #include <cstdlib>
+#include <future>
 
 #include "api/http_server.h"
 #include "base/allocator.h"
@@ -349,7 +350,12 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
       }};
   std::function<bool()> is_restarting = [] { return false; };
   loop_options.on_shutdown_timeout = [&](const Status& result) {
-    result.ok() && is_restarting() ? AwaitJobBeforeRestart() : ExitWithRunningJob(result);
+    if (result.ok() && is_restarting()) return AwaitJobBeforeRestart();
+    // This write may hang too.
+    const std::future<Status> recorded =
+        std::async(std::launch::async, RecordIfReplaced, result, options.data_directory, counts);
+    recorded.wait_for(1s);
+    ExitWithRunningJob(result);
   };
   loop_options.tuning = cluster::BuildTuning(config);
   loop_options.topology.assignment = *assignment;

@@ -7,6 +7,7 @@ from harness.load import CONNECTION_CODES
 from harness.machines import MachineCluster, OldMachines
 from harness.processes import wait_until
 from harness.workload import PROBE_ROWS, make_batch
+from test_controller_recovery import inject_into_calls, wait_for_commits
 
 
 @pytest.fixture
@@ -151,6 +152,18 @@ def test_new_cluster_file_stops_the_old_host(three_hosts, old_machines):
     shutil.copy(cluster.cluster_file, old_machines.get_host_directory(old_host))
     old_machines.launch_node(names[0])
     old_machines.expect_replaced(*names)
+
+
+def test_replaced_node_with_a_hung_job_stores_its_replacement(three_hosts):
+    cluster = three_hosts
+    host, directory = cluster.nodes["gateway-2"]["host"], cluster.get_data_directory("gateway-2")
+    injection = ("fsync,fdatasync:delay_enter=1000s", f"--trace-path={directory / 'witness'}")
+    with inject_into_calls(cluster, ["gateway-2"], *injection):
+        wait_for_commits(cluster, 10)
+        cluster.replace_host(host, cluster.get_host(5))
+        shutil.copy(cluster.cluster_file, cluster.get_host_directory(host))
+        cluster.wait_for_log_line("job is still running", "gateway-2")
+        assert (directory / "replacements").exists()
 
 
 def test_stopped_cluster_moves_to_other_addresses_with_its_disks(three_hosts):
