@@ -36,6 +36,8 @@ void AdminClient::Start(Request request,
   }
   run_.scheduler.Trace("admin: {}", request.ShortDebugString());
   ++open_request_count_;
+  if (request.kind() == Request::ROLLBACK) ++open_rollback_count_;
+  PublishPause();
   Send(std::make_shared<OpenRequest>(std::move(request), std::move(on_done)));
 }
 
@@ -53,6 +55,8 @@ void AdminClient::Send(const std::shared_ptr<OpenRequest>& open_request) {
     CheckReply(open_request->request, floor, reply);
     open_request->is_done = true;
     --open_request_count_;
+    if (open_request->request.kind() == Request::ROLLBACK) --open_rollback_count_;
+    PublishPause();
     if (open_request->on_done) open_request->on_done(reply);
   };
   const runtime::Topology& topology = run_.cluster.topology();
@@ -213,6 +217,11 @@ void AdminClient::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
                        SerializeEffects(record.admin_state()) == SerializeEffects(state()),
                    "the refused {} changed the admin state", request_id);
   states_[record.version()] = record.admin_state();
+  PublishPause();
+}
+
+void AdminClient::PublishPause() {
+  run_.is_training_paused = state().is_paused() || open_rollback_count_ != 0;
 }
 
 void AdminClient::OnLog(NodeId /*node*/, std::string_view message) {

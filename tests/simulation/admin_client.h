@@ -67,12 +67,14 @@ class AdminClient final : public Observer {
                   const StatusOr<wire::AdminReply>& reply);
   wire::AdminRequest DrawRequest();
   void SendDelayedRequests(Version head_version);
+  void PublishPause();
 
   Simulation& run_;
   bool allows_downtime_ = true;
   uint64_t request_count_ = 0;
   uint64_t finished_request_count_ = 0;  // As of the last FinishRequests.
   size_t open_request_count_ = 0;
+  size_t open_rollback_count_ = 0;
   std::map<uint64_t, wire::AdminState> states_ = {{0, {}}};  // By the version of their record.
   std::map<std::string, wire::AdminAction> actions_;         // By request id.
   std::vector<DelayedRequest> delayed_requests_;

@@ -82,9 +82,11 @@ void LivenessChecker::SendBatch(Simulation& simulation, const std::shared_ptr<Pr
                                 const StatusOr<runtime::TrainReply>& reply) {
     simulation.history.CheckTrainReply(batch, floor, reply);
     if (simulation.scheduler.now() > probe->time + kBatchTimeout) return;
+    const bool is_paused = reply.status().code() == kTrainingPaused;
     probe->is_trained[gateway_index] = reply.ok() || absl::IsOutOfRange(reply.status()) ||
-                                       reply.status().code() == kTrainingPaused;
-    if (absl::IsDeadlineExceeded(reply.status()))
+                                       (is_paused && simulation.is_training_paused);
+    // A pause may have ended while its refusal was in transit.
+    if (absl::IsDeadlineExceeded(reply.status()) || (is_paused && !simulation.is_training_paused))
       SendBatch(simulation, probe, gateway_index, batch);
   };
   simulation.cluster.CallGateway(

@@ -38,6 +38,9 @@ struct Simulation {
   DurabilityChecker durability;
   CoverageObserver coverage;
   Clients clients;
+  // Whether a pause of all producers is committed, or a rollback is unanswered. AdminClient sets
+  // it.
+  bool is_training_paused = false;
 };
 
 }  // namespace neurocut::simulation
