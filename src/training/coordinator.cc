@@ -12,6 +12,9 @@ constexpr int kSupervisionsPerStatusInterval = 8;
 // commit until the gap reaches a second.
 constexpr Duration kMaxDivisibleStepGap = 750ms;
 constexpr uint32_t kMaxTimeoutScale = 16;
+// An exhausted log may have this many versions after the fallback. By default that is several
+// segment lifetimes, and more than the empty steps between two new fallbacks.
+constexpr uint64_t kExhaustedLogVersionCount = 512;
 
 using Phase = AttemptDriver::Phase;
 
@@ -349,9 +352,11 @@ TimePoint Coordinator::AdvanceStep() {
   if (step_.empty()) {
     if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
     if (const std::optional<TimePoint> deadline = AdvanceAdminAction()) return *deadline;
-    // The remaining space is for the records that permit a trim.
+    // The remaining space is for the records that permit a trim: those of checkpoints, and enough
+    // after each new fallback that the newest segments expire.
     if (head_->is_log_full() && peers_.GetMajorityLogSpace() == wire::Heartbeat::EXHAUSTED &&
-        !checkpoints_.has_uncommitted_checkpoint()) {
+        !checkpoints_.has_uncommitted_checkpoint() &&
+        head_->version() - head_->previous_checkpoint().version() >= kExhaustedLogVersionCount) {
       return kDistantFuture;
     }
     const bool has_batches = queue_.has_waiting_batches() && !IsHistoryFull();

@@ -98,6 +98,30 @@ TEST(LongFaultsTest, LogStopsGrowingWhileTheOtherDomainIsDown) {
   }
 }
 
+// The space is exhausted before the newest segments expire, and those hold most of the log.
+TEST(LongFaultsTest, ExhaustedLogIsTrimmedAFewCheckpointsAfterTheDomainReturns) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    run.cluster.Kill(NodeId(1), Crash::kProcess, 1h);
+    run.scheduler.RunFor(30s);
+    for (int index = 0; index < 20; ++index) run.clients.AddProducer({.max_row_count = 1000});
+    const std::vector<NodeId> controllers = run.cluster.topology().ListControllers();
+    EXPECT_TRUE(run.scheduler.RunUntil(
+        [&] { return GetDisk(run, controllers[0].value()).CountBytes() > 5'000'000; }, 60s));
+    run.clients.set_producing(false);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return run.clients.open_batch_count() == 0; }, 60s));
+    for (const NodeId controller : controllers) {
+      SimulatedDisk& disk = GetDisk(run, controller.value());
+      disk.set_capacity(disk.CountBytes() * 9 / 8);
+    }
+    run.scheduler.RunFor(2s);
+    const uint64_t version = GetHead(run).version();
+    run.scheduler.RunFor(2s);
+    EXPECT_EQ(GetHead(run).version(), version);
+    run.cluster.Start(NodeId(1));
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return !GetHead(run).is_log_full(); }, 30s));
+  });
+}
+
 TEST(LongFaultsTest, LogIsTrimmedWhileOnlyRemoteReplicasHoldAPartition) {
   RunScenario({.partition_count = 3, .replica_count = 1}, [](Simulation& run) {
     GetDisk(run, 0).set_full(true);
