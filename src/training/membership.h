@@ -43,6 +43,9 @@ class Membership {
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
   bool AreAllReporting() const;
+  // Whether the server reports, and the view policy has chosen it. All such servers reach each
+  // other.
+  bool IsConnected(NodeId server) const;
   // Whether the server is in the view, and its present process has reported a state of the view.
   // The view itself learns of a restart only from the new process's later reports.
   bool IsInSync(NodeId server) const;
@@ -109,7 +112,6 @@ class Membership {
   bool IsNeededByGateway(NodeId server) const;
   // Such a server is in the view only while its group has no other.
   bool IsFaulty(NodeId server) const;
-  bool IsConnected(NodeId server) const;
   bool HoldsState(NodeId server) const;
   // Whether the attempt waits for this silent server, because its group has no other in the view,
   // and a returned server scores meanwhile.

@@ -122,7 +122,7 @@ bool RollbackDriver::IsCutOffFromGateway(NodeId server) const {
 std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
   // Each half serves all scores for a while.
   const auto is_unusable = [this](NodeId server) {
-    return membership_.FindStatus(server) == nullptr || IsCutOffFromGateway(server);
+    return !membership_.IsConnected(server) || IsCutOffFromGateway(server);
   };
   std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
   std::erase_if(servers, is_unusable);
@@ -144,8 +144,8 @@ bool RollbackDriver::SuperviseRestore(bool is_awaited) {
   for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
     // It may be only paused, which its next reports show.
     if (membership_.FindStatus(server) != nullptr && !reports_.IsReportingSteadily(server) &&
-        IsCutOffFromGateway(server)) {
-      pending_reason_ = "a gateway cannot reach " + topology_.GetName(server);
+        (!membership_.IsConnected(server) || IsCutOffFromGateway(server))) {
+      pending_reason_ = "a gateway or a server cannot reach " + topology_.GetName(server);
       return false;
     }
   }
@@ -177,8 +177,8 @@ bool RollbackDriver::SuperviseRestore(bool is_awaited) {
 void RollbackDriver::HandleGroupWithoutSpare(PartitionId partition, bool is_awaited) {
   if (!request_.allows_downtime()) {
     return Fail(MakeError(StatusCode::kOutOfRange,
-                          "{}, and partition {} has no second running server that the gateways "
-                          "reach; choose a later snapshot, or allow downtime",
+                          "{}, and partition {} has no second running server that the gateways and "
+                          "the other groups reach; choose a later snapshot, or allow downtime",
                           memory_error_, partition.value()));
   }
   if (!is_awaited) return;

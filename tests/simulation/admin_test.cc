@@ -169,6 +169,34 @@ TEST(AdminTest, RollbackAboveTheMemoryLimitRefusesNoScore) {
   }
 }
 
+// The second half of one group is cut off from all other servers.
+TEST(AdminTest, RollbackAboveTheMemoryLimitRestoresOnlyServersThatReachEachOther) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    const std::vector others = {NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(6)};
+    const std::vector cut_servers = {NodeId(5), NodeId(7)};
+    run.cluster.network().AddCut(others, cut_servers, CutKind::kDrop, 15s);
+    run.cluster.network().AddCut(cut_servers, others, CutKind::kDrop, 15s);
+    run.scheduler.RunFor(5s);
+    run.clients.TakeCounters();
+    run.history.TakeMaxCommitGap();
+    // Server 0 serves until the commit, and then copies from a peer. Only a recovery restores it.
+    bool has_recovery = false;
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      has_recovery |= receiver == NodeId(0) && message.desired_state().is_restoring();
+      return true;
+    });
+    admin.Commit(MakeRollback(snapshot.version()));
+    run.scheduler.RunFor(3s);
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_FALSE(has_recovery);
+    EXPECT_LT(ToSeconds(run.history.TakeMaxCommitGap()), 0.5);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario(MakeOptionsWithoutSpareMemory(4), scenario, 4, MakeSmallModel);
+}
+
 TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntimeWithOneReplica) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
