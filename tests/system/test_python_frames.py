@@ -80,3 +80,25 @@ def test_verbatim_fields_have_the_text_of_to_csv(start_cluster, tmp_path):
         for variant in frame, frame.set_index("is_new"), frame.astype({"version": "category"}):
             assert client.score_rows(variant).logits == expected
             assert next(client.score_in_batches(variant)).logits == expected
+
+
+def test_integers_with_a_missing_value_are_refused_in_a_verbatim_field(start_cluster, tmp_path):
+    model = tmp_path / "verbatim.toml"
+    model.write_text(
+        '[features]\ncategorical = ["code"]\nverbatim = ["code"]\n[network]\nneurons = 2000\n'
+    )
+    rows = [{"code": 7}, {"code": None}]
+    frame = pd.DataFrame(rows)
+    with Client(start_cluster(model=model, servers=1).list_urls()) as client:
+        producer = Producer(client, "ledger")
+        for dtype in "float64", "float32", "Float64", "category", object:
+            with pytest.raises(NeurocutError, match=r'"code".*7 or 7\.0.*Int64'):
+                client.score_rows(frame.astype(dtype))
+        with pytest.raises(NeurocutError, match="Int64"):
+            producer.send_batch(frame, [1, 0])
+        producer.send_batch(frame.astype("Int64"), [1, 0])
+        expected = client.score_rows(rows).logits
+        assert client.score_rows(frame.astype("Int64")).logits == expected
+        assert client.score_rows(frame.tail(1)).logits == expected[1:]
+        expected = client.score_rows([{"code": "7.0"}, {}]).logits
+        assert client.score_rows(frame.astype("string")).logits == expected

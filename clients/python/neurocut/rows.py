@@ -55,6 +55,26 @@ def list_column_values(column: Any) -> list[Any]:
     return [scalar_type(value) if isinstance(value, float) else value for value in values]
 
 
+def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
+    """Returns the texts of `to_csv`, which writes True and 2.0 where JSON has true and 2."""
+    texts = [None if convert_value(name, value) is None else str(value) for value in values]
+    present_values = [value for value, text in zip(values, texts, strict=True) if text is not None]
+    if 0 < len(present_values) < len(values) and all(map(is_integral_float, present_values)):
+        raise NeurocutError(
+            "invalid_argument",
+            f'verbatim field "{name}": pandas converts integers to floats in a column with a '
+            f"missing value, so the category may be {int(present_values[0])} or "
+            f'{present_values[0]}; convert the column with astype("Int64") for the first, or '
+            'astype("string") for the second',
+        )
+    return texts
+
+
+def is_integral_float(value: Any) -> bool:
+    is_float = isinstance(value, float) or type(value).__name__ in NARROW_FLOAT_INTEGER_LIMITS
+    return is_float and float(value).is_integer()
+
+
 def convert_frame(
     frame: DataFrame, has_field: Callable[[str], bool], is_verbatim: Callable[[str], bool]
 ) -> list[Row]:
@@ -69,10 +89,7 @@ def convert_frame(
             raise ValueError(f"the frame has repeated index names: {index_names}")
         columns[name] = list_column_values(frame.index.get_level_values(name))
     for name in filter(is_verbatim, columns):
-        # to_csv writes True and 2.0, where JSON would have true and 2.
-        columns[name] = [
-            None if convert_value(name, value) is None else str(value) for value in columns[name]
-        ]
+        columns[name] = format_verbatim_column(name, columns[name])
     return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
 
 
