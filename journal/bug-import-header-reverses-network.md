@@ -38,3 +38,7 @@ moved from the accepted examples to that test.
 
 The same model then reversed a network with `# post-training pre-quantization weights`, and overrode a header with a later comment. Now a comment that changes the order may have no
 word but those of column names, and two comments with different orders are refused. `ProseWithTheWordsOfAHeaderDoesNotSetTheOrder` shows both.
+
+A model testing the clients then found needless refusals, such as `# Layer 1 to 2: source, target, weight`. A label before exactly the expected columns is now accepted, which
+`LabelDoesNotContradictAnExactListOfTheColumns` shows. Prose such as `# Pruned to 10% from checkpoint 7` is still refused on purpose, because `to` and `from` are column names too.
+The error now advises deleting the comment first.

@@ -95,23 +95,38 @@ bool SuggestsTargetFirst(std::string_view line, bool has_key_value_pairs) {
          (names[1] == "source" && !absl::AsciiStrToLower(std::string(line)).contains(" from "));
 }
 
+// Every word of `line` in lower case, with synonyms replaced.
+std::vector<std::string> ListWords(std::string_view line) {
+  std::string text = SeparateWords(line);
+  std::ranges::replace_if(text, std::not_fn(absl::ascii_isalpha), ' ');
+  return ListNames(text);
+}
+
 // Whether a word for `later_column` precedes a word for `earlier_column` anywhere in `line`.
 bool HasReversedWords(std::string_view line, std::string_view earlier_column,
                       std::string_view later_column) {
-  std::string text = SeparateWords(line);
-  std::ranges::replace_if(text, std::not_fn(absl::ascii_isalpha), ' ');
-  const std::vector<std::string> words = ListNames(text);
+  const std::vector<std::string> words = ListWords(line);
   const auto later_word = std::ranges::find_if(
       words, [&](const std::string& word) { return word.starts_with(later_column); });
   return std::any_of(later_word, words.end(),
                      [&](const std::string& word) { return word.starts_with(earlier_column); });
 }
 
+// Whether `line` is a label such as "Layer 1 to 2: ", which is not reversed itself, and then
+// exactly `columns`.
+bool IsLabeledColumnList(std::string_view line, std::span<const std::string_view> columns) {
+  const size_t index = line.find(": ");
+  return index != std::string_view::npos &&
+         !HasReversedWords(line.substr(0, index), columns[0], columns[1]) &&
+         std::ranges::equal(ListWords(line.substr(index)), columns);
+}
+
 Status MakeOrderError(std::string_view first_column, std::string_view second_column,
                       std::span<const std::string_view> columns) {
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the comment may mean {} before {}; name the columns {}, or delete it",
-                   first_column, second_column, fmt::join(columns, ", "));
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the comment may mean {} before {}; delete it, or replace it with the column names {}",
+      first_column, second_column, fmt::join(columns, ", "));
 }
 
 // Removes a leading label such as "columns:" or "columns =", unless it names an id column.
@@ -143,9 +158,7 @@ bool IsCompleteHeader(const TableHeader& header, std::string_view line,
       !has_word(kValueWords, ListNames(line)[header.cell_indices[value_index]])) {
     return false;
   }
-  std::string words = SeparateWords(line);
-  std::ranges::replace_if(words, std::not_fn(absl::ascii_isalpha), ' ');
-  return std::ranges::all_of(ListNames(words), [&](const std::string& word) {
+  return std::ranges::all_of(ListWords(line), [&](const std::string& word) {
     return has_word(columns, word) || has_word(kValueWords, word) || has_word(kIdWords, word);
   });
 }
@@ -189,7 +202,7 @@ StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
       IsCompleteHeader(*header, text, columns)) {
     return *header;
   }
-  if (columns.size() != 3) return std::nullopt;
+  if (columns.size() != 3 || IsLabeledColumnList(line, columns)) return std::nullopt;
   if (HasReversedWords(line, columns[0], columns[1])) {
     return MakeOrderError(columns[1], columns[0], columns);
   }

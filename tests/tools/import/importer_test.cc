@@ -157,6 +157,20 @@ TEST_F(ImporterTest, CommentThatContradictsTheColumnOrderIsRefused) {
   }
 }
 
+TEST_F(ImporterTest, LabelDoesNotContradictAnExactListOfTheColumns) {
+  ASSERT_EQ(ImportFiles({"# Layer 1 to 2: source, target, weight\n1,9,0.5\n2,9,2\n"}), "");
+  EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1));
+  ASSERT_EQ(ImportFiles({"# Exported from PyTorch: target, source, weight\n9,1,0.5\n9,2,2\n"},
+                        {.is_transposed = true}),
+            "");
+  EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1));
+  for (const std::string comment : {"# to from w, formerly: source, target, weight",
+                                    "# target source w was: source, target, weight",
+                                    "# to from w: source prod, target fraud, weight f32"}) {
+    EXPECT_THAT(ImportFiles({comment + "\n9,1,0.5\n"}), HasSubstr("may mean target")) << comment;
+  }
+}
+
 TEST_F(ImporterTest, ProseWithTheWordsOfAHeaderDoesNotSetTheOrder) {
   for (const std::string comment :
        {"# post-training pre-quantization weights", "# post-training, pre-release, validated"}) {
