@@ -413,3 +413,14 @@ def test_a_row_with_a_truncated_id_is_learned_once(trainer):
         trainer.train_rows(rows[:200])
     trainer.train_rows(select_advised_rows(rows[195:], trainer.get_refusal_of_rows(rows[195:])))
     check_row_count(trainer.count_applied_rows(), len(rows))
+
+
+def test_nested_ids_are_matched_if_only_the_first_file_has_distinct_timestamps(start_trainer):
+    trainer = start_trainer(PAYMENT_MODEL.replace("[network]", 'timestamps = ["time"]\n[network]'))
+    rows = [
+        row | {"id": {"oid": row["id"]}, "time": f"2025-01-{index % 20 + 1:02}"}
+        for index, row in enumerate(ROWS[:200])
+    ]
+    path = trainer.path.with_suffix(".jsonl")
+    trainer.train_file(write_table(path, rows[:20]))
+    assert "train lines 4 to 183 as" in trainer.get_refusal(write_table(path, rows[17:]))

@@ -169,7 +169,8 @@ uint64_t HashFields(const TableRow& row, const TableOptions& options) {
   return HashRowWithLabel(row, /*label=*/false, options).as_float32;
 }
 
-uint64_t OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& options) {
+OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
+                                                         const TableOptions& options) {
   uint64_t sum = 0;
   const auto add_cell = [&](std::string_view name, std::string_view text) {
     // A column without a name is the index that pandas writes to CSV only.
@@ -180,9 +181,10 @@ uint64_t OtherColumnHasher::AddRow(const TableRow& row, const TableOptions& opti
                      HashBytes(NormalizeText(name)));
   };
   for (const auto& [name, text] : row.other_cells) add_cell(name, text);
+  const uint64_t top_level_sum = sum;
   for (const auto& [path, text] : row.nested_cells) add_cell(path, text);
   hashes_.values = HashBytes(ViewBytes(std::array{hashes_.values, sum}));
-  return sum;
+  return {sum, top_level_sum};
 }
 
 }  // namespace neurocut::tools

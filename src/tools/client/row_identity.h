@@ -39,8 +39,14 @@ struct OtherColumnHashes {
 // The result is independent of the order of the columns. Not thread-safe.
 class OtherColumnHasher {
  public:
-  // Returns the hash of the values of `row` alone, or 0 if it has none.
-  uint64_t AddRow(const TableRow& row, const TableOptions& options);
+  // Each is 0 if the row has no such value.
+  struct ValueHashes {
+    uint64_t all = 0;
+    uint64_t top_level = 0;  // Without the values within JSON objects and arrays.
+  };
+
+  // Returns the hashes of the values of `row` alone.
+  ValueHashes AddRow(const TableRow& row, const TableOptions& options);
   // Of all rows so far.
   OtherColumnHashes hashes() const { return hashes_; }
 

@@ -77,6 +77,31 @@ std::vector<RowInterval> ListIntervals(std::span<const TaggedRow> rows) {
   return MergeIntervals(std::move(intervals));
 }
 
+// Returns those of `rows` that a part other than `own_parts` has under either key of their columns.
+StatusOr<std::vector<TaggedRow>> SelectEqualRows(BlockingClient& client,
+                                                 std::span<const RowSpool::RowKeys> keys,
+                                                 const std::vector<RowInterval>& rows,
+                                                 const absl::flat_hash_set<uint32_t>& own_parts) {
+  ASSIGN_OR_RETURN(auto equal_rows, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
+                     return keys[index].columns;
+                   }));
+  std::vector<RowInterval> remaining_rows;
+  for (const RowInterval& interval : SubtractIntervals(rows, ListIntervals(equal_rows))) {
+    for (uint64_t index = interval.begin; index < interval.end; ++index) {
+      const auto [fields, columns, alternative_columns] = keys[index];
+      // Every part stores the key of a row's fields, whatever its other columns are.
+      if (alternative_columns == columns || alternative_columns == fields) continue;
+      remaining_rows.push_back({index, index + 1});
+    }
+  }
+  ASSIGN_OR_RETURN(const auto alternative_rows,
+                   SelectStoredRows(client, remaining_rows, own_parts, [&](uint64_t index) {
+                     return keys[index].alternative_columns;
+                   }));
+  std::ranges::copy(alternative_rows, std::back_inserter(equal_rows));
+  return equal_rows;
+}
+
 struct SharedRows {
   std::vector<TaggedRow> suspected;  // Their part has a large share of equal rows.
   std::vector<TaggedRow> repeated;   // Chance does not explain that share.
@@ -172,7 +197,10 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
   for (const uint64_t index : row_indices) add_key(spool_.row_keys()[index].columns);
   const size_t unique_key_count = searched_version && spool_.has_row_ids() ? keys.size() : 0;
   for (const uint64_t index : row_indices) {
-    add_key(spool_.row_keys()[index].fields);
+    const RowSpool::RowKeys& row_keys = spool_.row_keys()[index];
+    // If `columns` has already added the key of the fields, a file without distinct timestamps
+    // needs the other one to find the row.
+    add_key(row_keys.columns == row_keys.fields ? row_keys.alternative_columns : row_keys.fields);
     add_key(anchors_.window_hashes()[index]);
   }
   if (is_first_batch) add_key(ComputePartKey(part.producer_id));
@@ -198,9 +226,7 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
   std::erase_if(field_matches,
                 [&](const TaggedRow& row) { return own_parts.contains(row.tag >> kRowCountBits); });
   RowMatches matches{.absent_rows = SubtractIntervals(rows, candidates)};
-  ASSIGN_OR_RETURN(const auto column_matches,
-                   SelectStoredRows(client, candidates, own_parts,
-                                    [&](uint64_t index) { return keys[index].columns; }));
+  ASSIGN_OR_RETURN(const auto column_matches, SelectEqualRows(client, keys, candidates, own_parts));
   ASSIGN_OR_RETURN(const auto window_matches,
                    SelectStoredRows(client, candidates, own_parts, [&](uint64_t index) {
                      return anchors_.window_hashes()[index];

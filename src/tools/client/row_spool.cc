@@ -51,6 +51,17 @@ size_t CountDistinctHashes(std::vector<uint64_t> hashes) {
   return hashes.size() - std::ranges::unique(hashes).size();
 }
 
+// Implements RowSpool::has_row_ids for the columns that `key` covers.
+bool HasRowIds(std::span<const RowSpool::RowKeys> row_keys, uint64_t RowSpool::RowKeys::* key,
+               size_t time_count, std::vector<uint64_t> id_hashes) {
+  if (2 * time_count > row_keys.size()) return true;
+  const size_t id_count = CountDistinctHashes(std::move(id_hashes));
+  if (2 * id_count <= row_keys.size()) return false;
+  std::vector<uint64_t> column_hashes(row_keys.size());
+  std::ranges::transform(row_keys, column_hashes.begin(), key);
+  return 100 * id_count >= 99 * CountDistinctHashes(std::move(column_hashes));
+}
+
 // Returns 0 if `row` has none.
 uint64_t HashTimestamps(const TableRow& row, const model::FeatureSettings& features) {
   uint64_t hash = 0;
@@ -74,6 +85,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   OtherColumnHasher other_columns;
   std::vector<uint64_t> time_hashes;
   std::vector<uint64_t> id_hashes;
+  std::vector<uint64_t> top_level_id_hashes;
   std::string bytes;
   for (RequestRow row;;) {
     ASSIGN_OR_RETURN(const bool has_row, reader.ReadRow(row));
@@ -81,14 +93,19 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     EncodeValues(reader.table_row(), bytes);
     const RowHeader header = {bytes.size(), row.line_number, row.label};
     const RowHashes hashes = HashRow(reader.table_row(), spool.options_);
-    const uint64_t other_hash = other_columns.AddRow(reader.table_row(), spool.options_);
+    const auto other_hashes = other_columns.AddRow(reader.table_row(), spool.options_);
     const uint64_t field_hash =
         row.label ? HashFields(reader.table_row(), spool.options_) : hashes.as_float32;
+    const auto compute_key = [field_hash](uint64_t other_hash) {
+      return other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash);
+    };
     spool.row_keys_.push_back(
-        {field_hash, other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash)});
+        {field_hash, compute_key(other_hashes.top_level), compute_key(other_hashes.all)});
     const uint64_t time_hash = HashTimestamps(reader.table_row(), spool.options_.features);
     if (time_hash != 0) time_hashes.push_back(time_hash);
-    if (other_hash != 0) id_hashes.push_back(time_hash + other_hash);
+    if (other_hashes.all != 0) id_hashes.push_back(time_hash + other_hashes.all);
+    if (other_hashes.top_level != 0)
+      top_level_id_hashes.push_back(time_hash + other_hashes.top_level);
     prefix = {prefix.byte_count + sizeof(header) + bytes.size(),
               {ExtendHash(prefix.hashes.as_float32, hashes.as_float32),
                ExtendHash(prefix.hashes.as_float64, hashes.as_float64)},
@@ -104,12 +121,13 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
-  const size_t id_count = CountDistinctHashes(std::move(id_hashes));
-  std::vector<uint64_t> column_hashes(spool.row_count());
-  std::ranges::transform(spool.row_keys_, column_hashes.begin(), &RowKeys::columns);
-  spool.has_row_ids_ = 2 * time_count > spool.row_count() ||
-                       (2 * id_count > spool.row_count() &&
-                        100 * id_count >= 99 * CountDistinctHashes(std::move(column_hashes)));
+  spool.has_row_ids_ =
+      HasRowIds(spool.row_keys_, &RowKeys::columns, time_count, std::move(top_level_id_hashes));
+  if (!spool.has_row_ids_) {
+    for (RowKeys& keys : spool.row_keys_) std::swap(keys.columns, keys.alternative_columns);
+    spool.has_row_ids_ =
+        HasRowIds(spool.row_keys_, &RowKeys::columns, time_count, std::move(id_hashes));
+  }
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
 }

@@ -34,7 +34,12 @@ class RowSpool {
 
   struct RowKeys {
     uint64_t fields = 0;
-    uint64_t columns = 0;  // All but the label. Equals `fields` if no other column has a value.
+    // All but the label. Equals `fields` if no other column has a value. It omits nested JSON
+    // values if the file has ids without them, because they may be metadata that differs between
+    // exports.
+    uint64_t columns = 0;
+    // `columns` in a file that makes the other choice for nested values.
+    uint64_t alternative_columns = 0;
   };
 
   // Reads `reader` to its end.

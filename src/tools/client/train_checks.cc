@@ -13,6 +13,17 @@ namespace {
 
 using enum ProducerDescription::UndoneBatches;
 
+constexpr std::string_view kRemainderIdPrefix = "remainder:";
+
+// Returns the sentence that follows advice to give a new --producer-id, with its leading separator.
+// It is empty for any other --producer-id than a remainder's, whose rows may be intended repeats.
+std::string AdviseRemainderId(const KnownParts& known) {
+  if (known.name && !IsRemainder(known)) return "";
+  return fmt::format(
+      R"(. Start the id with "{}", so that rows that another file supplies first are refused)",
+      kRemainderIdPrefix);
+}
+
 // Returns advice if the model has some rows of `part`, but perhaps not all.
 std::optional<std::string> ExplainMissingRows(const FilePart& part) {
   if (part.producer_id.empty()) {
@@ -143,13 +154,13 @@ StatusOr<std::optional<std::string>> AdviseMissingRows(RowSpool& spool, const Kn
   if (advice && sent.incomplete_part_advice) {
     return fmt::format(
         "{} The next advice applies only if that is impossible and that run has stopped. {} Give "
-        "that file a new --producer-id.",
-        *sent.incomplete_part_advice, *advice);
+        "that file a new --producer-id{}.",
+        *sent.incomplete_part_advice, *advice, AdviseRemainderId(known));
   }
   if (!advice || undone_rows.empty()) return advice;
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(undone_rows));
-  return fmt::format("{} Give that file a new --producer-id, because a rollback has undone {}.",
-                     *advice, lines);
+  return fmt::format("{} Give that file a new --producer-id, because a rollback has undone {}{}.",
+                     *advice, lines, AdviseRemainderId(known));
 }
 
 Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
@@ -175,6 +186,10 @@ uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
 }
 
 }  // namespace
+
+bool IsRemainder(const KnownParts& known) {
+  return known.name && known.name->starts_with(kRemainderIdPrefix);
+}
 
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
   std::vector<RowInterval> undone_rows;
@@ -210,8 +225,8 @@ Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
   }
   return MakeError(StatusCode::kAlreadyExists,
                    "a rollback has undone {}. To learn them again, train {} with a new "
-                   "--producer-id, and keep that id for rows that are appended later",
-                   lines, subject);
+                   "--producer-id, and keep that id for rows that are appended later{}",
+                   lines, subject, AdviseRemainderId(known));
 }
 
 Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known) {
@@ -271,20 +286,22 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
                    advice.value_or("Train any rows that it lacked as a separate file."));
 }
 
-Status CheckResumedRows(RowSpool& spool, const std::vector<RowInterval>& unsent_rows,
-                        const RowMatches& matches) {
+Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
+                        const std::vector<RowInterval>& unsent_rows, const RowMatches& matches) {
   if (matches.repeated_rows.empty()) return OkStatus();
   std::vector<RowInterval> covered_rows = matches.repeated_rows;
   std::ranges::copy(matches.uncertain_rows, std::back_inserter(covered_rows));
   ASSIGN_OR_RETURN(const auto advice,
                    AdviseSeparateFile(spool, unsent_rows, matches.repeated_rows, covered_rows));
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(matches.repeated_rows));
-  return MakeError(
-      StatusCode::kAlreadyExists,
-      "the interrupted run of this file cannot be completed, because {} repeat rows "
-      "that the run of another file sent. {}",
-      lines,
-      advice ? *advice + " Give that file a new --producer-id" : "The model has all other rows");
+  return MakeError(StatusCode::kAlreadyExists,
+                   "{}, because {} repeat rows that the run of another file sent. {}",
+                   IsRemainder(known) ? "this remainder is outdated"
+                                      : "the interrupted run of this file cannot be completed",
+                   lines,
+                   advice
+                       ? *advice + " Give that file a new --producer-id" + AdviseRemainderId(known)
+                       : "The model has all other rows");
 }
 
 Status CheckLastLine(RowSpool& spool) {

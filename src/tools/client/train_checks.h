@@ -13,6 +13,11 @@
 
 namespace neurocut::tools {
 
+// Whether the file's --producer-id marks it as the lines that a refusal listed. Another file may
+// have supplied some of them since, so its row keys are compared. Its anchors are not, because they
+// match the interrupted or undone run.
+bool IsRemainder(const KnownParts& known);
+
 // Fails if a rollback has undone rows of `known`, or if another program has used a part's producer.
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known);
 
@@ -25,9 +30,9 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
                      std::vector<Overlap> overlaps, const RowMatches& matches);
 
 // Fails if `matches` has a repeated row. They are those of `unsent_rows`, which include rows of an
-// interrupted run.
-Status CheckResumedRows(RowSpool& spool, const std::vector<RowInterval>& unsent_rows,
-                        const RowMatches& matches);
+// interrupted run or are those of a remainder.
+Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
+                        const std::vector<RowInterval>& unsent_rows, const RowMatches& matches);
 
 // Fails if the input may end within a value. Row keys cover every column, and not only the fields.
 Status CheckLastLine(RowSpool& spool);

@@ -42,7 +42,8 @@ class Trainer {
       RETURN_IF_ERROR(CheckLastLine(spool_));
     }
     ASSIGN_OR_RETURN(known_, std::move(known));
-    if (!known_.name) {
+    const bool compares_row_keys = !known_.name || IsRemainder(known_);
+    if (compares_row_keys) {
       const std::string& id =
           known_.parts.empty() ? known_.unused_producer_id : known_.parts[0].producer_id;
       ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(client_, id));
@@ -53,7 +54,11 @@ class Trainer {
     if (!options_.assumes_no_rollback) RETURN_IF_ERROR(CheckRollbacksAreRecorded(spool_, known_));
     RETURN_IF_ERROR(ReportUncomparedColumns());
     const std::vector<RowInterval> unsent_rows = ListUnsentRows();
-    if (!known_.name && !unsent_rows.empty() && unsent_rows[0].begin < known_.GetEndRowIndex()) {
+    if (IsRemainder(known_)) {
+      ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, unsent_rows));
+      RETURN_IF_ERROR(CheckResumedRows(spool_, known_, unsent_rows, matches));
+    } else if (!known_.name && !unsent_rows.empty() &&
+               unsent_rows[0].begin < known_.GetEndRowIndex()) {
       RETURN_IF_ERROR(CheckInterruptedParts(unsent_rows));
     }
     for (int conflict_count = 0; known_.GetEndRowIndex() < spool_.row_count();) {
@@ -73,7 +78,7 @@ class Trainer {
     }
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     RETURN_IF_ERROR(sender_.CheckRefusedBatches());
-    if (!known_.name) RETURN_IF_ERROR(CheckConcurrentRuns(unsent_rows));
+    if (compares_row_keys) RETURN_IF_ERROR(CheckConcurrentRuns(unsent_rows));
     summary_.producer_id = known_.name.value_or(known_.parts.back().producer_id);
     return std::move(summary_);
   }
@@ -111,7 +116,7 @@ class Trainer {
     ASSIGN_OR_RETURN(const RowMatches new_matches, MatchNewRows(known_));
     std::ranges::copy(new_matches.repeated_rows, std::back_inserter(matches.repeated_rows));
     std::ranges::copy(new_matches.uncertain_rows, std::back_inserter(matches.uncertain_rows));
-    return CheckResumedRows(spool_, unsent_rows, matches);
+    return CheckResumedRows(spool_, known_, unsent_rows, matches);
   }
 
   // Concurrent runs exclude each other only if their overlap has an anchor, or its rows have ids.

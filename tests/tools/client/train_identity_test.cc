@@ -268,6 +268,40 @@ TEST_F(TrainIdentityTest, NestedJsonValuesCountAsOtherColumns) {
   EXPECT_TRUE(TrainText(R"({"customer":9,"y":1,"deep":)" + deep_value + "}").ok());
 }
 
+TEST_F(TrainIdentityTest, NestedMetadataDoesNotHideRepeatedIds) {
+  const auto format_export = [](int first_id, std::string_view day) {
+    std::string text;
+    for (int id = first_id; id < first_id + 100; ++id) {
+      text += fmt::format(R"({{"id":{0},"_meta":{{"day":"{1}"}},"customer":{0},"y":0}}{2})", id,
+                          day, '\n');
+    }
+    return text;
+  };
+  ASSERT_TRUE(TrainText(format_export(0, "monday")).ok());
+  EXPECT_THAT(TrainText(format_export(95, "tuesday")).status(),
+              api::IsError(kAlreadyExists, "train lines 6 to 100 as a separate file."));
+  EXPECT_TRUE(TrainText(format_export(100, "tuesday")).ok());
+  EXPECT_EQ(CountAppliedRows(), 200);
+}
+
+TEST_F(TrainIdentityTest, NestedIdsAreMatchedIfOnlyOneFileHasTopLevelIds) {
+  // The column "day" distinguishes the rows of up to 10 consecutive ids.
+  const auto format_events = [](int first_id, int row_count) {
+    std::string text;
+    for (int id = first_id; id < first_id + row_count; ++id) {
+      text += fmt::format(R"({{"_id":{{"oid":{0}}},"day":{1},"customer":{0},"y":0}}{2})", id,
+                          id % 10, '\n');
+    }
+    return text;
+  };
+  ASSERT_TRUE(TrainText(format_events(0, 10)).ok());
+  EXPECT_THAT(TrainText(format_events(8, 100)).status(),
+              api::IsError(kAlreadyExists, "train lines 3 to 100 as a separate file."));
+  ASSERT_TRUE(TrainText(format_events(10, 98)).ok());
+  EXPECT_THAT(TrainText(format_events(106, 10)).status(),
+              api::IsError(kAlreadyExists, "train lines 3 to 10 as a separate file."));
+}
+
 TEST_F(TrainIdentityTest, RecurringFieldsOfAnOlderFileDoNotHideACopyWithOtherIds) {
   // Each month has the customers below 300, at every third row.
   const auto format_month = [](int month, std::string_view export_name, int row_count, int step) {
@@ -386,6 +420,54 @@ TEST_F(TrainIdentityTest, ConcurrentRunsLearnASharedRowOnce) {
   EXPECT_THAT(TrainText(format_events(1199, 200), {.on_progress = start_other_run}).status(),
               api::IsError(kAlreadyExists, "train lines 3 to 201 as a separate file"));
   EXPECT_EQ(CountAppliedRows(), 599);
+}
+
+TEST_F(TrainIdentityTest, OutdatedAdviceForTwoInterruptedRunsLearnsEachRowOnce) {
+  const auto format_events = [](std::initializer_list<RowInterval> intervals) {
+    std::string text = "id,customer,y\n";
+    for (const RowInterval& ids : intervals) {
+      for (uint64_t id = ids.begin; id < ids.end; ++id) {
+        text += fmt::format("{0},c{0},{1}\n", id, id % 2);
+      }
+    }
+    return text;
+  };
+  // The second file sends id 120 first, which stops the other run. Neither reaches id 150.
+  const std::array files = {format_events({{0, 200}}),
+                            format_events({{120, 121}, {1000, 1120}, {150, 151}})};
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary&) {
+    if (std::exchange(has_other_run, true)) return;
+    service.SetOutcomes({kOk, kPermissionDenied});
+    EXPECT_FALSE(TrainText(files[1], {.producer_id = "other", .max_rows_in_flight = 100}).ok());
+  };
+  ASSERT_FALSE(TrainText(files[0], {.on_progress = start_other_run}).ok());
+  EXPECT_THAT(TrainText(files[0]).status(),
+              api::IsError(kAlreadyExists, R"(Start the id with "remainder:")"));
+  ASSERT_TRUE(
+      TrainText(format_events({{1099, 1120}, {150, 151}}), {.producer_id = "remainder:0"}).ok());
+  const Status status =
+      TrainText(format_events({{100, 120}, {121, 200}}), {.producer_id = "remainder:1"}).status();
+  EXPECT_THAT(status, api::IsError(kAlreadyExists, "train lines 2 to 50, 52 to 100 as a separate"));
+  const std::string remainder = format_events({{100, 120}, {121, 150}, {151, 200}});
+  EXPECT_EQ(TrainText(remainder, {.producer_id = "remainder:2"}).value().applied_row_count, 98);
+  EXPECT_EQ(TrainText(remainder, {.producer_id = "remainder:2"}).value().applied_row_count, 0);
+  EXPECT_EQ(CountAppliedRows(), 320);
+}
+
+TEST_F(TrainIdentityTest, OutdatedAdviceAfterARollbackLearnsEachRowOnce) {
+  ASSERT_TRUE(TrainText(FormatRows(10, 5000)).ok());
+  const Version version = service.GetVersion();
+  ASSERT_TRUE(TrainText(FormatRows(300)).ok());
+  service.RollBack(version);
+  for (const std::string& text : {FormatRows(300), FormatRows(300, 200)}) {
+    EXPECT_THAT(TrainText(text).status(),
+                api::IsError(kAlreadyExists, R"(Start the id with "remainder:")"));
+  }
+  ASSERT_TRUE(TrainText(FormatRows(300), {.producer_id = "remainder:1"}).ok());
+  EXPECT_THAT(TrainText(FormatRows(300, 200), {.producer_id = "remainder:2"}).status(),
+              api::IsError(kAlreadyExists, "train lines 102 to 301 as a separate file"));
+  EXPECT_TRUE(TrainText(FormatRows(200, 300), {.producer_id = "remainder:2"}).ok());
 }
 
 // An expected failure: 1,000 rows would be right.
