@@ -42,3 +42,6 @@ word but those of column names, and two comments with different orders are refus
 A model testing the clients then found needless refusals, such as `# Layer 1 to 2: source, target, weight`. A label before exactly the expected columns is now accepted, which
 `LabelDoesNotContradictAnExactListOfTheColumns` shows. Prose such as `# Pruned to 10% from checkpoint 7` is still refused on purpose, because `to` and `from` are column names too.
 The error now advises deleting the comment first.
+
+A later model showed that `# 1. target` above `# 2. source`, and `# Format: <postsyn> <presyn> <weight>`, were still read by position, as in d6211c7.
+Both are refused now (`ImporterTest.CommentsThatMentionTheTargetFirstAreRefused`). Across comments only the columns' own names count, since prose has "to" and "from".

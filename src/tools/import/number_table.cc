@@ -133,7 +133,7 @@ class TableParser {
     if (!is_at_first_row_) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
     ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
-    if (!header) return OkStatus();
+    if (!header) return CheckCommentOrder(text, columns_, first_commented_column_);
     if (std::exchange(has_comment_header_, true) && header->cell_indices != header_.cell_indices) {
       return MakeError(kInvalid, "two comments name the columns in different orders; delete one");
     }
@@ -207,6 +207,7 @@ class TableParser {
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
   bool has_comment_header_ = false;
+  std::optional<std::string_view> first_commented_column_;
   bool is_at_first_line_ = true;
   bool is_at_first_row_ = true;
   uint64_t row_count_ = 0;

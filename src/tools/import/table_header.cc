@@ -1,6 +1,7 @@
 #include "tools/import/table_header.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -105,7 +106,10 @@ std::vector<std::string> ListWords(std::string_view line) {
 // Whether a word for `later_column` precedes a word for `earlier_column` anywhere in `line`.
 bool HasReversedWords(std::string_view line, std::string_view earlier_column,
                       std::string_view later_column) {
-  const std::vector<std::string> words = ListWords(line);
+  // These may not set the order, but they are no ordinary words either.
+  const std::vector<std::string> words = ListWords(absl::StrReplaceAll(
+      absl::AsciiStrToLower(SeparateWords(line)),
+      {{"presyn", "source"}, {"fromnode", "source"}, {"postsyn", "target"}, {"tonode", "target"}}));
   const auto later_word = std::ranges::find_if(
       words, [&](const std::string& word) { return word.starts_with(later_column); });
   return std::any_of(later_word, words.end(),
@@ -209,6 +213,19 @@ StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
   if (!is_list || !SuggestsTargetFirst(text, has_key_value_pairs)) return std::nullopt;
   RETURN_IF_ERROR(header.status());
   return MakeOrderError("target", "source", columns);
+}
+
+Status CheckCommentOrder(std::string_view line, std::span<const std::string_view> columns,
+                         std::optional<std::string_view>& first_column) {
+  if (columns.size() != 3) return OkStatus();
+  const std::string text = absl::AsciiStrToLower(std::string(line));
+  if (text.contains(columns[0])) {
+    if (first_column == columns[1]) return MakeOrderError(columns[1], columns[0], columns);
+    first_column = columns[0];
+  } else if (!first_column && text.contains(columns[1])) {
+    first_column = columns[1];
+  }
+  return OkStatus();
 }
 
 }  // namespace neurocut::tools

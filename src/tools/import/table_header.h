@@ -29,4 +29,9 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
 StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
                                                         std::span<const std::string_view> columns);
 
+// For the successive comments that are no header. Fails if the second of `columns` is named in an
+// earlier comment than the first. `first_column` keeps the one that was named first.
+Status CheckCommentOrder(std::string_view line, std::span<const std::string_view> columns,
+                         std::optional<std::string_view>& first_column);
+
 }  // namespace neurocut::tools

@@ -180,6 +180,16 @@ TEST_F(ImporterTest, ProseWithTheWordsOfAHeaderDoesNotSetTheOrder) {
               HasSubstr("two comments name the columns"));
 }
 
+TEST_F(ImporterTest, CommentsThatMentionTheTargetFirstAreRefused) {
+  for (const std::string comments :
+       {"# 1. target\n# 2. source", "# Columns:\ttonode\tfromnode\tweight",
+        "# Format: <postsyn> <presyn> <weight>"}) {
+    EXPECT_THAT(ImportFiles({comments + "\n9,1,0.5\n"}), HasSubstr("may mean target before source"))
+        << comments;
+  }
+  EXPECT_EQ(ImportFiles({"# 1. source\n# 2. target\n# Each source is an input.\n1,9,0.5\n"}), "");
+}
+
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;
