@@ -1,10 +1,8 @@
 // Disks, logs and memory stay bounded during a fault of any length, and service returns after it.
-#include "tests/simulation/scenario.h"
+#include "tests/simulation/admin_scenario.h"
 
 namespace neurocut::simulation {
 namespace {
-
-const wire::Record& GetHead(Simulation& run) { return run.cluster.decision().record(); }
 
 uint64_t GetFallbackVersion(Simulation& run) {
   return GetHead(run).previous_checkpoint().version();
@@ -77,6 +75,7 @@ TEST(LongFaultsTest, FullLogStopsBatchesButNotScores) {
     const uint64_t row_count = GetHead(run).applied_rows();
     run.scheduler.RunFor(15s);
     EXPECT_EQ(GetHead(run).applied_rows(), row_count);
+    EXPECT_TRUE(FetchReport(run).detail().contains("training log"));
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     run.cluster.Start(NodeId(1));
     ExpectLogTrimming(run);
