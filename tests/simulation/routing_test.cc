@@ -67,7 +67,7 @@ double MeasureForwardedShare(Simulation& simulation) {
          static_cast<double>(counters.served_score_count);
 }
 
-TEST(RoutingTest, GatewayForwardsOnlyWhileItIsSlowerThanPeersThatAnswer) {
+void RunForwardingScenario(uint64_t seed_count) {
   const auto run_scenario = [](Simulation& simulation) {
     const runtime::Topology& topology = simulation.cluster.topology();
     uint32_t slow_gateway_count = 0;
@@ -99,8 +99,16 @@ TEST(RoutingTest, GatewayForwardsOnlyWhileItIsSlowerThanPeersThatAnswer) {
     EXPECT_EQ(MeasureForwardedShare(simulation), 0);
     simulation.cluster.set_interceptor(nullptr);
   };
-  // The models of some seeds have a work limit that many rows exceed.
-  RunScenario({.gateway_count = 3}, run_scenario, 10);
+  RunScenario({.gateway_count = 3}, run_scenario, seed_count);
+}
+
+TEST(RoutingTest, GatewayForwardsOnlyWhileItIsSlowerThanPeersThatAnswer) {
+  RunForwardingScenario(/*seed_count=*/2);
+}
+
+// The models of some seeds have a work limit that many rows exceed.
+TEST(RoutingTest, RowsOverTheWorkLimitDoNotStopForwarding) {
+  RunForwardingScenario(/*seed_count=*/10);
 }
 
 TEST(RoutingTest, StageOfOverASecondCompletes) {
