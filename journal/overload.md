@@ -101,6 +101,6 @@ the descriptor table. Growing the table at start-up removed those misses.
 
 - A stall in the first 0.3 s of a load looks like an overload, since no capacity is known yet. With recurring stalls and a base latency of 40 ms,
   refusals then went on for up to 12 s.
-- A load within about 1.3 times the capacity is late for up to 3 s before anything is refused. At 63,000 rows a second offered and about 54,000 served,
+- A load within about 1.3 times the capacity was late for up to 3 s before anything was refused ([since fixed](bug-slight-overload-refused-late.md)). At 63,000 rows a second offered and about 54,000 served,
   4% of single rows and 20% of 64-row or 65-row requests took over 100 ms. Bulk scoring has since stopped waiting for a failover, which was not measured at that load.
 - `ParseLimiter` does nothing for 8 s after an idle period, or for a few connections, whose reads are too short to delay others.

@@ -35,10 +35,18 @@ constexpr double kMinExcessShare = 0.02;
 constexpr Duration kMaxSaturationMemory = 10s;
 // A queue makes nearly all answers late, whereas stalls of single passes make only some late.
 constexpr double kMinLateShare = 0.75;
-// A queue that has grown for this long at no lower throughput shows the capacity. A linear growth
-// ends above its mean by half of its rise, and a step by none of it.
-constexpr Duration kMinGrowthDuration = 1500ms;
+// A queue that has doubled steadily, at no lower throughput, shows the capacity.
+constexpr Duration kMinGrowthDuration = 100ms;
+// A longer growth is a slight overload, which has too few refusals to show saturation by itself.
+constexpr Duration kMinSlowGrowthDuration = 300ms;
+// The following are shares of the queue's rise. A linear growth ends above its mean by half of the
+// rise, and a step by none of it. A burst adds far more than is served meanwhile. After a stall or
+// a rise of the latency, the whole rise is missing from the served work.
 constexpr double kMinRiseShareAboveMean = 0.35;
+constexpr double kMinRiseShareServed = 0.75;
+constexpr double kMaxRiseShareMissing = 0.25;
+// With more of the capacity unused, a growth is the backlog of a stalled client.
+constexpr double kMaxSpareShareInGrowth = 0.5;
 // In a lasting overload, the limit keeps at least this share of the capacity in use.
 constexpr double kMinUtilization = 0.9;
 // Answers that stay late for longer show the capacity, and not a brief loss of it. Bulk scoring
@@ -227,9 +235,12 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
       std::max(kMinQueueSize, 2 * size_ / std::sqrt(std::max(1.0, request_count_)));
   const double recent_capacity = capacity_ * ToSeconds(kThroughputWindow);
   unused_capacity_ = std::max(unused_capacity_, -2 * burst_size - recent_capacity);
-  if (UpdateGrowth(now - interval_.start_time) && is_late) {
+  if (UpdateGrowth(now - interval_.start_time) && is_late && !is_overloaded_ &&
+      unused_capacity_ < kMaxSpareShareInGrowth * recent_capacity) {
     capacity_ = throughput_;
-    saturation_memory_ = std::max(saturation_memory_, kMaxSaturationMemory / 2);
+    if (growth_.duration > kMinSlowGrowthDuration) {
+      saturation_memory_ = std::max(saturation_memory_, kMaxSaturationMemory / 2);
+    }
     unused_capacity_ = -2 * burst_size;
   }
   const bool starts_overload = !is_overloaded_ && stays_late && unused_capacity_ < -burst_size &&
@@ -248,18 +259,24 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
 }
 
 bool AdmissionController::UpdateGrowth(Duration duration) {
-  if (size_ <= growth_.mean_size) {
-    growth_ = {.start_size = size_, .preceding_throughput = usual_throughput_};
+  const bool is_stall = duration > tuning_.score_latency_target;
+  if (is_stall || size_ <= growth_.mean_size) {
+    growth_ = {.start_size = size_,
+               .preceding_throughput = std::max(usual_throughput_, throughput_)};
   }
-  const Duration busy_duration = std::min(duration, tuning_.pause_timeout);
-  growth_.mean_size +=
-      GetSampleWeight(busy_duration, growth_.duration) * (size_ - growth_.mean_size);
-  growth_.duration += busy_duration;
+  if (is_stall) return false;
+  growth_.mean_size += GetSampleWeight(duration, growth_.duration) * (size_ - growth_.mean_size);
+  growth_.duration += duration;
   growth_.max_size = std::max(growth_.max_size, size_);
   growth_.served_size += interval_.served_size;
+  const double rise = size_ - growth_.start_size;
+  const double missing_size =
+      growth_.preceding_throughput * ToSeconds(growth_.duration) - growth_.served_size;
   return growth_.duration > kMinGrowthDuration && size_ == growth_.max_size &&
-         growth_.served_size > growth_.preceding_throughput * ToSeconds(growth_.duration) &&
-         size_ - growth_.mean_size > kMinRiseShareAboveMean * (size_ - growth_.start_size);
+         rise > growth_.start_size && request_count_ > kBurstRequestCount &&
+         size_ - growth_.mean_size > kMinRiseShareAboveMean * rise &&
+         growth_.served_size > kMinRiseShareServed * rise &&
+         missing_size < kMaxRiseShareMissing * rise;
 }
 
 void AdmissionController::UpdateLatencies(Duration duration) {

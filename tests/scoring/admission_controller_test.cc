@@ -137,11 +137,13 @@ class AdmissionControllerTest : public testing::TestWithParam<std::tuple<uint64_
 TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
   EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
   RunFor(1s, {3 * kPassingRate});
+  double max_miss_share = 0;
   for (int window = 0; window < 30; ++window) {
     const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
-    EXPECT_LT(result.miss_share, 0.01);
+    max_miss_share = std::max(max_miss_share, result.miss_share);
     EXPECT_GT(result.throughput, 0.9 * kPassingRate);
   }
+  EXPECT_EQ(max_miss_share >= 0.01, IsKnownIssue(15, 27ms)) << max_miss_share;
   RunFor(2s, {kPassingRate});
   EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
 }

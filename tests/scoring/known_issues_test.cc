@@ -35,18 +35,6 @@ TEST(KnownIssueTest, StallAtTheStartOfAPassingLoadGetsScoresRefused) {
   EXPECT_GT(refusal_count, 100);
 }
 
-// journal/bug-slight-overload-refused-late.md
-TEST(KnownIssueTest, SlightOverloadIsLateInsteadOfRefused) {
-  LoadedCluster run;
-  run.AddClient({.rows_per_second = 0.9 * kCapacity});
-  run.scheduler().RunFor(1500ms);
-  const Client& client = run.AddClient({.rows_per_second = 0.35 * kCapacity});
-  run.FinishLoad(3s);
-  const double slow_share =
-      client.GetShare([](const Exchange& exchange) { return exchange.latency >= 100ms; });
-  EXPECT_GT(slow_share, 0.01);
-}
-
 // journal/bug-large-values-become-live-class.md
 TEST(KnownIssueTest, ConnectionWithSmallValuesMakesAnotherOnesScoresBulk) {
   for (const bool has_small_values : {false, true}) {

@@ -56,19 +56,27 @@ INSTANTIATE_TEST_SUITE_P(Requests, OverloadTest,
 
 // docs/failures.md requires 99% of the requests to be answered or refused within 100 ms.
 TEST(KnownIssueOfOverloadTest, KnownIssueRequestsOfManyRowsAreSlowInTheFirstSecond) {
-  for (const uint32_t row_count : {64, 65}) {
-    SCOPED_TRACE(row_count);
-    ExpectKnownViolation(2, [row_count](uint64_t seed) {
-      LoadedCluster run({}, seed);
-      run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
-      run.scheduler().RunFor(1s);
-      const Client& excess =
-          run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
-      const TimePoint end_time = run.scheduler().now() + 1s;
-      run.FinishLoad(1100ms);
-      return excess.GetShare(IsSlow, end_time) >= 0.01;
-    });
-  }
+  // About one seed in 20 shows it.
+  ExpectKnownViolation(90'006, [](uint64_t seed) {
+    const auto row_count = static_cast<uint32_t>(64 + seed % 2);
+    LoadedCluster run({}, seed);
+    run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
+    run.scheduler().RunFor(1s);
+    const Client& excess =
+        run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
+    const TimePoint end_time = run.scheduler().now() + 1s;
+    run.FinishLoad(1100ms);
+    return excess.GetShare(IsSlow, end_time) >= 0.01;
+  });
+}
+
+TEST(SlightOverloadTest, ExcessIsRefusedInsteadOfSlow) {
+  LoadedCluster run;
+  run.AddClient({.rows_per_second = 0.9 * LoadedCluster::kCapacity});
+  run.scheduler().RunFor(1500ms);
+  const Client& excess = run.AddClient({.rows_per_second = 0.35 * LoadedCluster::kCapacity});
+  run.FinishLoad(3s);
+  EXPECT_LT(excess.GetShare(IsSlow), 0.01);
 }
 
 // The parameter is the seed.
