@@ -78,6 +78,10 @@ Status ChangePause(const wire::AdminRequest& request, wire::AdminState& state) {
   return OkStatus();
 }
 
+bool HasWrongGradients(const wire::Record& snapshot, const wire::Record& head) {
+  return std::ranges::count(head.wrong_snapshot_versions(), snapshot.state().version()) != 0;
+}
+
 StatusOr<int> FindSnapshot(const wire::AdminState& state, uint64_t version) {
   std::string earlier = "there is no earlier snapshot";
   for (int index = 0; index < state.snapshots_size(); ++index) {

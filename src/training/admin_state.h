@@ -31,4 +31,7 @@ Status ChangePause(const wire::AdminRequest& request, wire::AdminState& state);
 // The index of the first snapshot that has the parameters of `version`. Fails with kNotFound.
 StatusOr<int> FindSnapshot(const wire::AdminState& state, uint64_t version);
 
+// Whether a correction up to `head` has shown that `snapshot` includes a step from corrupt memory.
+bool HasWrongGradients(const wire::Record& snapshot, const wire::Record& head);
+
 }  // namespace neurocut::training

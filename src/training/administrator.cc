@@ -149,6 +149,12 @@ StatusOr<wire::Record> Administrator::CheckRollback(const Request& request,
                                                     const wire::Record& head) const {
   RETURN_IF_ERROR(CheckFinalPause(request, *state_));
   ASSIGN_OR_RETURN(wire::Record snapshot, FindRollbackSnapshot(request.version()));
+  if (HasWrongGradients(snapshot, head)) {
+    return MakeError(StatusCode::kDataLoss,
+                     "snapshot {} includes a step that was computed from corrupt memory; choose "
+                     "another",
+                     snapshot.version());
+  }
   const std::optional<PartitionId> partition = parts_.membership.FindUnavailable(snapshot.state());
   // A server that is down may return with a copy.
   if (snapshot.state() == head.state() || !partition || !parts_.membership.AreAllReporting()) {
@@ -345,7 +351,11 @@ std::optional<wire::AdminReply> Administrator::MakeReply(const Request& request,
   if (action != nullptr) *reply.mutable_action() = *action;
   *reply.mutable_state() = *state_;
   for (const wire::Snapshot& snapshot : state_->snapshots()) {
-    *reply.add_snapshots() = snapshots_.MakeReport(snapshot.record().state());
+    wire::SnapshotReport& report = *reply.add_snapshots();
+    report = snapshots_.MakeReport(snapshot.record().state());
+    if (HasWrongGradients(snapshot.record(), head)) {
+      report.set_health(wire::SnapshotReport::UNAVAILABLE);
+    }
   }
   *reply.mutable_rates() = runtime::GetRates(parts_.settings, head);
   reply.set_snapshot_budget_bytes(snapshots_.GetBudgetBytes());

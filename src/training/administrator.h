@@ -34,6 +34,8 @@ class Administrator {
 
   AdminQueue& requests() { return requests_; }
   const SnapshotPlanner& snapshots() const { return snapshots_; }
+  // The state at the coordinator's head, or nullptr while the applied batch table lags.
+  const wire::AdminState* state() const { return state_ ? &*state_ : nullptr; }
   // The rollback whose attempt may run and commit now, or nullptr.
   const RollbackDriver* FindReadyRollback() const;
 

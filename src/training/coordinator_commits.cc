@@ -58,13 +58,15 @@ TimePoint Coordinator::AdvanceReplacement() {
     StartPreparing(nullptr);
     return environment_.GetTime();
   }
-  if (attempt_->phase() != Phase::kPrepared || !MayCommit()) return kDistantFuture;
+  if (attempt_->phase() != Phase::kPrepared || !MayCommit() || admin_.state() == nullptr) {
+    return kDistantFuture;
+  }
   // A waiting step's rejections refer to the state that is replaced.
   queue_.ReturnBatches(std::exchange(step_, {}));
   checkpoints_.Reset();
   wire::Record record = MakeAttemptRecord();
   if (admin_.FindReadyRollback() == nullptr) {
-    recovery_.FillCorrection(record);
+    recovery_.FillCorrection(*admin_.state(), record);
   } else if (Status status = admin_.FillRollbackRecord(attempt_->result().digest, record);
              !status.ok()) {
     environment_.Halt(std::move(status));

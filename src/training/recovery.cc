@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/record_parameters.h"
+#include "training/admin_state.h"
 
 namespace neurocut::training {
 
@@ -153,6 +154,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
 void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& view) {
   position_ = std::move(position);
   next_step_.reset();
+  replayed_digests_.clear();
   omitted_batches_.clear();
   detail_.clear();
   membership_.Reset(position_->state(), view);
@@ -285,10 +287,21 @@ bool Recovery::NeedsCorrection(const wire::Record& head) const {
   return true;
 }
 
-void Recovery::FillCorrection(wire::Record& record) const {
+void Recovery::FillCorrection(const wire::AdminState& admin_state, wire::Record& record) const {
   record.set_digest(position_->digest());
   runtime::SetGlobalParameters(record, runtime::GetGlobalParameters(*position_));
   *record.mutable_checkpoint() = checkpoint_;
+  std::vector<uint64_t> wrong_versions;
+  for (const wire::Snapshot& snapshot : admin_state.snapshots()) {
+    const uint64_t version = snapshot.record().state().version();
+    const auto later_step = replayed_digests_.upper_bound(version);
+    if (later_step == replayed_digests_.begin()
+            ? HasWrongGradients(snapshot.record(), record)
+            : std::prev(later_step)->second != snapshot.record().digest()) {
+      wrong_versions.push_back(version);
+    }
+  }
+  record.mutable_wrong_snapshot_versions()->Assign(wrong_versions.begin(), wrong_versions.end());
   const replication::AppliedBatchTable& table = log_.applied_batch_table();
   for (const LoggedBatch& batch : omitted_batches_) {
     // An earlier correction may have listed it, and a later step may then have applied it again.
@@ -314,6 +327,7 @@ void Recovery::FinishCorrection(const wire::Record& head) {
 
 void Recovery::FinishStep(const wire::Record& head) {
   position_ = next_step_->record;
+  replayed_digests_[position_->version()] = position_->digest();
   for (LoggedBatch& batch : next_step_->batches) {
     if (!batch.rejection.empty()) omitted_batches_.push_back(std::move(batch));
   }

@@ -70,9 +70,9 @@ class Recovery {
   // Whether every logged batch has been replayed without reaching the state of `head`. Requires
   // is_active().
   bool NeedsCorrection(const wire::Record& head) const;
-  // Gives `record` the replayed parameters, the checkpoint that they were replayed from, and the
-  // batches that they lack.
-  void FillCorrection(wire::Record& record) const;
+  // Gives `record` the replayed parameters, the checkpoint that they were replayed from, the
+  // batches that they lack, and the snapshots of `admin_state` that hold wrong gradients.
+  void FillCorrection(const wire::AdminState& admin_state, wire::Record& record) const;
   void FinishCorrection(const wire::Record& head);
 
  private:
@@ -101,6 +101,7 @@ class Recovery {
   wire::Checkpoint checkpoint_;  // Where position_ started.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
+  std::map<uint64_t, model::Digest> replayed_digests_;  // By the version of the step.
   // The batches that the replay has rejected, with the versions of their steps as last_version.
   std::vector<LoggedBatch> omitted_batches_;
   // The servers' ServerStatus.suspicion_id: those that need a replay, those of them that the

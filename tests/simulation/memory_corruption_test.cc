@@ -384,20 +384,70 @@ Status RollBack(UncheckedRun& run, uint64_t version) {
   return CallAdmin(run, MakeAdminRequest(wire::AdminRequest::ROLLBACK, version)).status();
 }
 
-TEST(KnownIssueTest, RollbackToASnapshotOfAWrongVersionRestoresItsWrongGradients) {
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
+// The rollback makes its snapshot the fallback, so no replay can reach the wrong step.
+TEST(KnownIssueTest, WrongGradientsStayIfARollbackPrecedesTheScan) {
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
     UncheckedRun run(seed, MakeSmallModel(1), {.partition_count = 1});
     CommitWrongStep(run);
+    const size_t detection_count = run.log.CountLines(kDetectionMessage);
     const uint64_t wrong_digest = run.cluster.decision().record().digest();
     const uint64_t version = CreateSnapshot(run);
-    if (run.HasReferenceDigest()) continue;  // The correction has preceded the snapshot.
+    run.TrainBatches(1);
+    if (!RollBack(run, version).ok() || run.log.CountLines(kDetectionMessage) != detection_count) {
+      continue;
+    }
     run.scheduler.RunFor(15s);
-    ASSERT_TRUE(run.HasReferenceDigest());
-    EXPECT_TRUE(RollBack(run, version).ok());
+    EXPECT_GT(run.log.CountLines(kDetectionMessage), detection_count);
     EXPECT_EQ(run.cluster.decision().record().digest(), wrong_digest);
     return;
   }
-  ADD_FAILURE() << "no seed has a snapshot of a wrong version";
+  FAIL() << "no rollback has preceded the scan";
+}
+
+TEST(MemoryCorruptionTest, RollbackIsRefusedOnlyForASnapshotOfAWrongVersion) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
+  std::map<uint64_t, model::Digest> intact_digests;  // By snapshot version.
+  std::set<uint64_t> wrong_versions;
+  const auto add_snapshot = [&] {
+    const uint64_t version = CreateSnapshot(run);
+    if (run.HasReferenceDigest()) {
+      intact_digests[version] = run.reference.GetDigest();
+    } else {
+      wrong_versions.insert(version);
+    }
+  };
+  run.TrainBatches(1);
+  add_snapshot();
+  // A correction may precede its snapshot. Each must keep the verdicts of the earlier ones.
+  while (wrong_versions.size() < 2 && !HasFailure()) {
+    const NodeId server = CommitWrongStep(run);
+    add_snapshot();
+    run.scheduler.RunFor(15s);
+    ASSERT_TRUE(run.HasReferenceDigest());
+    run.cluster.Kill(server, Crash::kProcess, 100ms);  // Resets its corruption_count.
+  }
+  add_snapshot();
+  run.KillAllNodes();
+  run.TrainBatches(1);
+  run.scheduler.RunFor(5s);
+  const wire::AdminReply reply =
+      CallAdmin(run, MakeAdminRequest(wire::AdminRequest::READ_STATE)).value();
+  for (int index = 0; index < reply.snapshots_size(); ++index) {
+    EXPECT_EQ(reply.snapshots(index).health() == wire::SnapshotReport::UNAVAILABLE,
+              wrong_versions.contains(reply.state().snapshots(index).record().version()));
+  }
+  for (const auto& [version, digest] : intact_digests) {
+    const model::Digest previous_digest = run.cluster.decision().record().digest();
+    for (const uint64_t wrong_version : wrong_versions) {
+      const Status status = RollBack(run, wrong_version);
+      EXPECT_TRUE(absl::IsDataLoss(status) && GetMessage(status).contains("corrupt memory"))
+          << status;
+    }
+    EXPECT_EQ(run.cluster.decision().record().digest(), previous_digest);
+    EXPECT_TRUE(RollBack(run, version).ok());
+    EXPECT_EQ(run.cluster.decision().record().digest(), digest);
+  }
+  EXPECT_EQ(run.scheduler.failure(), "");
 }
 
 // Flips one mantissa bit of every value, so that any pass reads a corrupt cell.
