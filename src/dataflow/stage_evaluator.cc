@@ -46,11 +46,6 @@ struct StageEvaluator::State {
     return (phase == Phase::kForward || phase == Phase::kBackward) && split_count > 1 &&
            ranges.size() > 1 && !AreRangesComplete() && !IsOverBudget();
   }
-  Status CheckMemory() const {
-    if (!stage.partition.is_corrupt()) return OkStatus();
-    return MakeError(StatusCode::kDataLoss, "the memory of partition {} is corrupt",
-                     stage.partition.id().value());
-  }
   void ComputeRangeSlice(RangeEvaluator& range, int64_t budget, engine::Workspace& workspace,
                          size_t thread_index);
 
@@ -311,9 +306,9 @@ uint32_t StageEvaluator::stage_index() const { return state_->stage.header.stage
 StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
   State& state = *state_;
   NEUROCUT_CHECK(state.phase != Phase::kAwaitingBackward && state.phase != Phase::kFinished);
-  const engine::CellStore& store = state.stage.partition.store();
-  if (state.phase == Phase::kDecoding) store.RecordCheck(store.HashLayout() == store.layout_hash);
-  RETURN_IF_ERROR(state.CheckMemory());
+  const engine::Partition& partition = state.stage.partition;
+  RETURN_IF_ERROR(state.phase == Phase::kDecoding ? partition.VerifyLayout()
+                                                  : partition.CheckMemory());
   state.time_budget = engine::kSliceWork;
   while (state.phase == Phase::kDecoding && state.time_budget > 0) {
     if (state.DecodeList()) continue;
@@ -329,7 +324,7 @@ StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
   if (state.phase == Phase::kForward) state.ComputeForward(workspace);
   if (state.phase == Phase::kBackward) state.ComputeBackward(workspace);
   while (state.phase == Phase::kEncodingErrors && state.time_budget > 0) state.EncodeErrors();
-  RETURN_IF_ERROR(state.CheckMemory());
+  RETURN_IF_ERROR(partition.CheckMemory());
   return state.phase == Phase::kForwardComplete || state.phase == Phase::kBackwardComplete;
 }
 

@@ -114,6 +114,25 @@ struct CellStore {
     if (!is_intact) std::atomic_ref(has_failed_check).store(true);
     return is_intact;
   }
+  // RecordCheck for the lines that an update of `records` reads: of each connection and its
+  // target's id, and of each neuron. They ascend by their member `index`. Those beyond the cells
+  // are skipped.
+  template <typename Record>
+  bool VerifyParameters(std::span<Record> records) const {
+    const std::span connections = records.first(CountConnections(records));
+    LineVerifier verifier;
+    for (const Record& record : connections) cells.AddLineTo(verifier, record.index);
+    if (!RecordCheck(verifier.VerifyLines())) return false;
+    for (const Record& record : connections) {
+      cells.AddLineTo(verifier, GetNeuronCell(cells[record.index].key));
+    }
+    for (const Record& record : records.subspan(connections.size())) {
+      if (record.index >= cell_count()) break;
+      cells.AddLineTo(verifier, GetNeuronCell(GetNeuron(record.index)));
+      cells.AddLineTo(verifier, GetNeuronCell(GetNeuron(record.index), kSquareSumField));
+    }
+    return RecordCheck(verifier.VerifyLines());
+  }
   // Of the members that passes read and that are too small for a CheckedArray.
   uint64_t HashLayout() const;
 

@@ -135,17 +135,17 @@ void GradientAccumulator::Range::SplitGradients(std::span<const Gradient> gradie
     blocks[shard * kMaxRecordsPerBlock + size] = gradient;
     if (size + 1 == kMaxRecordsPerBlock) EncodeBlock(shard);
   };
-  const Cell* const cells = sums_->store_->cells.data();
-  const size_t connection_count = sums_->store_->CountConnections(gradients);
-  constexpr size_t kPrefetchDistance = 48;
-  for (size_t position = 0; position < connection_count + kPrefetchDistance; ++position) {
-    if (position < connection_count) PrefetchLine(cells + gradients[position].index);
-    if (position < kPrefetchDistance) continue;
-    const Gradient& gradient = gradients[position - kPrefetchDistance];
-    append_gradient(gradient, cells[gradient.index].key);
+  const CellStore& store = *sums_->store_;
+  const std::span connections = gradients.first(store.CountConnections(gradients));
+  // A corrupt target would send a part of a connection's gradient to a second owner.
+  LineVerifier verifier;
+  for (const Gradient& gradient : connections) store.cells.AddLineTo(verifier, gradient.index);
+  store.RecordCheck(verifier.VerifyLines());
+  for (const Gradient& gradient : connections) {
+    append_gradient(gradient, store.GetCell(gradient.index).key);
   }
-  for (const Gradient& gradient : gradients.subspan(connection_count)) {
-    append_gradient(gradient, sums_->store_->GetNeuron(gradient.index));
+  for (const Gradient& gradient : gradients.subspan(connections.size())) {
+    append_gradient(gradient, store.GetNeuron(gradient.index));
   }
 }
 

@@ -36,6 +36,16 @@ Partition::Partition(const model::ModelSettings& settings, PartitionId id, uint3
       dirty_cells_(store_.cells.size()),
       newest_version_(settings.initial_version) {}
 
+Status Partition::CheckMemory() const {
+  if (!is_corrupt()) return OkStatus();
+  return MakeError(StatusCode::kDataLoss, "the memory of partition {} is corrupt", id_.value());
+}
+
+Status Partition::VerifyLayout() const {
+  store_.RecordCheck(store_.HashLayout() == store_.layout_hash);
+  return CheckMemory();
+}
+
 bool Partition::IsReadable(Version version) const {
   return !is_restoring_ &&
          (version == newest_version_ ||

@@ -40,6 +40,10 @@ class Partition {
   uint64_t connection_count() const { return store_.connection_count; }
   // See CellStore::is_corrupt. The owner must then discard the partition.
   bool is_corrupt() const { return store_.is_corrupt(); }
+  // Fails with kDataLoss if is_corrupt().
+  Status CheckMemory() const;
+  // CheckMemory, after a comparison of the store's small arrays with their hash.
+  Status VerifyLayout() const;
   bool IsReadable(Version version) const;
   uint64_t GetMemoryBytes() const;
 

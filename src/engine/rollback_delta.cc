@@ -33,7 +33,9 @@ RollbackDelta::RollbackDelta(const Partition& partition, uint64_t max_bytes)
 Status RollbackDelta::SetValues(std::span<const Change> changes) {
   RETURN_IF_ERROR(partition_.store().ValidateChanges(changes));
   const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());
-  for (const Change& change : changes) PrefetchLine(&reader.store().cells[change.index]);
+  LineVerifier verifier;
+  for (const Change& change : changes) reader.store().cells.AddLineTo(verifier, change.index);
+  reader.store().RecordCheck(verifier.VerifyLines());
   for (const auto [index, value] : changes) {
     const uint64_t bit = uint64_t{1} << index % kCellsPerWord;
     is_set_[index / kCellsPerWord] |= bit;
@@ -78,8 +80,10 @@ bool RollbackDelta::EncodeSlice() {
   const CellStore& store = partition_.store();
   const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());
   std::vector<CellDifference> records;
-  for (const CellAddress& cell :
-       changed_cells_.ScanSlice([this](size_t word_index) { return is_changed_[word_index]; })) {
+  const std::vector<CellAddress> cells =
+      changed_cells_.ScanSlice([this](size_t word_index) { return is_changed_[word_index]; });
+  if (store.is_corrupt() || !store.VerifyParameters(std::span(cells))) return false;
+  for (const CellAddress& cell : cells) {
     if (cell.index < encoded_cell_end_) continue;
     records.push_back(store.IsConnection(cell.index)
                           ? EncodeConnection(reader, cell)

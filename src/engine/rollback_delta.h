@@ -32,7 +32,8 @@ class RollbackDelta {
   std::vector<CellAddress> ListOmittedCells();
   bool has_all_values() const { return omitted_cells_.is_complete(); }
 
-  // Does about 0.3 ms of the work, and returns true once the results are complete.
+  // Does about 0.3 ms of the work, and returns true once the results are complete. It never
+  // does if the partition is corrupt.
   bool EncodeSlice();
   // The results, as those of ShardUpdater.
   std::string TakeDelta() { return std::move(delta_); }

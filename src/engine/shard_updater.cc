@@ -10,9 +10,6 @@
 namespace neurocut::engine {
 namespace {
 
-// The loops below are software pipelines, so that the arithmetic overlaps the cache misses.
-constexpr size_t kStageDistance = 16;
-
 [[gnu::noinline]] Status MakeInvalidIndexError(ParameterIndex index) {
   return MakeError(StatusCode::kDataLoss, "parameter index {} cannot have a gradient", index);
 }
@@ -25,9 +22,10 @@ void ShardUpdater::AddGradients(std::string encoded_shard) {
 }
 
 StatusOr<bool> ShardUpdater::ComputeSlice(ThreadPool& threads) {
+  const CellStore& store = partition_->store();
+  RETURN_IF_ERROR(partition_->VerifyLayout());
   if (ranges_.empty()) {
     ASSIGN_OR_RETURN(lists_, ParsedLists::Parse(encoded_shards_));
-    const CellStore& store = partition_->store();
     std::vector bounds = lists_.SplitIndices(ChooseRangeCount(lists_.record_count, threads));
     // A neuron has one record, so its gradients must be in one range.
     for (ParameterIndex& bound : bounds) {
@@ -72,6 +70,8 @@ Status ShardUpdater::Range::ComputeSlice() {
     const std::span<const Gradient> sums = SumByIndex(gradients);
     const size_t connection_count = reader.store().CountConnections(sums);
     const size_t hashed_count = differences.size();
+    // A corrupt value can absorb its update. It is then in no delta, and no later check reads it.
+    if (!reader.store().VerifyParameters(sums)) return partition->CheckMemory();
     UpdateConnections(reader, sums.first(connection_count));
     RETURN_IF_ERROR(UpdateNeurons(reader, sums.subspan(connection_count)));
     AddOverwrittenHashes(reader, std::span(differences).subspan(hashed_count), overwritten_hashes);
@@ -84,20 +84,10 @@ Status ShardUpdater::Range::ComputeSlice() {
 [[gnu::flatten]] void ShardUpdater::Range::UpdateConnections(const ParameterReader reader,
                                                              std::span<const Gradient> gradients) {
   const CellStore& store = reader.store();
-  const Cell* const cells = store.cells.data();
-  const Cell* const neuron_cells = cells + store.GetNeuronCell(0);
+  const Cell* const neuron_cells = store.cells.data() + store.GetNeuronCell(0);
   const model::LayerSettings* const first_layer = layers;
   Appender appender(differences, gradients.size());
-  // Positions before the first wrap around.
-  for (size_t position = 0; position < gradients.size() + 2 * kStageDistance; ++position) {
-    if (position < gradients.size()) PrefetchLine(cells + gradients[position].index);
-    if (position - kStageDistance < gradients.size()) {
-      // The digest term of a connection needs the id in its target's cell.
-      const size_t target = cells[gradients[position - kStageDistance].index].key;
-      PrefetchLine(neuron_cells + target * kNeuronFieldCount);
-    }
-    if (position < 2 * kStageDistance) continue;
-    const auto [index, source, sum] = gradients[position - 2 * kStageDistance];
+  for (const auto [index, source, sum] : gradients) {
     const auto [target, weight] = reader.ReadCell(index);
     const model::LayerSettings& layer = first_layer[store.FindLayer(target)];
     const float new_weight = model::UpdateConnectionWeight(weight, sum, layer);
@@ -143,14 +133,7 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
   const CellStore& store = reader.store();
   Appender appender(differences, neurons.size());
   uint32_t layer_index = store.FindLayer(neurons.front().neuron);
-  for (size_t position = 0; position < neurons.size() + kStageDistance; ++position) {
-    if (position < neurons.size()) {
-      const Cell* const fields = &store.cells[store.GetNeuronCell(neurons[position].neuron)];
-      PrefetchLine(fields);
-      PrefetchLine(fields + kSquareSumField);
-    }
-    if (position < kStageDistance) continue;
-    const auto& [neuron, sums] = neurons[position - kStageDistance];
+  for (const auto& [neuron, sums] : neurons) {
     while (neuron >= store.layer_offsets[layer_index + 1]) ++layer_index;
     const model::LayerSettings& layer = layers[layer_index];
     // The encoding of a delta does not depend on later changes of the rates.

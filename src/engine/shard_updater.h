@@ -26,7 +26,7 @@ class ShardUpdater {
   // Takes one server's element of GradientAccumulator::EncodeShards.
   void AddGradients(std::string encoded_shard);
   // Call once all gradients are added. Does one slice of the work, and returns true once the
-  // results are complete. Fails on malformed gradients.
+  // results are complete. Fails on malformed gradients, and if the partition is corrupt.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
 
   // Omits the connections and neurons that stay the same. Call it once.

@@ -240,6 +240,7 @@ bool AttemptParticipant::ComputeSlice() {
 
 void AttemptParticipant::SendGradients() {
   if (!attempt_->gradients->sums->EncodeShards(attempt_->outgoing_gradients, threads_)) return;
+  if (replica_.partition().is_corrupt()) return Decline();
   gradient_table_size_ = std::exchange(attempt_->gradients, nullptr)->sums->GetTableSize();
   past_gradient_count_ += gradient_table_size_;
   for (size_t shard = 0; const NodeId owner : attempt_->owners()) {
@@ -296,7 +297,8 @@ void AttemptParticipant::PrepareDeltas() {
 bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
   if (slice_result.ok()) return *slice_result;
   environment_.Log(runtime::Severity::kWarning, GetMessage(slice_result.status()));
-  Decline(slice_result.status());
+  // An error message would blame the batches instead of this server.
+  Decline(replica_.partition().is_corrupt() ? OkStatus() : slice_result.status());
   return false;
 }
 

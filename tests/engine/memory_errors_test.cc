@@ -5,6 +5,8 @@
 
 #include "base/bytes.h"
 #include "engine/cell_ranges.h"
+#include "engine/rollback_delta.h"
+#include "engine/shard_updater.h"
 #include "tests/engine/engine_cluster.h"
 #include "tests/support/random_network.h"
 
@@ -152,6 +154,79 @@ TEST(MemoryErrorsTest, SearchForALayerBoundaryFailsOrGivesTheIntactRanges) {
     });
   }
   EXPECT_GT(failure_count, 0);
+}
+
+// Expects `compute_result` to give the intact result after each flip that it does not detect.
+void ExpectDetectionOrIntactResult(const CellStore& store,
+                                   absl::FunctionRef<std::string()> compute_result) {
+  const std::string expected = compute_result();
+  ASSERT_FALSE(store.is_corrupt());
+  FlipBitInEachByte(ViewBytes(store.cells.span()), [&] {
+    const bool is_intact = compute_result() == expected;
+    EXPECT_TRUE(std::exchange(store.has_failed_check, false) || is_intact);
+  });
+}
+
+// For every connection, and for every seventh output weight.
+std::vector<Gradient> MakeGradients(const CellStore& store) {
+  std::vector<Gradient> gradients;
+  gradients.reserve(store.cell_count());
+  for (ParameterIndex index = 0; index < store.connection_count; ++index) {
+    gradients.push_back({index, 0, model::ToFixed(0.25F)});
+  }
+  for (LocalIndex neuron = 0; neuron < store.layer_offsets.back(); neuron += 7) {
+    gradients.push_back(
+        {store.GetNeuronCell(neuron, kOutputWeightField), 0, model::ToFixed(0.25F)});
+  }
+  return gradients;
+}
+
+class UpdateMemoryErrorsTest : public testing::Test {
+ protected:
+  const std::unique_ptr<model::Network> network_ =
+      MakeRandomNetwork(1, {.min_layer_count = 3, .max_layer_size = 14});
+  EngineCluster cluster_{*network_, {}};
+  const Partition& partition_ = cluster_.GetPartition(0, 0);
+  const CellStore& store_ = partition_.store();
+};
+
+TEST_F(UpdateMemoryErrorsTest, ContributorDetectsTheErrorOrGivesTheIntactShards) {
+  ExpectDetectionOrIntactResult(store_, [&] {
+    GradientAccumulator sums(partition_);
+    while (!sums.AcquireTable(0).TryAddGradients(MakeGradients(store_))) {
+    }
+    std::vector<std::string> shards(3);
+    while (!sums.EncodeShards(shards, cluster_.threads())) {
+    }
+    return shards[0] + shards[1] + shards[2];
+  });
+}
+
+TEST_F(UpdateMemoryErrorsTest, OwnerDetectsTheErrorOrGivesTheIntactDelta) {
+  std::string shard;
+  AppendRecords<Gradient>(shard, MakeGradients(store_));
+  ExpectDetectionOrIntactResult(store_, [&] {
+    ShardUpdater updater(partition_);
+    updater.AddGradients(shard);
+    StatusOr<bool> is_complete = false;
+    while (is_complete.ok() && !*is_complete)
+      is_complete = updater.ComputeSlice(cluster_.threads());
+    EXPECT_NE(is_complete.ok(), store_.is_corrupt());
+    return is_complete.ok() ? updater.TakeDelta() + std::to_string(updater.digest_change()) : "";
+  });
+}
+
+TEST_F(UpdateMemoryErrorsTest, RollbackDetectsTheErrorOrGivesTheIntactDelta) {
+  std::vector<Change> values;
+  for (const Gradient& gradient : MakeGradients(store_)) values.push_back({gradient.index, 0.125F});
+  ExpectDetectionOrIntactResult(store_, [&] {
+    RollbackDelta delta(partition_, /*max_bytes=*/UINT64_MAX);
+    EXPECT_TRUE(delta.SetValues(values).ok());
+    while (!delta.has_all_values()) delta.ListOmittedCells();
+    while (!delta.EncodeSlice() && !store_.is_corrupt()) {
+    }
+    return delta.TakeDelta() + testing::PrintToString(delta.digest_changes());
+  });
 }
 
 TEST(MemoryErrorsTest, StepDetectsACorruptCellAndLeavesItDetectable) {

@@ -109,6 +109,11 @@ TEST(RangeDigestsTest, SkipsLongRunsOfNeuronsWithoutConnections) {
 
 class TwoRangeTest : public testing::Test {
  protected:
+  std::unique_ptr<Partition> LoadPartition() {
+    return Partition::Load(*network_, PartitionId(0), MakeUniformAssignment(*network_, 1), threads_)
+        .value();
+  }
+
   // Computes a delta for the first connection of one source in 100, and for one output weight.
   void UpdateShard(ShardUpdater& updater) {
     const CellStore& store = partition_->store();
@@ -129,9 +134,7 @@ class TwoRangeTest : public testing::Test {
   ThreadPool threads_{2};
   Random random_{1};
   std::unique_ptr<model::Network> network_ = model::ParseGeneratedNetwork(kTwoRangeModel).value();
-  std::unique_ptr<Partition> partition_ =
-      Partition::Load(*network_, PartitionId(0), MakeUniformAssignment(*network_, 1), threads_)
-          .value();
+  std::unique_ptr<Partition> partition_ = LoadPartition();
 };
 
 TEST_F(TwoRangeTest, ScrubsOneVersionWhileStepsCommit) {
@@ -161,9 +164,10 @@ TEST_F(TwoRangeTest, ScrubsOneVersionWhileStepsCommit) {
 }
 
 TEST_F(TwoRangeTest, OverwrittenHashesNameTheRangeOfADifferingKeyOrValue) {
-  const CellStore& store = partition_->store();
-  const ParameterIndex index = store.GetNeuronCell(0, kOutputWeightField);
   for (const size_t bit_index : {0, 32}) {
+    if (partition_->is_corrupt()) partition_ = LoadPartition();  // It computes no further delta.
+    const CellStore& store = partition_->store();
+    const ParameterIndex index = store.GetNeuronCell(0, kOutputWeightField);
     ShardUpdater updater(*partition_);
     UpdateShard(updater);
     FlipBit(ViewBytes(store.cells.span().subspan(index)), bit_index);
