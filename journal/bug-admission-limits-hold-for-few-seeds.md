@@ -24,6 +24,7 @@ the limit does not return within 300 ms after 4 s of spare capacity. The change 
   That rule moved one onto seed 15 of `OverloadKeepsLatencyAndThroughput`, which is now an expected failure.
 - In an overload's first second, over 1% of the requests of 64 or 65 rows can take 100 ms (`KnownIssueRequestsOfManyRowsAreSlowInTheFirstSecond`).
   The rule for a doubled queue lowered that from 6 of 30 runs to 3 of 60.
+- Of 21 fresh seeds of the tests on `LoadedCluster`, one fails: with seed 90,019, 2.6% of the small requests of `LargeRequestsFillAnIdleClusterAndLetSmallOnesPass` take over 300 ms. The cause is not known.
 
 **Failed attempts.** A late share of one half left 3 failures of the first row. Using the capacity in place of the drain rate, counting only 60% of the spare rate, and a lower late share
 during probes each left three failures in place of two.

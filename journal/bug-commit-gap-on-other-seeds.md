@@ -17,3 +17,4 @@ Its script now holds, with a highest version age of 770 ms.
 **Still open.** In 6 of the 30, some scores time out on the saturated servers, also before the pause (`KnownIssueSaturatedServersLetScoresTimeOut`). In 3, a step that passes 1 s is split.
 Of seeds 80,001 to 80,030, no gap reached 1 s in any of the five cases, and 4 or 5 seeds had 1 to 9 timeouts. In four of those seeds, 23 of 24 timeouts were of requests of 70 rows.
 These are bulk scoring, which gets one slice for 4 of training, or for 64 in an overdue step, and a slice takes 22 ms here.
+With the same share as training for bulk scoring, those 30 seeds had no timeout without a fault. That was not kept: it ends the priority of training, and its effect on live scores was not measured.
