@@ -14,3 +14,13 @@ and is `lagging` until then. One peer is not enough, because only a majority has
 two lifetimes in memory. With 35 MB of retained log, a new disk was healthy within 2 s.
 
 **Failed attempt.** The copies first had each reply's segments before its records. A reader that came from the controller's own, newer files dropped the first of them as expired.
+
+## Bugs of the fix
+
+A model testing the fix found three. Each test fails without its fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| `retained-log-copy-fills-disk`: after a long outage, the temporary copies took up to the limit again, and filled the disk. | They count toward the limit, and the oldest files go first. | `StagedCopiesCountTowardTheLimit` |
+| `new-disk-healthy-without-unreachable-peer`: a peer that the new disk did not hear was left out, although the coordinator heard it. | Every peer must have been read. A restarted controller is therefore `lagging` while another is down. | `NewDiskIsNotHealthyWithoutTheRetainedLogOfAnUnreachablePeer` |
+| `unreadable-retained-file-blocks-copy`: a read that failed on one peer was repeated for ever, and the other peer was never read. | After three errors the next peer has its turn. The controller stays `lagging` until the failing peer can be read; a restart of that peer makes it forget a deleted file. | `UnreadableRetainedLogOfOnePeerDoesNotBlockTheCopyFromAnother` |

@@ -6,6 +6,7 @@ namespace neurocut::replication {
 namespace {
 
 constexpr Duration kWriteRetryInterval = 60s;
+constexpr int kMaxConsecutiveReadErrorCount = 3;
 
 }  // namespace
 
@@ -25,9 +26,7 @@ bool RetainedLogRepairer::IsReadable(NodeId controller) const {
 }
 
 bool RetainedLogRepairer::is_incomplete() const {
-  return HasRetentionLimit() &&
-         (!has_started_ ||
-          std::ranges::any_of(unread_sources_, [this](NodeId node) { return IsReadable(node); }));
+  return HasRetentionLimit() && (!has_started_ || !unread_sources_.empty());
 }
 
 TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
@@ -47,7 +46,11 @@ TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
   }
   if (has_running_job_) return kDistantFuture;
   if (environment_.GetTime() < next_request_time_) return next_request_time_;
-  if (source_ && (!IsReadable(source_->node) || !HasRetentionLimit())) {
+  if (source_ && (!IsReadable(source_->node) || !HasRetentionLimit() ||
+                  source_->error_count >= kMaxConsecutiveReadErrorCount)) {
+    // The other sources come first.
+    std::erase(unread_sources_, source_->node);
+    unread_sources_.push_back(source_->node);
     FinishSource(/*is_at_end=*/false);
     return kDistantFuture;
   }
@@ -97,6 +100,7 @@ void RetainedLogRepairer::HandleReply(NodeId peer, const wire::ExportReply& repl
 
 void RetainedLogRepairer::HandleBlocks(const wire::LogReadReply& reply) {
   // A trim may have renamed a file during the read, which is repeated after the timeout.
+  source_->error_count = reply.error().empty() ? 0 : source_->error_count + 1;
   if (!reply.error().empty()) {
     if (std::exchange(last_read_error_, reply.error()) == reply.error()) return;
     return environment_.Log(
@@ -120,7 +124,8 @@ void RetainedLogRepairer::HandleBlocks(const wire::LogReadReply& reply) {
 
 std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
     const wire::LogReadReply& reply) {
-  auto& [node, cursor, segments, steps] = *source_;
+  auto& segments = source_->segments;
+  auto& steps = source_->steps;
   for (wire::Segment segment; const std::string& bytes : reply.segments()) {
     if (!segment.ParseFromString(bytes)) continue;
     segments[runtime::GetSegmentKey(segment)] = {segment.last_version(), bytes};

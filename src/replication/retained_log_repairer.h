@@ -22,7 +22,7 @@ class RetainedLogRepairer {
   RetainedLogRepairer(runtime::Environment& environment, LogReplica& log, const PeerTracker& peers,
                       uint64_t max_segment_lifetime);
 
-  // Whether a running peer may have such steps.
+  // Whether a peer may have such steps.
   bool is_incomplete() const;
   void HandleReply(NodeId peer, const wire::ExportReply& reply);
   // `has_current_head` tells whether this process has read the head from the consensus register.
@@ -43,6 +43,7 @@ class RetainedLogRepairer {
     wire::LogCursor cursor;
     std::map<runtime::SegmentKey, RecentSegment> segments;
     std::map<uint64_t, IncompleteStep> steps;  // By version.
+    int error_count = 0;                       // Of the reads since the last successful one.
   };
 
   bool HasRetentionLimit() const;

@@ -188,7 +188,7 @@ Status LogFiles::RemoveBefore(Version version) {
 
 Status LogFiles::StageCopies(std::span<const LogBlock> blocks) {
   if (blocks.empty()) return OkStatus();
-  LogFileSummary& file = copies_.emplace_back(fmt::format("{}{}.tmp", kCopyPrefix, copies_.size()));
+  LogFileSummary& file = copies_.emplace_back(fmt::format("{}{}.tmp", kCopyPrefix, copy_count_++));
   ASSIGN_OR_RETURN(BlockWriter writer,
                    BlockWriter::Create(directory_, file.name, kLogFormatVersion));
   for (const LogBlock& block : blocks) {
@@ -196,7 +196,8 @@ Status LogFiles::StageCopies(std::span<const LogBlock> blocks) {
     file.AddVersion(block.version.value());
   }
   file.size = writer.size();
-  return writer.Sync();
+  RETURN_IF_ERROR(writer.Sync());
+  return retained_.RemoveExcessFiles(copies_);
 }
 
 Status LogFiles::RetainCopies() {

@@ -107,6 +107,7 @@ class LogFiles {
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
   std::vector<LogFileSummary> copies_;
+  uint64_t copy_count_ = 0;  // Numbers the temporary files.
 };
 
 }  // namespace neurocut::storage

@@ -102,7 +102,23 @@ void RetainedLog::AddFile(uint64_t file_number, LogFileSummary file) {
 }
 
 Status RetainedLog::RemoveExcessFiles() {
-  while (byte_count_ > max_byte_count_ && !files_.empty()) {
+  std::vector<LogFileSummary> no_files;
+  return RemoveExcessFiles(no_files);
+}
+
+Status RetainedLog::RemoveExcessFiles(std::vector<LogFileSummary>& staged_files) {
+  uint64_t staged_byte_count = 0;
+  for (const LogFileSummary& file : staged_files) staged_byte_count += GetChargedBytes(file);
+  while (byte_count_ + staged_byte_count > max_byte_count_) {
+    if (const auto staged =
+            std::ranges::min_element(staged_files, {}, &LogFileSummary::newest_version);
+        staged != staged_files.end() &&
+        (files_.empty() || staged->newest_version < files_by_age_.begin()->first)) {
+      RETURN_IF_ERROR(directory_.RemoveFile(staged->name));
+      staged_byte_count -= GetChargedBytes(*staged);
+      staged_files.erase(staged);
+      continue;
+    }
     const auto file = files_.find(files_by_age_.begin()->second);
     RETURN_IF_ERROR(directory_.RemoveFile(file->second.name));
     byte_count_ -= GetChargedBytes(file->second);

@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "runtime/directory.h"
@@ -45,6 +46,9 @@ class RetainedLog {
   Status SetLimit(uint64_t byte_count);
   // Takes the file out of the log, by renaming or removing it.
   Status RetainFile(uint64_t file_number, LogFileSummary file);
+  // Removes the oldest of the retained files and of `staged_files`, until they fit the limit
+  // together.
+  Status RemoveExcessFiles(std::vector<LogFileSummary>& staged_files);
 
  private:
   void AddFile(uint64_t file_number, LogFileSummary file);

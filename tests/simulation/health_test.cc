@@ -1,4 +1,6 @@
 // An operator acts on the status at once, as "Restart in turn" and "Replace a node" allow.
+#include <set>
+
 #include "tests/simulation/admin_scenario.h"
 
 namespace neurocut::simulation {
@@ -183,6 +185,52 @@ TEST_F(OpenSegmentTest, NewDiskIsNotHealthyWithoutTheLastCommittedSegment) {
     ASSERT_FALSE(IsEveryNodeHealthy(FetchReport(run_)));
   }
   ExpectBatchAfterAPowerFailure();
+}
+
+// Sets a retention limit, and returns the controllers other than the coordinator.
+std::vector<NodeId> RetainLog(Simulation& run) {
+  AdminClient admin(run);
+  wire::AdminRequest request = MakeAdminRequest(wire::AdminRequest::SET_RETENTION);
+  request.set_retention_megabytes(100);
+  admin.Commit(request);
+  PollUntilHealthy(run);
+  std::vector<NodeId> followers = run.cluster.topology().ListControllers();
+  std::erase(followers, run.cluster.GetCoordinator());
+  return followers;
+}
+
+TEST(HealthTest, NewDiskIsNotHealthyWithoutTheRetainedLogOfAnUnreachablePeer) {
+  RunScenario({}, [](Simulation& run) {
+    const std::vector<NodeId> followers = RetainLog(run);
+    run.cluster.set_interceptor([followers](NodeId sender, NodeId receiver, wire::Envelope&) {
+      return sender != followers[1] || receiver != followers[0];
+    });
+    StartWithEmptyDisk(run, followers[0]);
+    for (const TimePoint end_time = run.scheduler.now() + 5s; run.scheduler.now() < end_time;) {
+      ASSERT_FALSE(IsEveryNodeHealthy(FetchReport(run)));
+    }
+    run.cluster.set_interceptor({});
+    PollUntilHealthy(run);
+  });
+}
+
+TEST(HealthTest, UnreadableRetainedLogOfOnePeerDoesNotBlockTheCopyFromAnother) {
+  RunScenario({}, [](Simulation& run) {
+    const NodeId controller = RetainLog(run).front();
+    std::set<NodeId> sources;
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      if (receiver == controller && message.export_reply().has_log()) {
+        sources.insert(sender);
+        message.mutable_export_reply()->mutable_log()->set_error("cannot open a file");
+      }
+      return true;
+    });
+    StartWithEmptyDisk(run, controller);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return sources.size() == 2; }, 20s));
+    EXPECT_FALSE(IsEveryNodeHealthy(FetchReport(run)));
+    run.cluster.set_interceptor({});
+    PollUntilHealthy(run);
+  });
 }
 
 TEST(HealthTest, MissingSnapshotCopyOutlastsAnElectionAndAStalledDisk) {

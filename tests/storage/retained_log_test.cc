@@ -42,6 +42,13 @@ Status AppendAndTrim(LogFiles& files, uint64_t first_version, uint64_t last_vers
   return OkStatus();
 }
 
+void StageRecord(LogFiles& files, uint64_t version) {
+  wire::Record record;
+  record.set_version(version);
+  const LogBlock block{BlockType::kRecord, Version(version), record.SerializeAsString()};
+  ASSERT_EQ(files.StageCopies({&block, 1}), OkStatus());
+}
+
 class RetainedLogTest : public testing::Test {
  protected:
   void WriteLog(uint64_t retained_file_count, uint64_t last_version) {
@@ -70,23 +77,28 @@ TEST_F(RetainedLogTest, TheLimitSurvivesARestartAndCanBeLowered) {
   EXPECT_THAT(ReadVersions(restarted, 0), ElementsAre(6));
 }
 
+TEST_F(RetainedLogTest, StagedCopiesCountTowardTheLimit) {
+  WriteLog(3, 4);
+  const size_t file_count = disk_.ListFiles().value().size();
+  for (const uint64_t version : {11, 12, 13, 14, 5}) {
+    StageRecord(files_, version);
+    EXPECT_THAT(disk_.ListFiles().value(), SizeIs(file_count)) << version;
+  }
+  ASSERT_EQ(files_.RetainCopies(), OkStatus());
+  EXPECT_THAT(ReadVersions(files_, 3), ElementsAre(4, 12, 13, 14));
+}
+
 TEST_F(RetainedLogTest, CopiesCountOnceRetainedAndExpireByTheirVersions) {
   ASSERT_TRUE(files_.Open().ok());
   ReadVersions(files_, 10);
   ASSERT_TRUE(AppendAndTrim(files_, 5, 6).ok());
-  const auto stage_record = [](LogFiles& files, uint64_t version) {
-    wire::Record record;
-    record.set_version(version);
-    const LogBlock block{BlockType::kRecord, Version(version), record.SerializeAsString()};
-    ASSERT_EQ(files.StageCopies({&block, 1}), OkStatus());
-  };
-  stage_record(files_, 1);
+  StageRecord(files_, 1);
   EXPECT_THAT(ReadVersions(files_, 10), ElementsAre(5, 6));
 
   LogFiles restarted(disk_);
   ASSERT_TRUE(restarted.Open().ok());
   EXPECT_THAT(disk_.ListFiles().value(), SizeIs(3));
-  for (const uint64_t version : {3, 4}) stage_record(restarted, version);
+  for (const uint64_t version : {3, 4}) StageRecord(restarted, version);
   ASSERT_EQ(restarted.RetainCopies(), OkStatus());
   ASSERT_TRUE(AppendAndTrim(restarted, 7, 7).ok());
   EXPECT_THAT(ReadVersions(restarted, 10), ElementsAre(5, 6, 3, 4, 7));
