@@ -424,3 +424,15 @@ def test_nested_ids_are_matched_if_only_the_first_file_has_distinct_timestamps(s
     path = trainer.path.with_suffix(".jsonl")
     trainer.train_file(write_table(path, rows[:20]))
     assert "train lines 4 to 183 as" in trainer.get_refusal(write_table(path, rows[17:]))
+
+
+def test_nested_ids_distinguish_appended_events_within_one_second(start_trainer):
+    trainer = start_trainer(PAYMENT_MODEL.replace("[network]", 'timestamps = ["time"]\n[network]'))
+    rows = [
+        ROWS[0] | {"id": {"oid": index}, "time": 1_736_000_000_000 + 40 * index}
+        for index in range(6)
+    ]
+    path = trainer.path.with_suffix(".jsonl")
+    trainer.train_file(write_table(path, rows[:3]))
+    trainer.train_file(write_table(path, rows))
+    check_row_count(trainer.count_applied_rows(), len(rows))

@@ -77,29 +77,33 @@ std::vector<RowInterval> ListIntervals(std::span<const TaggedRow> rows) {
   return MergeIntervals(std::move(intervals));
 }
 
-// Returns those of `rows` that a part other than `own_parts` has under either key of their columns.
-StatusOr<std::vector<TaggedRow>> SelectEqualRows(BlockingClient& client,
-                                                 std::span<const RowSpool::RowKeys> keys,
-                                                 const std::vector<RowInterval>& rows,
-                                                 const absl::flat_hash_set<uint32_t>& own_parts) {
-  ASSIGN_OR_RETURN(auto equal_rows, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
-                     return keys[index].columns;
+// The salt keeps this key from matching `columns` of a row without nested values.
+uint64_t ComputeTopLevelKey(const RowSpool::RowKeys& keys) {
+  return HashBytes("top level", keys.top_level_columns);
+}
+
+// Returns those of `rows` whose top-level columns a part other than `own_parts` has, in a row with
+// or without nested values.
+StatusOr<std::vector<RowInterval>> SelectTopLevelMatches(
+    BlockingClient& client, std::span<const RowSpool::RowKeys> keys,
+    const std::vector<RowInterval>& rows, const absl::flat_hash_set<uint32_t>& own_parts) {
+  ASSIGN_OR_RETURN(auto matches, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
+                     return ComputeTopLevelKey(keys[index]);
                    }));
-  std::vector<RowInterval> remaining_rows;
-  for (const RowInterval& interval : SubtractIntervals(rows, ListIntervals(equal_rows))) {
-    for (uint64_t index = interval.begin; index < interval.end; ++index) {
-      const auto [fields, columns, alternative_columns] = keys[index];
-      // Every part stores the key of a row's fields, whatever its other columns are.
-      if (alternative_columns == columns || alternative_columns == fields) continue;
-      remaining_rows.push_back({index, index + 1});
-    }
-  }
-  ASSIGN_OR_RETURN(const auto alternative_rows,
-                   SelectStoredRows(client, remaining_rows, own_parts, [&](uint64_t index) {
-                     return keys[index].alternative_columns;
-                   }));
-  std::ranges::copy(alternative_rows, std::back_inserter(equal_rows));
-  return equal_rows;
+  ASSIGN_OR_RETURN(const auto flat_matches,
+                   SelectStoredRows(client, rows, own_parts,
+                                    [&](uint64_t index) { return keys[index].top_level_columns; }));
+  std::ranges::copy(flat_matches, std::back_inserter(matches));
+  return ListIntervals(matches);
+}
+
+// Adds those of `rows` that are not repeated.
+void AddAmbiguousRows(std::vector<RowInterval> rows, RowMatches& matches) {
+  std::ranges::copy(matches.ambiguous_rows, std::back_inserter(rows));
+  matches.ambiguous_rows = SubtractIntervals(std::move(rows), matches.repeated_rows);
+  std::ranges::copy(matches.ambiguous_rows, std::back_inserter(matches.uncertain_rows));
+  matches.uncertain_rows = MergeIntervals(std::move(matches.uncertain_rows));
+  matches.absent_rows = SubtractIntervals(matches.absent_rows, matches.ambiguous_rows);
 }
 
 struct SharedRows {
@@ -198,12 +202,18 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
   const size_t unique_key_count = searched_version && spool_.has_row_ids() ? keys.size() : 0;
   for (const uint64_t index : row_indices) {
     const RowSpool::RowKeys& row_keys = spool_.row_keys()[index];
-    // If `columns` has already added the key of the fields, a file without distinct timestamps
-    // needs the other one to find the row.
-    add_key(row_keys.columns == row_keys.fields ? row_keys.alternative_columns : row_keys.fields);
+    add_key(row_keys.fields);
+    if (spool_.has_top_level_ids() && row_keys.top_level_columns != row_keys.columns &&
+        row_keys.top_level_columns != row_keys.fields) {
+      add_key(ComputeTopLevelKey(row_keys));
+    }
     add_key(anchors_.window_hashes()[index]);
   }
-  if (is_first_batch) add_key(ComputePartKey(part.producer_id));
+  if (is_first_batch) {
+    // At the limit, the last key is that of a window, whose rows adjacent windows cover too.
+    if (keys.size() == runtime::kMaxRowKeysPerRow * row_indices.size()) keys.pop_back();
+    add_key(ComputePartKey(part.producer_id));
+  }
   const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
   return fmt::format(
       R"("row_keys":"{}","row_tag":"{}","unique_key_count":{},"unique_after_version":{})",
@@ -226,7 +236,9 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
   std::erase_if(field_matches,
                 [&](const TaggedRow& row) { return own_parts.contains(row.tag >> kRowCountBits); });
   RowMatches matches{.absent_rows = SubtractIntervals(rows, candidates)};
-  ASSIGN_OR_RETURN(const auto column_matches, SelectEqualRows(client, keys, candidates, own_parts));
+  ASSIGN_OR_RETURN(const auto column_matches,
+                   SelectStoredRows(client, candidates, own_parts,
+                                    [&](uint64_t index) { return keys[index].columns; }));
   ASSIGN_OR_RETURN(const auto window_matches,
                    SelectStoredRows(client, candidates, own_parts, [&](uint64_t index) {
                      return anchors_.window_hashes()[index];
@@ -260,6 +272,13 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
   if (spool_.has_row_ids() && !column_matches.empty()) {
     matches.absent_rows = SubtractIntervals(rows, matches.repeated_rows);
   }
+  if (spool_.has_top_level_ids()) {
+    ASSIGN_OR_RETURN(
+        auto top_level_matches,
+        SelectTopLevelMatches(client, keys, SubtractIntervals(candidates, matches.repeated_rows),
+                              own_parts));
+    AddAmbiguousRows(std::move(top_level_matches), matches);
+  }
   return matches;
 }
 
@@ -292,6 +311,13 @@ void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) co
   matches.repeated_rows = SubtractIntervals(repeats, {{0, first_row_index}});
   matches.uncertain_rows = SubtractIntervals(matches.uncertain_rows, matches.repeated_rows);
   matches.absent_rows = SubtractIntervals(matches.absent_rows, matches.repeated_rows);
+  // Timestamps that differ within a second show that two rows of one file are different events.
+  const auto get_top_level_key = [&](uint64_t index) {
+    return spool_.row_keys()[index].top_level_columns + spool_.row_keys()[index].timestamps;
+  };
+  AddAmbiguousRows(spool_.has_top_level_ids() ? ListIntervals(select_equal_rows(get_top_level_key))
+                                              : std::vector<RowInterval>(),
+                   matches);
 }
 
 }  // namespace neurocut::tools

@@ -1,7 +1,8 @@
 // Finds the single rows that the model has from other files (journal/file-producer-ids.md).
 //
 // Each batch stores up to three keys for a row: the hashes of its fields, of all its columns but
-// the label, and of its window. Their tag identifies the part and gives its row count.
+// the label, and of its window. A file with top-level ids and nested JSON values adds a fourth,
+// of the top-level columns. Their tag identifies the part and gives its row count.
 #pragma once
 
 #include <cstdint>
@@ -15,13 +16,16 @@
 
 namespace neurocut::tools {
 
-// Each list is sorted and merged, and no row is in two of them.
+// Each list is sorted and merged, and no row is in two of the first three.
 struct RowMatches {
   std::vector<RowInterval> repeated_rows;
   // Rows that may be repeats, although they alone would not refuse the file.
   std::vector<RowInterval> uncertain_rows;
   // In no batch whose keys the cluster still has.
   std::vector<RowInterval> absent_rows;
+  // The `uncertain_rows` that do refuse the file: they equal an earlier row in top-level columns
+  // that look like ids, and differ in nested JSON values, which may be ids or metadata.
+  std::vector<RowInterval> ambiguous_rows;
   std::set<uint64_t> repeated_part_tags;  // Of the parts that have `repeated_rows`.
 };
 

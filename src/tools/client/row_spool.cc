@@ -99,9 +99,9 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     const auto compute_key = [field_hash](uint64_t other_hash) {
       return other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash);
     };
-    spool.row_keys_.push_back(
-        {field_hash, compute_key(other_hashes.top_level), compute_key(other_hashes.all)});
     const uint64_t time_hash = HashTimestamps(reader.table_row(), spool.options_.features);
+    spool.row_keys_.push_back({field_hash, compute_key(other_hashes.all),
+                               compute_key(other_hashes.top_level), time_hash});
     if (time_hash != 0) time_hashes.push_back(time_hash);
     if (other_hashes.all != 0) id_hashes.push_back(time_hash + other_hashes.all);
     if (other_hashes.top_level != 0)
@@ -121,13 +121,10 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
-  spool.has_row_ids_ =
-      HasRowIds(spool.row_keys_, &RowKeys::columns, time_count, std::move(top_level_id_hashes));
-  if (!spool.has_row_ids_) {
-    for (RowKeys& keys : spool.row_keys_) std::swap(keys.columns, keys.alternative_columns);
-    spool.has_row_ids_ =
-        HasRowIds(spool.row_keys_, &RowKeys::columns, time_count, std::move(id_hashes));
-  }
+  spool.has_top_level_ids_ = HasRowIds(spool.row_keys_, &RowKeys::top_level_columns, time_count,
+                                       std::move(top_level_id_hashes));
+  spool.has_row_ids_ = spool.has_top_level_ids_ || HasRowIds(spool.row_keys_, &RowKeys::columns,
+                                                             time_count, std::move(id_hashes));
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
 }

@@ -34,12 +34,9 @@ class RowSpool {
 
   struct RowKeys {
     uint64_t fields = 0;
-    // All but the label. Equals `fields` if no other column has a value. It omits nested JSON
-    // values if the file has ids without them, because they may be metadata that differs between
-    // exports.
-    uint64_t columns = 0;
-    // `columns` in a file that makes the other choice for nested values.
-    uint64_t alternative_columns = 0;
+    uint64_t columns = 0;  // All but the label. Equals `fields` if no other column has a value.
+    uint64_t top_level_columns = 0;  // `columns` without the values in JSON objects and arrays.
+    uint64_t timestamps = 0;         // Of their text, whereas the other keys round them to seconds.
   };
 
   // Reads `reader` to its end.
@@ -59,6 +56,8 @@ class RowSpool {
   // columns that are not fields. The latter must also distinguish 99% of the distinct rows, which a
   // customer's phone number does not.
   bool has_row_ids() const { return has_row_ids_; }
+  // The same without the values in JSON objects and arrays.
+  bool has_top_level_ids() const { return has_top_level_ids_; }
 
   StatusOr<Prefix> ReadPrefix(uint64_t row_count);
   // Sets all but the ids and the other cells. Fastest for consecutive indices.
@@ -82,6 +81,7 @@ class RowSpool {
   std::vector<uint64_t> row_hashes_;
   std::vector<RowKeys> row_keys_;
   bool has_row_ids_ = false;
+  bool has_top_level_ids_ = false;
   uint64_t positive_count_ = 0;
   size_t max_json_size_ = 0;
   bool may_be_truncated_ = false;

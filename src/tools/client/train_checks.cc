@@ -177,8 +177,8 @@ Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
   return client.Post("/v1/score", body + "}").status();
 }
 
-// Each row also needs a label, two commas and three row keys, and a first batch has anchors.
-constexpr size_t kRowOverheadBytes = 3 + 3 * 16;
+// Each row also needs a label, two commas and four row keys, and a first batch has anchors.
+constexpr size_t kRowOverheadBytes = 3 + 4 * 16;
 constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
 
 uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
@@ -288,7 +288,7 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
 
 Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
                         const std::vector<RowInterval>& unsent_rows, const RowMatches& matches) {
-  if (matches.repeated_rows.empty()) return OkStatus();
+  if (matches.repeated_rows.empty()) return CheckAmbiguousRows(spool, known, unsent_rows, matches);
   std::vector<RowInterval> covered_rows = matches.repeated_rows;
   std::ranges::copy(matches.uncertain_rows, std::back_inserter(covered_rows));
   ASSIGN_OR_RETURN(const auto advice,
@@ -302,6 +302,29 @@ Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
                    advice
                        ? *advice + " Give that file a new --producer-id" + AdviseRemainderId(known)
                        : "The model has all other rows");
+}
+
+Status CheckAmbiguousRows(RowSpool& spool, const KnownParts& known,
+                          const std::vector<RowInterval>& unsent_rows, const RowMatches& matches) {
+  if (matches.ambiguous_rows.empty()) return OkStatus();
+  const std::vector<RowInterval> new_rows = SubtractIntervals(unsent_rows, matches.ambiguous_rows);
+  std::string advice = "Delete all those lines from this file, and train any others again";
+  // Deleting lines of an interrupted run would make the file an edited copy.
+  if (matches.ambiguous_rows.front().begin < known.GetEndRowIndex()) {
+    advice = "The model has all other rows";
+    if (!new_rows.empty()) {
+      ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(new_rows));
+      advice = fmt::format("Then train {} as a separate file, with a new --producer-id{}", lines,
+                           AdviseRemainderId(known));
+    }
+  }
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(matches.ambiguous_rows));
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "{} cannot be classified: earlier rows differ from them only within JSON objects or arrays, "
+      "whose values may be ids or metadata. Copy those that are new events, if any, to a separate "
+      "file, and train it with a new --producer-id that does not start with \"{}\". {}",
+      lines, kRemainderIdPrefix, advice);
 }
 
 Status CheckLastLine(RowSpool& spool) {

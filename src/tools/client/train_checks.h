@@ -29,10 +29,14 @@ Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known);
 Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& known,
                      std::vector<Overlap> overlaps, const RowMatches& matches);
 
-// Fails if `matches` has a repeated row. They are those of `unsent_rows`, which include rows of an
-// interrupted run or are those of a remainder.
+// Fails if `matches` has a repeated or ambiguous row. They are those of `unsent_rows`, which
+// include rows of an interrupted run or are those of a remainder.
 Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
                         const std::vector<RowInterval>& unsent_rows, const RowMatches& matches);
+
+// Fails if `matches` has an ambiguous row. `unsent_rows` are all those of the file.
+Status CheckAmbiguousRows(RowSpool& spool, const KnownParts& known,
+                          const std::vector<RowInterval>& unsent_rows, const RowMatches& matches);
 
 // Fails if the input may end within a value. Row keys cover every column, and not only the fields.
 Status CheckLastLine(RowSpool& spool);

@@ -103,7 +103,7 @@ class Trainer {
   StatusOr<RowMatches> MatchNewRows(const KnownParts& known) {
     ASSIGN_OR_RETURN(RowMatches matches,
                      MatchRowsOfOtherFiles(known, {{known.GetEndRowIndex(), spool_.row_count()}}));
-    if (!known.name) row_keys_.MatchOwnRows(known.GetEndRowIndex(), matches);
+    if (!known.name || IsRemainder(known)) row_keys_.MatchOwnRows(known.GetEndRowIndex(), matches);
     return matches;
   }
 
@@ -112,7 +112,7 @@ class Trainer {
     const RowInterval new_rows = {known_.GetEndRowIndex(), spool_.row_count()};
     ASSIGN_OR_RETURN(RowMatches matches,
                      MatchRowsOfOtherFiles(known_, SubtractIntervals(unsent_rows, {new_rows})));
-    if (matches.repeated_rows.empty()) return OkStatus();
+    if (matches.repeated_rows.empty() && matches.ambiguous_rows.empty()) return OkStatus();
     ASSIGN_OR_RETURN(const RowMatches new_matches, MatchNewRows(known_));
     std::ranges::copy(new_matches.repeated_rows, std::back_inserter(matches.repeated_rows));
     std::ranges::copy(new_matches.uncertain_rows, std::back_inserter(matches.uncertain_rows));
@@ -122,7 +122,15 @@ class Trainer {
   // Concurrent runs exclude each other only if their overlap has an anchor, or its rows have ids.
   Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
     ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows));
-    if (matches.repeated_rows.empty()) return OkStatus();
+    if (matches.repeated_rows.empty()) {
+      if (matches.ambiguous_rows.empty()) return OkStatus();
+      ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.ambiguous_rows));
+      return MakeError(StatusCode::kAlreadyExists,
+                       "all rows are applied, but a concurrent run of another file sent rows that "
+                       "differ from {} only within JSON objects or arrays. If they are the same "
+                       "events, roll back to a snapshot from before both runs",
+                       lines);
+    }
     ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.repeated_rows));
     return MakeError(StatusCode::kAlreadyExists,
                      "all rows are applied, but a concurrent run of another file also sent {}, so "
@@ -195,6 +203,9 @@ class Trainer {
     if (!known_.name || known_.different_part) {
       ASSIGN_OR_RETURN(overlaps, anchors_.FindOverlaps(client_, known_.parts));
       ASSIGN_OR_RETURN(matches, MatchNewRows(known_));
+    } else if (IsRemainder(known_)) {
+      // Run has compared them with other files.
+      row_keys_.MatchOwnRows(known_.GetEndRowIndex(), matches);
     }
     if (!overlaps.empty() || !matches.repeated_rows.empty()) {
       // If another run has just started the same part, the first batch fails and the search
@@ -207,6 +218,7 @@ class Trainer {
       return overlap.producer_id == known_.unused_producer_id;
     });
     Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
+    if (status.ok()) status = CheckAmbiguousRows(spool_, known_, ListUnsentRows(), matches);
     has_overlap_ = absl::IsAlreadyExists(status);
     return status;
   }

@@ -268,20 +268,78 @@ TEST_F(TrainIdentityTest, NestedJsonValuesCountAsOtherColumns) {
   EXPECT_TRUE(TrainText(R"({"customer":9,"y":1,"deep":)" + deep_value + "}").ok());
 }
 
+std::string FormatExport(int first_id, std::string_view day, int row_count = 100) {
+  std::string text;
+  for (int id = first_id; id < first_id + row_count; ++id) {
+    text += fmt::format(R"({{"id":{0},"_meta":{{"day":"{1}"}},"customer":{0},"y":0}}{2})", id, day,
+                        '\n');
+  }
+  return text;
+}
+
+TEST_F(TrainIdentityTest, InterruptedRunListsRowsThatDifferOnlyInNestedValues) {
+  service.SetOutcomes({kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(FormatExport(0, "monday", 200), {.max_rows_in_flight = 100}).ok());
+  ASSERT_TRUE(TrainText(FormatExport(197, "tuesday")).ok());
+  const Status status = TrainText(FormatExport(0, "monday", 200)).status();
+  EXPECT_THAT(status, api::IsError(kAlreadyExists, "lines 198 to 200 cannot be classified"));
+  EXPECT_THAT(status, api::IsError(kAlreadyExists, "train lines 101 to 197 as a separate file"));
+  EXPECT_TRUE(TrainText(FormatExport(100, "monday", 97), {.producer_id = "remainder:1"}).ok());
+  EXPECT_EQ(CountAppliedRows(), 297);
+}
+
+TEST_F(TrainIdentityTest, ConcurrentRunsReportRowsThatDifferOnlyInNestedValues) {
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary&) {
+    if (std::exchange(has_other_run, true)) return;
+    EXPECT_TRUE(TrainText(FormatExport(497, "tuesday")).ok());
+  };
+  EXPECT_THAT(TrainText(FormatExport(0, "monday", 500),
+                        {.max_rows_in_flight = 100, .on_progress = start_other_run})
+                  .status(),
+              api::IsError(kAlreadyExists, "differ from lines 498 to 500 only within JSON"));
+}
+
 TEST_F(TrainIdentityTest, NestedMetadataDoesNotHideRepeatedIds) {
-  const auto format_export = [](int first_id, std::string_view day) {
+  ASSERT_TRUE(TrainText(FormatExport(0, "monday")).ok());
+  EXPECT_THAT(TrainText(FormatExport(95, "tuesday")).status(),
+              api::IsError(kAlreadyExists, "lines 1 to 5 cannot be classified"));
+  EXPECT_THAT(TrainText("id,customer,y\n7,7,0\n900,900,0\n").status(),
+              api::IsError(kAlreadyExists, "line 2 cannot be classified"));
+  EXPECT_THAT(TrainText(FormatExport(0, "monday") + FormatExport(97, "tuesday")).status(),
+              api::IsError(kAlreadyExists, "lines 101 to 103 cannot be classified"));
+  EXPECT_TRUE(TrainText(FormatExport(100, "tuesday")).ok());
+  EXPECT_EQ(CountAppliedRows(), 200);
+  // The advice for lines that are new events.
+  EXPECT_TRUE(TrainText(FormatExport(95, "tuesday"), {.producer_id = "new"}).ok());
+}
+
+TEST_F(TrainIdentityTest, NestedIdsDistinguishRowsWithEqualTopLevelColumns) {
+  const auto format_events = [](int first_id, int row_count) {
     std::string text;
-    for (int id = first_id; id < first_id + 100; ++id) {
-      text += fmt::format(R"({{"id":{0},"_meta":{{"day":"{1}"}},"customer":{0},"y":0}}{2})", id,
-                          day, '\n');
+    for (int index = 0; index < row_count; ++index) {
+      text += fmt::format(R"({{"_id":{{"oid":{}}},"status":"paid","customer":{},"y":0}}{})",
+                          first_id + index, index, '\n');
     }
     return text;
   };
-  ASSERT_TRUE(TrainText(format_export(0, "monday")).ok());
-  EXPECT_THAT(TrainText(format_export(95, "tuesday")).status(),
-              api::IsError(kAlreadyExists, "train lines 6 to 100 as a separate file."));
-  EXPECT_TRUE(TrainText(format_export(100, "tuesday")).ok());
-  EXPECT_EQ(CountAppliedRows(), 200);
+  // The constant column "status" distinguishes the rows of a file with one row.
+  ASSERT_TRUE(TrainText(format_events(0, 1)).ok());
+  ASSERT_TRUE(TrainText("status,customer,y\npaid,7,0\npaid,1000,0\npaid,1001,0\n").ok());
+  EXPECT_TRUE(TrainText(R"({"_id":{"oid":500},"status":"paid","customer":500,"y":0})"
+                        "\n" +
+                        format_events(1, 20))
+                  .ok());
+  EXPECT_EQ(CountAppliedRows(), 25);
+}
+
+TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {
+  const TrainFileOptions options = {.producer_id = "remainder:1"};
+  ASSERT_TRUE(TrainText(FormatRows(100), options).ok());
+  EXPECT_THAT(TrainText(FormatRows(100) + FormatMoreRows(70, 80), options).status(),
+              api::IsError(kAlreadyExists, "lines 102 to 121 repeat rows"));
+  EXPECT_TRUE(TrainText(FormatRows(150), options).ok());
+  EXPECT_EQ(CountAppliedRows(), 150);
 }
 
 TEST_F(TrainIdentityTest, NestedIdsAreMatchedIfOnlyOneFileHasTopLevelIds) {
