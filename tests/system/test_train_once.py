@@ -170,6 +170,14 @@ def test_a_short_overlap_without_ids_is_learned_once(trainer):
     check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="a key covers every column")
+def test_a_sorted_window_with_another_export_date_is_learned_once(trainer):
+    trainer.train_rows([row | {"exported": "monday"} for row in ROWS[:1000]])
+    rows = sorted(ROWS[900:], key=lambda row: row["amount"])
+    trainer.train_rows([row | {"exported": "tuesday"} for row in rows], check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
 def test_a_reordered_window_is_learned_once(trainer):
     for rows in ROWS[:1000], ROWS[:500:-1]:
         trainer.train_rows(rows, check=False)
