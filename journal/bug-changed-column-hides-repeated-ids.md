@@ -1,8 +1,18 @@
-# Open: a changed column hides repeated ids from `train`
+# A changed column hid repeated ids from `train`
 
-Found by a model testing the file commands.
+**Found by** a model testing the file commands. A second export shared 100 of its 600 rows with the first, in another order and with another export date. Those rows were learned twice, with exit code 0.
 
-- **How it shows.** A second export shares 100 of its 600 rows with the first, in another order and with another export date. Those rows are learned twice, with exit code 0.
-- **Cause.** A row's identifying key covers every column but the label. Equal fields alone count only for three quarters of a file, or in runs of 8 rows.
-- **Why it is open.** No fix was tried. A key for each column that distinguishes the rows would find them, but columns such as row numbers would then get new events refused.
-- **Test.** `test_a_sorted_window_with_another_export_date_is_learned_once` is a strict expected failure.
+**Cause.** A row's identifying key covered every column but the label. Equal fields alone count only for three quarters of a file, or in runs of 8 rows.
+
+**Fix.** A row also has a key of its fields and the file's id columns, which each distinguish 99% of the rows. It covers all of them, so a file whose ids are new has no match.
+Matches are never certain, because an id with an export date looks like an account with a billing month. They get the file refused as lines that cannot be classified,
+if one run has at least 8 plus three times as many as restarting row numbers would give by chance.
+
+**Tests.** `test_a_sorted_window_with_another_export_date_is_learned_once`, `ChangedColumnDoesNotHideRepeatedIds` and `AddedOrRemovedColumnsDoNotHideRepeatedIds`.
+`DatedFilesThatEachNumberTheirRowsAreApplied` guards against refusals of new files.
+
+**Cost.** A row with an id column and another one stores one more key, so the cluster keeps those of 4.2 instead of 5.6 million rows, or 3.3 million with nested values too.
+A batch may have five keys for each row. `train` needs 8 more bytes for each row, and 8 for each cell of up to 32 mostly distinct columns.
+
+**Still open.** `test_a_few_changed_rows_or_a_changed_id_column_are_learned_once` is a strict expected failure for two cases.
+A few matches are what restarting row numbers give. A row with one equal and one changed id column looks like a recurring payment with a new transaction id.

@@ -13,7 +13,7 @@ namespace neurocut::replication {
 
 // A page takes whole batches until it has this many keys.
 inline constexpr size_t kRowKeysPerPage = 65'536;
-// About 170 MB, and 5 million rows of `neurocut train`. A query visits every page.
+// About 170 MB, and 3 to 5 million rows of `neurocut train`. A query visits every page.
 inline constexpr size_t kMaxRowKeyPageCount = 256;
 
 using RowKeyGroups = google::protobuf::RepeatedPtrField<wire::RowKeys>;

@@ -96,7 +96,7 @@ def test_invalid_row_keys_are_refused(start_cluster):
         ("train", make_batch(0) | {"row_keys": key}, 400),
         ("train", make_batch(0) | {"row_tag": key}, 400),
         ("train", make_batch(0) | {"row_keys": key, "row_tag": format_keys([0])}, 400),
-        ("train", make_batch(0) | {"row_keys": 201 * key, "row_tag": key}, 413),
+        ("train", make_batch(0) | {"row_keys": 251 * key, "row_tag": key}, 413),
         ("train", make_batch(0) | {"unique_key_count": 1}, 400),
         ("train", make_batch(0) | {"row_keys": key, "row_tag": key, "unique_key_count": 2}, 400),
         ("row-keys", {}, 400),

@@ -74,9 +74,9 @@ def trainer(start_trainer):
     return start_trainer()
 
 
-def select_advised_rows(rows, error):
+def select_advised_rows(rows, error, pattern=r"train lines? ([\d, to]+) as a separate file"):
     """`rows` start on line 2."""
-    lines = re.search(r"train lines? ([\d, to]+) as a separate file", error)[1]
+    lines = re.search(pattern, error)[1]
     intervals = [[int(number) for number in text.split(" to ")] for text in lines.split(", ")]
     return [row for interval in intervals for row in rows[interval[0] - 2 : interval[-1] - 1]]
 
@@ -170,11 +170,26 @@ def test_a_short_overlap_without_ids_is_learned_once(trainer):
     check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="a key covers every column")
 def test_a_sorted_window_with_another_export_date_is_learned_once(trainer):
     trainer.train_rows([row | {"exported": "monday"} for row in ROWS[:1000]])
     rows = sorted(ROWS[900:], key=lambda row: row["amount"])
-    trainer.train_rows([row | {"exported": "tuesday"} for row in rows], check=False)
+    rows = [row | {"exported": "tuesday"} for row in rows]
+    error = trainer.get_refusal_of_rows(rows)
+    listed_rows = select_advised_rows(rows, error, r"lines ([\d, to]+) cannot be classified")
+    assert {row["id"] for row in listed_rows} == {row["id"] for row in ROWS[900:1000]}
+    trainer.train_rows([row for row in rows if row not in listed_rows])
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="they may be new events")
+@pytest.mark.parametrize(("begin", "export_format"), [(995, "{day}"), (900, "{day}-{index}")])
+def test_a_few_changed_rows_or_a_changed_id_column_are_learned_once(trainer, begin, export_format):
+    for day, rows in enumerate([ROWS[:1000], sorted(ROWS[begin:], key=lambda row: row["amount"])]):
+        exported_rows = [
+            row | {"exported": export_format.format(day=day, index=index)}
+            for index, row in enumerate(rows)
+        ]
+        trainer.train_rows(exported_rows, check=False)
     check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 

@@ -110,6 +110,16 @@ def test_rows_that_were_rolled_back_before_a_resize_are_not_skipped(tables, trai
 
 
 @pytest.mark.parametrize("release", ["d6211c7-resized"])
+def test_the_advice_for_an_unrecorded_rollback_learns_each_row_once(tables, train_rows, capsys):
+    rows = tables["plain"]
+    assert train_rows(rows) == (1, 0)
+    assert 'Start the id with "remainder:"' in capsys.readouterr().out
+    assert train_rows(rows[200:]) == (0, 100)
+    assert train_rows(rows, producer_id="remainder:1") == (1, 0)
+    assert train_rows(rows[:200], producer_id="remainder:2") == (0, 200)
+
+
+@pytest.mark.parametrize("release", ["d6211c7-resized"])
 def test_a_growing_file_needs_assume_no_rollback_once(tables, train_rows):
     assert train_rows(append_rows(tables["grown"], 50), assume_no_rollback=True) == (0, 50)
     assert train_rows(append_rows(tables["grown"], 70)) == (0, 20)

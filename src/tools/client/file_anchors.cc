@@ -17,8 +17,7 @@
 namespace neurocut::tools {
 namespace {
 
-// Stored anchors depend on these four.
-constexpr size_t kWindowDistinctRows = 8;
+// Stored anchors depend on these three, and on kWindowDistinctRows.
 constexpr size_t kMaxWindowRows = 256;
 constexpr size_t kLowestRowCount = 12;  // In the anchor of a file's lowest row hashes.
 constexpr uint64_t kLowestRowsSeed = 1;

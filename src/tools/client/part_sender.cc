@@ -199,14 +199,14 @@ Status PartSender::StopAfterConflict(const FilePart& part, const std::deque<Batc
                    GetMessage(conflict));
 }
 
-Status PartSender::CheckRefusedBatches() {
+Status PartSender::CheckRefusedBatches(std::string_view producer_id_advice) {
   if (first_refusal_.ok()) return OkStatus();
   ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(refused_rows_));
   return MakeError(first_refusal_.code(),
                    "{}. All rows are applied except {}. Train those as a separate file, with a new "
                    "--producer-id and without what exceeds the limit, and use only that file from "
-                   "then on",
-                   GetMessage(first_refusal_), lines);
+                   "then on{}",
+                   GetMessage(first_refusal_), lines, producer_id_advice);
 }
 
 }  // namespace neurocut::tools

@@ -36,8 +36,8 @@ class PartSender {
   Status SendKnownPart(const FilePart& part);
 
   // Fails if a batch has exceeded a limit. The batches after it were still sent, because the rows
-  // that are missing must be few enough to list.
-  Status CheckRefusedBatches();
+  // that are missing must be few enough to list. The error ends with `producer_id_advice`.
+  Status CheckRefusedBatches(std::string_view producer_id_advice);
 
  private:
   struct Batch {

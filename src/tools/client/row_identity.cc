@@ -172,13 +172,16 @@ uint64_t HashFields(const TableRow& row, const TableOptions& options) {
 OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
                                                          const TableOptions& options) {
   uint64_t sum = 0;
+  cells_.clear();
   const auto add_cell = [&](std::string_view name, std::string_view text) {
     // A column without a name is the index that pandas writes to CSV only.
     // It writes an infinity to JSON as null.
     if (name.empty() || IsAbsentCell(text) || text == "inf" || text == "-inf") return;
     ++hashes_.value_count;
-    sum += HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma),
-                     HashBytes(NormalizeText(name)));
+    const uint64_t name_hash = HashBytes(NormalizeText(name));
+    cells_.push_back(
+        {name_hash, HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma), name_hash)});
+    sum += cells_.back().value;
   };
   for (const auto& [name, text] : row.other_cells) add_cell(name, text);
   const uint64_t top_level_sum = sum;

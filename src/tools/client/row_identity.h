@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
+#include <vector>
 
 #include "tools/client/table_reader.h"
 
@@ -36,6 +38,11 @@ struct OtherColumnHashes {
   uint64_t values = 0;  // The hash of each value with its column's name.
 };
 
+struct CellHash {
+  uint64_t name = 0;
+  uint64_t value = 0;  // Also depends on the name.
+};
+
 // The result is independent of the order of the columns. Not thread-safe.
 class OtherColumnHasher {
  public:
@@ -49,9 +56,12 @@ class OtherColumnHasher {
   ValueHashes AddRow(const TableRow& row, const TableOptions& options);
   // Of all rows so far.
   OtherColumnHashes hashes() const { return hashes_; }
+  // Of the last row.
+  std::span<const CellHash> cells() const { return cells_; }
 
  private:
   OtherColumnHashes hashes_;
+  std::vector<CellHash> cells_;
 };
 
 }  // namespace neurocut::tools

@@ -77,33 +77,94 @@ std::vector<RowInterval> ListIntervals(std::span<const TaggedRow> rows) {
   return MergeIntervals(std::move(intervals));
 }
 
-// The salt keeps this key from matching `columns` of a row without nested values.
-uint64_t ComputeTopLevelKey(const RowSpool::RowKeys& keys) {
-  return HashBytes("top level", keys.top_level_columns);
+// For a key that omits some columns. The salt keeps it from matching `columns` of a row that lacks
+// them.
+uint64_t SaltPartialKey(uint64_t key) { return HashBytes("top level", key); }
+
+// Returns those of `rows` whose columns in `key` a part other than `own_parts` has, in a row with
+// or without further columns.
+StatusOr<std::vector<TaggedRow>> SelectPartialMatches(
+    BlockingClient& client, std::span<const RowSpool::RowKeys> keys,
+    uint64_t RowSpool::RowKeys::* key, const std::vector<RowInterval>& rows,
+    const absl::flat_hash_set<uint32_t>& own_parts) {
+  ASSIGN_OR_RETURN(auto matches, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
+                     return SaltPartialKey(keys[index].*key);
+                   }));
+  ASSIGN_OR_RETURN(const auto unsalted_matches,
+                   SelectStoredRows(client, SubtractIntervals(rows, ListIntervals(matches)),
+                                    own_parts, [&](uint64_t index) { return keys[index].*key; }));
+  std::ranges::copy(unsalted_matches, std::back_inserter(matches));
+  return matches;
 }
 
-// Returns those of `rows` whose top-level columns a part other than `own_parts` has, in a row with
-// or without nested values.
-StatusOr<std::vector<RowInterval>> SelectTopLevelMatches(
-    BlockingClient& client, std::span<const RowSpool::RowKeys> keys,
-    const std::vector<RowInterval>& rows, const absl::flat_hash_set<uint32_t>& own_parts) {
-  ASSIGN_OR_RETURN(auto matches, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
-                     return ComputeTopLevelKey(keys[index]);
-                   }));
-  ASSIGN_OR_RETURN(const auto flat_matches,
-                   SelectStoredRows(client, rows, own_parts,
-                                    [&](uint64_t index) { return keys[index].top_level_columns; }));
-  std::ranges::copy(flat_matches, std::back_inserter(matches));
-  return ListIntervals(matches);
+// Returns those of `rows` that have a value in an id column.
+std::vector<RowInterval> SelectRowsWithIds(std::span<const RowSpool::RowKeys> keys,
+                                           std::span<const RowInterval> rows) {
+  std::vector<RowInterval> selected_rows;
+  for (const RowInterval& interval : rows) {
+    for (uint64_t index = interval.begin; index < interval.end; ++index) {
+      if (keys[index].id_columns != keys[index].fields) selected_rows.push_back({index, index + 1});
+    }
+  }
+  return MergeIntervals(std::move(selected_rows));
+}
+
+// Whether one part has more of `id_matches` than chance explains, although each file may number its
+// rows from 1. Two unrelated rows with one number are as likely to have equal fields as two rows of
+// this file. A Poisson count reaches the limit below for about 1 part in 30 million, at worst.
+bool ExceedsChanceMatches(const RowSpool& spool, uint64_t compared_row_count,
+                          std::span<const TaggedRow> id_matches) {
+  if (id_matches.empty()) return false;
+  absl::flat_hash_map<uint64_t, uint32_t> counts;  // By RowKeys::fields.
+  double pair_count = 0;
+  for (const RowSpool::RowKeys& keys : spool.row_keys()) pair_count += counts[keys.fields]++;
+  const auto row_count = static_cast<double>(spool.row_count());
+  const double match_probability = 2 * pair_count / std::max(row_count * (row_count - 1), 1.0);
+  absl::flat_hash_map<uint64_t, double> match_counts;  // By tag.
+  return std::ranges::any_of(id_matches, [&](const TaggedRow& row) {
+    const auto shared_id_count =
+        static_cast<double>(std::min<uint64_t>(static_cast<uint32_t>(row.tag), compared_row_count));
+    return ++match_counts[row.tag] >= 8 + std::round(3 * match_probability * shared_id_count);
+  });
+}
+
+// If ids confirm some of `repeats`, then the earlier file had the same
+// id columns, and the others may be new events. Removes and returns those that fill no window by
+// themselves.
+std::vector<RowInterval> ExtractUnconfirmedRows(std::vector<RowInterval>& repeats,
+                                                std::span<const TaggedRow> column_matches,
+                                                std::span<const TaggedRow> id_matches) {
+  repeats = MergeIntervals(std::move(repeats));
+  std::vector<RowInterval> unconfirmed_rows = SubtractIntervals(
+      SubtractIntervals(repeats, ListIntervals(column_matches)), ListIntervals(id_matches));
+  if (CountRows(unconfirmed_rows) == CountRows(repeats)) return {};
+  std::erase_if(unconfirmed_rows,
+                [](RowInterval rows) { return rows.size() >= kWindowDistinctRows; });
+  repeats = SubtractIntervals(std::move(repeats), unconfirmed_rows);
+  return unconfirmed_rows;
 }
 
 // Adds those of `rows` that are not repeated.
+void AddUncertainRows(std::vector<RowInterval> rows, RowMatches& matches) {
+  matches.absent_rows = SubtractIntervals(matches.absent_rows, rows);
+  std::ranges::copy(matches.uncertain_rows, std::back_inserter(rows));
+  matches.uncertain_rows = SubtractIntervals(std::move(rows), matches.repeated_rows);
+}
+
+// Likewise.
 void AddAmbiguousRows(std::vector<RowInterval> rows, RowMatches& matches) {
   std::ranges::copy(matches.ambiguous_rows, std::back_inserter(rows));
   matches.ambiguous_rows = SubtractIntervals(std::move(rows), matches.repeated_rows);
-  std::ranges::copy(matches.ambiguous_rows, std::back_inserter(matches.uncertain_rows));
-  matches.uncertain_rows = MergeIntervals(std::move(matches.uncertain_rows));
-  matches.absent_rows = SubtractIntervals(matches.absent_rows, matches.ambiguous_rows);
+  AddUncertainRows(matches.ambiguous_rows, matches);
+}
+
+void AddIdMatches(const RowSpool& spool, uint64_t compared_row_count,
+                  std::span<const TaggedRow> id_matches, RowMatches& matches) {
+  if (ExceedsChanceMatches(spool, compared_row_count, id_matches)) {
+    AddAmbiguousRows(ListIntervals(id_matches), matches);
+  } else {
+    AddUncertainRows(ListIntervals(id_matches), matches);
+  }
 }
 
 struct SharedRows {
@@ -203,10 +264,11 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
   for (const uint64_t index : row_indices) {
     const RowSpool::RowKeys& row_keys = spool_.row_keys()[index];
     add_key(row_keys.fields);
-    if (spool_.has_top_level_ids() && row_keys.top_level_columns != row_keys.columns &&
-        row_keys.top_level_columns != row_keys.fields) {
-      add_key(ComputeTopLevelKey(row_keys));
-    }
+    const auto add_partial_key = [&](uint64_t key) {
+      if (key != row_keys.columns && key != row_keys.fields) add_key(SaltPartialKey(key));
+    };
+    if (spool_.has_top_level_ids()) add_partial_key(row_keys.top_level_columns);
+    add_partial_key(row_keys.id_columns);
     add_key(anchors_.window_hashes()[index]);
   }
   if (is_first_batch) {
@@ -243,6 +305,12 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
                    SelectStoredRows(client, candidates, own_parts, [&](uint64_t index) {
                      return anchors_.window_hashes()[index];
                    }));
+  ASSIGN_OR_RETURN(
+      const auto id_matches,
+      SelectPartialMatches(
+          client, keys, &RowSpool::RowKeys::id_columns,
+          SelectRowsWithIds(keys, SubtractIntervals(candidates, ListIntervals(column_matches))),
+          own_parts));
   const SharedRows shared =
       spool_.has_row_ids() ? SharedRows{.repeated = column_matches}
                            : ClassifyEqualRows(spool_, &RowSpool::RowKeys::columns, kMinEqualShare,
@@ -272,12 +340,17 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
   if (spool_.has_row_ids() && !column_matches.empty()) {
     matches.absent_rows = SubtractIntervals(rows, matches.repeated_rows);
   }
+  if (spool_.has_row_ids()) {
+    AddUncertainRows(ExtractUnconfirmedRows(matches.repeated_rows, column_matches, id_matches),
+                     matches);
+    AddIdMatches(spool_, CountRows(rows), id_matches, matches);
+  }
   if (spool_.has_top_level_ids()) {
     ASSIGN_OR_RETURN(
-        auto top_level_matches,
-        SelectTopLevelMatches(client, keys, SubtractIntervals(candidates, matches.repeated_rows),
-                              own_parts));
-    AddAmbiguousRows(std::move(top_level_matches), matches);
+        const auto top_level_matches,
+        SelectPartialMatches(client, keys, &RowSpool::RowKeys::top_level_columns,
+                             SubtractIntervals(candidates, matches.repeated_rows), own_parts));
+    AddAmbiguousRows(ListIntervals(top_level_matches), matches);
   }
   return matches;
 }
@@ -295,21 +368,32 @@ void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) co
     }
     std::vector<TaggedRow> rows;
     for (uint64_t index = first_row_index; index < spool_.row_count(); ++index) {
-      if (has_earlier_row[get_key(index)]) rows.push_back({index});
+      if (has_earlier_row[get_key(index)])
+        rows.push_back({index, ComputePartTag("", first_row_index)});
     }
     return rows;
   };
   std::vector<RowInterval> repeats = SelectImprobableRuns(
       spool_.row_hashes(),
       select_equal_rows([&](uint64_t index) { return anchors_.window_hashes()[index]; }));
+  repeats = SubtractIntervals(std::move(repeats), {{0, first_row_index}});
+  std::vector<TaggedRow> id_matches;
+  std::vector<RowInterval> unconfirmed_rows;
   if (spool_.has_row_ids()) {
-    std::ranges::copy(ListIntervals(select_equal_rows(
-                          [&](uint64_t index) { return spool_.row_keys()[index].columns; })),
-                      std::back_inserter(repeats));
+    const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
+    const auto column_matches =
+        select_equal_rows([&](uint64_t index) { return keys[index].columns; });
+    const std::vector<uint64_t> id_keys = spool_.ComputeIdKeys(first_row_index);
+    id_matches = select_equal_rows([&](uint64_t index) {
+      return id_keys[index] == keys[index].fields ? kNoWindow : id_keys[index];
+    });
+    std::ranges::copy(ListIntervals(column_matches), std::back_inserter(repeats));
+    unconfirmed_rows = ExtractUnconfirmedRows(repeats, column_matches, id_matches);
   }
   std::ranges::copy(matches.repeated_rows, std::back_inserter(repeats));
-  matches.repeated_rows = SubtractIntervals(repeats, {{0, first_row_index}});
-  matches.uncertain_rows = SubtractIntervals(matches.uncertain_rows, matches.repeated_rows);
+  matches.repeated_rows = MergeIntervals(std::move(repeats));
+  AddUncertainRows(std::move(unconfirmed_rows), matches);
+  AddIdMatches(spool_, spool_.row_count() - first_row_index, id_matches, matches);
   matches.absent_rows = SubtractIntervals(matches.absent_rows, matches.repeated_rows);
   // Timestamps that differ within a second show that two rows of one file are different events.
   const auto get_top_level_key = [&](uint64_t index) {

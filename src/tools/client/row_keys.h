@@ -1,8 +1,8 @@
 // Finds the single rows that the model has from other files (journal/file-producer-ids.md).
 //
-// Each batch stores up to three keys for a row: the hashes of its fields, of all its columns but
-// the label, and of its window. A file with top-level ids and nested JSON values adds a fourth,
-// of the top-level columns. Their tag identifies the part and gives its row count.
+// Each batch stores up to five keys for a row: the hashes of its fields, of those and its id
+// columns, of all its columns but the label, of its window, and in a file with top-level ids, of
+// its top-level columns. Their tag identifies the part and gives its row count.
 #pragma once
 
 #include <cstdint>
@@ -23,8 +23,8 @@ struct RowMatches {
   std::vector<RowInterval> uncertain_rows;
   // In no batch whose keys the cluster still has.
   std::vector<RowInterval> absent_rows;
-  // The `uncertain_rows` that do refuse the file: they equal an earlier row in top-level columns
-  // that look like ids, and differ in nested JSON values, which may be ids or metadata.
+  // The `uncertain_rows` that do refuse the file: they equal an earlier row in fields and in
+  // columns that look like ids, and differ in others, which may be part of the id or metadata.
   std::vector<RowInterval> ambiguous_rows;
   std::set<uint64_t> repeated_part_tags;  // Of the parts that have `repeated_rows`.
 };

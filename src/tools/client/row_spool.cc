@@ -46,9 +46,15 @@ uint64_t ExtendHash(uint64_t prefix_hash, uint64_t row_hash) {
   return HashBytes(ViewBytes(std::array{prefix_hash, row_hash}));
 }
 
-size_t CountDistinctHashes(std::vector<uint64_t> hashes) {
-  std::ranges::sort(hashes);
-  return hashes.size() - std::ranges::unique(hashes).size();
+uint64_t ComputeRowKey(uint64_t field_hash, uint64_t other_hash) {
+  return other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash);
+}
+
+size_t CountDistinctKeys(std::span<const RowSpool::RowKeys> row_keys,
+                         uint64_t RowSpool::RowKeys::* key) {
+  std::vector<uint64_t> hashes(row_keys.size());
+  std::ranges::transform(row_keys, hashes.begin(), key);
+  return CountDistinctHashes(std::move(hashes));
 }
 
 // Implements RowSpool::has_row_ids for the columns that `key` covers.
@@ -56,10 +62,8 @@ bool HasRowIds(std::span<const RowSpool::RowKeys> row_keys, uint64_t RowSpool::R
                size_t time_count, std::vector<uint64_t> id_hashes) {
   if (2 * time_count > row_keys.size()) return true;
   const size_t id_count = CountDistinctHashes(std::move(id_hashes));
-  if (2 * id_count <= row_keys.size()) return false;
-  std::vector<uint64_t> column_hashes(row_keys.size());
-  std::ranges::transform(row_keys, column_hashes.begin(), key);
-  return 100 * id_count >= 99 * CountDistinctHashes(std::move(column_hashes));
+  return 2 * id_count > row_keys.size() &&
+         DistinguishesRows(id_count, CountDistinctKeys(row_keys, key));
 }
 
 // Returns 0 if `row` has none.
@@ -96,12 +100,10 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     const auto other_hashes = other_columns.AddRow(reader.table_row(), spool.options_);
     const uint64_t field_hash =
         row.label ? HashFields(reader.table_row(), spool.options_) : hashes.as_float32;
-    const auto compute_key = [field_hash](uint64_t other_hash) {
-      return other_hash == 0 ? field_hash : ExtendHash(field_hash, other_hash);
-    };
+    spool.id_column_finder_.AddRow(other_columns.cells());
     const uint64_t time_hash = HashTimestamps(reader.table_row(), spool.options_.features);
-    spool.row_keys_.push_back({field_hash, compute_key(other_hashes.all),
-                               compute_key(other_hashes.top_level), time_hash});
+    spool.row_keys_.push_back({field_hash, ComputeRowKey(field_hash, other_hashes.all),
+                               ComputeRowKey(field_hash, other_hashes.top_level), time_hash});
     if (time_hash != 0) time_hashes.push_back(time_hash);
     if (other_hashes.all != 0) id_hashes.push_back(time_hash + other_hashes.all);
     if (other_hashes.top_level != 0)
@@ -120,6 +122,11 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
+  spool.id_column_finder_.FinishInput();
+  const std::vector<uint64_t> id_keys = spool.ComputeIdKeys(spool.row_count());
+  for (size_t index = 0; index < id_keys.size(); ++index) {
+    spool.row_keys_[index].id_columns = id_keys[index];
+  }
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
   spool.has_top_level_ids_ = HasRowIds(spool.row_keys_, &RowKeys::top_level_columns, time_count,
                                        std::move(top_level_id_hashes));
@@ -127,6 +134,15 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
                                                              time_count, std::move(id_hashes));
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
+}
+
+std::vector<uint64_t> RowSpool::ComputeIdKeys(uint64_t prefix_row_count) const {
+  std::vector<uint64_t> keys = id_column_finder_.ComputeIdHashes(
+      prefix_row_count, CountDistinctKeys(row_keys().first(prefix_row_count), &RowKeys::columns));
+  for (size_t index = 0; index < keys.size(); ++index) {
+    keys[index] = ComputeRowKey(row_keys_[index].fields, keys[index]);
+  }
+  return keys;
 }
 
 StatusOr<RowSpool::Prefix> RowSpool::ReadPrefix(uint64_t row_count) {

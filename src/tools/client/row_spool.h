@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/client/id_columns.h"
 #include "tools/client/request_rows.h"
 #include "tools/client/row_identity.h"
 
@@ -37,6 +38,7 @@ class RowSpool {
     uint64_t columns = 0;  // All but the label. Equals `fields` if no other column has a value.
     uint64_t top_level_columns = 0;  // `columns` without the values in JSON objects and arrays.
     uint64_t timestamps = 0;         // Of their text, whereas the other keys round them to seconds.
+    uint64_t id_columns = 0;         // The fields and the columns of IdColumnFinder.
   };
 
   // Reads `reader` to its end.
@@ -58,6 +60,9 @@ class RowSpool {
   bool has_row_ids() const { return has_row_ids_; }
   // The same without the values in JSON objects and arrays.
   bool has_top_level_ids() const { return has_top_level_ids_; }
+  // Returns RowKeys::id_columns of each row, for the id columns of the first `prefix_row_count`
+  // rows.
+  std::vector<uint64_t> ComputeIdKeys(uint64_t prefix_row_count) const;
 
   StatusOr<Prefix> ReadPrefix(uint64_t row_count);
   // Sets all but the ids and the other cells. Fastest for consecutive indices.
@@ -80,6 +85,7 @@ class RowSpool {
   std::string buffer_;
   std::vector<uint64_t> row_hashes_;
   std::vector<RowKeys> row_keys_;
+  IdColumnFinder id_column_finder_;
   bool has_row_ids_ = false;
   bool has_top_level_ids_ = false;
   uint64_t positive_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "api/http/json_text.h"
 #include "api/limits.h"
+#include "runtime/producer_metadata.h"
 #include "tools/client/label_order.h"
 #include "tools/client/released_prefix.h"
 #include "tools/client/spelling_counter.h"
@@ -14,15 +15,6 @@ namespace {
 using enum ProducerDescription::UndoneBatches;
 
 constexpr std::string_view kRemainderIdPrefix = "remainder:";
-
-// Returns the sentence that follows advice to give a new --producer-id, with its leading separator.
-// It is empty for any other --producer-id than a remainder's, whose rows may be intended repeats.
-std::string AdviseRemainderId(const KnownParts& known) {
-  if (known.name && !IsRemainder(known)) return "";
-  return fmt::format(
-      R"(. Start the id with "{}", so that rows that another file supplies first are refused)",
-      kRemainderIdPrefix);
-}
 
 // Returns advice if the model has some rows of `part`, but perhaps not all.
 std::optional<std::string> ExplainMissingRows(const FilePart& part) {
@@ -177,8 +169,8 @@ Status ScoreRows(BlockingClient& client, RowSpool& spool, RowInterval rows,
   return client.Post("/v1/score", body + "}").status();
 }
 
-// Each row also needs a label, two commas and four row keys, and a first batch has anchors.
-constexpr size_t kRowOverheadBytes = 3 + 4 * 16;
+// Each row also needs a label, two commas and its row keys, and a first batch has anchors.
+constexpr size_t kRowOverheadBytes = 3 + runtime::kMaxRowKeysPerRow * 16;
 constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
 
 uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
@@ -189,6 +181,13 @@ uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
 
 bool IsRemainder(const KnownParts& known) {
   return known.name && known.name->starts_with(kRemainderIdPrefix);
+}
+
+std::string AdviseRemainderId(const KnownParts& known) {
+  if (known.name && !IsRemainder(known)) return "";
+  return fmt::format(
+      R"(. Start the id with "{}", so that rows that another file supplies first are refused)",
+      kRemainderIdPrefix);
 }
 
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
@@ -241,8 +240,8 @@ Status CheckRollbacksAreRecorded(RowSpool& spool, const KnownParts& known) {
       StatusCode::kAlreadyExists,
       "an earlier release sent {} and later dropped its record of rollbacks, as it did in an "
       "export or a resize. If no rollback undid them, pass --assume-no-rollback. Otherwise train "
-      "the undone lines and any new ones as a separate file with a new --producer-id",
-      lines);
+      "the undone lines and any new ones as a separate file with a new --producer-id{}",
+      lines, AdviseRemainderId(known));
 }
 
 Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& known,
@@ -322,7 +321,8 @@ Status CheckAmbiguousRows(RowSpool& spool, const KnownParts& known,
   return MakeError(
       StatusCode::kAlreadyExists,
       "{} cannot be classified: earlier rows differ from them only within JSON objects or arrays, "
-      "whose values may be ids or metadata. Copy those that are new events, if any, to a separate "
+      "or in columns that are not unique, such as a date. Those values may be part of an id, or "
+      "metadata. Copy those that are new events, if any, to a separate "
       "file, and train it with a new --producer-id that does not start with \"{}\". {}",
       lines, kRemainderIdPrefix, advice);
 }

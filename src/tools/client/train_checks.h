@@ -18,6 +18,10 @@ namespace neurocut::tools {
 // match the interrupted or undone run.
 bool IsRemainder(const KnownParts& known);
 
+// Returns the sentence that follows advice to give a new --producer-id, with its leading separator.
+// It is empty for any other --producer-id than a remainder's, whose rows may be intended repeats.
+std::string AdviseRemainderId(const KnownParts& known);
+
 // Fails if a rollback has undone rows of `known`, or if another program has used a part's producer.
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known);
 

@@ -77,7 +77,7 @@ class Trainer {
       ASSIGN_OR_RETURN(part.producer, FetchProducer(client_, part.producer_id));
     }
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
-    RETURN_IF_ERROR(sender_.CheckRefusedBatches());
+    RETURN_IF_ERROR(sender_.CheckRefusedBatches(AdviseRemainderId(known_)));
     if (compares_row_keys) RETURN_IF_ERROR(CheckConcurrentRuns(unsent_rows));
     summary_.producer_id = known_.name.value_or(known_.parts.back().producer_id);
     return std::move(summary_);
@@ -127,7 +127,8 @@ class Trainer {
       ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.ambiguous_rows));
       return MakeError(StatusCode::kAlreadyExists,
                        "all rows are applied, but a concurrent run of another file sent rows that "
-                       "differ from {} only within JSON objects or arrays. If they are the same "
+                       "differ from {} only within JSON objects or arrays, or in columns that are "
+                       "not unique. If they are the same "
                        "events, roll back to a snapshot from before both runs",
                        lines);
     }

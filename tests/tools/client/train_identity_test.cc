@@ -333,6 +333,93 @@ TEST_F(TrainIdentityTest, NestedIdsDistinguishRowsWithEqualTopLevelColumns) {
   EXPECT_EQ(CountAppliedRows(), 25);
 }
 
+constexpr char kDatedHeader[] = "id,customer,day,y\n";
+
+// Without a header, and in descending order if `step` is -1.
+std::string FormatDatedRows(int first_id, int row_count, int day, int step = 1) {
+  std::string text;
+  for (int index = 0; index < row_count; ++index) {
+    text += fmt::format("{0},c{0},{1},0\n", first_id + step * index, day);
+  }
+  return text;
+}
+
+TEST_F(TrainIdentityTest, ChangedColumnDoesNotHideRepeatedIds) {
+  const std::string text = kDatedHeader + FormatDatedRows(0, 100, 1);
+  ASSERT_TRUE(TrainText(text).ok());
+  EXPECT_THAT(TrainText(kDatedHeader + FormatDatedRows(149, 58, 2, -1)).status(),
+              api::IsError(kAlreadyExists, "lines 52 to 59 cannot be classified"));
+  EXPECT_THAT(TrainText(text + FormatDatedRows(149, 58, 2, -1)).status(),
+              api::IsError(kAlreadyExists, "lines 152 to 159 cannot be classified"));
+  EXPECT_TRUE(TrainText(text + FormatDatedRows(149, 50, 2, -1)).ok());
+  EXPECT_EQ(CountAppliedRows(), 150);
+}
+
+TEST_F(TrainIdentityTest, AddedOrRemovedColumnsDoNotHideRepeatedIds) {
+  const auto format_events = [](int first_id, int step, std::string_view members) {
+    std::string text;
+    for (int index = 0; index < 100; ++index) {
+      text += fmt::format(R"({{"id":{0},{1}"customer":{0},"y":0}}{2})", first_id + step * index,
+                          members, '\n');
+    }
+    return text;
+  };
+  // A row with these has all five keys.
+  constexpr std::string_view kMembers = R"("day":1,"_meta":{"source":"a"},)";
+  ASSERT_TRUE(TrainText(format_events(0, 1, kMembers), {.batch_rows = 10}).ok());
+  ASSERT_TRUE(TrainText(format_events(1000, 1, "")).ok());
+  for (const std::string& text : {format_events(189, -1, ""), format_events(1189, -1, kMembers)}) {
+    EXPECT_THAT(TrainText(text).status(),
+                api::IsError(kAlreadyExists, "lines 91 to 100 cannot be classified"));
+  }
+}
+
+TEST_F(TrainIdentityTest, DatedFilesThatEachNumberTheirRowsAreApplied) {
+  Random random(1);
+  for (const uint64_t customer_count : {20, 200, 2000}) {
+    for (uint64_t day = 0; day < 15; ++day) {
+      std::string text = kDatedHeader;
+      for (int number = 1; number <= 300; ++number) {
+        text += fmt::format("{},c{},{},{:d}\n", number,
+                            customer_count + random.DrawBelow(customer_count), day,
+                            random.DrawBool(0.1));
+      }
+      ASSERT_EQ(TrainText(text).status(), OkStatus());
+    }
+  }
+}
+
+TEST_F(TrainIdentityTest, NewIdsThatExtendARunOfEqualFieldsAreNotCalledRepeats) {
+  const std::string text = kDatedHeader + FormatDatedRows(0, 100, 1);
+  ASSERT_TRUE(TrainText(text).ok());
+  const std::string new_rows = FormatDatedRows(100, 50, 2) + "900,c78,2,0\n901,c79,2,0\n";
+  for (const int day : {1, 2}) {
+    const std::string rows = new_rows + FormatDatedRows(80, 20, day);
+    EXPECT_THAT(TrainText(kDatedHeader + rows).status(),
+                api::IsError(kAlreadyExists,
+                             "lines 2 to 51 as a separate file, with those of lines 52 to 53"));
+    EXPECT_THAT(
+        TrainText(text + rows).status(),
+        api::IsError(kAlreadyExists,
+                     "lines 102 to 151 as a separate file, with those of lines 152 to 153"));
+  }
+  EXPECT_EQ(TrainText(kDatedHeader + new_rows).value().applied_row_count, 52);
+}
+
+TEST_F(TrainIdentityTest, OutdatedAdviceAfterABatchOverALimitLearnsEachRowOnce) {
+  service.SetOutcomes({kOk, kOutOfRange});
+  EXPECT_THAT(
+      TrainText(kDatedHeader + FormatDatedRows(0, 300, 1), {.max_rows_in_flight = 100}).status(),
+      api::IsError(kOutOfRange, R"(Start the id with "remainder:")"));
+  ASSERT_TRUE(TrainText(kDatedHeader + FormatDatedRows(100, 5, 1)).ok());
+  EXPECT_THAT(TrainText(kDatedHeader + FormatDatedRows(100, 100, 1), {.producer_id = "remainder:1"})
+                  .status(),
+              api::IsError(kAlreadyExists, "train lines 7 to 101 as a separate file"));
+  EXPECT_TRUE(
+      TrainText(kDatedHeader + FormatDatedRows(105, 95, 1), {.producer_id = "remainder:2"}).ok());
+  EXPECT_EQ(CountAppliedRows(), 300);
+}
+
 TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {
   const TrainFileOptions options = {.producer_id = "remainder:1"};
   ASSERT_TRUE(TrainText(FormatRows(100), options).ok());
