@@ -108,6 +108,7 @@ class TableParser {
       if (std::ranges::none_of(cells_,
                                [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
         ASSIGN_OR_RETURN(header_, ParseTableHeader(line, columns_));
+        has_header_line_ = true;
         return OkStatus();
       }
     }
@@ -116,6 +117,7 @@ class TableParser {
       return MakeError(kInvalid,
                        "the row has semicolons and commas; use a point as the decimal mark");
     }
+    if (row_count_ == 0) RETURN_IF_ERROR(ApplyComments());
     return ParseRow();
   }
 
@@ -130,14 +132,34 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    if (!is_at_first_row_) return OkStatus();
+    if (row_count_ > 0 || is_matrix_ || HasNamedIdColumns()) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
     ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
-    if (!header) return CheckCommentOrder(text, columns_, first_commented_column_);
-    if (std::exchange(has_comment_header_, true) && header->cell_indices != header_.cell_indices) {
+    if (!header) {
+      comment_status_.Update(comment_order_checker_.CheckComment(text, columns_));
+      return OkStatus();
+    }
+    if (comment_header_ && header->cell_indices != comment_header_->cell_indices) {
       return MakeError(kInvalid, "two comments name the columns in different orders; delete one");
     }
-    header_ = *header;
+    comment_header_ = header;
+    return OkStatus();
+  }
+
+  bool HasNamedIdColumns() const { return header_.is_named[0] && header_.is_named[1]; }
+
+  // Precedes the first row. A header that names both id columns makes the comments irrelevant.
+  Status ApplyComments() {
+    if (HasNamedIdColumns()) return OkStatus();
+    if (!comment_status_.ok()) return AddContext(comment_status_, "above this row");
+    if (!comment_header_) return OkStatus();
+    if (has_header_line_ && header_.cell_indices != comment_header_->cell_indices) {
+      return MakeError(kInvalid,
+                       "a comment names the columns in another order than the header has; name "
+                       "them {} in the header",
+                       fmt::join(columns_, ", "));
+    }
+    header_ = *comment_header_;
     return OkStatus();
   }
 
@@ -206,8 +228,10 @@ class TableParser {
   absl::FunctionRef<Status(const NumberRow&)> visit_row_;
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
-  bool has_comment_header_ = false;
-  std::optional<std::string_view> first_commented_column_;
+  bool has_header_line_ = false;
+  std::optional<TableHeader> comment_header_;
+  CommentOrderChecker comment_order_checker_;
+  Status comment_status_;
   bool is_at_first_line_ = true;
   bool is_at_first_row_ = true;
   uint64_t row_count_ = 0;

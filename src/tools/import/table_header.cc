@@ -27,12 +27,16 @@ constexpr auto kSynonyms = std::to_array<Synonym>({{"src", "source"},
                                                    {"postsynaptic", "target"},
                                                    {"neuron", "id"}});
 
+std::vector<std::string> SplitHeaderCells(std::string text) {
+  text.erase(text.find_last_not_of(",; \t\r") + 1);
+  std::vector<std::string> cells = absl::StrSplit(text, absl::ByAnyChar(",;\t"));
+  if (cells.size() == 1) cells = absl::StrSplit(text, ' ', absl::SkipEmpty());
+  return cells;
+}
+
 // The first word of each cell in lower case, with synonyms replaced.
 std::vector<std::string> ListNames(std::string_view line) {
-  std::string text = absl::AsciiStrToLower(std::string(line));
-  text.erase(text.find_last_not_of(",; \t\r") + 1);
-  std::vector<std::string> names = absl::StrSplit(text, absl::ByAnyChar(",;\t"));
-  if (names.size() == 1) names = absl::StrSplit(text, ' ', absl::SkipEmpty());
+  std::vector<std::string> names = SplitHeaderCells(absl::AsciiStrToLower(std::string(line)));
   for (std::string& name : names) {
     name.erase(name.begin(), std::ranges::find_if(name, absl::ascii_isalpha));
     name.erase(std::ranges::find_if_not(name, absl::ascii_isalpha), name.end());
@@ -64,6 +68,14 @@ void ResolvePrefixes(std::string_view line, std::span<const std::string_view> co
   }
 }
 
+Status MakePositionError(std::string_view name, std::string_view suggested_column,
+                         std::string_view column, std::span<const std::string_view> columns) {
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the header's name {:?} may mean {}, but has the position of {}; name the columns {}", name,
+      suggested_column, column, fmt::join(columns, ", "));
+}
+
 // Ordinary words start with "pre" or "to" too. So a name such as "tonode" or "token" may neither
 // set the order, nor be read as another column than it suggests.
 Status CheckUnnamedColumn(std::string_view name, std::string_view column,
@@ -72,10 +84,7 @@ Status CheckUnnamedColumn(std::string_view name, std::string_view column,
     if (!name.starts_with(prefix) || suggested_column == column ||
         std::ranges::count(columns, suggested_column) == 0)
       continue;
-    return MakeError(
-        StatusCode::kInvalidArgument,
-        "the header's name {:?} may mean {}, but has the position of {}; name the columns {}", name,
-        suggested_column, column, fmt::join(columns, ", "));
+    return MakePositionError(name, suggested_column, column, columns);
   }
   return OkStatus();
 }
@@ -103,13 +112,36 @@ std::vector<std::string> ListWords(std::string_view line) {
   return ListNames(text);
 }
 
+// ListWords with further synonyms. They may not set the order, but they are no ordinary words
+// either.
+std::vector<std::string> ListSuggestiveWords(std::string_view line) {
+  return ListWords(absl::StrReplaceAll(
+      absl::AsciiStrToLower(SeparateWords(line)),
+      {{"presyn", "source"}, {"fromnode", "source"}, {"postsyn", "target"}, {"tonode", "target"}}));
+}
+
+// Fails if a cell such as "id_target" is read as the other id column.
+Status CheckLaterWords(const TableHeader& header, std::string_view line,
+                       std::span<const std::string_view> columns) {
+  if (columns.size() != 3 || header.is_named[0] || header.is_named[1]) return OkStatus();
+  const std::vector<std::string> cells = SplitHeaderCells(std::string(line));
+  for (const size_t index : {0, 1}) {
+    const std::string& cell = cells[header.cell_indices[index]];
+    const auto has_word = [&](std::string_view column) {
+      return std::ranges::any_of(ListSuggestiveWords(cell),
+                                 [&](const std::string& word) { return word.contains(column); });
+    };
+    if (has_word(columns[1 - index]) && !has_word(columns[index])) {
+      return MakePositionError(cell, columns[1 - index], columns[index], columns);
+    }
+  }
+  return OkStatus();
+}
+
 // Whether a word for `later_column` precedes a word for `earlier_column` anywhere in `line`.
 bool HasReversedWords(std::string_view line, std::string_view earlier_column,
                       std::string_view later_column) {
-  // These may not set the order, but they are no ordinary words either.
-  const std::vector<std::string> words = ListWords(absl::StrReplaceAll(
-      absl::AsciiStrToLower(SeparateWords(line)),
-      {{"presyn", "source"}, {"fromnode", "source"}, {"postsyn", "target"}, {"tonode", "target"}}));
+  const std::vector<std::string> words = ListSuggestiveWords(line);
   const auto later_word = std::ranges::find_if(
       words, [&](const std::string& word) { return word.starts_with(later_column); });
   return std::any_of(later_word, words.end(),
@@ -193,6 +225,7 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
     }
     header.cell_indices[index] = cell - names.begin();
   }
+  RETURN_IF_ERROR(CheckLaterWords(header, line, columns));
   return header;
 }
 
@@ -215,17 +248,30 @@ StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
   return MakeOrderError("target", "source", columns);
 }
 
-Status CheckCommentOrder(std::string_view line, std::span<const std::string_view> columns,
-                         std::optional<std::string_view>& first_column) {
+Status CommentOrderChecker::CheckComment(std::string_view line,
+                                         std::span<const std::string_view> columns) {
   if (columns.size() != 3) return OkStatus();
+  const auto check_word = [&](std::string_view word, std::string_view& first_column) {
+    if (word.contains(columns[0])) {
+      if (first_column == columns[1]) return MakeOrderError(columns[1], columns[0], columns);
+      first_column = columns[0];
+    } else if (first_column.empty() && word.contains(columns[1])) {
+      first_column = columns[1];
+    }
+    return OkStatus();
+  };
   const std::string text = absl::AsciiStrToLower(std::string(line));
-  if (text.contains(columns[0])) {
-    if (first_column == columns[1]) return MakeOrderError(columns[1], columns[0], columns);
-    first_column = columns[0];
-  } else if (!first_column && text.contains(columns[1])) {
-    first_column = columns[1];
-  }
-  return OkStatus();
+  RETURN_IF_ERROR(check_word(text, first_mentioned_column_));
+  // Synonyms count only in a list's entry, because prose has "to" and "from" in any order.
+  std::vector<std::string> words = ListSuggestiveWords(line);
+  const bool is_numbered = std::erase(words, "column") + std::erase(words, "col") > 0 ||
+                           std::ranges::find_if(text, absl::ascii_isdigit) <
+                               std::ranges::find_if(text, absl::ascii_isalpha);
+  if (!is_numbered && words.size() != 1) return OkStatus();
+  const auto name = std::ranges::find_if(words, [&](const std::string& word) {
+    return word.starts_with(columns[0]) || word.starts_with(columns[1]);
+  });
+  return name == words.end() ? OkStatus() : check_word(*name, first_listed_column_);
 }
 
 }  // namespace neurocut::tools

@@ -29,9 +29,16 @@ StatusOr<TableHeader> ParseTableHeader(std::string_view line,
 StatusOr<std::optional<TableHeader>> ParseCommentHeader(std::string_view line,
                                                         std::span<const std::string_view> columns);
 
-// For the successive comments that are no header. Fails if the second of `columns` is named in an
-// earlier comment than the first. `first_column` keeps the one that was named first.
-Status CheckCommentOrder(std::string_view line, std::span<const std::string_view> columns,
-                         std::optional<std::string_view>& first_column);
+// Gets the successive comments that are no header. Not thread-safe.
+class CommentOrderChecker {
+ public:
+  // Fails if the second of `columns` is named before the first, among all comments or among the
+  // entries of a list, such as "1. dst".
+  Status CheckComment(std::string_view line, std::span<const std::string_view> columns);
+
+ private:
+  std::string_view first_mentioned_column_;
+  std::string_view first_listed_column_;
+};
 
 }  // namespace neurocut::tools

@@ -190,6 +190,28 @@ TEST_F(ImporterTest, CommentsThatMentionTheTargetFirstAreRefused) {
   EXPECT_EQ(ImportFiles({"# 1. source\n# 2. target\n# Each source is an input.\n1,9,0.5\n"}), "");
 }
 
+TEST_F(ImporterTest, TargetFirstIsRefusedInLaterWordsListsAndBelowTheHeader) {
+  for (const std::string preamble :
+       {"id_target,id_source,weight", "bodyId_post,bodyId_pre,weight", "node_to,node_from,weight",
+        "# Source: checkpoint 7\n# 1. target\n# 2. source", "# 1. postsynaptic\n# 2. presynaptic",
+        "# column 1: dst\n# column 2: src", "# dst\n# src",
+        "i,j,w\n# i is the target, j is the source"}) {
+    EXPECT_THAT(ImportFiles({preamble + "\n9,1,0.5\n"}), HasSubstr("may mean target")) << preamble;
+  }
+  EXPECT_THAT(ImportFiles({"# target,source,weight\nrow,col,value\n9,1,0.5\n"}),
+              HasSubstr("in another order than the header"));
+}
+
+TEST_F(ImporterTest, HeaderThatNamesTheIdColumnsOverridesProse) {
+  for (const std::string preamble :
+       {"# Target sparsity: 90%\n# License: open source\nsource,target,weight",
+        "source,target,weight\n# Converted to CSV from PyTorch", "id_source,id_target,weight",
+        "# source,target,weight\nrow,col,value"}) {
+    ASSERT_EQ(ImportFiles({preamble + "\n1,9,0.5\n2,9,2\n"}), "") << preamble;
+    EXPECT_THAT(ListLayerSizes(), ElementsAre(3, 1)) << preamble;
+  }
+}
+
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;
