@@ -42,12 +42,14 @@ StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
   }
   if (rows.end == 1 && spool.row_count() > 1) return Match::kUnrelated;
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({rows}));
+  ASSIGN_OR_RETURN(const std::string prefix_lines, spool.FormatLines({{0, rows.end}}));
   return MakeError(
       StatusCode::kAlreadyExists,
       "an earlier run sent the fields and labels of {}, but with other values in the columns that "
       "are not fields. If the rows are new events, give the file a new --producer-id. If they are "
-      "the same events, remove those columns",
-      lines);
+      "the same events, train {} as a separate file without any such column, and any later lines "
+      "as another file with all columns",
+      lines, prefix_lines);
 }
 
 Status MakeUsedNameError(const FilePart& part) {

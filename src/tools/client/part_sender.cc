@@ -137,8 +137,8 @@ StatusOr<PartSender::Batch> PartSender::EnqueueBatch(const FilePart& part, const
   body += R"(,"labels":[)";
   for (const bool label : batch.labels) body += label ? "1," : "0,";
   body.back() = ']';
-  body += "," + row_keys_.FormatBatchMembers(part, row_indices, !extra_members.empty(),
-                                             searched_version_);
+  body += "," + row_keys_.FormatBatchMembers(part, row_indices, batch.offsets.end,
+                                             !extra_members.empty(), searched_version_);
   client_.EnqueuePost("/v1/train", std::move(body) + "}");
   return batch;
 }

@@ -111,7 +111,10 @@ std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma)
   text = model::CanonicalizeCategory(text, buffer).value_or(text);
   const std::optional<double> number =
       text.contains('.') ? api::ParseFiniteNumber(text) : std::nullopt;
-  return number ? fmt::to_string(CoarsenNumber(RestoreFloat32(*number))) : std::string(text);
+  if (!number) return std::string(text);
+  // No float32 of this magnitude has a fraction, but an id such as 1711930000.101 does.
+  const bool may_be_id = std::abs(*number) >= 0x1p24 && *number != std::trunc(*number);
+  return fmt::to_string(may_be_id ? *number : CoarsenNumber(RestoreFloat32(*number)));
 }
 
 RowHashes HashRowWithLabel(const TableRow& row, bool label, const TableOptions& options) {
@@ -174,9 +177,11 @@ OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
   uint64_t sum = 0;
   cells_.clear();
   const auto add_cell = [&](std::string_view name, std::string_view text) {
-    // A column without a name is the index that pandas writes to CSV only.
+    // A number in a column without a name is the index that pandas writes to CSV only.
     // It writes an infinity to JSON as null.
-    if (name.empty() || IsAbsentCell(text) || text == "inf" || text == "-inf") return;
+    if ((name.empty() && api::ParseFiniteNumber(text)) || IsAbsentCell(text) || text == "inf" ||
+        text == "-inf")
+      return;
     ++hashes_.value_count;
     const uint64_t name_hash = HashBytes(NormalizeText(name));
     cells_.push_back(

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "api/row_key_json.h"
@@ -20,6 +21,8 @@ constexpr int kRowCountBits = 32;
 // The least share of a part that refuses a file: of equal rows, and of rows with only equal fields.
 constexpr double kMinEqualShare = 0.25;
 constexpr double kMinChangedShare = 0.75;
+// Fewer matches with one part are always taken for chance.
+constexpr int kMinMatchCount = 8;
 
 uint32_t HashProducerId(std::string_view producer_id) {
   return static_cast<uint32_t>(HashBytes(producer_id));
@@ -27,6 +30,11 @@ uint32_t HashProducerId(std::string_view producer_id) {
 
 // A part's first batch stores it, so it expires no later than the part's other keys.
 uint64_t ComputePartKey(const std::string& producer_id) { return HashBytes("part " + producer_id); }
+
+// In a file without ids, each batch stores it for the bit width of its end offset in the part.
+uint64_t ComputeProgressKey(uint64_t tag, uint64_t bit_width) {
+  return HashBytes(ViewBytes(std::array{tag, bit_width}), HashBytes("progress"));
+}
 
 StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys) {
   ASSIGN_OR_RETURN(
@@ -124,7 +132,8 @@ bool ExceedsChanceMatches(const RowSpool& spool, uint64_t compared_row_count,
   return std::ranges::any_of(id_matches, [&](const TaggedRow& row) {
     const auto shared_id_count =
         static_cast<double>(std::min<uint64_t>(static_cast<uint32_t>(row.tag), compared_row_count));
-    return ++match_counts[row.tag] >= 8 + std::round(3 * match_probability * shared_id_count);
+    return ++match_counts[row.tag] >=
+           kMinMatchCount + std::round(3 * match_probability * shared_id_count);
   });
 }
 
@@ -167,6 +176,33 @@ void AddIdMatches(const RowSpool& spool, uint64_t compared_row_count,
   }
 }
 
+std::vector<TaggedRow> RemoveRowsWithoutIds(const RowSpool& spool, std::vector<TaggedRow> rows) {
+  std::erase_if(rows, [&](const TaggedRow& row) { return !spool.HasIdValue(row.index); });
+  return rows;
+}
+
+using PartRowCounts = absl::flat_hash_map<uint64_t, uint64_t>;  // By tag.
+
+// Returns the row counts of the parts of `rows`. For an interrupted part with progress keys and
+// enough of `rows` to matter, it is at most twice the count of its applied rows.
+StatusOr<PartRowCounts> FetchPartRowCounts(BlockingClient& client,
+                                           std::span<const TaggedRow> rows) {
+  PartRowCounts row_counts;
+  absl::flat_hash_map<uint64_t, uint64_t> match_counts;  // By tag.
+  for (const TaggedRow& row : rows) {
+    uint64_t& row_count =
+        row_counts.try_emplace(row.tag, static_cast<uint32_t>(row.tag)).first->second;
+    if (++match_counts[row.tag] != kMinMatchCount) continue;
+    std::array<uint64_t, kRowCountBits + 1> keys{};
+    for (size_t index = 0; index < keys.size(); ++index)
+      keys[index] = ComputeProgressKey(row.tag, index);
+    ASSIGN_OR_RETURN(std::vector<uint64_t> tags, FetchTags(client, keys));
+    while (!tags.empty() && tags.back() == 0) tags.pop_back();
+    if (!tags.empty()) row_count = std::min(row_count, uint64_t{1} << (tags.size() - 1));
+  }
+  return row_counts;
+}
+
 struct SharedRows {
   std::vector<TaggedRow> suspected;  // Their part has a large share of equal rows.
   std::vector<TaggedRow> repeated;   // Chance does not explain that share.
@@ -181,9 +217,10 @@ struct SharedRows {
 //
 // A tag names only the oldest part with a key. So a part is taken to have as large a share of rows
 // with other tags as the rest of the file has.
-SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t RowSpool::RowKeys::* key,
-                             double min_share, uint64_t compared_row_count,
-                             std::span<const TaggedRow> rows) {
+StatusOr<SharedRows> ClassifyEqualRows(BlockingClient& client, const RowSpool& spool,
+                                       uint64_t RowSpool::RowKeys::* key, double min_share,
+                                       uint64_t compared_row_count,
+                                       std::span<const TaggedRow> rows) {
   absl::flat_hash_map<uint64_t, uint32_t> counts;  // By key.
   for (const RowSpool::RowKeys& keys : spool.row_keys()) ++counts[keys.*key];
   const auto pair_count = static_cast<double>(
@@ -195,9 +232,10 @@ SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t RowSpool::RowKeys::
     ++match_counts[row.tag];
     ++total_match_count;
   }
+  ASSIGN_OR_RETURN(const PartRowCounts part_row_counts, FetchPartRowCounts(client, rows));
   SharedRows shared;
   for (const TaggedRow& row : rows) {
-    const double part_row_count = static_cast<uint32_t>(row.tag);
+    const auto part_row_count = static_cast<double>(part_row_counts.at(row.tag));
     const double match_count = match_counts[row.tag];
     const auto row_count = static_cast<double>(compared_row_count);
     const double min_count = min_share * std::min(part_row_count, row_count);
@@ -208,7 +246,8 @@ SharedRows ClassifyEqualRows(const RowSpool& spool, uint64_t RowSpool::RowKeys::
     }
     shared.suspected.push_back(row);
     const double matches_per_pair = 2 * part_row_count / static_cast<double>(spool.row_count());
-    if (match_count >= matches_per_pair * (3 * pair_count + 20) + 8) shared.repeated.push_back(row);
+    if (match_count >= matches_per_pair * (3 * pair_count + 20) + kMinMatchCount)
+      shared.repeated.push_back(row);
   }
   return shared;
 }
@@ -252,23 +291,26 @@ StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer
 
 std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
                                             std::span<const uint64_t> row_indices,
-                                            bool is_first_batch,
+                                            uint64_t end_offset, bool is_first_batch,
                                             std::optional<uint64_t> searched_version) const {
   std::vector<uint64_t> keys;
   absl::flat_hash_set<uint64_t> distinct_keys = {kNoWindow};
   const auto add_key = [&](uint64_t key) {
     if (distinct_keys.insert(key).second) keys.push_back(key);
   };
-  for (const uint64_t index : row_indices) add_key(spool_.row_keys()[index].columns);
+  for (const uint64_t index : row_indices) {
+    if (spool_.HasIdValue(index)) add_key(spool_.row_keys()[index].columns);
+  }
   const size_t unique_key_count = searched_version && spool_.has_row_ids() ? keys.size() : 0;
   for (const uint64_t index : row_indices) {
     const RowSpool::RowKeys& row_keys = spool_.row_keys()[index];
+    add_key(row_keys.columns);
     add_key(row_keys.fields);
     const auto add_partial_key = [&](uint64_t key) {
       if (key != row_keys.columns && key != row_keys.fields) add_key(SaltPartialKey(key));
     };
     if (spool_.has_top_level_ids()) add_partial_key(row_keys.top_level_columns);
-    add_partial_key(row_keys.id_columns);
+    if (spool_.has_row_ids()) add_partial_key(row_keys.id_columns);
     add_key(anchors_.window_hashes()[index]);
   }
   if (is_first_batch) {
@@ -277,6 +319,7 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
     add_key(ComputePartKey(part.producer_id));
   }
   const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
+  if (!spool_.has_row_ids()) add_key(ComputeProgressKey(tag, std::bit_width(end_offset)));
   return fmt::format(
       R"("row_keys":"{}","row_tag":"{}","unique_key_count":{},"unique_after_version":{})",
       api::FormatHexIntegers(keys), api::FormatHexIntegers(std::array{tag}), unique_key_count,
@@ -311,16 +354,17 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
           client, keys, &RowSpool::RowKeys::id_columns,
           SelectRowsWithIds(keys, SubtractIntervals(candidates, ListIntervals(column_matches))),
           own_parts));
-  const SharedRows shared =
-      spool_.has_row_ids() ? SharedRows{.repeated = column_matches}
-                           : ClassifyEqualRows(spool_, &RowSpool::RowKeys::columns, kMinEqualShare,
-                                               CountRows(rows), column_matches);
+  SharedRows shared = {column_matches, RemoveRowsWithoutIds(spool_, column_matches)};
+  if (!spool_.has_row_ids()) {
+    ASSIGN_OR_RETURN(shared, ClassifyEqualRows(client, spool_, &RowSpool::RowKeys::columns,
+                                               kMinEqualShare, CountRows(rows), column_matches));
+  }
   // A column such as an export date or a status may differ between two copies of a row.
-  const std::vector<TaggedRow> changed_rows =
-      ClassifyEqualRows(spool_, &RowSpool::RowKeys::fields,
-                        shared.repeated.empty() ? kMinChangedShare : 0, CountRows(rows),
-                        field_matches)
-          .repeated;
+  ASSIGN_OR_RETURN(const SharedRows shared_fields,
+                   ClassifyEqualRows(client, spool_, &RowSpool::RowKeys::fields,
+                                     shared.repeated.empty() ? kMinChangedShare : 0,
+                                     CountRows(rows), field_matches));
+  const std::vector<TaggedRow>& changed_rows = shared_fields.repeated;
   std::vector<RowInterval> repeats = SelectImprobableRuns(spool_.row_hashes(), window_matches);
   if (!repeats.empty()) {
     for (const TaggedRow& row : window_matches) matches.repeated_part_tags.insert(row.tag);
@@ -337,7 +381,7 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
           ? ListIntervals(shared.repeated.empty() ? shared.suspected : column_matches)
           : candidates,
       matches.repeated_rows);
-  if (spool_.has_row_ids() && !column_matches.empty()) {
+  if (spool_.has_row_ids() && !shared.repeated.empty()) {
     matches.absent_rows = SubtractIntervals(rows, matches.repeated_rows);
   }
   if (spool_.has_row_ids()) {
@@ -350,7 +394,7 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
         const auto top_level_matches,
         SelectPartialMatches(client, keys, &RowSpool::RowKeys::top_level_columns,
                              SubtractIntervals(candidates, matches.repeated_rows), own_parts));
-    AddAmbiguousRows(ListIntervals(top_level_matches), matches);
+    AddAmbiguousRows(ListIntervals(RemoveRowsWithoutIds(spool_, top_level_matches)), matches);
   }
   return matches;
 }
@@ -379,7 +423,7 @@ void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) co
   repeats = SubtractIntervals(std::move(repeats), {{0, first_row_index}});
   std::vector<TaggedRow> id_matches;
   std::vector<RowInterval> unconfirmed_rows;
-  if (spool_.has_row_ids()) {
+  if (spool_.PrefixHasRowIds(first_row_index)) {
     const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
     const auto column_matches =
         select_equal_rows([&](uint64_t index) { return keys[index].columns; });
@@ -387,21 +431,23 @@ void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) co
     id_matches = select_equal_rows([&](uint64_t index) {
       return id_keys[index] == keys[index].fields ? kNoWindow : id_keys[index];
     });
-    std::ranges::copy(ListIntervals(column_matches), std::back_inserter(repeats));
+    std::ranges::copy(ListIntervals(RemoveRowsWithoutIds(spool_, column_matches)),
+                      std::back_inserter(repeats));
     unconfirmed_rows = ExtractUnconfirmedRows(repeats, column_matches, id_matches);
+    std::ranges::copy(ListIntervals(column_matches), std::back_inserter(unconfirmed_rows));
   }
   std::ranges::copy(matches.repeated_rows, std::back_inserter(repeats));
   matches.repeated_rows = MergeIntervals(std::move(repeats));
   AddUncertainRows(std::move(unconfirmed_rows), matches);
   AddIdMatches(spool_, spool_.row_count() - first_row_index, id_matches, matches);
   matches.absent_rows = SubtractIntervals(matches.absent_rows, matches.repeated_rows);
+  if (!spool_.has_top_level_ids()) return;
   // Timestamps that differ within a second show that two rows of one file are different events.
   const auto get_top_level_key = [&](uint64_t index) {
     return spool_.row_keys()[index].top_level_columns + spool_.row_keys()[index].timestamps;
   };
-  AddAmbiguousRows(spool_.has_top_level_ids() ? ListIntervals(select_equal_rows(get_top_level_key))
-                                              : std::vector<RowInterval>(),
-                   matches);
+  AddAmbiguousRows(
+      ListIntervals(RemoveRowsWithoutIds(spool_, select_equal_rows(get_top_level_key))), matches);
 }
 
 }  // namespace neurocut::tools

@@ -40,10 +40,11 @@ class FileRowKeys {
   FileRowKeys(const RowSpool& spool, const FileAnchors& anchors)
       : spool_(spool), anchors_(anchors) {}
 
-  // Returns the JSON members of the batch of `part` that has the rows with `row_indices`. If the
-  // file has ids, the batch fails if another part has sent one of them after `searched_version`.
+  // Returns the JSON members of the batch of `part` that has the rows with `row_indices`, which end
+  // at `end_offset` in its send order. If the file has ids, the batch fails if another part has
+  // sent one of them after `searched_version`.
   std::string FormatBatchMembers(const FilePart& part, std::span<const uint64_t> row_indices,
-                                 bool is_first_batch,
+                                 uint64_t end_offset, bool is_first_batch,
                                  std::optional<uint64_t> searched_version) const;
 
   // Compares `rows` with those of all parts except `own_producer_ids`.

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdlib>
 #include <cstring>
 
+#include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "base/files.h"
 
@@ -59,21 +61,31 @@ size_t CountDistinctKeys(std::span<const RowSpool::RowKeys> row_keys,
 
 // Implements RowSpool::has_row_ids for the columns that `key` covers.
 bool HasRowIds(std::span<const RowSpool::RowKeys> row_keys, uint64_t RowSpool::RowKeys::* key,
-               size_t time_count, std::vector<uint64_t> id_hashes) {
+               size_t time_count, size_t id_count) {
   if (2 * time_count > row_keys.size()) return true;
-  const size_t id_count = CountDistinctHashes(std::move(id_hashes));
   return 2 * id_count > row_keys.size() &&
          DistinguishesRows(id_count, CountDistinctKeys(row_keys, key));
 }
 
-// Returns 0 if `row` has none.
-uint64_t HashTimestamps(const TableRow& row, const model::FeatureSettings& features) {
-  uint64_t hash = 0;
+// Both are 0 for a row without a timestamp.
+struct TimestampHashes {
+  uint64_t texts = 0;
+  uint64_t milliseconds = 0;
+};
+
+TimestampHashes HashTimestamps(const TableRow& row, const model::FeatureSettings& features) {
+  TimestampHashes hashes;
   for (const std::string& text :
        std::span(row.values).first(features.categorical.size()).last(features.timestamp_count)) {
-    if (!text.empty()) hash = HashBytes(text, hash);
+    if (text.empty()) continue;
+    hashes.texts = HashBytes(text, hashes.texts);
+    // ParseUnixMilliseconds drops the fraction of a Unix time in seconds.
+    const int64_t milliseconds =
+        ParseUnixMilliseconds(text).value_or(0) +
+        std::llround(1000 * std::fmod(api::ParseFiniteNumber(text).value_or(0), 1));
+    hashes.milliseconds = ExtendHash(hashes.milliseconds, milliseconds);
   }
-  return hash;
+  return hashes;
 }
 
 }  // namespace
@@ -101,9 +113,11 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     const uint64_t field_hash =
         row.label ? HashFields(reader.table_row(), spool.options_) : hashes.as_float32;
     spool.id_column_finder_.AddRow(other_columns.cells());
-    const uint64_t time_hash = HashTimestamps(reader.table_row(), spool.options_.features);
+    const auto [time_hash, millisecond_hash] =
+        HashTimestamps(reader.table_row(), spool.options_.features);
     spool.row_keys_.push_back({field_hash, ComputeRowKey(field_hash, other_hashes.all),
-                               ComputeRowKey(field_hash, other_hashes.top_level), time_hash});
+                               ComputeRowKey(field_hash, other_hashes.top_level),
+                               millisecond_hash});
     if (time_hash != 0) time_hashes.push_back(time_hash);
     if (other_hashes.all != 0) id_hashes.push_back(time_hash + other_hashes.all);
     if (other_hashes.top_level != 0)
@@ -126,14 +140,32 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   const std::vector<uint64_t> id_keys = spool.ComputeIdKeys(spool.row_count());
   for (size_t index = 0; index < id_keys.size(); ++index) {
     spool.row_keys_[index].id_columns = id_keys[index];
+    spool.has_id_columns_ |= id_keys[index] != spool.row_keys_[index].fields;
   }
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
+  const size_t id_count = CountDistinctHashes(std::move(id_hashes));
   spool.has_top_level_ids_ = HasRowIds(spool.row_keys_, &RowKeys::top_level_columns, time_count,
-                                       std::move(top_level_id_hashes));
-  spool.has_row_ids_ = spool.has_top_level_ids_ || HasRowIds(spool.row_keys_, &RowKeys::columns,
-                                                             time_count, std::move(id_hashes));
+                                       CountDistinctHashes(std::move(top_level_id_hashes)));
+  spool.has_row_ids_ = spool.has_top_level_ids_ ||
+                       HasRowIds(spool.row_keys_, &RowKeys::columns, time_count, id_count);
+  const size_t distinct_row_count = CountDistinctKeys(spool.row_keys_, &RowKeys::columns);
+  spool.has_distinct_timestamps_ = 2 * time_count > distinct_row_count;
+  spool.has_distinct_other_values_ = DistinguishesRows(id_count, distinct_row_count);
   RETURN_IF_ERROR(spool.SeekToRow(0));
   return spool;
+}
+
+bool RowSpool::HasIdValue(uint64_t row_index) const {
+  const RowKeys& keys = row_keys_[row_index];
+  return (has_distinct_timestamps_ && keys.timestamps != 0) ||
+         (has_id_columns_ ? keys.id_columns : keys.columns) != keys.fields;
+}
+
+bool RowSpool::PrefixHasRowIds(uint64_t prefix_row_count) const {
+  return has_row_ids_ ||
+         ((has_distinct_timestamps_ || has_distinct_other_values_) &&
+          2 * CountDistinctKeys(row_keys().first(prefix_row_count), &RowKeys::columns) >
+              prefix_row_count);
 }
 
 std::vector<uint64_t> RowSpool::ComputeIdKeys(uint64_t prefix_row_count) const {

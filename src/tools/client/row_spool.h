@@ -37,7 +37,7 @@ class RowSpool {
     uint64_t fields = 0;
     uint64_t columns = 0;  // All but the label. Equals `fields` if no other column has a value.
     uint64_t top_level_columns = 0;  // `columns` without the values in JSON objects and arrays.
-    uint64_t timestamps = 0;         // Of their text, whereas the other keys round them to seconds.
+    uint64_t timestamps = 0;         // In milliseconds, whereas the other keys have seconds.
     uint64_t id_columns = 0;         // The fields and the columns of IdColumnFinder.
   };
 
@@ -60,6 +60,11 @@ class RowSpool {
   bool has_row_ids() const { return has_row_ids_; }
   // The same without the values in JSON objects and arrays.
   bool has_top_level_ids() const { return has_top_level_ids_; }
+  // For a file with ids: whether this row has one, and not just empty cells in those columns.
+  bool HasIdValue(uint64_t row_index) const;
+  // Like has_row_ids, but later repeats of the first `prefix_row_count` rows do not count against
+  // it.
+  bool PrefixHasRowIds(uint64_t prefix_row_count) const;
   // Returns RowKeys::id_columns of each row, for the id columns of the first `prefix_row_count`
   // rows.
   std::vector<uint64_t> ComputeIdKeys(uint64_t prefix_row_count) const;
@@ -86,6 +91,10 @@ class RowSpool {
   std::vector<uint64_t> row_hashes_;
   std::vector<RowKeys> row_keys_;
   IdColumnFinder id_column_finder_;
+  bool has_id_columns_ = false;
+  // The two criteria of has_row_ids, for the distinct rows.
+  bool has_distinct_timestamps_ = false;
+  bool has_distinct_other_values_ = false;
   bool has_row_ids_ = false;
   bool has_top_level_ids_ = false;
   uint64_t positive_count_ = 0;

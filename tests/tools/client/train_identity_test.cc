@@ -420,6 +420,77 @@ TEST_F(TrainIdentityTest, OutdatedAdviceAfterABatchOverALimitLearnsEachRowOnce) 
   EXPECT_EQ(CountAppliedRows(), 300);
 }
 
+TEST_F(TrainIdentityTest, LargeIdsKeepTheirDigitsAfterAPoint) {
+  ASSERT_TRUE(TrainText("id,customer,y\n1711930000.101,c,0\n").ok());
+  EXPECT_THAT(TrainText("id,customer,y\n1711930000.102,c,0\n").status(),
+              api::IsError(kAlreadyExists, "columns that are not fields"));
+  // As pandas writes the first id to JSON.
+  EXPECT_EQ(
+      TrainText(R"({"id":1711930000.1010000706,"customer":"c","y":0})").value().skipped_row_count,
+      1);
+}
+
+TEST_F(TrainIdentityTest, TextInAColumnWithoutANameIsAnId) {
+  ASSERT_TRUE(TrainText(",customer,y\ntx-1,a,0\ntx-2,b,0\n").ok());
+  EXPECT_THAT(TrainText(",customer,y\ntx-3,c,0\ntx-2,b,0\n").status(),
+              api::IsError(kAlreadyExists, "line 3 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, RowWithAnEmptyIdIsNoCertainRepeat) {
+  for (const auto& [first_id, day] : {std::pair(0, ""), std::pair(1000, "1")}) {
+    const std::string row = fmt::format(",c{},{},0\n", first_id + 7, day);
+    const std::string text = kDatedHeader + FormatDatedRows(first_id, 200, 1) + row;
+    ASSERT_TRUE(TrainText(text).ok());
+    EXPECT_THAT(TrainText(kDatedHeader + FormatDatedRows(first_id + 199, 200, 1) + row).status(),
+                api::IsError(kAlreadyExists, "with those of line 202 that"));
+    EXPECT_TRUE(TrainText(kDatedHeader + FormatDatedRows(first_id + 200, 200, 1) + row).ok());
+    EXPECT_TRUE(TrainText(text + FormatDatedRows(first_id + 400, 200, 1).append(row)).ok());
+  }
+}
+
+TEST_F(TrainIdentityTest, AppendedCopiesOfAllRowsDoNotHideTheIds) {
+  std::string text = kDatedHeader + FormatDatedRows(0, 100, 1);
+  ASSERT_TRUE(TrainText(text).ok());
+  for (int copy_count = 1; copy_count <= 3; ++copy_count) {
+    text += FormatDatedRows(99, 100, 1, -1);
+    ASSERT_THAT(TrainText(text).status(), api::IsError(kAlreadyExists, "repeat rows"));
+  }
+}
+
+TEST_F(TrainIdentityTest, SpellingOfATimestampDoesNotDistinguishRows) {
+  const TemporaryFile file(
+      "time,y\n2025-01-04T14:13:20.04Z,0\n2025-01-04 14:13:20.040+00:00,0\n"
+      "1736000000040,0\n1736000000.04,0\n1736000000.08,0\n");
+  BlockingClient client({GetEndpoint()});
+  ModelDescription model = FetchModelDescription(client).value();
+  model.features = model::FeatureSettings{.categorical = {"time"}, .timestamp_count = 1};
+  auto reader = RequestRowReader::Open(file.path(), model, {.label_column = "y"});
+  const RowSpool spool = RowSpool::Create(reader.value()).value();
+  EXPECT_EQ(std::ranges::count(spool.row_keys(), spool.row_keys()[0].timestamps,
+                               &RowSpool::RowKeys::timestamps),
+            4);
+}
+
+TEST_F(TrainIdentityTest, ShareOfAnInterruptedRunWithoutIdsCountsItsAppliedRows) {
+  service.SetOutcomes({kOk, kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(FormatRows(2000), {.max_rows_in_flight = 100}).ok());
+  std::string text(kHeader);
+  for (int index = 3999; index >= 0; --index) text += FormatMoreRows(1, index);
+  EXPECT_THAT(TrainText(text).status(),
+              api::IsError(kAlreadyExists, "train lines 2 to 3801 as a separate file."));
+}
+
+TEST_F(TrainIdentityTest, AdviceForOtherColumnValuesKeepsTheIdsOfLaterLines) {
+  ASSERT_TRUE(TrainText(kDatedHeader + FormatDatedRows(0, 2, 1)).ok());
+  ASSERT_TRUE(TrainText(kDatedHeader + FormatDatedRows(50, 2, 2)).ok());
+  EXPECT_THAT(TrainText(kDatedHeader + FormatDatedRows(0, 51, 2)).status(),
+              api::IsError(kAlreadyExists, "train lines 2 to 3 as a separate file without any"));
+  EXPECT_TRUE(TrainText("customer,y\nc0,0\nc1,0\n").ok());
+  EXPECT_THAT(TrainText(kDatedHeader + FormatDatedRows(2, 49, 2)).status(),
+              api::IsError(kAlreadyExists, "train lines 2 to 49 as a separate file."));
+  EXPECT_EQ(CountAppliedRows(), 4);
+}
+
 TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {
   const TrainFileOptions options = {.producer_id = "remainder:1"};
   ASSERT_TRUE(TrainText(FormatRows(100), options).ok());

@@ -1,0 +1,11 @@
+# Rows with an empty id counted as certain repeats
+
+**Found by** a model testing the clients. Following the advice applied 9,975 of 10,000 events, because 0.8% of a file's ids were empty.
+
+**Cause.** The identifying key of such a row is that of its fields, which every row stores.
+
+**Fix.** A row without a value in an id column, or a timestamp in a file of distinct ones, neither refuses a file by itself nor excludes a concurrent run. A refusal lists it as uncertain.
+
+**Test.** `RowWithAnEmptyIdIsNoCertainRepeat`.
+
+**Cost.** An overlap of only a few such rows is learned twice, as in a file without ids.
