@@ -119,19 +119,71 @@ def test_archive_has_no_gap_after_trimming_crashes_a_rate_change_and_a_rollback(
     audited.assert_reproduces(audited.replies[-1])
 
 
-def test_a_gap_is_reported_exactly_and_ends_with_a_snapshot(start_cluster, tmp_path):
-    audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
+def create_gap(audited):
+    """Returns a version whose step the controllers delete before a run has copied it."""
     audited.update_archive()
     audited.train_and_score()
     audited.update_archive(retain_mb=0)
     lost_version = audited.train_and_score()
     audited.cluster.get_gateway().wait_for_checkpoint(lost_version)
     audited.train_until_log_is_trimmed()
+    return lost_version
+
+
+def get_reported_gap(audited):
     result = audited.update_archive(check=False)
     assert result.returncode == 1
-    first, last = map(
-        int, re.search(r"cannot reproduce versions (\d+)-(\d+)", result.stderr).groups()
-    )
+    return map(int, re.search(r"cannot reproduce versions (\d+)-(\d+)", result.stderr).groups())
+
+
+def interrupt_follower(audited, condition, signal_number):
+    """Sends the signal once condition() holds, and returns the exit code."""
+    url = audited.cluster.list_urls()[0]
+    command = build_command("archive", audited.archive, url=url, follow=True)
+    with subprocess.Popen(command) as follower:
+        try:
+            wait_until(condition, "the follower has passed the gap")
+            follower.send_signal(signal_number)
+            return follower.wait(TIMEOUT_SECONDS)
+        finally:
+            follower.kill()
+
+
+def test_a_run_that_is_stopped_while_it_searches_reports_its_gap(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
+    lost_version = create_gap(audited)
+    with audited.cluster.pause_node("controller-2"):
+        gateway = audited.cluster.get_gateway()
+        wait_until(
+            lambda: any(node["health"] == "down" for node in gateway.get_status()["nodes"]),
+            "the paused controller is down",
+        )
+        has_copied = (audited.archive / "incomplete-steps").exists
+        assert interrupt_follower(audited, has_copied, signal.SIGTERM) == 1
+    first, last = get_reported_gap(audited)
+    assert first <= lost_version <= last
+    audited.update_archive()
+
+
+def test_the_next_run_reports_the_gap_of_a_killed_run(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
+    lost_version = create_gap(audited)
+    old_files = set(audited.archive.glob("steps-*"))
+
+    def has_published_steps():
+        audited.cluster.run_client("rollback", to_version=0, check=False)  # It starts a new file.
+        return set(audited.archive.glob("steps-*")) != old_files
+
+    interrupt_follower(audited, has_published_steps, signal.SIGKILL)
+    first, last = get_reported_gap(audited)
+    assert first <= lost_version <= last
+    audited.update_archive()
+
+
+def test_a_gap_is_reported_exactly_and_ends_with_a_snapshot(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=2, checkpoint_interval_ms=200), tmp_path)
+    lost_version = create_gap(audited)
+    first, last = get_reported_gap(audited)
     assert first <= lost_version <= last
     for version in (first, last):
         error = get_error_output(

@@ -249,6 +249,9 @@ Status Archive::PruneBefore(uint64_t version) {
     range.set_first(first);
     range.set_last(last);
   }
+  if (manifest.has_reported_version()) {
+    manifest.set_reported_version(std::max(manifest.reported_version(), version));
+  }
   RETURN_IF_ERROR(WriteManifest(path, manifest));
   for (const auto& [first_version, file] : old_index.runs) {
     if (!index.runs.contains(first_version))
@@ -279,6 +282,12 @@ VersionRanges Archive::ListPrunedSteps() const {
     ranges.push_back({range.first(), range.last()});
   }
   return ranges;
+}
+
+Status Archive::StoreReportedVersion(uint64_t version) {
+  if (manifest.has_reported_version() && manifest.reported_version() == version) return OkStatus();
+  manifest.set_reported_version(version);
+  return WriteManifest(path, manifest);
 }
 
 uint64_t Archive::GetNewestVersion() const {

@@ -35,6 +35,8 @@ struct Archive {
   // damaged or `version` is not reproducible. The caller must hold the directory's lock.
   Status PruneBefore(uint64_t version);
   VersionRanges ListPrunedSteps() const;
+  // See Manifest.reported_version. The caller must hold the directory's lock.
+  Status StoreReportedVersion(uint64_t version);
 
   // Of any step or snapshot, or else the initial version.
   uint64_t GetNewestVersion() const;

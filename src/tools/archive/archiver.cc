@@ -114,10 +114,11 @@ class Archiver {
     RemoveIncompleteSnapshots(archive_.path);
     RETURN_IF_ERROR(copier_.ReadNewestRecord());
     RETURN_IF_ERROR(ReadSnapshotRowCount());
+    RETURN_IF_ERROR(InitializeReportedVersion());
     while (true) {
-      if (!reported_version_) ReportNewGaps();
       RETURN_IF_ERROR(CopyLog());
       RETURN_IF_ERROR(AdvanceSnapshot());
+      RETURN_IF_ERROR(InitializeReportedVersion());
       RETURN_IF_ERROR(LowerLimitIfSafe());
       if (options_.is_stop_requested() || (!options_.is_following && IsUpToDate())) break;
       if (BootClock::now() >= publish_time_ + kPublishInterval) RETURN_IF_ERROR(PublishSteps());
@@ -130,6 +131,11 @@ class Archiver {
           "the controllers still retain {} MB, because one that may have missing steps did not "
           "answer, or the change was not confirmed; run the command again",
           *retention_megabytes_);
+    }
+    // After a stop during the search, the next run finds the missing steps or reports them again.
+    ReportNewGaps();
+    if (reported_version_ && is_search_finished_) {
+      RETURN_IF_ERROR(archive_.StoreReportedVersion(*reported_version_));
     }
     if (snapshot_.valid()) options_.on_note("Finishing a snapshot; a second signal abandons it");
     return ArchiverResult{archive_.DescribeVersions(archive_.GetNewestVersion()), has_new_gap_};
@@ -266,15 +272,25 @@ class Archiver {
     return copier_.PublishSteps();
   }
 
-  // The versions before an archive's first reproducible step are no gap.
+  // The versions before an archive's first reproducible step are no gap. The manifest keeps the
+  // result until this run finishes, so the next run reports the gaps of an interrupted one.
+  Status InitializeReportedVersion() {
+    if (reported_version_ || archive_.index.runs.empty()) return OkStatus();
+    const uint64_t version = GetNewestStepVersion();
+    if (archive_.manifest.has_reported_version()) {
+      // The newest files may have been removed as damaged.
+      reported_version_ = std::min(archive_.manifest.reported_version(), version);
+    } else if (ContainsVersion(archive_.index.ListReproducibleVersions(), version)) {
+      RETURN_IF_ERROR(copier_.PublishSteps());
+      reported_version_ = version;
+    }
+    return reported_version_ ? archive_.StoreReportedVersion(*reported_version_) : OkStatus();
+  }
+
   void ReportNewGaps() {
+    if (!reported_version_) return;
     const VersionRanges ranges = archive_.index.ListReproducibleVersions();
     const uint64_t version = GetNewestStepVersion();
-    if (!reported_version_) {
-      if (!archive_.index.runs.empty() && ContainsVersion(ranges, version))
-        reported_version_ = version;
-      return;
-    }
     const VersionRanges gaps =
         ListGaps(ranges, *std::exchange(reported_version_, version) + 1, version);
     if (gaps.empty()) return;
