@@ -244,7 +244,7 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
     });
   } else if (auto* train = std::get_if<runtime::TrainRequest>(&body.content)) {
     const size_t row_count = train->labels.size();
-    SetSize(request, row_count, train->rows.size() + kRowOverheadBytes * row_count);
+    SetSize(request, row_count, train->CountBytes() + kRowOverheadBytes * row_count);
     server_.service.Train(std::move(*train), MakeHandler<runtime::TrainReply>(request_index));
   } else {
     request.reply = std::get<Status>(std::move(body.content));

@@ -62,6 +62,13 @@ struct ScoreReply {
 };
 
 struct TrainRequest {
+  // What the batch is charged to the byte limits, beyond a constant for it and for each row.
+  size_t CountBytes() const {
+    size_t byte_count = rows.size() + (row_keys ? row_keys->ByteSizeLong() : 0);
+    for (const wire::Anchor& anchor : anchors) byte_count += sizeof(anchor) + anchor.ByteSizeLong();
+    return byte_count;
+  }
+
   std::string producer_id;
   uint64_t sequence = 0;
   std::string rows;    // RowBatch::Encode.

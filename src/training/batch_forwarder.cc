@@ -100,8 +100,9 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   if (Status status = CheckCapacity(request.producer_id); !status.ok()) {
     return on_reply(std::move(status));
   }
+  const size_t byte_count = request.CountBytes();
   Usage& usage = usages_[request.producer_id];
-  usage = {usage.request_count + 1, usage.byte_count + request.rows.size()};
+  usage = {usage.request_count + 1, usage.byte_count + byte_count};
   const uint64_t request_id = next_request_id_++;
   Request& entry = requests_[request_id];
   entry.on_reply = std::move(on_reply);
@@ -110,7 +111,8 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.set_returns_logits(request.return_logits);
   entry.submission.set_max_step_rows(request.max_step_rows);
   wire::Batch& batch = entry.batch;
-  byte_count_ += request.rows.size();
+  entry.byte_count = byte_count;
+  byte_count_ += byte_count;
   const uint64_t encoded_hash = HashBytes(request.rows, HashBytes(request.labels));
   entry.submission.set_encoded_content_hash(encoded_hash);
   batch.set_content_hash(
@@ -167,7 +169,7 @@ TimePoint BatchForwarder::WriteSegments() {
     segment.set_last_version(last_version);
     for (size_t byte_count = 0; end < requests.size() && byte_count < kTargetSegmentBytes; ++end) {
       *segment.add_batches() = requests[end]->batch;
-      byte_count += requests[end]->batch.rows().size();
+      byte_count += requests[end]->byte_count;
     }
     const wire::SegmentId id = segments_.WriteSegment(std::move(segment));
     for (size_t index = begin; index < end; ++index) {
@@ -301,9 +303,9 @@ void BatchForwarder::Answer(RequestMap::iterator request, StatusOr<runtime::Trai
     segments_.CancelWrite(node.mapped().submission.segment());
   }
   const wire::Batch& batch = node.mapped().batch;
-  byte_count_ -= batch.rows().size();
+  byte_count_ -= node.mapped().byte_count;
   const auto usage = usages_.find(batch.producer_id());
-  usage->second.byte_count -= batch.rows().size();
+  usage->second.byte_count -= node.mapped().byte_count;
   if (--usage->second.request_count == 0) usages_.erase(usage);
   node.mapped().on_reply(std::move(reply));
 }

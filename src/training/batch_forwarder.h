@@ -43,6 +43,7 @@ class BatchForwarder {
   struct Request {
     Phase phase = Phase::kUnwritten;
     wire::Batch batch;
+    size_t byte_count = 0;  // TrainRequest::CountBytes.
     wire::Submission submission;
     runtime::ReplyHandler<runtime::TrainReply> on_reply;
     TimePoint deadline;

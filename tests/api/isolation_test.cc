@@ -88,6 +88,40 @@ TEST_F(IsolationTest, ASmallRequestIsServedWhileAnotherConnectionHoldsAllBuffers
   EXPECT_EQ(large_client.Receive().status_code, 429);
 }
 
+TEST_F(IsolationTest, RowKeysCountTowardTheBufferLimit) {
+  options.thread_count = 1;
+  options.limits = {.max_connections = 50, .max_buffered_bytes = 200'000};
+  // 100 rows are charged at about 2,000 bytes, and their keys at 3,200.
+  std::string transactions = "{}";
+  std::string labels = "0";
+  for (int count = 1; count < 100; ++count) {
+    transactions += ",{}";
+    labels += ",0";
+  }
+  constexpr int kBatchCount = 60;
+  service.HoldScores();
+  SocketClient client(GetEndpoint());
+  client.Send(FormatScore(1));
+  FakeService::ScoreCall call = service.TakeScoreCall();  // The batches' responses wait for it.
+  for (int sequence = 0; sequence < kBatchCount; ++sequence) {
+    client.Send(FormatPost(
+        "/v1/train",
+        fmt::format(
+            R"({{"producer_id":"p","sequence":{},"transactions":[{}],"labels":[{}],"row_keys":"{}","row_tag":"{:016x}"}})",
+            sequence, transactions, labels, std::string(400 * 16, '1'), 1)));
+    // The only thread has read the batch once it answers a later connection.
+    EXPECT_EQ(SocketClient(GetEndpoint()).Exchange(FormatGet("/v1/model")).status_code, 200);
+  }
+  call.Reply(1);
+  for (int count = 0; count < kBatchCount / 2; ++count)
+    EXPECT_EQ(client.Receive().status_code, 200);
+  int status_code = 200;
+  for (int count = kBatchCount / 2; count <= kBatchCount && status_code == 200; ++count) {
+    status_code = client.Receive().status_code;
+  }
+  EXPECT_EQ(status_code, 429);
+}
+
 TEST_F(IsolationTest, TheCallsOfAGrpcConnectionShareOneBufferLimit) {
   options.limits.max_connection_bytes = 100'000;
   GrpcClient client(GetEndpoint());

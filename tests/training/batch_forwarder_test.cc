@@ -54,5 +54,33 @@ TEST(BatchForwarderTest, RequestThatMayHaveAppliedItsBatchIsNotRefused) {
   }
 }
 
+// The number of copies of `request` that wait in a gateway while nothing commits.
+int CountAdmittedBatches(const runtime::TrainRequest& request, int max_count) {
+  const runtime::Topology topology{.controller_count = 3};
+  FakeEnvironment environment(topology, topology.GetGateway(0));
+  const replication::VersionReader versions(environment);
+  const replication::CoordinatorLocator locator(topology);
+  BatchForwarder forwarder(environment, locator, versions);
+  bool is_refused = false;
+  for (int count = 0; count < max_count; ++count) {
+    forwarder.Train(request, [&](const StatusOr<runtime::TrainReply>& reply) {
+      is_refused = absl::IsResourceExhausted(reply.status());
+    });
+    if (is_refused) return count;
+  }
+  return max_count;
+}
+
+// One producer may hold 128 MiB.
+TEST(BatchForwarderTest, RowKeysAndAnchorsCountTowardTheByteLimit) {
+  runtime::TrainRequest request{.producer_id = "ledger"};
+  request.row_keys.emplace().mutable_keys()->Resize((1 << 20) / sizeof(uint64_t), 1);
+  EXPECT_EQ(CountAdmittedBatches(request, 130), 128);
+
+  wire::Anchor anchor;
+  anchor.set_producer_id(std::string(1 << 20, 'a'));
+  EXPECT_EQ(CountAdmittedBatches({.producer_id = "ledger", .anchors = {anchor}}, 130), 128);
+}
+
 }  // namespace
 }  // namespace neurocut::training
