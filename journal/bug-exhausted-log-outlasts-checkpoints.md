@@ -7,4 +7,4 @@ Found by a model testing [the limit of the log](bug-log-grows-while-domain-is-do
 - **Fix.** It may have 512 versions after the fallback. So empty steps resume with the first new fallback, and stop again if no other follows.
 - **Test.** `LongFaultsTest.ExhaustedLogIsTrimmedAFewCheckpointsAfterTheDomainReturns`. In the tester's script, training resumes 32 s after the return, at the default interval of 10 s.
 - **Cost.** The space of 512 empty records.
-- **Not fixed.** The limit is a share, and reserves nothing for etcd. With 1.8 MB free, a model saw no coordinator for 70 s after a restart of every node.
+- **Fixed later.** With 1.8 MB free, a model saw [no coordinator after a restart](bug-restart-needs-space-for-two-members.md) of every node.

@@ -37,20 +37,27 @@ Status WriteFile(runtime::Directory& directory, const std::string& name, std::st
   return file->Sync();
 }
 
-Status WriteFirstWalFile(const std::filesystem::path& wal_directory, std::string_view content) {
-  const std::string name(kFirstWalFileName);
-  ASSIGN_OR_RETURN(const auto directory, transport::OpenPosixDirectory(wal_directory));
-  RETURN_IF_ERROR(WriteFile(*directory, name, content));
-  const int descriptor = open((wal_directory / name).c_str(), O_WRONLY | O_CLOEXEC);
-  if (descriptor < 0) return MakeFileError(wal_directory / name, errno);
+// The file is sparse after `content`.
+Status WriteFirstWalFile(const std::filesystem::path& path, std::string_view content) {
+  ASSIGN_OR_RETURN(const auto directory, transport::OpenPosixDirectory(path.parent_path()));
+  ASSIGN_OR_RETURN(const auto file, directory->CreateFile(path.filename()));
+  RETURN_IF_ERROR(file->Append(content));
+  if (truncate(path.c_str(), kWalFileBytes) != 0) return MakeFileError(path, errno);
+  RETURN_IF_ERROR(file->Sync());
+  return directory->Sync();
+}
+
+Status PreallocateWalFile(const std::filesystem::path& path, off_t content_size) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError(path, errno);
   const int error_number = posix_fallocate(descriptor, 0, kWalFileBytes);
-  close(descriptor);
   if (error_number != 0) {
     // A partial allocation would leave the disk full for the training log.
-    directory->RemoveFile(name).IgnoreError();
-    return MakeFileError(wal_directory / name, error_number);
+    std::ignore = fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, content_size,
+                            kWalFileBytes);
   }
-  return directory->Sync();
+  close(descriptor);
+  return error_number == 0 ? OkStatus() : MakeFileError(path, error_number);
 }
 
 }  // namespace
@@ -155,13 +162,15 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
 
   PreparedMember member{.directory = path_ / state.member_directory()};
   RETURN_IF_ERROR(transport::OpenPosixDirectory(member.directory).status());
-  RETURN_IF_ERROR(
-      WriteFirstWalFile(member.directory / "member/wal",
-                        learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
-                                   : EncodeFounderWal(cluster_id_, generation, controller_index)));
+  const std::filesystem::path wal_path = member.directory / "member/wal" / kFirstWalFileName;
+  const std::string wal = learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
+                                     : EncodeFounderWal(cluster_id_, generation, controller_index);
+  RETURN_IF_ERROR(WriteFirstWalFile(wal_path, wal));
   ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
   RETURN_IF_ERROR(StoreState(state));
   RETURN_IF_ERROR(RemoveUnusedMembers());
+  // This reuses the old member's space, so that a controller restarts on a nearly full disk.
+  RETURN_IF_ERROR(PreallocateWalFile(wal_path, std::ssize(wal)));
   return member;
 }
 

@@ -24,9 +24,9 @@ Status StoreLostCommit(runtime::Directory& directory,
 
 std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id) {
   return fmt::format(
-      "--accept-lost-commits names {}, but the cluster has the id {}; pass that id if its data "
+      "{} {}, but the cluster has the id {}; pass that id if its data "
       "directories were put back, and otherwise omit the option",
-      accepted_id, present_id);
+      kWrongAcceptedIdPrefix, accepted_id, present_id);
 }
 
 // A damaged file counts as absent. The other controllers and the witness have the same evidence.

@@ -14,6 +14,7 @@
 
 namespace neurocut::replication {
 
+inline constexpr std::string_view kWrongAcceptedIdPrefix = "--accept-lost-commits names";
 std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id);
 
 // Compares one controller's log with the commits that other nodes have seen, to detect commits that

@@ -1,11 +1,19 @@
 """`up` neither hides lost commits, nor the cause of a failed recovery."""
 
+import contextlib
 import shutil
 import subprocess
+import tarfile
+from pathlib import Path
 
 import pytest
+from harness.cluster import Cluster
 from harness.processes import get_error_output
 from harness.workload import PAYMENT_MODEL, make_batch
+
+
+class FalseDataLossError(Exception):
+    pass
 
 
 def get_cluster_id(cluster):
@@ -84,6 +92,20 @@ def test_resize_that_an_earlier_release_committed_is_finished(start_cluster):
     cluster.start()
 
 
+@pytest.mark.xfail(strict=True, raises=FalseDataLossError, reason="d6211c7 wrote no marker")
+def test_resized_cluster_that_an_earlier_release_never_started_opens(manage_cluster, tmp_path):
+    with tarfile.open(Path(__file__).parent / "stored/files/d6211c7-resized.tar.xz") as stored:
+        stored.extractall(tmp_path)
+    cluster = manage_cluster(Cluster(tmp_path / "data"))
+    # Nothing was trained after this resize, so this is the state just before its nodes started.
+    shutil.rmtree(cluster.directory / "nodes")
+    result = cluster.start(check=False)
+    if "holds no node's data" in result.stderr:
+        raise FalseDataLossError(result.stderr)
+    assert result.returncode == 0, result.stderr
+    assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
+
+
 def test_acceptance_with_an_outdated_id_is_refused(start_cluster):
     cluster = start_cluster(servers=1)
     first_id = get_cluster_id(cluster)
@@ -99,22 +121,60 @@ def test_acceptance_with_an_outdated_id_is_refused(start_cluster):
     assert get_cluster_id(cluster) not in (first_id, second_id)
 
 
-def test_start_on_a_full_disk_names_the_cause(start_cluster, tmp_path):
+def test_acceptance_with_an_id_that_only_etcd_has_replaced_is_refused(start_cluster, tmp_path):
+    """Builds the state after a kill between the acceptance's commit and the first log write."""
     cluster = start_cluster(servers=1)
+    first_id = get_cluster_id(cluster)
+    cluster.stop()
+    nodes_directory = cluster.directory / "nodes"
+    shutil.copytree(nodes_directory, tmp_path / "old", ignore=shutil.ignore_patterns("etcd"))
+    cluster.start(accept_lost_commits=first_id)
+    second_id = get_cluster_id(cluster)
+    cluster.stop()
+    for path in nodes_directory.glob("*/etcd"):
+        path.rename(tmp_path / "old" / path.relative_to(nodes_directory))
+    shutil.rmtree(nodes_directory)
+    (tmp_path / "old").rename(nodes_directory)
+    error = cluster.start(accept_lost_commits=first_id, check=False).stderr
+    assert "cannot start" in error
+    assert f"has the id {second_id}" in error
+
+
+@contextlib.contextmanager
+def move_nodes_to_small_disk(cluster, tmp_path, megabytes):
     cluster.stop()
     nodes_directory = cluster.directory / "nodes"
     nodes_directory.rename(tmp_path / "volume")
     nodes_directory.mkdir()
-    command = ["mount", "-t", "tmpfs", "-o", "size=60m", "tmpfs", nodes_directory]
+    command = ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", nodes_directory]
     if subprocess.run(command, capture_output=True).returncode != 0:
         pytest.skip("needs root to mount a tmpfs")
     try:
         command = ["cp", "-aT", "--sparse=always", tmp_path / "volume", nodes_directory]
         subprocess.run(command, check=True)
-        assert "MB of free space" in get_start_error(cluster, start_timeout=2)
+        yield nodes_directory
     finally:
         cluster.stop()
         subprocess.run(["umount", "--lazy", nodes_directory], check=True)
+
+
+def test_start_on_a_full_disk_names_the_cause(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    with move_nodes_to_small_disk(cluster, tmp_path, 60) as directory:
+        assert "MB of free space" in get_start_error(cluster, start_timeout=2)
+        subprocess.run(["mount", "-o", "remount,size=450m", directory], check=True)
+        cluster.start()
+
+
+def test_restart_reuses_the_disk_space_of_the_old_etcd_members(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    with move_nodes_to_small_disk(cluster, tmp_path, 450) as directory:
+        cluster.start()
+        cluster.get_gateway().train_batch(make_batch(0))
+        cluster.kill_all_processes()
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 20_000_000))
+        cluster.start()
+        assert cluster.get_gateway().train_batch(make_batch(0))["duplicate"]
 
 
 def test_acceptance_with_an_unknown_id_starts_no_gateway(start_cluster):

@@ -1,6 +1,7 @@
 #include "tools/launcher/readiness.h"
 
 #include "cluster/credential_files.h"
+#include "replication/history_guard.h"
 #include "tools/client/blocking_client.h"
 #include "tools/client/json_response.h"
 
@@ -18,6 +19,7 @@ Readiness SummarizeStatus(const nlohmann::json& status, uint32_t server_count) {
   const auto detail = status.at("detail").get<std::string>();
   return {.serves_scores = status.at("is_fresh").get<bool>(),
           .are_nodes_healthy = healthy_server_count == server_count && are_controllers_healthy,
+          .is_acceptance_refused = detail.starts_with(replication::kWrongAcceptedIdPrefix),
           .detail = fmt::format("{} of {} servers are healthy; phase {}{}{}", healthy_server_count,
                                 server_count, status.at("phase").get<std::string>(),
                                 detail.empty() ? "" : ": ", detail)};

@@ -13,7 +13,8 @@ namespace neurocut::tools {
 struct Readiness {
   bool serves_scores = false;
   bool are_nodes_healthy = false;
-  std::string detail;  // What the cluster is waiting for.
+  bool is_acceptance_refused = false;  // A controller refuses the id in --accept-lost-commits.
+  std::string detail;                  // What the cluster is waiting for.
 };
 
 // Returns one endpoint for each gateway, with the admin token if the cluster is secure.

@@ -21,6 +21,8 @@ namespace {
 constexpr Duration kProgressInterval = 5s;
 // How long a recovered cluster that serves scores is given to make every node healthy.
 constexpr Duration kRecoveryHealthTimeout = 60s;
+// A controller also refuses the accepted id briefly, until it hears from the peer that replaced it.
+constexpr Duration kAcceptanceRefusalTimeout = 10s;
 constexpr std::string_view kReadyMessage = "ready";
 
 void PrintLine(const std::string& line) {
@@ -64,6 +66,7 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
   const TimePoint start_time = BootClock::now();
   TimePoint progress_time = start_time + kProgressInterval;
   TimePoint serving_time = kDistantFuture;
+  TimePoint refusal_time = kDistantFuture;
   while (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) {
     RemoveFirstStartMarker(cluster);  // Batches can commit before every node is healthy.
     std::vector<NodeId> failing_nodes;
@@ -90,6 +93,12 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
         PrintLine("Degraded: " + readiness.detail);
         return OkStatus();
       }
+    }
+    // CheckAcceptedId misses an id that only etcd has.
+    refusal_time = readiness.is_acceptance_refused ? std::min(refusal_time, now) : kDistantFuture;
+    if (refusal_time < now - kAcceptanceRefusalTimeout) {
+      return MakeError(StatusCode::kInvalidArgument, "the cluster cannot start: {}",
+                       readiness.detail);
     }
     if (now - start_time > std::chrono::seconds(options.start_timeout_seconds)) {
       return MakeError(StatusCode::kDeadlineExceeded,
