@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace neurocut::training {
+namespace {
+
+// A server is too slow if it takes this many times as long as half of its group.
+constexpr int kSlowMemberFactor = 4;
+
+}  // namespace
 
 RollbackDriver::RollbackDriver(runtime::Environment& environment, Membership& membership,
                                const replication::ReportTable& reports, Recovery& recovery,
@@ -50,6 +56,16 @@ bool RollbackDriver::Supervise(bool is_awaited) {
   return true;
 }
 
+bool RollbackDriver::HasWaitedForSlowMembers(PartitionId partition, size_t finished_count,
+                                             size_t pending_count) {
+  if (pending_count == 0 || finished_count < pending_count) return false;
+  const TimePoint now = environment_.GetTime();
+  const TimePoint deadline =
+      std::max(now + environment_.tuning().max_pause_duration,
+               phase_start_time_ + kSlowMemberFactor * (now - phase_start_time_));
+  return now >= slow_member_deadlines_.try_emplace(partition, deadline).first->second;
+}
+
 // Removes the servers that have failed or stalled from the view, if their groups have others that
 // are prepared and that the gateways reach.
 bool RollbackDriver::SupervisePreparation() {
@@ -61,16 +77,26 @@ bool RollbackDriver::SupervisePreparation() {
     std::optional<NodeId> failed_member;
     std::optional<NodeId> stalled_member;
     bool has_substitute = false;
+    size_t finished_count = 0;  // Substitutes, and members that lack the memory.
     for (const NodeId server : membership_.view().ListGroupMembers(topology_, PartitionId(index))) {
       const wire::ServerStatus* status = membership_.FindStatus(server);
       if (status == nullptr || status->rollback().id() != id_) {
         pending_servers.push_back(server);
       } else if (const auto code = static_cast<StatusCode>(status->rollback().error_code());
                  code == StatusCode::kOk) {
-        has_substitute |= !IsCutOffFromGateway(server);
+        if (IsCutOffFromGateway(server)) continue;
+        has_substitute = true;
+        ++finished_count;
       } else {
+        if (code == StatusCode::kOutOfRange) ++finished_count;
         failed_servers.push_back(server);
         (code == StatusCode::kDeadlineExceeded ? stalled_member : failed_member) = server;
+      }
+    }
+    if (HasWaitedForSlowMembers(PartitionId(index), finished_count,
+                                pending_servers.size() - earlier_pending_count)) {
+      for (; pending_servers.size() != earlier_pending_count; pending_servers.pop_back()) {
+        failed_servers.push_back(pending_servers.back());
       }
     }
     if (has_substitute || pending_servers.size() != earlier_pending_count) continue;
@@ -99,6 +125,15 @@ void RollbackDriver::HandleGroupFailure(NodeId server, const wire::RollbackResul
   }
   memory_error_ = result.error();
   phase_ = Phase::kRestoringHalf;
+  phase_start_time_ = environment_.GetTime();
+  slow_member_deadlines_.clear();
+}
+
+bool RollbackDriver::HasRestarted(NodeId server) const {
+  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const auto found = chosen_incarnations_.find(server);
+  return status != nullptr && found != chosen_incarnations_.end() &&
+         status->timestamp().incarnation() != found->second;
 }
 
 bool RollbackDriver::HasRestored(NodeId server) const {
@@ -122,7 +157,7 @@ bool RollbackDriver::IsCutOffFromGateway(NodeId server) const {
 std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
   // Each half serves all scores for a while.
   const auto is_unusable = [this](NodeId server) {
-    return !membership_.IsConnected(server) || IsCutOffFromGateway(server);
+    return !membership_.IsConnected(server) || IsCutOffFromGateway(server) || HasRestarted(server);
   };
   std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
   std::erase_if(servers, is_unusable);
@@ -160,15 +195,29 @@ bool RollbackDriver::SuperviseRestore(bool is_awaited) {
     servers.insert(servers.end(), members.begin(), members.end());
   }
   restoring_servers_ = {};
-  for (const NodeId server : servers) restoring_servers_.Insert(server);
+  for (const NodeId server : servers) {
+    restoring_servers_.Insert(server);
+    chosen_incarnations_.try_emplace(server,
+                                     membership_.FindStatus(server)->timestamp().incarnation());
+  }
   membership_.Exclude(servers, "it restores the snapshot of a rollback");
   std::erase_if(servers, [this](NodeId server) { return HasRestored(server); });
-  if (!servers.empty()) {
+  bool is_waiting = false;
+  for (PartitionId partition; partition.value() < topology_.partition_count;
+       partition = partition.GetNext()) {
+    std::vector<NodeId> members = restoring_servers_.ListGroupMembers(topology_, partition);
+    const size_t restored_count =
+        std::erase_if(members, [this](NodeId server) { return HasRestored(server); });
+    is_waiting |=
+        !members.empty() && !HasWaitedForSlowMembers(partition, restored_count, members.size());
+  }
+  if (is_waiting) {
     pending_reason_ =
         "the snapshot is being restored on " + runtime::DescribeNodes(topology_, servers);
     return false;
   }
   if (!is_awaited) return false;
+  for (const NodeId server : servers) restoring_servers_.Erase(server);
   phase_ = Phase::kViewReplaced;
   recovery_.StartRollback(snapshot_, restoring_servers_);
   return true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -45,6 +47,9 @@ class RollbackDriver {
   // Both return whether the attempt can run.
   bool SupervisePreparation();
   bool SuperviseRestore(bool is_awaited);
+  // Whether the rollback proceeds without the group's `pending_count` slow members. Their time
+  // limit starts once `finished_count` is as large.
+  bool HasWaitedForSlowMembers(PartitionId partition, size_t finished_count, size_t pending_count);
   void HandleGroupFailure(NodeId server, const wire::RollbackResult& result);
   // Whether a gateway cannot reach `server`, but reaches another member of its group.
   bool IsCutOffFromGateway(NodeId server) const;
@@ -52,6 +57,8 @@ class RollbackDriver {
   std::vector<NodeId> ChooseRestoringServers(PartitionId partition);
   void HandleGroupWithoutSpare(PartitionId partition, bool is_awaited);
   bool HasRestored(NodeId server) const;
+  // Whether `server` has restarted since it was chosen to restore the snapshot.
+  bool HasRestarted(NodeId server) const;
   void Fail(Status error);
 
   runtime::Environment& environment_;
@@ -63,9 +70,12 @@ class RollbackDriver {
   const wire::Record snapshot_;
   const wire::AttemptId id_;
   Phase phase_ = Phase::kPreparing;
+  TimePoint phase_start_time_ = environment_.GetTime();
+  std::map<PartitionId, TimePoint> slow_member_deadlines_;  // Of this phase.
   bool is_ready_ = false;
   std::vector<std::vector<NodeId>> sources_;  // By partition.
   runtime::ServerSet restoring_servers_;
+  std::map<NodeId, uint64_t> chosen_incarnations_;
   std::string pending_reason_;
   std::string memory_error_;  // Why method 1 has failed.
   Status error_;

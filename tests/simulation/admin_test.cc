@@ -197,6 +197,51 @@ TEST(AdminTest, RollbackAboveTheMemoryLimitRestoresOnlyServersThatReachEachOther
   RunScenario(MakeOptionsWithoutSpareMemory(4), scenario, 4, MakeSmallModel);
 }
 
+// The last server keeps reporting, but never finishes its part of either method.
+TEST(AdminTest, RollbackDoesNotWaitForASlowServer) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    const NodeId slow_server(run.cluster.topology().server_count() - 1);
+    const TimePoint start_time = run.scheduler.now();
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      const wire::DesiredState& state = message.desired_state();
+      return receiver != slow_server || !(state.has_rollback() || state.is_restoring()) ||
+             run.scheduler.now() > start_time + 20s;
+    });
+    admin.Commit(MakeRollback(snapshot.version()));
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_LT(ToSeconds(run.scheduler.now() - start_time), 10);
+    run.ExpectProgress();
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario({}, scenario, 2, MakeSmallModel);
+  RunScenario(MakeOptionsWithoutSpareMemory(3), scenario, 2, MakeSmallModel);
+}
+
+TEST(AdminTest, RollbackIsRefusedIfTheOnlySpareServerKeepsRestarting) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    const NodeId failing_server(run.cluster.topology().server_count() - 1);
+    const TimePoint start_time = run.scheduler.now();
+    // Each restart is too quick for a missed report, and precedes the end of the restore.
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      const Duration elapsed = run.scheduler.now() - start_time;
+      if (sender == failing_server && message.has_server_status()) {
+        wire::Timestamp& timestamp = *message.mutable_server_status()->mutable_timestamp();
+        timestamp.set_incarnation(timestamp.incarnation() + elapsed / 1s);
+      }
+      return receiver != failing_server || !message.desired_state().is_restoring() || elapsed > 20s;
+    });
+    const Status status = admin.Call(MakeRollback(snapshot.version())).status();
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_TRUE(GetMessage(status).contains("has no second running server")) << status;
+    EXPECT_LT(ToSeconds(run.scheduler.now() - start_time), 10);
+  };
+  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 2, MakeSmallModel);
+}
+
 TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntimeWithOneReplica) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
