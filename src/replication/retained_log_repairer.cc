@@ -126,9 +126,14 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
     const wire::LogReadReply& reply) {
   auto& segments = source_->segments;
   auto& steps = source_->steps;
+  auto& copied_segments = source_->copied_segments;
+  // Segments expire as in an archive's reader; see StepAssembler::DropExpiredSegments.
+  const uint64_t lifetime = environment_.tuning().segment_lifetime_versions;
+  std::set<runtime::SegmentKey> needed_keys;
   for (wire::Segment segment; const std::string& bytes : reply.segments()) {
     if (!segment.ParseFromString(bytes)) continue;
     segments[runtime::GetSegmentKey(segment)] = {segment.last_version(), bytes};
+    needed_keys.insert(runtime::GetSegmentKey(segment));
   }
   uint64_t last_record_version = 0;
   for (wire::Record record; const std::string& bytes : reply.records()) {
@@ -141,7 +146,6 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
     }
   }
   std::vector<storage::LogBlock> blocks;
-  std::set<runtime::SegmentKey> needed_keys;
   const auto has_segment = [this](runtime::SegmentKey key) {
     return source_->segments.contains(key);
   };
@@ -153,15 +157,16 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
     }
     RemoveMissingVersion(version);
     blocks.push_back({storage::BlockType::kRecord, Version(version), std::move(step.record_bytes)});
+    while (!copied_segments.empty() && copied_segments.begin()->first + lifetime < version) {
+      copied_segments.erase(copied_segments.begin());
+    }
     for (const runtime::SegmentKey& key : step.segment_keys) {
-      RecentSegment& segment = segments[key];
-      if (segment.bytes.empty()) continue;
-      blocks.push_back({storage::BlockType::kSegment, Version(segment.last_version),
-                        std::exchange(segment.bytes, {})});
+      const RecentSegment& segment = segments[key];
+      if (!copied_segments.emplace(segment.last_version, key).second) continue;
+      blocks.push_back(
+          {storage::BlockType::kSegment, Version(segment.last_version), segment.bytes});
     }
   }
-  // As in an archive's reader, a record that was fetched from a peer may be a lifetime late.
-  const uint64_t lifetime = environment_.tuning().segment_lifetime_versions;
   std::erase_if(segments, [&](const auto& entry) {
     return entry.second.last_version + lifetime < last_record_version &&
            !needed_keys.contains(entry.first);

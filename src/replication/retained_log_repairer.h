@@ -31,7 +31,7 @@ class RetainedLogRepairer {
  private:
   struct RecentSegment {
     uint64_t last_version = 0;
-    std::string bytes;  // Empty once a step has taken them.
+    std::string bytes;
   };
   struct IncompleteStep {
     std::string record_bytes;
@@ -42,6 +42,8 @@ class RetainedLogRepairer {
     NodeId node;
     wire::LogCursor cursor;
     std::map<runtime::SegmentKey, RecentSegment> segments;
+    // The last_version and key of each copied segment that a reader of the copy still holds.
+    std::set<std::pair<uint64_t, runtime::SegmentKey>> copied_segments;
     std::map<uint64_t, IncompleteStep> steps;  // By version.
     int error_count = 0;                       // Of the reads since the last successful one.
   };
@@ -51,7 +53,8 @@ class RetainedLogRepairer {
   void RequestBlocks();
   void HandleBlocks(const wire::LogReadReply& reply);
   // Returns the blocks of the missing steps that `reply` completes. Each record precedes its
-  // segments, because a reader drops the segments that are much older than its last record.
+  // segments, because a reader drops the segments that are much older than its last record. For the
+  // same reason, a shared segment is repeated after a much newer record.
   std::vector<storage::LogBlock> TakeMissingBlocks(const wire::LogReadReply& reply);
   void RemoveMissingVersion(uint64_t version);
   bool IsMissing(uint64_t version) const;

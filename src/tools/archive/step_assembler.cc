@@ -1,7 +1,6 @@
 #include "tools/archive/step_assembler.h"
 
 #include <algorithm>
-#include <set>
 
 #include "runtime/tuning.h"
 
@@ -9,6 +8,8 @@ namespace neurocut::tools {
 
 Status StepAssembler::AddBlocks(const wire::LogReadReply& reply) {
   Status error = absl::InternalError("the response to a log read is malformed");
+  last_record_version_ = 0;
+  new_segment_keys_.clear();
   for (const std::string& bytes : reply.records()) {
     wire::Record record;
     if (!record.ParseFromString(bytes)) return error;
@@ -19,6 +20,7 @@ Status StepAssembler::AddBlocks(const wire::LogReadReply& reply) {
     wire::Segment segment;
     if (!segment.ParseFromString(bytes)) return error;
     const runtime::SegmentKey key = runtime::GetSegmentKey(segment);
+    new_segment_keys_.insert(key);
     segments_[key] = std::move(segment);
   }
   return OkStatus();
@@ -55,9 +57,9 @@ archive::Step StepAssembler::MakeStep(wire::Record record) const {
 }
 
 // A record that the controller had to fetch from a peer comes late, so a segment is held for a
-// second lifetime.
+// second lifetime. Those of the last reply stay, since they may follow its last record in the log.
 void StepAssembler::DropExpiredSegments() {
-  std::set<runtime::SegmentKey> needed_keys;
+  std::set<runtime::SegmentKey> needed_keys = new_segment_keys_;
   for (const auto& [version, record] : records_) {
     for (const auto& reference : record.segments())
       needed_keys.insert(runtime::GetSegmentKey(reference));

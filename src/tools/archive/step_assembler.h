@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/status.h"
@@ -25,7 +26,9 @@ class StepAssembler {
 
   std::map<uint64_t, wire::Record> records_;  // By version. They wait for segments.
   std::map<runtime::SegmentKey, wire::Segment> segments_;
+  // These describe the last reply.
   uint64_t last_record_version_ = 0;
+  std::set<runtime::SegmentKey> new_segment_keys_;
 };
 
 }  // namespace neurocut::tools
