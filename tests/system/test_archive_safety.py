@@ -193,3 +193,8 @@ def test_steps_that_pruning_kept_are_copied_again(start_cluster, tmp_path):
         path.unlink()
     audited.update_archive()
     audited.assert_reproduces(audited.replies[-1])
+
+
+def test_the_root_of_a_new_volume_becomes_an_archive(start_cluster, tmp_path):
+    (tmp_path / "volume/lost+found").mkdir(parents=True)
+    start_cluster(servers=1).run_client("archive", tmp_path / "volume")

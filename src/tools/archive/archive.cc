@@ -159,6 +159,7 @@ Status Archive::EnsureCreated(const fs::path& path, const archive::Manifest& man
   if (!PathExists(path)) return WriteManifest(path, manifest);
   ASSIGN_OR_RETURN(std::set<std::string> names, ListEntryNames(path));
   names.erase(kIncompleteManifestName);
+  names.erase("lost+found");
   if (names.empty()) return WriteManifest(path, manifest);
   ASSIGN_OR_RETURN(Archive archive, Open(path));
   if (archive.manifest.cluster_id() != manifest.cluster_id()) {

@@ -20,14 +20,20 @@ StatusOr<std::optional<uint64_t>> FetchCommittedLimit(const std::vector<Endpoint
   return ConvertResponse(BlockingClient(endpoints).Get(kAdminStatePath), read_limit);
 }
 
+// A minority that does not answer is omitted, like the controllers that are down.
 StatusOr<uint64_t> FetchStoredLimit(std::span<const uint32_t> controller_indices,
                                     const LogCopier::LogReader& read_log) {
   uint64_t byte_count = 0;
+  size_t error_count = 0;
   for (const uint32_t index : controller_indices) {
     wire::LogRead read;
     read.set_controller_index(index);
-    ASSIGN_OR_RETURN(const wire::LogReadReply reply, read_log(read));
-    byte_count = std::max(byte_count, reply.retention_bytes());
+    const StatusOr<wire::LogReadReply> reply = read_log(read);
+    if (reply.ok()) {
+      byte_count = std::max(byte_count, reply->retention_bytes());
+    } else if (!IsRetryable(reply.status()) || 2 * ++error_count >= controller_indices.size()) {
+      return reply.status();
+    }
   }
   return (byte_count + storage::kBytesPerMegabyte - 1) / storage::kBytesPerMegabyte;
 }

@@ -68,6 +68,11 @@ class BlockingClient::State {
     return result;
   }
 
+  void SwitchEndpoint() {
+    Disconnect();
+    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+  }
+
  private:
   struct Request {
     bool HasScores() const { return path == "/v1/score" && outcome && outcome->ok(); }
@@ -147,8 +152,7 @@ class BlockingClient::State {
     for (Request& request : requests_) {
       if (connection_) WaitForOutcome(request);
     }
-    Disconnect();
-    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+    SwitchEndpoint();
     for (Request& request : requests_) {
       if (request.HasScores() || (request.outcome && IsRetryable(request.outcome->status()))) {
         request.outcome.reset();
@@ -200,5 +204,7 @@ std::optional<StatusOr<std::string>> BlockingClient::AwaitResponseOrCancel(size_
 }
 
 bool BlockingClient::HasResponse() const { return state_->HasResponse(); }
+
+void BlockingClient::SwitchEndpoint() { state_->SwitchEndpoint(); }
 
 }  // namespace neurocut::tools

@@ -51,6 +51,8 @@ class BlockingClient {
   std::optional<StatusOr<std::string>> AwaitResponseOrCancel(size_t max_round_count);
   // Whether AwaitResponse has a successful response to return without waiting.
   bool HasResponse() const;
+  // Sends later requests to the next endpoint.
+  void SwitchEndpoint();
 
  private:
   class State;
